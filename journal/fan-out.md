@@ -69,4 +69,4 @@ reason is that each miss makes a follower send at once for 1.5 s; that was not t
 the leader is paused. Time to block comes first, so it stays. A note from the leader that it has sent a filter would not depend on the disk, and would also help between distant
 sites, where every commit takes longer than the hold. It was not built.
 
-Readings and the quiet count were left alone. With 1,000 rules and no drops they take 6 ms a second (`examples/costs.rs`).
+Readings and the quiet count were left alone. With 1,000 rules and no drops they take 6 ms a second (`examples/rule_costs.rs`).

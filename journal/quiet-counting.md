@@ -83,7 +83,7 @@ from a detection that had waited for the first record, and the routers export on
 
 ## Cost
 
-`cargo run --release -p floodwall-rules --example costs`, with 400 edges that all report every rule. Decoding
+`cargo run --release -p floodwall-rules --example rule_costs`, with 400 edges that all report every rule. Decoding
 is not included. The first version is commit 25cd43b.
 
 | rules | first version | now |

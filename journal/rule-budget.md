@@ -11,7 +11,7 @@ drops innocent neighbours' traffic of the same kind.
 
 Host floods at random addresses, rows of /22, a budget of 3,000. Each cell is floods left unblocked, then
 innocent addresses covered. Whole subnets are given every flood beforehand; pairs are chosen as floods come.
-From `cargo run --release -p floodwall-rules --example costs`.
+From `cargo run --release -p floodwall-rules --example rule_costs`.
 
 | floods | among | alert only | whole subnets | tightest pair |
 | --- | --- | --- | --- | --- |

@@ -26,12 +26,12 @@ pub(crate) struct Delivered {
 const OVERHEAD_BYTES: usize = 256;
 
 /// Some sketches that have the same windows and plan, and their sum once it has been needed.
-struct Batch {
+struct SketchBatch {
     parts: Vec<Arc<Delivered>>,
     sum: OnceLock<Sketch>,
 }
 
-impl Batch {
+impl SketchBatch {
     fn sketches(&self) -> Vec<&Sketch> {
         let parts = self.parts.iter().map(|delivered| &delivered.sketch);
         match &self.parts[..] {
@@ -45,20 +45,21 @@ impl Batch {
 
 /// The collectors' rates over the same seconds are added up once, and not once for each of those windows.
 #[derive(Default)]
-pub(crate) struct Batches(BTreeMap<(Epoch, Epoch, u64), Arc<Batch>>);
+pub(crate) struct Batches(BTreeMap<(Epoch, Epoch, u64), Arc<SketchBatch>>);
 
 impl Batches {
-    fn of(&mut self, waiting: &[Arc<Delivered>]) -> Vec<Arc<Batch>> {
+    fn of(&mut self, waiting: &[Arc<Delivered>]) -> Vec<Arc<SketchBatch>> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for delivered in waiting {
             let Sketch { epochs, plan, .. } = &delivered.sketch;
             alike.entry((epochs.start, epochs.end, *plan)).or_default().push(delivered.clone());
         }
         let batch = |(key, parts): (_, Vec<_>)| {
-            let is_same =
-                |known: &&Arc<Batch>| known.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr));
+            let is_same = |known: &&Arc<SketchBatch>| {
+                known.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr))
+            };
             let known = self.0.get(&key).filter(is_same).cloned();
-            let batch = known.unwrap_or_else(|| Arc::new(Batch { parts, sum: OnceLock::new() }));
+            let batch = known.unwrap_or_else(|| Arc::new(SketchBatch { parts, sum: OnceLock::new() }));
             self.0.insert(key, batch.clone());
             batch
         };

@@ -19,7 +19,7 @@ use ipnet::IpNet;
 
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, Streams, Unclosed};
-use crate::watch::{LOOK_BACK, Watch};
+use crate::watch::{LOOK_BACK, RuledFlood};
 use crate::window::{Lack, Window};
 use crate::windows::Windows;
 
@@ -107,9 +107,9 @@ struct Read {
 }
 
 pub(crate) struct Readings {
-    watches: BTreeMap<IpNet, Watch>,
+    watches: BTreeMap<IpNet, RuledFlood>,
     /// The floods that have been proved and have no rule, and until when each is kept.
-    unruled: BTreeMap<IpNet, (Watch, Instant)>,
+    unruled: BTreeMap<IpNet, (RuledFlood, Instant)>,
     /// The seconds in which floods were proved, until their shares have been noted.
     proofs: BTreeSet<(Epoch, IpNet)>,
     /// Windows that end before this lack deltas that went to the replica's previous life.
@@ -143,7 +143,7 @@ impl Readings {
         let new = |target: IpNet| {
             let replaced = old.range(target..).take_while(|(inner, _)| target.contains(*inner));
             let unruled = self.unruled.range(target..).take_while(|(inner, _)| target.contains(*inner));
-            let mut watch = Watch::new(witnessed(target));
+            let mut watch = RuledFlood::new(witnessed(target));
             replaced.for_each(|(_, earlier)| watch.inherit(earlier));
             unruled.for_each(|(_, (earlier, _))| watch.inherit(earlier));
             watch
@@ -165,7 +165,8 @@ impl Readings {
         while let Some((epoch, target)) = self.proofs.first().copied().filter(|(epoch, _)| is_in(*epoch)) {
             self.proofs.pop_first();
             let watch = self.watches.get_mut(&target).unwrap_or_else(|| {
-                let (watch, until) = self.unruled.entry(target).or_insert_with(|| (Watch::new(true), now));
+                let (watch, until) =
+                    self.unruled.entry(target).or_insert_with(|| (RuledFlood::new(true), now));
                 *until = now + UNRULED_FOR;
                 watch
             });
@@ -318,7 +319,7 @@ struct Sheet<'a> {
 }
 
 impl Sheet<'_> {
-    fn add(&mut self, target: IpNet, watch: &mut Watch) {
+    fn add(&mut self, target: IpNet, watch: &mut RuledFlood) {
         let Self { epoch, window, .. } = *self;
         let seen = self.sources.detector.reading(target, epoch);
         watch.raise_peaks(&seen.collectors);
@@ -335,7 +336,7 @@ impl Sheet<'_> {
     }
 
     /// What the records that the window lacks could have carried of one flood, and which lacks those are.
-    fn allowance(&mut self, watch: &Watch) -> (Option<Volume>, Vec<u16>) {
+    fn allowance(&mut self, watch: &RuledFlood) -> (Option<Volume>, Vec<u16>) {
         let Self { epoch, sources, .. } = *self;
         let mut sum = Some(Volume::ZERO);
         let mut missing = Vec::new();

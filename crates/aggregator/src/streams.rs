@@ -42,7 +42,7 @@ pub(crate) enum Unclosed {
     Silent,
 }
 
-struct Stream {
+struct DeltaStream {
     merged: RangeSet<u64>,
     first_window: Epoch,
     closed_through: Epoch,
@@ -60,7 +60,7 @@ struct Stream {
     unanswered: RangeSet<u64>,
 }
 
-impl Stream {
+impl DeltaStream {
     fn is_live(&self, now: Instant) -> bool {
         now - self.advanced_at < SILENCE
     }
@@ -76,7 +76,7 @@ impl Stream {
 
 struct Collector {
     name: NodeName,
-    streams: BTreeMap<Incarnation, Stream>,
+    streams: BTreeMap<Incarnation, DeltaStream>,
     ever_heard: bool,
 }
 
@@ -110,7 +110,7 @@ impl Streams {
         let Some(after) = delta.sequence.checked_add(1) else { return false };
         let collector = &mut self.collectors[usize::from(id)];
         collector.ever_heard = true;
-        let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| Stream {
+        let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| DeltaStream {
             merged: RangeSet::new(),
             first_window: delta.first_window,
             closed_through: Epoch::MIN,
@@ -166,7 +166,7 @@ impl Streams {
         self.collectors[usize::from(id)].streams.get(&incarnation).map(|stream| &stream.merged)
     }
 
-    fn live(&self, id: CollectorId, now: Instant) -> impl Iterator<Item = &Stream> {
+    fn live(&self, id: CollectorId, now: Instant) -> impl Iterator<Item = &DeltaStream> {
         self.collectors[usize::from(id)].streams.values().filter(move |stream| stream.is_live(now))
     }
 

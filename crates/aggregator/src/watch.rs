@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use floodwall_model::{Epoch, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::gap::Gap;
-use floodwall_wire::replica::{FloodShares, Share};
+use floodwall_wire::replica::{CollectorShare, FloodShares};
 use ipnet::IpNet;
 
 use crate::streams::{CollectorId, Streams, Unclosed};
@@ -28,14 +28,14 @@ const DETAIL_SECONDS: usize = 4;
 /// How often a replica that did not see a flood start asks for a sibling that did.
 const ASKS: u8 = 3;
 
-pub(crate) struct Watch {
+pub(crate) struct RuledFlood {
     /// False if neither this replica nor any that it has learned from saw the flood start.
     witnessed: bool,
     /// The collectors whose deltas this replica lacked as the flood began, and the last second of that loss.
     missed_until: BTreeMap<CollectorId, Epoch>,
     /// No sibling has sent its shares since the last of those seconds was read.
     awaits_shares: bool,
-    shares: BTreeMap<CollectorId, Share>,
+    shares: BTreeMap<CollectorId, CollectorShare>,
     /// The collectors that were away at the first reading, and the first second in which each was back.
     away_until: BTreeMap<CollectorId, Epoch>,
     /// The first reading of each second since the rule.
@@ -55,7 +55,7 @@ fn max(a: Volume, b: Volume) -> Volume {
     a.zip(b, u64::max)
 }
 
-fn sighted(share: &Share) -> Volume {
+fn sighted(share: &CollectorShare) -> Volume {
     share.exporters.iter().map(|(_, volume)| *volume).sum()
 }
 
@@ -100,7 +100,7 @@ fn without_copies(mut detail: Detail, is_copy: impl Fn(IpAddr) -> bool) -> Detai
     detail
 }
 
-impl Watch {
+impl RuledFlood {
     pub(crate) fn new(witnessed: bool) -> Self {
         Self {
             witnessed,
@@ -221,7 +221,7 @@ impl Watch {
 
     /// The part of the flood that came through the collectors and the exporters which a window lacks.
     pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
-        let flood = |share: &Share| share.peak.packets.saturating_sub(share.usual.packets) as f32;
+        let flood = |share: &CollectorShare| share.peak.packets.saturating_sub(share.usual.packets) as f32;
         let mut parts = BTreeMap::<CollectorId, f32>::new();
         for lack in lacks {
             let (collector, part) = match lack {
@@ -327,7 +327,7 @@ impl Watch {
     }
 
     pub(crate) fn export(&self, target: IpNet, streams: &Streams) -> FloodShares {
-        let named = |(id, share): (&CollectorId, &Share)| (streams.name(*id).clone(), share.clone());
+        let named = |(id, share): (&CollectorId, &CollectorShare)| (streams.name(*id).clone(), share.clone());
         FloodShares {
             target,
             witnessed: self.witnessed,
@@ -354,7 +354,7 @@ impl Watch {
         earlier.shares.iter().for_each(|(collector, share)| self.raise_share(*collector, share));
     }
 
-    fn raise_share(&mut self, collector: CollectorId, to: &Share) {
+    fn raise_share(&mut self, collector: CollectorId, to: &CollectorShare) {
         let share = self.shares.entry(collector).or_default();
         (share.peak, share.usual) = (max(share.peak, to.peak), max(share.usual, to.usual));
         for (address, volume) in &to.exporters {
@@ -378,7 +378,7 @@ mod tests {
             ..Detail::default()
         };
         let both = detail(&[(shared, volume(300)), (own, volume(100))], 400);
-        let mut watch = Watch::new(true);
+        let mut watch = RuledFlood::new(true);
         watch.handle_attribution(0, 5, detail(&[(shared, volume(300))], 300), |_| false);
         watch.handle_attribution(1, 5, both.clone(), |exporter| exporter == shared);
         assert_eq!(watch.take_detail(5), both);

@@ -143,13 +143,13 @@ pub fn unchosen(rows: &[Row]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_config::{Sizes, Source};
+    use floodwall_config::{Sizes, SourceFile};
 
     use super::*;
 
     fn files(customers: &str, trusted: usize, edge: &str) -> (Config, Plan) {
         let folder = tempfile::tempdir().unwrap();
-        let customers = Source { path: "customers.csv".into(), text: customers.into() };
+        let customers = SourceFile { path: "customers.csv".into(), text: customers.into() };
         let layout = Sizes { controllers: 3, shards: 1, collectors: 1, enforcers: 1 }.on_loopback();
         let mut source = Config::create(folder.path(), &customers, &layout, 7000).unwrap().source().clone();
         let trusted: Vec<_> = (0..trusted).map(|n| format!("198.19.{}.{}", n / 256, n % 256)).collect();

@@ -22,7 +22,7 @@ impl Figure {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Second {
+pub struct CurveSecond {
     /// What the routers exported.
     pub seen: Figure,
     /// What the edges dropped.
@@ -31,7 +31,7 @@ pub struct Second {
     pub is_flood: bool,
 }
 
-impl Second {
+impl CurveSecond {
     /// The least that was sent at the target. Some routers export what they drop, so the two are not added.
     pub fn offered(self) -> Option<Volume> {
         self.seen.merge(self.dropped).volume
@@ -56,10 +56,10 @@ pub(crate) fn larger(a: Volume, b: Volume) -> Volume {
 
 /// The seconds of which something is known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Curve(pub BTreeMap<Epoch, Second>);
+pub struct Curve(pub BTreeMap<Epoch, CurveSecond>);
 
 impl Curve {
-    pub(crate) fn merge(&mut self, seconds: impl IntoIterator<Item = (Epoch, Second)>) {
+    pub(crate) fn merge(&mut self, seconds: impl IntoIterator<Item = (Epoch, CurveSecond)>) {
         for (epoch, second) in seconds {
             let held = self.0.entry(epoch).or_default();
             *held = held.merge(second);
@@ -89,8 +89,8 @@ impl Steps {
     }
 
     /// Each step holds the most of any of its seconds, and is complete only if all of them are.
-    pub(crate) fn sample(&self, seconds: impl Iterator<Item = (Epoch, Second)>) -> Curve {
-        let mut steps = BTreeMap::<Epoch, (Second, i64, i64)>::new();
+    pub(crate) fn sample(&self, seconds: impl Iterator<Item = (Epoch, CurveSecond)>) -> Curve {
+        let mut steps = BTreeMap::<Epoch, (CurveSecond, i64, i64)>::new();
         for (epoch, second) in seconds.filter(|(epoch, _)| self.epochs.contains(epoch)) {
             let (most, seen, dropped) =
                 steps.entry(epoch - (epoch - self.epochs.start) % self.step).or_default();

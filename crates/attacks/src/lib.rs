@@ -17,7 +17,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use curve::{Curve, Figure, Second, Steps};
+pub use curve::{Curve, CurveSecond, Figure, Steps};
 pub use driver::{Sources, WindowCounts, run};
 pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
-use crate::curve::{Curve, Figure, Second, larger};
+use crate::curve::{Curve, CurveSecond, Figure, larger};
 use crate::record::{AtEdge, Details, Head, Record, Totals};
 
 /// A curve begins this many seconds before the detection, to show the onset.
@@ -82,7 +82,7 @@ impl Open {
             && self.head.ended_at.is_none_or(|ended_at| epoch <= ended_at.epoch())
     }
 
-    fn add(&mut self, epoch: Epoch, second: Second) {
+    fn add(&mut self, epoch: Epoch, second: CurveSecond) {
         self.curve.merge([(epoch, second)]);
     }
 
@@ -106,7 +106,7 @@ impl Open {
         let is_unfiltered = !self.has_filter || epoch < self.head.began_at.epoch();
         self.add(
             epoch,
-            Second {
+            CurveSecond {
                 seen: Figure { is_complete: is_complete && is_confirmed, ..seen },
                 dropped: Figure { volume: None, is_complete: is_unfiltered },
                 is_flood,
@@ -198,7 +198,7 @@ impl Recorder {
         if let Some((span_end, traffic)) = proof {
             open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
             open.details.raise_vectors(traffic);
-            open.add(span_end.plus_ms(-1).epoch(), Second { is_flood: true, ..Second::default() });
+            open.add(span_end.plus_ms(-1).epoch(), CurveSecond { is_flood: true, ..CurveSecond::default() });
         }
     }
 
@@ -225,7 +225,10 @@ impl Recorder {
             if open.unconfirmed.remove(&epoch) {
                 open.add(
                     epoch,
-                    Second { seen: Figure { volume: None, is_complete: true }, ..Second::default() },
+                    CurveSecond {
+                        seen: Figure { volume: None, is_complete: true },
+                        ..CurveSecond::default()
+                    },
                 );
             }
         }
@@ -271,7 +274,7 @@ impl Recorder {
                 let is_complete = counting >= enforcers;
                 let dropped = Figure { volume: (is_complete || counting > 0).then_some(sum), is_complete };
                 let is_flood = open.load_of_drops(dropped).is_some_and(|load| load >= 1.0);
-                open.add(epoch, Second { dropped, is_flood, ..Second::default() });
+                open.add(epoch, CurveSecond { dropped, is_flood, ..CurveSecond::default() });
                 open.dropping = dropped;
             }
         }

@@ -24,8 +24,8 @@ pub(crate) const NAME: &str = "attacks";
 pub(crate) const FORMAT: u32 = 1;
 
 /// A time, and an attack's id.
-type Place = (i64, &'static str);
-type Definition = TableDefinition<'static, Place, &'static [u8]>;
+type IndexKey = (i64, &'static str);
+type Definition = TableDefinition<'static, IndexKey, &'static [u8]>;
 
 /// By the attack's beginning.
 const HEADS: Definition = TableDefinition::new("heads");
@@ -58,14 +58,14 @@ fn packed(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn head_at(
-    table: &impl ReadableTable<Place, &'static [u8]>,
+    table: &impl ReadableTable<IndexKey, &'static [u8]>,
     key: (i64, &str),
 ) -> Result<Option<Head>, Error> {
     table.get(key)?.map(|bytes| postcard::from_bytes(bytes.value()).map_err(corrupted)).transpose()
 }
 
 fn unpacked<T: DeserializeOwned>(
-    table: &impl ReadableTable<Place, &'static [u8]>,
+    table: &impl ReadableTable<IndexKey, &'static [u8]>,
     key: (i64, &str),
 ) -> Result<Option<T>, Error> {
     let Some(bytes) = table.get(key)? else { return Ok(None) };
@@ -81,9 +81,9 @@ fn minute_of(epoch: Epoch) -> Epoch {
 }
 
 struct Writer<'a> {
-    heads: Table<'a, Place, &'static [u8]>,
-    details: Table<'a, Place, &'static [u8]>,
-    curves: Table<'a, Place, &'static [u8]>,
+    heads: Table<'a, IndexKey, &'static [u8]>,
+    details: Table<'a, IndexKey, &'static [u8]>,
+    curves: Table<'a, IndexKey, &'static [u8]>,
     beginnings: Table<'a, &'static str, i64>,
     size: u64,
 }

@@ -17,11 +17,11 @@ const GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 struct Event {
-    value: Option<Second>,
+    value: Option<ShownSecond>,
 }
 
 #[derive(Deserialize)]
-struct Second {
+struct ShownSecond {
     epoch: Epoch,
     status: Option<String>,
 }
@@ -70,7 +70,8 @@ impl Viewer<'_> {
                 break;
             }
             if let Some(data) = line.strip_prefix("data: ").filter(|_| is_traffic)
-                && let Some(Second { epoch, status: Some(_) }) = serde_json::from_str::<Event>(data)?.value
+                && let Some(ShownSecond { epoch, status: Some(_) }) =
+                    serde_json::from_str::<Event>(data)?.value
                 && epoch >= opened
                 && Some(epoch) > self.newest
                 && let Some(replaced) = self.newest.replace(epoch)

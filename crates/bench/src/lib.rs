@@ -30,5 +30,5 @@ pub use launch::LocalCluster;
 pub use outage::Outage;
 pub use recording::Recording;
 pub use report::Report;
-pub use run::{Fault, FaultKind, Run};
+pub use run::{BenchRun, Fault, FaultKind};
 pub use sizes::Sizes;

@@ -19,7 +19,7 @@ use crate::api::ask_each;
 use crate::deadline::{Deadline, joined};
 use crate::lanes::Lanes;
 use crate::recording::{Observations, Rule};
-use crate::usage::{Reading, Usage, proportional_bytes};
+use crate::usage::{ProcessUsage, Usage, proportional_bytes};
 use crate::windows::{self, WARM_UP_SECONDS};
 use crate::{Api, LocalCluster, Node, Recording, Traffic, breakdowns, dashboards, edges, hold};
 
@@ -60,7 +60,7 @@ impl Fault {
     }
 }
 
-pub struct Run<'a> {
+pub struct BenchRun<'a> {
     pub api: &'a Api,
     pub world: &'a Arc<World>,
     pub start: Time,
@@ -74,7 +74,7 @@ pub struct Run<'a> {
     pub interrupted: &'a AtomicBool,
 }
 
-impl Run<'_> {
+impl BenchRun<'_> {
     /// Plays the whole scenario. Faults need a `cluster` of our own.
     pub fn record(&self, cluster: Option<&mut LocalCluster>) -> Result<Recording> {
         let (api, start) = (self.api, self.start);
@@ -174,7 +174,7 @@ impl Run<'_> {
         let mut usage = Usage::default();
         while due <= self.end() && deadline.sleep_until(due) {
             let began = wall_clock();
-            let readings = ask_each(&nodes, |node| Reading::of_metrics(&self.api.metrics(node)?));
+            let readings = ask_each(&nodes, |node| ProcessUsage::of_metrics(&self.api.metrics(node)?));
             let readings = nodes.iter().zip(readings);
             usage.sample(
                 began,
@@ -201,7 +201,7 @@ impl Run<'_> {
             }
             cluster.check_alive()?;
             if second >= WARM_UP_SECONDS {
-                let read = |node: &Node| Reading::of_process(cluster.pid(&node.name)?);
+                let read = |node: &Node| ProcessUsage::of_process(cluster.pid(&node.name)?);
                 let nodes = self.api.nodes().iter();
                 usage.sample(
                     wall_clock(),

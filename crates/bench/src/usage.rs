@@ -19,14 +19,14 @@ pub(crate) struct Spent {
 }
 
 /// One look at one process.
-pub(crate) struct Reading {
+pub(crate) struct ProcessUsage {
     spent: Spent,
     resident_bytes: u64,
     peak_bytes: u64,
     connections: u32,
 }
 
-impl Reading {
+impl ProcessUsage {
     /// From the kernel, for a process on this machine. That costs the node nothing, but shows no traffic.
     pub(crate) fn of_process(pid: u32) -> Option<Self> {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
@@ -82,7 +82,11 @@ impl Usage {
         self.own_cpu_seconds = cpu_seconds(std::process::id()).map(|now| (first.unwrap_or(now), now));
     }
 
-    pub(crate) fn sample<'a>(&mut self, now: Time, readings: impl Iterator<Item = (&'a str, Role, Reading)>) {
+    pub(crate) fn sample<'a>(
+        &mut self,
+        now: Time,
+        readings: impl Iterator<Item = (&'a str, Role, ProcessUsage)>,
+    ) {
         let mut resident = 0;
         for (name, role, reading) in readings {
             let last = reading.spent;

@@ -24,7 +24,7 @@ const OUTAGE: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(30);
 
 /// The number of a source that is kept apart. It lasts until the next delta.
-pub(crate) type Place = u32;
+pub(crate) type SourceIndex = u32;
 
 struct Tracked {
     exporter: IpAddr,
@@ -74,7 +74,7 @@ impl Apart {
     }
 
     /// Says where a datagram's records go if their source is kept apart. Otherwise they belong in the common sketch.
-    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) -> Option<Place> {
+    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) -> Option<SourceIndex> {
         let place = *self.index.entry(sending.source).or_insert_with(|| {
             let tracked = Tracked {
                 exporter,
@@ -94,7 +94,7 @@ impl Apart {
             (&mut self.sources[place].1, Stretch { from: sending.earliest, to: sending.latest });
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         self.current = (!tracked.folded).then_some(place);
-        self.current.map(|place| place as Place)
+        self.current.map(|place| place as SourceIndex)
     }
 
     /// `shared` lists the sources that a replica also has from another collector.
@@ -118,7 +118,7 @@ impl Apart {
         &mut self,
         now: Instant,
         oldest_held: Option<Epoch>,
-        mut send: impl FnMut(Place, Parcel),
+        mut send: impl FnMut(SourceIndex, Parcel),
     ) -> Vec<Folded> {
         self.now = now;
         // An exporter's sources are folded together. A replica that sees one of them must know of the others,

@@ -14,7 +14,7 @@ use floodwall_sketch::Sample;
 use floodwall_wire::delta::Attribution;
 use ipnet::IpNet;
 
-use crate::page::{Page, Rest, Run};
+use crate::page::{ExporterRun, Page, Rest};
 use crate::tallies::Tallies;
 
 const DELAY: Duration = Duration::from_secs(1);
@@ -28,14 +28,14 @@ const MAX_WAITING: usize = 9 << 15;
 
 /// What an attribution needs of a record besides its sample.
 #[derive(Clone, Copy)]
-pub(crate) struct Origin {
+pub(crate) struct RecordOrigin {
     /// The first bytes of its source address.
     subnet: [u8; 6],
     /// Both zero for a protocol without ports.
     ports: [u16; 2],
 }
 
-impl Origin {
+impl RecordOrigin {
     #[inline(always)]
     pub(crate) fn of(record: &Record) -> Self {
         let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
@@ -86,11 +86,11 @@ impl Attributions {
         self.exporter = Some(exporter);
         let exporter = self.tallies.exporters.insert_full(exporter).0 as u32;
         let starts = [self.open.v4.rests.len() as u32, self.open.v6.rests.len() as u32];
-        self.open.runs.push(Run { exporter, starts });
+        self.open.runs.push(ExporterRun { exporter, starts });
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, sample: &Sample, origin: Origin) {
+    pub(crate) fn add(&mut self, sample: &Sample, origin: RecordOrigin) {
         let span_ms = sample.end.ms_since(sample.start);
         let scale =
             if span_ms > 1000 { sample.rate as f32 * 1000.0 / span_ms as f32 } else { sample.rate as f32 };

@@ -11,7 +11,7 @@ use floodwall_sketch::{Sample, Sketch, Sketcher};
 use floodwall_wire::delta::{Attribution, Delta, Incarnation};
 use floodwall_wire::gap::Gap;
 
-use crate::apart::{Apart, Place};
+use crate::apart::{Apart, SourceIndex};
 use crate::streams::{Progress, Streams};
 
 /// A second is sketched once every exporter has moved past it, or this long after its end.
@@ -41,7 +41,7 @@ impl Unparcelled {
 pub(crate) struct Counting {
     plans: Plans,
     common: Sketcher,
-    unparcelled: BTreeMap<Place, Unparcelled>,
+    unparcelled: BTreeMap<SourceIndex, Unparcelled>,
     /// Serves all the sources that are kept apart in turn.
     for_parcels: Sketcher,
     streams: Streams,
@@ -79,7 +79,7 @@ impl Counting {
 
     /// `place` is that of their source, if it is kept apart.
     #[inline]
-    pub(crate) fn add<'a>(&mut self, place: Option<Place>, samples: impl Iterator<Item = &'a Sample>) {
+    pub(crate) fn add<'a>(&mut self, place: Option<SourceIndex>, samples: impl Iterator<Item = &'a Sample>) {
         let Some(place) = place else { return samples.for_each(|sample| self.common.add(sample)) };
         let unparcelled = self.unparcelled.entry(place).or_default();
         unparcelled.samples.extend(samples);

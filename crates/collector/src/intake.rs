@@ -8,8 +8,8 @@ use floodwall_sketch::{Sample, Treatment};
 
 use crate::Received;
 use crate::apart::Apart;
-use crate::attributions::Origin;
-use crate::samples::{Run, Samples};
+use crate::attributions::RecordOrigin;
+use crate::samples::{DatagramRun, Samples};
 use crate::trusted::Trusted;
 
 /// One moment by both clocks.
@@ -72,7 +72,7 @@ impl Sink {
                     bytes: record.bytes,
                     rate: flows.rate,
                 };
-                (sample, Origin::of(record))
+                (sample, RecordOrigin::of(record))
             },
         ));
     }
@@ -80,7 +80,7 @@ impl Sink {
     #[inline(never)]
     fn begin(&mut self, flows: &Flows, arrived: Instant) {
         let (exporter, sending) = (flows.stream.source.ip(), flows.sending);
-        self.samples.runs.push(Run {
+        self.samples.runs.push(DatagramRun {
             exporter,
             source: sending.source,
             place: self.apart.begin(exporter, sending),

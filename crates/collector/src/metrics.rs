@@ -125,9 +125,9 @@ impl Metrics {
 #[derive(Clone, Debug, Default)]
 struct ExporterMetrics(Arc<Mutex<Vec<ExporterHealth>>>);
 
-type Reading = fn(&ExporterHealth) -> Option<f64>;
+type GaugeValue = fn(&ExporterHealth) -> Option<f64>;
 
-const GAUGES: [(&str, &str, Reading); 8] = [
+const GAUGES: [(&str, &str, GaugeValue); 8] = [
     ("faults", "How many faults leave its traffic uncounted", |health| Some(health.faults.len() as f64)),
     ("live", "1 unless the exporter has gone silent", |health| {
         Some(matches!(health.state, ExporterState::WarmingUp | ExporterState::Live).into())

@@ -59,7 +59,7 @@ pub(crate) struct Outbox {
     replicas: BTreeMap<ShardId, Vec<NodeName>>,
     /// The inverse of `replicas`.
     shards: BTreeMap<NodeName, ShardId>,
-    streams: BTreeMap<(ShardId, Incarnation), Stream>,
+    streams: BTreeMap<(ShardId, Incarnation), ShardOutbox>,
     /// How many more bytes each replica may be resent.
     credits: BTreeMap<NodeName, usize>,
     ledger: Ledger,
@@ -73,7 +73,7 @@ struct Ledger {
 }
 
 #[derive(Default)]
-struct Stream {
+struct ShardOutbox {
     kept: BTreeMap<u64, Kept>,
     debts: BTreeMap<NodeName, Debt>,
 }
@@ -252,7 +252,7 @@ impl Outbox {
     }
 }
 
-impl Stream {
+impl ShardOutbox {
     fn lacks_majority(&self, sequence: u64) -> bool {
         2 * self.debts.values().filter(|debt| debt.owed.contains(&sequence)).count() >= self.debts.len()
     }

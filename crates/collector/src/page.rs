@@ -7,7 +7,7 @@ use floodwall_model::Epoch;
 #[derive(Clone, Default)]
 pub(crate) struct Page {
     pub(crate) epoch: Epoch,
-    pub(crate) runs: Vec<Run>,
+    pub(crate) runs: Vec<ExporterRun>,
     pub(crate) v4: Family<u32, 3>,
     pub(crate) v6: Family<u128, 6>,
 }
@@ -34,7 +34,7 @@ pub(crate) struct Rest {
 
 /// Records in a row from one exporter.
 #[derive(Clone, Copy)]
-pub(crate) struct Run {
+pub(crate) struct ExporterRun {
     /// Its number in the tallies.
     pub(crate) exporter: u32,
     /// The place of its first, for IPv4 and IPv6.

@@ -11,16 +11,16 @@ use floodwall_model::{Instant, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Source;
 
-use crate::apart::Place;
-use crate::attributions::{Attributions, Origin};
+use crate::apart::SourceIndex;
+use crate::attributions::{Attributions, RecordOrigin};
 use crate::counting::Counting;
 
 /// What the samples of one datagram share.
-pub(crate) struct Run {
+pub(crate) struct DatagramRun {
     pub(crate) exporter: IpAddr,
     pub(crate) source: Source,
     /// That of the source, if it is kept apart.
-    pub(crate) place: Option<Place>,
+    pub(crate) place: Option<SourceIndex>,
     pub(crate) sent: Time,
     /// By both clocks.
     pub(crate) arrived: (Instant, Time),
@@ -30,12 +30,12 @@ pub(crate) struct Run {
 
 #[derive(Default)]
 pub(crate) struct Samples {
-    pub(crate) runs: Vec<Run>,
-    pub(crate) all: Vec<(Sample, Origin)>,
+    pub(crate) runs: Vec<DatagramRun>,
+    pub(crate) all: Vec<(Sample, RecordOrigin)>,
 }
 
 impl Samples {
-    fn by_run(&self) -> impl Iterator<Item = (&Run, &[(Sample, Origin)])> {
+    fn by_run(&self) -> impl Iterator<Item = (&DatagramRun, &[(Sample, RecordOrigin)])> {
         let range = |nth: usize| Range {
             start: self.runs[nth].first,
             end: self.runs.get(nth + 1).map_or(self.all.len(), |next| next.first),

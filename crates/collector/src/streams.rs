@@ -23,7 +23,7 @@ pub(crate) struct Streams {
     windows: BTreeMap<Epoch, Window>,
     /// The open windows whose gaps have changed since the last delta.
     outlook: Vec<(Epoch, Vec<Gap>)>,
-    shards: BTreeMap<ShardId, Stream>,
+    shards: BTreeMap<ShardId, NextDelta>,
 }
 
 struct Window {
@@ -39,7 +39,7 @@ struct Window {
 
 /// What waits for a shard's next delta.
 #[derive(Default)]
-struct Stream {
+struct NextDelta {
     sequence: u64,
     sketches: Vec<Sketch>,
     exports: Exports,

@@ -24,17 +24,17 @@ const MOST_DESCRIPTIONS: usize = 1 << 14;
 const MOST_PEAKS: usize = 1 << 16;
 
 /// A target's number, and an exporter's.
-type Share = (u32, u32);
+type TallyKey = (u32, u32);
 
 #[derive(Default)]
 pub(crate) struct Tallies {
     ruled: Ruled,
     /// Numbered in the order in which they were first heard.
     pub(crate) exporters: IndexSet<IpAddr, FixedState>,
-    sums: HashMap<(Share, Epoch), Sum, FixedState>,
+    sums: HashMap<(TallyKey, Epoch), Sum, FixedState>,
     descriptions: HashMap<(u32, Epoch), Description, FixedState>,
     /// The most that has been sent of each share.
-    peaks: HashMap<Share, Volume, FixedState>,
+    peaks: HashMap<TallyKey, Volume, FixedState>,
     sent_through: Epoch,
 }
 
@@ -103,7 +103,7 @@ mod tests {
     use floodwall_model::{Action, Limits, Policy, Row};
 
     use super::*;
-    use crate::page::{Rest, Run};
+    use crate::page::{ExporterRun, Rest};
 
     #[test]
     fn every_peak_is_sent_exactly_and_ports_only_in_the_first_seconds_and_every_eighth() {
@@ -123,7 +123,7 @@ mod tests {
         for epoch in 1..=36 {
             let mut page = Page { epoch, ..Page::default() };
             for (exporter, records) in [(0, 100_000), (1, if epoch > 20 { epoch } else { 1 })] {
-                page.runs.push(Run { exporter, starts: [page.v4.rests.len() as u32, 0] });
+                page.runs.push(ExporterRun { exporter, starts: [page.v4.rests.len() as u32, 0] });
                 let rest = Rest { ports: [53, 80], epoch_offset: 0, packets: 1.0, bytes: 9.0 };
                 (0..records).for_each(|_| page.v4.push(0x0a00_0001, &[203, 0, 113, 0, 0, 0], rest));
             }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use toml_edit::value;
 
 use crate::replace::{PUBLIC, replace_file};
-use crate::{Config, Error, Source};
+use crate::{Config, Error, SourceFile};
 
 const BASE_FILE: &str = "based-on";
 
@@ -13,7 +13,9 @@ impl Config {
     /// The digest of the last plan that had this folder's files. `None` if only the first plan can have had them.
     pub fn base(&self) -> Result<Option<u64>, Error> {
         let path = self.dir.join(BASE_FILE);
-        let Some(source) = path.exists().then(|| Source::read(&path)).transpose()? else { return Ok(None) };
+        let Some(source) = path.exists().then(|| SourceFile::read(&path)).transpose()? else {
+            return Ok(None);
+        };
         // A damaged file matches no plan, so the folder counts as stale and its controller still starts.
         Ok(Some(u64::from_str_radix(source.text.trim(), 16).unwrap_or_default()))
     }
@@ -47,7 +49,7 @@ impl Config {
         // the customer file under a name of its own.
         let own_hooks = self.document().remove("hook");
         let localize = |[config, customers]: [String; 2]| -> Result<_, Error> {
-            let theirs = Self::parse(Source { path: self.source.path.clone(), text: config })?;
+            let theirs = Self::parse(SourceFile { path: self.source.path.clone(), text: config })?;
             let mut document = theirs.document();
             if theirs.file.customers != self.file.customers {
                 document["customers"] = value(self.file.customers.to_string_lossy().as_ref());
@@ -77,7 +79,7 @@ impl Config {
     pub fn with_alert_only(&self, alert_only: bool) -> Result<Self, Error> {
         let mut document = self.document();
         document["policy"]["alert_only"] = value(alert_only);
-        Self::parse(Source { path: self.source.path.clone(), text: document.to_string() })
+        Self::parse(SourceFile { path: self.source.path.clone(), text: document.to_string() })
     }
 }
 

@@ -13,7 +13,8 @@ use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 use crate::replace::{PUBLIC, replace_file};
 use crate::secrets::Secrets;
 use crate::{
-    CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Placement, Source, THIS_HOST, parse_customers,
+    CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Placement, SourceFile, THIS_HOST,
+    parse_customers,
 };
 
 const TEMPLATE: &str = include_str!("template.toml");
@@ -21,13 +22,18 @@ const CUSTOMERS_FILE: &str = "customers.csv";
 
 impl Config {
     /// Writes a new cluster's configuration and secrets. Each machine's ports count up from `base_port`.
-    pub fn create(dir: &Path, customers: &Source, layout: &Layout, base_port: u16) -> Result<Self, Error> {
+    pub fn create(
+        dir: &Path,
+        customers: &SourceFile,
+        layout: &Layout,
+        base_port: u16,
+    ) -> Result<Self, Error> {
         let path = dir.join(CONFIG_FILE);
         if path.exists() {
             return Err(Error::in_file(&path, "a cluster is configured here, and would be overwritten"));
         }
         let copy = dir.join(CUSTOMERS_FILE);
-        if copy.exists() && !Source::read(&copy).is_ok_and(|there| there.text == customers.text) {
+        if copy.exists() && !SourceFile::read(&copy).is_ok_and(|there| there.text == customers.text) {
             return Err(Error::in_file(&copy, "another customer file is here, and would be overwritten"));
         }
         parse_customers(customers, &LimitTable::default())?;
@@ -37,7 +43,7 @@ impl Config {
         let mut document: DocumentMut = format!("{TEMPLATE}{tables}").parse().expect("the template is TOML");
         document["exporters"]["allowed"] =
             value(Array::from_iter(layout.exporters.iter().map(ToString::to_string)));
-        let config = Self::parse(Source { path, text: document.to_string() })?;
+        let config = Self::parse(SourceFile { path, text: document.to_string() })?;
         fs::create_dir_all(dir).map_err(|error| Error::in_file(dir, error))?;
         replace_file(&copy, &customers.text, PUBLIC)?;
         config.secrets().generate()?;
@@ -140,7 +146,7 @@ impl Config {
                 "this is one host's bundle; change the folder that `init` wrote",
             ));
         }
-        Self::parse(Source { path: self.source.path.clone(), text })
+        Self::parse(SourceFile { path: self.source.path.clone(), text })
     }
 
     fn save(self) -> Result<Self, Error> {

@@ -13,7 +13,7 @@ use toml::Spanned;
 
 use crate::network::networks;
 use crate::node::{REPLICAS, check_host};
-use crate::{Error, Source};
+use crate::{Error, SourceFile};
 
 /// A machine, and the site that it is in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,7 +92,7 @@ struct Host {
 }
 
 /// Places nodes on the hosts of an inventory file. With no `shards`, it makes as many as there is room for.
-pub fn place(inventory: &Source, controllers: u16, shards: Option<ShardId>) -> Result<Layout, Error> {
+pub fn place(inventory: &SourceFile, controllers: u16, shards: Option<ShardId>) -> Result<Layout, Error> {
     let Inventory { exporters, hosts } = inventory.toml()?;
     let hosts = check_hosts(hosts, inventory)?;
     let on = |index: usize, role, shard| {
@@ -127,7 +127,7 @@ pub fn place(inventory: &Source, controllers: u16, shards: Option<ShardId>) -> R
     Ok(Layout { nodes, exporters })
 }
 
-fn check_hosts(hosts: Vec<Spanned<Host>>, source: &Source) -> Result<Vec<Host>, Error> {
+fn check_hosts(hosts: Vec<Spanned<Host>>, source: &SourceFile) -> Result<Vec<Host>, Error> {
     let mut addresses = BTreeSet::new();
     for host in &hosts {
         let address = &host.get_ref().address;
@@ -173,7 +173,7 @@ pub(crate) fn majority_site<'a>(sites: impl Iterator<Item = Option<&'a str>>) ->
 mod tests {
     use super::*;
 
-    fn inventory(hosts: &[(&str, u16)]) -> Source {
+    fn inventory(hosts: &[(&str, u16)]) -> SourceFile {
         let table = |(index, (site, aggregators)): (usize, &(&str, u16))| {
             format!(
                 "[[host]]\naddress = \"h{index}\"\nsite = \"{site}\"\ncontroller = true\n\
@@ -181,7 +181,7 @@ mod tests {
             )
         };
         let tables: String = hosts.iter().enumerate().map(table).collect();
-        Source { path: "hosts.toml".into(), text: format!("exporters = [\"10.0.0.0/8\"]\n{tables}") }
+        SourceFile { path: "hosts.toml".into(), text: format!("exporters = [\"10.0.0.0/8\"]\n{tables}") }
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub use limits::{LimitTable, built_in_limits, named_limits};
 pub use network::parse_network;
 pub use node::Node;
 pub use secrets::Secrets;
-pub use source::Source;
+pub use source::SourceFile;
 
 /// The name of the configuration file in a cluster's folder.
 pub const CONFIG_FILE: &str = "floodwall.toml";
@@ -56,16 +56,16 @@ const THIS_HOST: &str = "this-host";
 pub struct Config {
     pub file: File,
     dir: PathBuf,
-    source: Source,
+    source: SourceFile,
 }
 
 impl Config {
     /// Reads `DIR/floodwall.toml`. The customer file is read only by [`Config::plan`].
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        Self::parse(Source::read(&dir.join(CONFIG_FILE))?)
+        Self::parse(SourceFile::read(&dir.join(CONFIG_FILE))?)
     }
 
-    pub fn parse(source: Source) -> Result<Self, Error> {
+    pub fn parse(source: SourceFile) -> Result<Self, Error> {
         let file: File = source.toml()?;
         if *file.version.get_ref() != file::VERSION {
             let cause = format!("this program reads version {} of the configuration", file::VERSION);
@@ -83,7 +83,7 @@ impl Config {
         &self.dir
     }
 
-    pub fn source(&self) -> &Source {
+    pub fn source(&self) -> &SourceFile {
         &self.source
     }
 
@@ -99,7 +99,7 @@ impl Config {
     /// The nodes whose secrets this folder holds: one host's in a bundle, otherwise all.
     pub fn local_nodes(&self) -> Result<Vec<&Node>, Error> {
         let path = self.dir.join(THIS_HOST);
-        let host = path.exists().then(|| Source::read(&path)).transpose()?;
+        let host = path.exists().then(|| SourceFile::read(&path)).transpose()?;
         Ok(self
             .nodes()
             .filter(|node| host.as_ref().is_none_or(|host| host.text.trim() == node.host))
@@ -118,8 +118,8 @@ impl Config {
         Secrets::of(&self.dir)
     }
 
-    pub fn customers_source(&self) -> Result<Source, Error> {
-        Source::read(&self.customers_path())
+    pub fn customers_source(&self) -> Result<SourceFile, Error> {
+        SourceFile::read(&self.customers_path())
     }
 
     pub fn customers_path(&self) -> PathBuf {
@@ -132,12 +132,12 @@ impl Config {
     }
 
     /// The same, with the customers of another file.
-    pub fn plan_with(&self, customers: &Source) -> Result<Plan, Error> {
+    pub fn plan_with(&self, customers: &SourceFile) -> Result<Plan, Error> {
         self.plan_with_at_most(customers, usize::MAX)
     }
 
     /// The same, unless the file has more than so many rows.
-    pub fn plan_with_at_most(&self, customers: &Source, rows: usize) -> Result<Plan, Error> {
+    pub fn plan_with_at_most(&self, customers: &SourceFile, rows: usize) -> Result<Plan, Error> {
         Ok(Plan {
             version: 0,
             from: 0,

@@ -8,7 +8,7 @@ use floodwall_model::{Member, Role, ShardId};
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{Error, Source, edge};
+use crate::{Error, SourceFile, edge};
 
 /// Aggregators for each shard.
 pub(crate) const REPLICAS: usize = 3;
@@ -125,7 +125,7 @@ fn is_dns_name(text: &str) -> bool {
 }
 
 /// Checks each node, and that together they make a cluster.
-pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &Source) -> Result<(), Error> {
+pub(crate) fn check_all(nodes: &[Spanned<Node>], source: &SourceFile) -> Result<(), Error> {
     let (mut names, mut ports, mut edges) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
     let mut shards: BTreeMap<ShardId, Vec<usize>> = BTreeMap::new();
     for (offset, node) in nodes.iter().map(|node| (node.span().start, node.get_ref())) {

@@ -14,12 +14,12 @@ const MOST_TABLES: usize = 100_000;
 
 /// The text of a file.
 #[derive(Clone, Debug)]
-pub struct Source {
+pub struct SourceFile {
     pub path: PathBuf,
     pub text: String,
 }
 
-impl Source {
+impl SourceFile {
     /// Reads UTF-8, or UTF-16 that has a byte-order mark.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let bytes = std::fs::read(path).map_err(|error| Error::in_file(path, error))?;

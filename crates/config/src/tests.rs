@@ -8,8 +8,8 @@ use super::*;
 
 const SIZES: Sizes = Sizes { controllers: 3, shards: 2, collectors: 2, enforcers: 1 };
 
-fn customers() -> Source {
-    Source { path: "customers.csv".into(), text: "customer,prefix\nacme,198.18.0.0/16\n".into() }
+fn customers() -> SourceFile {
+    SourceFile { path: "customers.csv".into(), text: "customer,prefix\nacme,198.18.0.0/16\n".into() }
 }
 
 fn create(layout: &Layout) -> (TempDir, Config) {
@@ -56,7 +56,8 @@ fn each_mistake_is_reported_at_its_line() {
         ("http_port = 7002", "http_port = 7000", 4, "taken by controller-0"),
     ] {
         let line = config.source.line(config.source.text.find(right).unwrap()) - lines_up;
-        let source = Source { path: CONFIG_FILE.into(), text: config.source.text.replacen(right, wrong, 1) };
+        let source =
+            SourceFile { path: CONFIG_FILE.into(), text: config.source.text.replacen(right, wrong, 1) };
         let error = Config::parse(source).unwrap_err().to_string();
         assert!(
             error.starts_with(&format!("{CONFIG_FILE}: line {line}: ")) && error.contains(cause),
@@ -70,7 +71,8 @@ fn a_router_is_allowed_by_its_address_alone() {
     let (_folder, config) = create(&SIZES.on_loopback());
     let allowing = |list: &str| {
         let text = config.source.text.replace("\"127.0.0.0/8\"", list);
-        Config::parse(Source { path: CONFIG_FILE.into(), text }).map(|config| config.file.exporters.allowed)
+        Config::parse(SourceFile { path: CONFIG_FILE.into(), text })
+            .map(|config| config.file.exporters.allowed)
     };
     assert_eq!(allowing("'10.0.0.1'").unwrap(), ["10.0.0.1/32".parse().unwrap()]);
     assert!(allowing("'router-1'").unwrap_err().to_string().contains("not a prefix"));
@@ -94,7 +96,7 @@ fn two_enforcers_cannot_keep_one_real_edge() {
             let name = format!("name = \"enforcer-{index}\"");
             text.replace(&name, &format!("{name}\nedge = {edge}"))
         });
-        match Config::parse(Source { path: CONFIG_FILE.into(), text }) {
+        match Config::parse(SourceFile { path: CONFIG_FILE.into(), text }) {
             Ok(_) => assert!(is_valid, "{edges:?}"),
             Err(error) => assert!(!is_valid && error.to_string().contains("enforcer-0 keeps"), "{error}"),
         }
@@ -105,7 +107,7 @@ fn two_enforcers_cannot_keep_one_real_edge() {
 fn a_limit_in_bits_that_lacks_its_g_or_m_is_refused() {
     let read = |cell: &str| {
         let text = format!("customer,prefix,host_bps\nacme,198.18.0.0/16,{cell}\n");
-        parse_customers(&Source { text, ..customers() }, &LimitTable::default())
+        parse_customers(&SourceFile { text, ..customers() }, &LimitTable::default())
     };
     for cell in ["2", "500", "500 bps"] {
         assert!(read(cell).unwrap_err().to_string().contains("less than a packet"), "{cell}");
@@ -227,7 +229,7 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
 fn a_configuration_that_would_take_gigabytes_to_parse_is_refused() {
     for text in [format!("a = [{}]", "{a.b.c=1},".repeat(40_000)), format!("a = [{}]", "1,".repeat(3 << 20))]
     {
-        let error = Config::parse(Source { path: CONFIG_FILE.into(), text }).unwrap_err().to_string();
+        let error = Config::parse(SourceFile { path: CONFIG_FILE.into(), text }).unwrap_err().to_string();
         assert!(error.contains("over 4 MiB of text, or over 100000 tables"), "{error}");
     }
 }

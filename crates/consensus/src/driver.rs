@@ -21,7 +21,7 @@ use crate::database::{Change, Contents};
 use crate::link::{Packet, Request, Response};
 use crate::machine::{Applier, Snapshot};
 use crate::network::Network;
-use crate::rejoin::{Account, Admission, CAMPAIGN, Rejoin, Source};
+use crate::rejoin::{Account, Admission, AdmissionSource, CAMPAIGN, Rejoin};
 use crate::store::Writer;
 use crate::types::{self, Entry, LeaderId, LogId, Types, Vote, position};
 use crate::{Charter, Consensus, Leadership, Machine, witness};
@@ -209,19 +209,20 @@ impl<M: Machine> Consensus<M> {
     async fn reach_floor<'a>(&'a self, mut inquiry: Inquiry<'a>) {
         while !self.has_reached_floor() {
             self.inquire(&mut inquiry).await;
-            if let Some(Admission { source: Source::Everyone, floor: later, .. }) =
+            if let Some(Admission { source: AdmissionSource::Everyone, floor: later, .. }) =
                 inquiry.rejoin.poll_admission()
             {
                 self.0.floor.send_modify(|floor| {
                     *floor = floor.map(|(first, _)| {
-                        (Mark { log: first.log.min(later.log), ..first }, Source::Everyone)
+                        (Mark { log: first.log.min(later.log), ..first }, AdmissionSource::Everyone)
                     });
                 });
             }
         }
         // From here on its own log speaks for it, even if a leader cuts off an uncommitted end.
         self.0.floor.send_modify(|floor| {
-            *floor = floor.map(|(floor, _)| (Mark { log: Position::default(), ..floor }, Source::Everyone));
+            *floor = floor
+                .map(|(floor, _)| (Mark { log: Position::default(), ..floor }, AdmissionSource::Everyone));
         });
     }
 
@@ -235,7 +236,7 @@ impl<M: Machine> Consensus<M> {
     /// different lengths could never elect the longest.
     fn may_vote(&self, request: &VoteRequest<Types>) -> bool {
         self.0.floor.borrow().is_some_and(|(floor, source)| {
-            source != Source::Leader && position(request.last_log_id.as_ref()) >= floor.log
+            source != AdmissionSource::Leader && position(request.last_log_id.as_ref()) >= floor.log
         })
     }
 

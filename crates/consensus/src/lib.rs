@@ -25,5 +25,5 @@ pub use calls::Calls;
 pub use charter::Charter;
 pub use driver::Stopped;
 pub use machine::Machine;
-pub use member::{Consensus, Leadership, Standing, Unavailable};
+pub use member::{Consensus, Leadership, MemberStanding, Unavailable};
 pub use outlook::Trouble;

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::driver::{self, Seat, Stopped};
 use crate::link::{Link, Packet, Request, Response};
 use crate::outlook::Outlook;
-use crate::rejoin::{Account, Source};
+use crate::rejoin::{Account, AdmissionSource};
 use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, encode};
 use crate::{Calls, Charter, Machine};
@@ -58,7 +58,7 @@ impl Leadership {
 
 /// How far a member has come since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct MemberStanding {
     /// Its state has held all that was committed at some moment since it started.
     pub caught_up: bool,
     /// It leads, and has applied all that earlier leaders committed.
@@ -73,8 +73,8 @@ pub(crate) struct Shared<M: Machine> {
     /// The charter that this member's files propose.
     pub(crate) proposed: Charter,
     pub(crate) state: watch::Sender<M>,
-    pub(crate) standing: watch::Sender<Standing>,
-    pub(crate) floor: watch::Sender<Option<(Mark, Source)>>,
+    pub(crate) standing: watch::Sender<MemberStanding>,
+    pub(crate) floor: watch::Sender<Option<(Mark, AdmissionSource)>>,
     pub(crate) seat: watch::Sender<Option<Arc<Seat<M>>>>,
     /// The join of the marks that have been synced, or were inherited as a floor. `None` until admitted.
     pub(crate) owed: watch::Sender<Option<Mark>>,
@@ -157,7 +157,7 @@ impl<M: Machine> Consensus<M> {
         self.0.state.subscribe()
     }
 
-    pub fn standing(&self) -> watch::Receiver<Standing> {
+    pub fn standing(&self) -> watch::Receiver<MemberStanding> {
         self.0.standing.subscribe()
     }
 

@@ -59,7 +59,7 @@ pub(crate) struct Account {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
+pub(crate) enum AdmissionSource {
     Everyone,
     Leader,
     Witnesses,
@@ -68,7 +68,7 @@ pub(crate) enum Source {
 /// Leave to take part.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Admission {
-    pub(crate) source: Source,
+    pub(crate) source: AdmissionSource,
     pub(crate) floor: Mark,
     pub(crate) charter: Charter,
     /// What this member may have witnessed for the others, and forgotten.
@@ -112,15 +112,15 @@ impl Rejoin {
 
     pub(crate) fn poll_admission(&self) -> Option<Admission> {
         let source = if self.unheard().is_empty() {
-            Source::Everyone
+            AdmissionSource::Everyone
         } else if self.forgot_nothing() {
-            Source::Witnesses
+            AdmissionSource::Witnesses
         } else {
-            self.account(self.leader.as_ref()?).map(|_| Source::Leader)?
+            self.account(self.leader.as_ref()?).map(|_| AdmissionSource::Leader)?
         };
         let mut floor = self.own.mark;
         let mut noted = self.own.noted.clone();
-        for (_, account) in self.heard().filter(|_| source != Source::Witnesses) {
+        for (_, account) in self.heard().filter(|_| source != AdmissionSource::Witnesses) {
             floor = floor.join(account.mark);
             for (other, mark) in account.noted.iter().filter(|(other, _)| **other != self.me) {
                 noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
@@ -190,7 +190,7 @@ mod tests {
     #[test]
     fn intact_disk_is_admitted_by_most_replicas_of_every_shard() {
         let admission = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission().unwrap();
-        assert_eq!((admission.source, admission.floor), (Source::Witnesses, mark(1, 9)));
+        assert_eq!((admission.source, admission.floor), (AdmissionSource::Witnesses, mark(1, 9)));
     }
 
     #[test]
@@ -219,7 +219,7 @@ mod tests {
         let mut rejoin = beside_dead_c(wiped(), &[], Mark::default());
         rejoin.handle_account("c".into(), account(mark(5, 2)), false);
         let admission = rejoin.poll_admission().unwrap();
-        assert_eq!((admission.source, admission.floor), (Source::Everyone, mark(5, 3)));
+        assert_eq!((admission.source, admission.floor), (AdmissionSource::Everyone, mark(5, 3)));
     }
 
     #[test]

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use floodwall_consensus::{Leadership, Standing, Stopped, Unavailable};
+use floodwall_consensus::{Leadership, MemberStanding, Stopped, Unavailable};
 use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
@@ -82,7 +82,7 @@ struct Driver {
     downlink: Downlink,
     metrics: Metrics,
     state: watch::Receiver<State>,
-    standing: watch::Receiver<Standing>,
+    standing: watch::Receiver<MemberStanding>,
     leadership: Option<Leadership>,
     /// The one batch of commands on its way through Raft. What comes up meanwhile makes the next.
     committing: JoinSet<Result<Duration, Unavailable>>,

@@ -13,12 +13,12 @@ use crate::plans::Registry;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
     plan: Plan,
-    source: Source,
+    source: PlanSource,
 }
 
 /// A plan's digest, and when its files were written. Files that were written later replaced it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Source {
+pub(crate) struct PlanSource {
     digest: u64,
     written_at: Time,
 }
@@ -26,7 +26,7 @@ pub(crate) struct Source {
 /// The end of a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tail {
-    pub(crate) source: Source,
+    pub(crate) source: PlanSource,
     edits: BTreeMap<NodeName, u64>,
 }
 
@@ -36,7 +36,7 @@ impl Tail {
     }
 }
 
-impl Source {
+impl PlanSource {
     pub(crate) fn reload(&mut self, registry: &mut Registry, draft: Draft, at_start: bool, at: Time) {
         if registry.adopt(draft.plan, draft.source.digest, at_start, at).is_ok() {
             *self = draft.source;

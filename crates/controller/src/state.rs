@@ -61,7 +61,7 @@ pub(crate) struct State {
     pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,
-    released: released::Source,
+    released: released::PlanSource,
 }
 
 /// The state as it is stored. Version 0.3.0 began with `Option<Plans>`, whose two tags are the first two here.
@@ -71,7 +71,7 @@ enum Snapshot {
     ReleasedEmpty(StoredLedger, released::Tail),
     #[serde(skip_serializing)]
     Released(Plans, StoredLedger, released::Tail),
-    Current(Registry, Ledger, Access, released::Source),
+    Current(Registry, Ledger, Access, released::PlanSource),
 }
 
 impl From<Snapshot> for State {

@@ -32,7 +32,7 @@ impl RecentMax {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Tally {
+pub(crate) struct StreamCounts {
     pub(crate) datagrams: f32,
     /// Sequence numbers used.
     pub(crate) numbers: f32,
@@ -44,12 +44,12 @@ pub(crate) struct Pace {
     pub(crate) last_heard: Ms,
     /// A round lasts until the first datagram a second or more after its start.
     round_began: Ms,
-    round: Tally,
+    round: StreamCounts,
     round_pause: Ms,
     pauses: VecDeque<Ms>,
     usual_pause: Ms,
     median_pause: Ms,
-    last_round: Tally,
+    last_round: StreamCounts,
 }
 
 impl Pace {
@@ -58,12 +58,12 @@ impl Pace {
             first_heard: now,
             last_heard: now,
             round_began: now,
-            round: Tally::default(),
+            round: StreamCounts::default(),
             round_pause: 0,
             pauses: VecDeque::new(),
             usual_pause: SECOND,
             median_pause: SECOND,
-            last_round: Tally::default(),
+            last_round: StreamCounts::default(),
         }
     }
 
@@ -80,9 +80,12 @@ impl Pace {
 
     fn end_round(&mut self, now: Ms) {
         let seconds = (now - self.round_began) as f32 / SECOND as f32;
-        let Tally { datagrams, numbers, records } = std::mem::take(&mut self.round);
-        self.last_round =
-            Tally { datagrams: datagrams / seconds, numbers: numbers / seconds, records: records / seconds };
+        let StreamCounts { datagrams, numbers, records } = std::mem::take(&mut self.round);
+        self.last_round = StreamCounts {
+            datagrams: datagrams / seconds,
+            numbers: numbers / seconds,
+            records: records / seconds,
+        };
         self.round_began = now;
         if self.pauses.len() == ROUNDS {
             self.pauses.pop_front();
@@ -96,9 +99,9 @@ impl Pace {
     }
 
     /// What it sends in a second. Datagrams and numbers are at least one, so that they can divide.
-    pub(crate) fn per_second(&self) -> Tally {
+    pub(crate) fn per_second(&self) -> StreamCounts {
         let tally = if self.pauses.is_empty() { self.round } else { self.last_round };
-        Tally { datagrams: tally.datagrams.max(1.0), numbers: tally.numbers.max(1.0), ..tally }
+        StreamCounts { datagrams: tally.datagrams.max(1.0), numbers: tally.numbers.max(1.0), ..tally }
     }
 
     pub(crate) fn usual_pause(&self) -> Ms {

@@ -21,7 +21,7 @@ const THRESHOLDS: [f32; 3] = [22.0, 25.0, 30.0];
 /// A longer jump is a counter that has restarted.
 const LONGEST_JUMP: u32 = 1 << 24;
 
-struct Source {
+struct DataSource {
     last: SampleSource,
     sent: Ms,
     /// `SampleLoss::run` at its last sample.
@@ -38,7 +38,7 @@ struct Source {
 
 #[derive(Default)]
 pub(crate) struct SampleLoss {
-    sources: BTreeMap<u64, Source>,
+    sources: BTreeMap<u64, DataSource>,
     /// Counts the runs of consecutive datagrams. Across a break, the datagrams' own numbers account for any jump.
     run: u32,
     next_datagram: u32,
@@ -73,7 +73,7 @@ impl SampleLoss {
             let source = self
                 .sources
                 .entry(first.id)
-                .or_insert_with(|| Source::new(newest, sent.from, self.run.wrapping_sub(1)));
+                .or_insert_with(|| DataSource::new(newest, sent.from, self.run.wrapping_sub(1)));
             let follows = first.sequence.wrapping_sub(source.last.sequence) <= 1;
             let is_unbroken = source.run == self.run && (follows || !is_shared);
             let skipped =
@@ -100,7 +100,7 @@ impl SampleLoss {
     }
 }
 
-impl Source {
+impl DataSource {
     fn new(last: SampleSource, sent: Ms, run: u32) -> Self {
         Self {
             last,

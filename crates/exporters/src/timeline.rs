@@ -14,14 +14,14 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 /// Datagrams this close behind a delayed one are part of the same backlog.
 const BACKLOG: Ms = 100;
 
-struct Watch {
+struct KnownClock {
     kind: Kind,
     /// It has stamped records.
     stamps: bool,
     clock: Clock,
 }
 
-impl Watch {
+impl KnownClock {
     fn new(kind: Kind, header: &Header, arrived: Ms) -> Self {
         let reading = if kind == Kind::Uptime { header.uptime_ms.map(i64::from) } else { header.unix_ms };
         Self { kind, stamps: false, clock: Clock::new(Stamp(reading.unwrap_or(0)), arrived) }
@@ -44,8 +44,8 @@ impl Watch {
 
 pub(crate) struct Timeline {
     /// The clock that says when a datagram was sent.
-    main: Watch,
-    other: Option<Box<Watch>>,
+    main: KnownClock,
+    other: Option<Box<KnownClock>>,
     /// The other clock stamps records too. If not, it is only shown in health, and its steps are of no account.
     uses_other: bool,
     /// The second in which the other clock was last observed.
@@ -62,12 +62,12 @@ impl Timeline {
     pub(crate) fn new(header: &Header, arrived: Ms) -> Self {
         let has_both = header.uptime_ms.is_some() && header.unix_ms.is_some();
         Self {
-            main: Watch::new(
+            main: KnownClock::new(
                 if header.uptime_ms.is_some() { Kind::Uptime } else { Kind::Wall },
                 header,
                 arrived,
             ),
-            other: has_both.then(|| Box::new(Watch::new(Kind::Wall, header, arrived))),
+            other: has_both.then(|| Box::new(KnownClock::new(Kind::Wall, header, arrived))),
             uses_other: false,
             other_second: 0,
             fine_stamps: false,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_bench::{Fault, FaultKind, LocalCluster, Outage, Recording, Run, Sizes, judge};
+use floodwall_bench::{BenchRun, Fault, FaultKind, LocalCluster, Outage, Recording, Sizes, judge};
 use floodwall_traffic::{FloodSpec, Scenario, World};
 
 use crate::load::{self, Load, Part};
@@ -119,7 +119,7 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     };
     eprintln!("Playing {} floods over {} s.", world.floods().len(), world.scenario().seconds);
     let (start, collectors) = (args.part.start(), args.part.collectors());
-    let run = Run {
+    let run = BenchRun {
         api: &api,
         world: &world,
         start,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use floodwall_api::advice;
 use floodwall_api::routes::cluster::Exporters;
-use floodwall_config::{Config, LimitTable, Node, Source, ignored_columns, parse_customers};
+use floodwall_config::{Config, LimitTable, Node, SourceFile, ignored_columns, parse_customers};
 use floodwall_model::{Customers, Role, Row};
 use serde_json::json;
 
@@ -31,7 +31,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let mut sampling_rate = args.sampling_rate.map(u32::from);
     let (source, customers, mut warnings) = if args.path.is_file() {
-        let source = Source::read(&args.path)?;
+        let source = SourceFile::read(&args.path)?;
         let customers = parse_customers(&source, &LimitTable::default())?;
         let warnings = Vec::from_iter(advice::unchosen(customers.rows()));
         (source, customers, warnings)
@@ -63,12 +63,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
     report(&args, &warnings, customers.rows())
 }
 
-fn unread_columns(customers: &Source) -> Result<impl Iterator<Item = String> + use<>> {
+fn unread_columns(customers: &SourceFile) -> Result<impl Iterator<Item = String> + use<>> {
     Ok(ignored_columns(customers)?.into_iter().map(|heading| format!("the column {heading:?} is not read")))
 }
 
 /// For the commands that put a customer file to use, since a setting under a heading of its own would do nothing.
-pub(crate) fn warn_of_unread_columns(customers: &Source) -> Result<()> {
+pub(crate) fn warn_of_unread_columns(customers: &SourceFile) -> Result<()> {
     unread_columns(customers)?.for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::value_parser;
-use floodwall_config::{Config, Sizes, Source, place};
+use floodwall_config::{Config, Sizes, SourceFile, place};
 
 use crate::check;
 
@@ -38,10 +38,10 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let Args { controllers, collectors, enforcers, shards, .. } = args;
     let layout = match &args.inventory {
-        Some(inventory) => place(&Source::read(inventory)?, controllers, shards)?,
+        Some(inventory) => place(&SourceFile::read(inventory)?, controllers, shards)?,
         None => Sizes { controllers, shards: shards.unwrap_or(1), collectors, enforcers }.on_loopback(),
     };
-    let customers = Source::read(&args.customers)?;
+    let customers = SourceFile::read(&args.customers)?;
     let config = Config::create(&args.dir, &customers, &layout, args.base_port)?;
     println!("Wrote {} with {} nodes.", config.source().path.display(), layout.nodes.len());
     if let Some(bundles) = config.refresh_bundles()? {

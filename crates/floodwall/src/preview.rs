@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use floodwall_api::routes::limits::preview::{Findings, Preview, Proposed};
-use floodwall_config::{Config, Source};
+use floodwall_config::{Config, SourceFile};
 use floodwall_model::{Level, Time};
 use ureq::http::Method;
 
@@ -26,7 +26,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.cluster.dir)?;
-    let customers = Source::read(&args.customers.unwrap_or(config.customers_path()))?;
+    let customers = SourceFile::read(&args.customers.unwrap_or(config.customers_path()))?;
     config.plan_with(&customers)?;
     let files = Proposed { config: Some(config.source().text.clone()), customers: Some(customers.text) };
     let route = args.period.route("preview", &args.cluster);

@@ -59,12 +59,12 @@ pub(crate) struct Session {
     /// The value of `Sessions::datagrams` when it was last heard.
     heard: u64,
     #[serde(skip)]
-    run: Run,
+    run: CurrentRun,
 }
 
 /// What is known of a session only since the decoder was made or loaded.
 #[derive(Debug, Default)]
-struct Run {
+struct CurrentRun {
     is_live: bool,
     /// Another session has taken its place.
     is_replaced: bool,

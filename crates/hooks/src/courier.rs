@@ -22,12 +22,12 @@ pub(crate) struct Courier {
     receiver: Receiver,
     metrics: Metrics,
     sender: Arc<Sender>,
-    place: Mutex<Place>,
+    place: Mutex<Position>,
 }
 
 /// How far this process has got, committed or not.
 #[derive(Default)]
-struct Place {
+struct Position {
     /// The last event that it has taken from the ledger.
     read: u64,
     /// Those that it has taken and not delivered, by sequence.
@@ -74,14 +74,14 @@ impl Courier {
     }
 
     /// Its place, less what another leader has delivered.
-    fn place(&self, ledger: &Ledger) -> MutexGuard<'_, Place> {
+    fn place(&self, ledger: &Ledger) -> MutexGuard<'_, Position> {
         let (mut place, committed) = (self.lock(), ledger.progress().of(&self.name));
         place.read = place.read.max(committed);
         place.waiting = place.waiting.split_off(&(committed + 1));
         place
     }
 
-    fn lock(&self) -> MutexGuard<'_, Place> {
+    fn lock(&self) -> MutexGuard<'_, Position> {
         self.place.lock().expect("a panic ends the process")
     }
 

@@ -18,7 +18,7 @@ mod view;
 
 pub use period::Period;
 pub use reader::Reader;
-pub use replicas::{Aggregators, Approach, Merit, Origin, Replicas};
+pub use replicas::{Aggregators, AnswerOrigin, Approach, Merit, Replicas};
 pub use view::View;
 
 /// Why there is no answer.

@@ -59,7 +59,7 @@ pub enum Approach {
 
 /// Where an answer came from.
 #[derive(Clone, Debug)]
-pub struct Origin {
+pub struct AnswerOrigin {
     pub replica: NodeName,
     /// A majority had replied when the answer was chosen.
     pub has_majority: bool,
@@ -89,7 +89,7 @@ impl<A: Aggregators> Replicas<A> {
         request: &Request,
         approach: Approach,
         judge: impl Fn(Reply) -> Option<(Merit, T)>,
-    ) -> Result<Option<(T, Origin)>, Error> {
+    ) -> Result<Option<(T, AnswerOrigin)>, Error> {
         let heard = self.hear(shard, request, approach, judge).await?;
         heard.conclude().map_err(|why| Error::Unavailable(format!("shard {shard} cannot answer ({why})")))
     }
@@ -236,10 +236,12 @@ impl<T> Heard<T> {
         self.has_backed_answer() || self.is_gone()
     }
 
-    fn conclude(self) -> Result<Option<(T, Origin)>, String> {
+    fn conclude(self) -> Result<Option<(T, AnswerOrigin)>, String> {
         let has_majority = self.has_majority();
         if self.has_backed_answer() {
-            Ok(self.best.map(|(_, Reverse(replica), answer)| (answer, Origin { replica, has_majority })))
+            Ok(self
+                .best
+                .map(|(_, Reverse(replica), answer)| (answer, AnswerOrigin { replica, has_majority })))
         } else if self.is_gone() {
             Ok(None)
         } else {

@@ -20,7 +20,7 @@ use std::time::Duration;
 use floodwall_model::{Epoch, Missing, NodeName, ShardId};
 use floodwall_wire::query::{Backing, Reply, Request, Saving, Standing, Status};
 
-use crate::{Aggregators, Approach, Error, Merit, Origin, Period, Replicas};
+use crate::{Aggregators, AnswerOrigin, Approach, Error, Merit, Period, Replicas};
 
 /// With a replica away, a minute's standing is in doubt between the two votes and the word that it is saved.
 const SAVING_LOOKS: u32 = 4;
@@ -56,7 +56,7 @@ impl<A: Aggregators> Replicas<A> {
         &self,
         shard: ShardId,
         epoch: Epoch,
-    ) -> Result<Option<(Standing, Origin)>, Error> {
+    ) -> Result<Option<(Standing, AnswerOrigin)>, Error> {
         let lesser = self.lesser_merit(Period::Window(epoch));
         let judge = |reply| {
             let word = Word::of(reply)?;
@@ -117,7 +117,7 @@ impl<A: Aggregators> Replicas<A> {
     }
 
     /// Tells the replicas that a window is replicated, and returns once two know.
-    async fn write_back(&self, shard: ShardId, epoch: Epoch) -> Result<Option<(Word, Origin)>, Error> {
+    async fn write_back(&self, shard: ShardId, epoch: Epoch) -> Result<Option<(Word, AnswerOrigin)>, Error> {
         let judge = |reply| {
             let word = Word::of(reply).filter(|word| word.backing >= Backing::Replicated)?;
             Some((

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_config::{LimitTable, Source, parse_customers};
+use floodwall_config::{LimitTable, SourceFile, parse_customers};
 use floodwall_model::{Class, Count, Epoch, Member, Missing, MissingKind, Plan, Plans, Policy, Role, Time};
 use floodwall_sketch::{Breakdown, By, Cell, Line, Question, Scope, Summary};
 use floodwall_wire::query::{Backing, Part, Reply, Request, Saving, Standing, Status};
@@ -59,7 +59,7 @@ impl Aggregators for Script {
             key_generation: 0,
         };
         let text = "customer,prefix\nc0,10.0.0.0/24\nc1,10.0.1.0/24\nidle,10.0.0.128/28".into();
-        let customers = Source { path: "customers.csv".into(), text };
+        let customers = SourceFile { path: "customers.csv".into(), text };
         Some(Plans::new(Arc::new(Plan {
             version: 1,
             from: 0,

@@ -25,7 +25,7 @@ use crate::exposure::Exposure;
 use crate::flood::{self, Flood};
 use crate::orphans::Hearing;
 use crate::pending::Pending;
-use crate::quiet::{REVISABLE_SECONDS, Source, Tally};
+use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally};
 use crate::silence::Listener;
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
@@ -62,7 +62,7 @@ pub struct Context<'a> {
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
-    pub(crate) watches: BTreeMap<IpNet, Watch>,
+    pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) edges: Edges,
     pub(crate) hearings: BTreeMap<IpNet, Hearing>,
@@ -78,7 +78,7 @@ pub struct Decider {
 }
 
 #[derive(Debug)]
-pub(crate) struct Watch {
+pub(crate) struct RuleTracker {
     id: RuleId,
     /// When this controller learned of the rule, or true time last stepped.
     pub(crate) known_since: Time,
@@ -94,7 +94,7 @@ pub(crate) struct Watch {
     last_crossing: Option<Crossing>,
 }
 
-impl Watch {
+impl RuleTracker {
     pub(crate) fn is_inherited(&self, listening_since: Epoch) -> bool {
         self.known_since.epoch() <= listening_since + 1
     }
@@ -114,7 +114,7 @@ impl Decider {
                 crossings.into_iter().for_each(|crossing| self.handle_crossing(crossing, context));
             }
             Evidence::Readings { epoch, missing, readings } if epoch <= context.now.epoch() => {
-                let source = Source { replica, epoch, missing: missing.into() };
+                let source = ReadingSource { replica, epoch, missing: missing.into() };
                 readings.into_iter().for_each(|reading| self.handle_reading(&source, reading, context));
             }
             Evidence::Readings { .. } => {}
@@ -314,7 +314,7 @@ impl Decider {
         is_due
     }
 
-    fn handle_reading(&mut self, source: &Source<'_>, reading: Reading, context: Context<'_>) {
+    fn handle_reading(&mut self, source: &ReadingSource<'_>, reading: Reading, context: Context<'_>) {
         let Some(rule) = context.ledger.rule(reading.target) else { return };
         let watch = self.watch(rule, context);
         watch.tally.handle_reading(source, &reading, rule, context.plan);
@@ -327,11 +327,11 @@ impl Decider {
         }
     }
 
-    fn watch(&mut self, rule: &Rule, context: Context<'_>) -> &mut Watch {
+    fn watch(&mut self, rule: &Rule, context: Context<'_>) -> &mut RuleTracker {
         let new = || {
             let mut tally = Tally::default();
             tally.start_over(context.now.epoch());
-            Watch {
+            RuleTracker {
                 id: rule.id().clone(),
                 known_since: context.now,
                 lost_touch: None,
@@ -350,7 +350,7 @@ impl Decider {
         watch
     }
 
-    pub(crate) fn watch_of(&self, rule: &Rule) -> Option<&Watch> {
+    pub(crate) fn watch_of(&self, rule: &Rule) -> Option<&RuleTracker> {
         self.watches.get(&rule.target()).filter(|watch| watch.id == *rule.id())
     }
 
@@ -412,7 +412,10 @@ impl Decider {
 }
 
 /// Moves on to a target's watch. Reports are sorted by target, so one pass finds all of theirs.
-fn seek<'a>(watches: &mut Peekable<IterMut<'a, IpNet, Watch>>, target: IpNet) -> Option<&'a mut Watch> {
+fn seek<'a>(
+    watches: &mut Peekable<IterMut<'a, IpNet, RuleTracker>>,
+    target: IpNet,
+) -> Option<&'a mut RuleTracker> {
     while watches.next_if(|(other, _)| **other < target).is_some() {}
     watches.next_if(|(other, _)| **other == target).map(|(_, watch)| watch)
 }

@@ -41,7 +41,7 @@ pub(crate) fn nearest(steps: Escalation, step: Mitigation) -> Mitigation {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Second {
+struct SizedSecond {
     /// The most traffic that a replica saw and the rule matches.
     seen: Volume,
     /// The least that a replica allows for its missing records.
@@ -50,7 +50,7 @@ struct Second {
 
 /// What the replicas have read of one rule's flood lately.
 #[derive(Debug, Default)]
-pub(crate) struct Sizes(BTreeMap<Epoch, Second>);
+pub(crate) struct Sizes(BTreeMap<Epoch, SizedSecond>);
 
 impl Sizes {
     pub(crate) fn handle_reading(&mut self, epoch: Epoch, reading: &Reading, rule: &Rule) {
@@ -95,7 +95,7 @@ impl Sizes {
         }
         let mut most = (due.end..now).map(size).fold(Volume::ZERO, |a, b| a.zip(b, u64::max));
         for (epoch, unheard) in due.clone().zip(listener.unheard(due, tally)) {
-            let Second { seen, allowance } = *self.0.get(&epoch)?;
+            let SizedSecond { seen, allowance } = *self.0.get(&epoch)?;
             let dropped = tally.drops_in(epoch) + unheard.unwrap_or_default();
             most = most.zip((seen + allowance?).zip(dropped, u64::max), u64::max);
         }

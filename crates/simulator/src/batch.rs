@@ -11,15 +11,15 @@ use crate::{Counters, Outcome, Violation, run};
 const SHOWN: usize = 3;
 
 #[derive(Debug, Default)]
-pub struct Batch {
+pub struct SeedBatch {
     pub seeds: u64,
     pub failures: BTreeMap<u64, Vec<Violation>>,
     pub counters: Counters,
 }
 
 /// Runs every seed of a range. A panic fails its seed. Failures go to standard error as they are found.
-pub fn run_many(seeds: Range<u64>, threads: usize) -> Batch {
-    let (seeds, batch) = (Mutex::new(seeds), Mutex::new(Batch::default()));
+pub fn run_many(seeds: Range<u64>, threads: usize) -> SeedBatch {
+    let (seeds, batch) = (Mutex::new(seeds), Mutex::new(SeedBatch::default()));
     let next = || seeds.lock().unwrap().next();
     thread::scope(|scope| {
         for _ in 0..threads {
@@ -40,7 +40,7 @@ pub fn run_many(seeds: Range<u64>, threads: usize) -> Batch {
     batch.into_inner().unwrap()
 }
 
-impl Batch {
+impl SeedBatch {
     fn add(&mut self, seed: u64, outcome: Outcome) {
         self.seeds += 1;
         for (name, count) in outcome.counters {
@@ -52,7 +52,7 @@ impl Batch {
     }
 }
 
-impl fmt::Display for Batch {
+impl fmt::Display for SeedBatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.counters.iter().try_for_each(|(name, count)| writeln!(f, "{count:>10}  {name}"))?;
         for (seed, violations) in &self.failures {

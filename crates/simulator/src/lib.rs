@@ -26,7 +26,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-pub use self::batch::{Batch, run_many};
+pub use self::batch::{SeedBatch, run_many};
 pub use self::check::{Counters, Violation};
 use self::clients::Clients;
 use self::cluster::Cluster;

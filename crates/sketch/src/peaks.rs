@@ -21,12 +21,12 @@ pub struct Peak {
 pub struct Peaks {
     plan: Arc<Plan>,
     windows: u32,
-    rows: HashMap<RowId, Tally, RandomState>,
+    rows: HashMap<RowId, RowPeak, RandomState>,
 }
 
 /// A row's peak, and its sums so far in the window and the subnet that it was last seen in.
 #[derive(Clone, Default)]
-struct Tally {
+struct RowPeak {
     peak: Peak,
     window: u32,
     subnet: u64,
@@ -57,7 +57,7 @@ impl Peaks {
     }
 }
 
-impl Tally {
+impl RowPeak {
     fn add(&mut self, window: u32, entry @ &Entry { target, floor, sum, .. }: &Entry) {
         let subnet = subnet_key(target.addr());
         if (self.window, self.subnet) != (window, subnet) {

@@ -36,8 +36,8 @@ const AHEAD: Epoch = 16;
 pub struct Sketcher {
     plans: Plans,
     /// The second of the last sample, which is nearly always that of the next. It is not among `seconds`.
-    current: (Epoch, Second),
-    seconds: BTreeMap<Epoch, Second>,
+    current: (Epoch, OpenSecond),
+    seconds: BTreeMap<Epoch, OpenSecond>,
     pieces: usize,
     shown: Flows,
     earlier: Flows,
@@ -53,7 +53,7 @@ pub struct Sketcher {
 }
 
 #[derive(Default)]
-struct Second {
+struct OpenSecond {
     log: Log,
     /// The round in which its first piece came.
     since: u64,
@@ -63,7 +63,7 @@ impl Sketcher {
     pub fn new(plans: Plans) -> Self {
         Self {
             plans,
-            current: (Epoch::MIN, Second::default()),
+            current: (Epoch::MIN, OpenSecond::default()),
             seconds: BTreeMap::new(),
             pieces: 0,
             shown: Flows::default(),
@@ -109,7 +109,7 @@ impl Sketcher {
         let next = self.seconds.remove(&epoch).unwrap_or_else(|| {
             // The present second is the one that will be large.
             let log = if epoch > self.ended { std::mem::take(&mut self.spare) } else { Log::default() };
-            Second { log, since: self.round }
+            OpenSecond { log, since: self.round }
         });
         let (was, second) = std::mem::replace(&mut self.current, (epoch, next));
         if second.log.len() > 0 {
@@ -182,7 +182,7 @@ impl Sketcher {
             true => [closed.max(ended.saturating_sub(FLOW_WAIT)), closed],
         };
         self.take_flows(flows_through);
-        let is_due = |(epoch, second): &(&Epoch, &Second)| {
+        let is_due = |(epoch, second): &(&Epoch, &OpenSecond)| {
             let is_ripe =
                 **epoch > before || second.log.len() <= FEW_PIECES || second.since + LATE_WAIT <= self.round;
             let is_ahead = **epoch > ended && second.since + LATE_WAIT > self.round;
@@ -221,7 +221,7 @@ impl Sketcher {
             std::mem::swap(&mut runs[0], &mut second.log);
             self.pieces += second.log.len();
             // Flows take no more of this second, so its log need not wait for them.
-            self.seconds.extend((second.log.len() > 0).then_some((epoch, Second { since: 0, ..second })));
+            self.seconds.extend((second.log.len() > 0).then_some((epoch, OpenSecond { since: 0, ..second })));
             for (power, log) in runs.iter_mut().enumerate().filter(|(_, log)| log.len() > 0) {
                 self.sketch_run(epoch..epoch + (1 << power), log);
             }
@@ -240,7 +240,7 @@ impl Sketcher {
 
     /// A sketch that may be followed by others leaves them half of the allowance, as they will be small.
     fn sketch_second(&mut self, epoch: Epoch, is_last: bool) {
-        let Some(Second { mut log, .. }) = self.seconds.remove(&epoch) else { return };
+        let Some(OpenSecond { mut log, .. }) = self.seconds.remove(&epoch) else { return };
         let spend: fn(u64) -> u64 = if is_last { |all| all } else { |all| all / 2 };
         let (unspent, plan) = (self.unspent.entry(epoch).or_default(), self.plans.at(epoch));
         *unspent =

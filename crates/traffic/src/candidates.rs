@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 
 use crate::flood::Flood;
-use crate::sample::Origin;
+use crate::sample::SampleOrigin;
 
 /// The search for an origin starts from a table that is indexed by this many of its random bits.
 const GUIDE_BITS: u32 = 11;
@@ -12,7 +12,7 @@ const GUIDE_BITS: u32 = 11;
 /// Routers that carry the same floods share one, so that it stays in the processor's caches.
 pub(crate) struct Candidates {
     /// Each with the least random bits that select a later one.
-    origins: Vec<(u64, Origin)>,
+    origins: Vec<(u64, SampleOrigin)>,
     guide: Vec<u32>,
     /// What they have together on the wire at one router, in packets a second.
     pub(crate) pps: f64,
@@ -26,7 +26,8 @@ impl Candidates {
                 && flood.start_ms < (second + 1) * 1000
                 && second * 1000 < flood.start_ms + flood.duration_ms;
             let times_limit = if is_due { flood.times_limit } else { 0.0 };
-            for (origin, times) in [(Origin::Flood(number), times_limit), (Origin::Victim(number), flood.own)]
+            for (origin, times) in
+                [(SampleOrigin::Flood(number), times_limit), (SampleOrigin::Victim(number), flood.own)]
             {
                 if times > 0.0 {
                     pps += times * flood.limit_pps as f64 / flood.routers.len() as f64;
@@ -44,7 +45,7 @@ impl Candidates {
 
     /// The origin that 32 random bits select, each in proportion to its rate.
     #[inline]
-    pub(crate) fn pick(&self, bits: u32) -> Origin {
+    pub(crate) fn pick(&self, bits: u32) -> SampleOrigin {
         let from = &self.origins[self.guide[(bits >> (32 - GUIDE_BITS)) as usize] as usize..];
         from.iter().find(|(end, _)| u64::from(bits) < *end).expect("the last ends with the bits").1
     }

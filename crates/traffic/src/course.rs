@@ -4,7 +4,7 @@ use floodwall_model::Time;
 use floodwall_model::chance::{Samples, spans_ms};
 use serde::{Deserialize, Serialize};
 
-use crate::sample::{Origin, Sample};
+use crate::sample::{Sample, SampleOrigin};
 
 /// Records to a flood's target that left one router together, with the same flow times.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ impl Sums {
 impl Course {
     pub(crate) fn note(&mut self, sample: &Sample, sampling: u32, sent_at: Time) {
         let Sample { origin, packets: samples, start, end, .. } = *sample;
-        if matches!(origin, Origin::Flood(_)) {
+        if matches!(origin, SampleOrigin::Flood(_)) {
             self.onset.get_or_insert(sent_at);
         }
         match self.departures.last_mut() {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::World;
 use crate::packet::{Packet, ordinary_share};
 use crate::random::Dice;
-use crate::sample::{Origin, Sample};
+use crate::sample::{Sample, SampleOrigin};
 use crate::scenario::{Pacing, Shape};
 
 /// A randomly sampled flood is followed until it has had this many limits' worth of packets...
@@ -168,7 +168,7 @@ impl Flood {
 
 /// Consecutive records of one evenly paced flood from one router, with the same flow times.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Run {
+pub(crate) struct FloodRun {
     pub(crate) flood: u32,
     pub(crate) router: u32,
     pub(crate) first: u64,
@@ -177,7 +177,7 @@ pub(crate) struct Run {
     pub(crate) end: Time,
 }
 
-impl Run {
+impl FloodRun {
     /// The number, in the flood, of its record at this position.
     pub(crate) fn number_at(&self, world: &World, position: u32) -> u64 {
         self.first + u64::from(position) * world.floods()[self.flood as usize].routers.len() as u64
@@ -186,7 +186,7 @@ impl Run {
     pub(crate) fn samples(self, world: &World) -> impl Iterator<Item = Sample> {
         let flood = &world.floods()[self.flood as usize];
         (0..self.len).map(move |position| Sample {
-            origin: Origin::Flood(self.flood),
+            origin: SampleOrigin::Flood(self.flood),
             packet: flood.paced_packet(self.number_at(world, position)),
             packets: flood.samples_per_record(),
             start: self.start,

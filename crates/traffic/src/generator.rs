@@ -7,7 +7,7 @@ use std::sync::Arc;
 use floodwall_model::{Time, Volume};
 use ipnet::IpNet;
 
-use crate::flood::Run;
+use crate::flood::FloodRun;
 use crate::router::{Batch, Ledger, Router};
 use crate::truth::Truth;
 use crate::{Blocks, World};
@@ -156,7 +156,7 @@ impl Generator {
                     let len = (due.end - first).div_ceil(flood.routers.len() as u64) as u32;
                     self.routers[position].cache(
                         &self.world,
-                        Run { flood: *number as u32, router, first, len, start, end },
+                        FloodRun { flood: *number as u32, router, first, len, start, end },
                         now,
                     );
                 }

@@ -34,5 +34,5 @@ pub use scenario::{
     VectorUse,
 };
 pub use sender::{Pace, Sender, wall_clock};
-pub use truth::{Bounds, Tally, Truth};
+pub use truth::{Bounds, Truth, WindowTruth};
 pub use world::World;

@@ -6,9 +6,9 @@ use std::ops::Range;
 use floodwall_model::{Time, Volume};
 
 use crate::export::{Boot, Encoder, Record, encoder};
-use crate::flood::Run;
+use crate::flood::FloodRun;
 use crate::random::Dice;
-use crate::sample::{Origin, Sample};
+use crate::sample::{Sample, SampleOrigin};
 use crate::sampler::{SLOT_MS, Sampler};
 use crate::scenario::{Format, RouterSpec};
 use crate::truth::{Played, Truth};
@@ -107,11 +107,11 @@ impl Outlet {
         while !self.encoder.try_add(&record) {
             self.flush(tick);
         }
-        let may_wait = sample.origin == Origin::Background && profile.format != Format::Sflow;
+        let may_wait = sample.origin == SampleOrigin::Background && profile.format != Format::Sflow;
         let deadline = tick.now.plus_ms(if may_wait { FILL_WAIT_MS } else { 0 });
         self.flush_at = Some(self.flush_at.map_or(deadline, |at| at.min(deadline)));
         tick.ledger.truth.exported += count;
-        if let Origin::Flood(number) | Origin::Victim(number) = sample.origin {
+        if let SampleOrigin::Flood(number) | SampleOrigin::Victim(number) = sample.origin {
             let age_ms = sample.end.ms_since(self.start) - tick.world.floods()[number as usize].start_ms;
             if (-OWN_FOLLOWED_MS..=tick.world.followed_ms[number as usize]).contains(&age_ms) {
                 tick.ledger.truth.courses.entry(number).or_default().note(sample, profile.sampling, tick.now);
@@ -133,7 +133,7 @@ pub(crate) struct Router {
     sampler: Sampler,
     outlet: Outlet,
     /// Evenly paced records not yet exported, with when they entered. It holds at most the lag and one stall.
-    cache: VecDeque<(Time, Run)>,
+    cache: VecDeque<(Time, FloodRun)>,
     /// The slots exported since the truth was last taken. The next slot to export is their end.
     played: Played,
     /// Records that entered up to this moment have been exported.
@@ -161,9 +161,9 @@ impl Router {
     }
 
     /// Puts records in the cache. An sFlow agent has no flow times, so its samples are as of `now`.
-    pub(crate) fn cache(&mut self, world: &World, run: Run, now: Time) {
+    pub(crate) fn cache(&mut self, world: &World, run: FloodRun, now: Time) {
         let is_sflow = world.routers[self.id as usize].format == Format::Sflow;
-        self.cache.push_back((now, if is_sflow { Run { start: now, end: now, ..run } } else { run }));
+        self.cache.push_back((now, if is_sflow { FloodRun { start: now, end: now, ..run } } else { run }));
     }
 
     /// Adds to `batch` the datagrams that leave at `now`.
@@ -230,14 +230,14 @@ impl Router {
         }
     }
 
-    fn export_run(&mut self, run: Run, tick: &mut Tick<'_>) {
-        let mut passed = Run { len: 0, ..run };
+    fn export_run(&mut self, run: FloodRun, tick: &mut Tick<'_>) {
+        let mut passed = FloodRun { len: 0, ..run };
         for (sample, position) in run.samples(tick.world).zip(0..) {
             if self.outlet.pass(&sample, tick) {
                 passed.len += 1;
             } else {
                 tick.ledger.truth.runs.extend((passed.len > 0).then_some(passed));
-                passed = Run { first: run.number_at(tick.world, position + 1), len: 0, ..run };
+                passed = FloodRun { first: run.number_at(tick.world, position + 1), len: 0, ..run };
             }
         }
         tick.ledger.truth.runs.extend((passed.len > 0).then_some(passed));

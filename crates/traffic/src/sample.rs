@@ -6,7 +6,7 @@ use crate::packet::Packet;
 
 /// Whose traffic a record is. Floods are numbered by their position in the world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
+pub(crate) enum SampleOrigin {
     Background,
     Flood(u32),
     /// The ordinary traffic of this flood's target.
@@ -16,7 +16,7 @@ pub(crate) enum Origin {
 /// A flow record, or an sFlow sample, in true time.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
-    pub(crate) origin: Origin,
+    pub(crate) origin: SampleOrigin,
     pub(crate) packet: Packet,
     /// The sampled packets that it holds.
     pub(crate) packets: u32,

@@ -14,7 +14,7 @@ use rand_distr::{Distribution, Poisson};
 use crate::World;
 use crate::candidates::Candidates;
 use crate::packet::Packet;
-use crate::sample::{Origin, Sample};
+use crate::sample::{Sample, SampleOrigin};
 use crate::scenario::Format;
 
 /// A record this near a window's edge may count next door.
@@ -24,14 +24,14 @@ pub(crate) const EDGE_MS: i64 = 50;
 pub(crate) const SLOT_MS: i64 = 4;
 
 /// What a router may sample in one second of the scenario.
-struct Second {
+struct PlannedSecond {
     number: i64,
     candidates: Arc<Candidates>,
     /// How many samples the candidates have in a slot together. `None` if there are none.
     count: Option<Poisson<f64>>,
 }
 
-impl Second {
+impl PlannedSecond {
     fn of(world: &World, router: u32, number: i64) -> Self {
         let candidates = world.candidates.get(world.floods(), (router, world.routers.len()), number);
         let samples_a_pps = SLOT_MS as f64 / 1000.0 / f64::from(world.sampling_of(router));
@@ -42,7 +42,7 @@ impl Second {
 pub(crate) struct Sampler {
     router: u32,
     start: Time,
-    second: Option<Second>,
+    second: Option<PlannedSecond>,
     hosts: Vec<IpAddr>,
 }
 
@@ -68,7 +68,8 @@ impl Sampler {
         self.hosts.extend((0..background).map(|n| world.draw_host(profile, host_dice.bits(n))));
 
         self.second.take_if(|second| second.number != elapsed_ms / 1000);
-        let second = self.second.get_or_insert_with(|| Second::of(world, self.router, elapsed_ms / 1000));
+        let second =
+            self.second.get_or_insert_with(|| PlannedSecond::of(world, self.router, elapsed_ms / 1000));
         let mut rng = SmallRng::seed_from_u64(dice.bits(0));
         let all = background + second.count.map_or(0, |count| count.sample(&mut rng) as u64);
         let has_flows = profile.format != Format::Sflow;
@@ -83,10 +84,10 @@ impl Sampler {
             let (origin, packet, packets, end) = if let Some(host) = self.hosts.pop_if(|_| is_background) {
                 let has_several = extra_packets > 0 && (shape >> 32) & 3 == 0;
                 let packets = if has_several { 2 + scaled((shape >> 48) as u16, extra_packets) } else { 1 };
-                (Origin::Background, Packet::ordinary(host, noise), packets, background_end)
+                (SampleOrigin::Background, Packet::ordinary(host, noise), packets, background_end)
             } else {
                 match second.candidates.pick(choice as u32) {
-                    origin @ Origin::Flood(number) => {
+                    origin @ SampleOrigin::Flood(number) => {
                         let flood = &world.floods()[number as usize];
                         // A flow that began before the flood has only its later part, which may hold no sample.
                         let age_ms = elapsed_ms - flood.start_ms;
@@ -98,10 +99,10 @@ impl Sampler {
                         }
                         continue;
                     }
-                    origin @ Origin::Victim(number) => {
+                    origin @ SampleOrigin::Victim(number) => {
                         (origin, world.floods()[number as usize].ordinary_packet(noise), 1, now)
                     }
-                    Origin::Background => unreachable!("the background is no candidate"),
+                    SampleOrigin::Background => unreachable!("the background is no candidate"),
                 }
             };
             each(&Sample { origin, packet, packets, start: end.plus_ms(-i64::from(length_ms)), end });

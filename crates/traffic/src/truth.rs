@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::World;
 use crate::course::Course;
-use crate::flood::Run;
+use crate::flood::FloodRun;
 use crate::sample::Sample;
 use crate::sampler::{EDGE_MS, SLOT_MS, Sampler};
 
@@ -67,7 +67,7 @@ fn windows_of(start: Time, end: Time) -> (Epoch, Epoch) {
 
 /// One window's truth, address by address.
 #[derive(Debug, Default)]
-pub struct Tally {
+pub struct WindowTruth {
     pub hosts: HashMap<IpAddr, Bounds, FixedState>,
     pub protocols: BTreeMap<Protocol, Bounds>,
 }
@@ -86,7 +86,7 @@ pub(crate) struct Played {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Truth {
     pub(crate) played: Vec<Played>,
-    pub(crate) runs: Vec<Run>,
+    pub(crate) runs: Vec<FloodRun>,
     pub(crate) exported: Count,
     pub(crate) courses: BTreeMap<u32, Course>,
 }
@@ -135,8 +135,8 @@ impl Truth {
     }
 
     /// Replays a window's records, or only those of one protocol.
-    pub fn tally(&self, world: &World, epoch: Epoch, only: Option<Protocol>) -> Tally {
-        let mut tally = Tally::default();
+    pub fn tally(&self, world: &World, epoch: Epoch, only: Option<Protocol>) -> WindowTruth {
+        let mut tally = WindowTruth::default();
         let mut protocols = [Bounds::default(); Protocol::ALL.len()];
         // The end of a background flow may lie up to two margins before its slot.
         let reach_ms = 3 * EDGE_MS + SLOT_MS + i64::from(world.scenario().routers.flow_ms);
@@ -160,7 +160,7 @@ impl Truth {
 fn replay<'a>(
     world: &World,
     played: impl Iterator<Item = &'a Played>,
-    runs: impl Iterator<Item = &'a Run>,
+    runs: impl Iterator<Item = &'a FloodRun>,
     during: Range<Time>,
     mut each: impl FnMut(&Sample, Count),
 ) {

@@ -96,12 +96,12 @@ pub struct FloodShares {
     pub witnessed: bool,
     /// How much of a second's traffic has been arriving after that second's first reading.
     pub late: Option<Volume>,
-    pub collectors: Vec<(NodeName, Share)>,
+    pub collectors: Vec<(NodeName, CollectorShare)>,
 }
 
 /// The most that one collector, and each of its exporters, has carried of a flood in one second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
+pub struct CollectorShare {
     pub peak: Volume,
     /// What it carried to the target in a second before the flood.
     pub usual: Volume,

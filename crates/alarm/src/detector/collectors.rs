@@ -28,7 +28,7 @@ const UNHURRIED_MS: i64 = 1000;
 const USUAL_BACKFILL: Time = Time(i64::MAX);
 
 #[derive(Default)]
-struct Stream {
+struct AlarmStream {
     sequence: Option<u32>,
     read_at: Time,
     heard_at: Time,
@@ -49,7 +49,7 @@ fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
 }
 
 pub(super) struct Collectors {
-    streams: Vec<Stream>,
+    streams: Vec<AlarmStream>,
     /// The start of slice zero.
     pub(super) origin: Time,
     /// Since this time of reading, no collector's alarms have begun or had a break.
@@ -71,7 +71,7 @@ impl Collectors {
         now: Time,
     ) {
         if self.streams.len() <= id.into() {
-            self.streams.resize_with(usize::from(id) + 1, Stream::default);
+            self.streams.resize_with(usize::from(id) + 1, AlarmStream::default);
         }
         let stream = &mut self.streams[usize::from(id)];
         let has_break = stream.sequence.replace(alarm.sequence) != Some(alarm.sequence.wrapping_sub(1));

@@ -11,7 +11,7 @@ use super::address::Address;
 use super::filter::Filter;
 use super::outgoing::Outgoing;
 use super::recent::{Recent, Tick};
-use super::record::{Origin, Record};
+use super::record::{DatagramOrigin, Record};
 use super::routes::Route;
 use super::signs::Traffic;
 use super::sums::Sums;
@@ -48,7 +48,7 @@ impl<A: Address> Family<A> {
 
     /// Returns whether it is time to sift.
     #[inline(always)]
-    pub(super) fn stage(&mut self, record: Record<A>, origin: &Origin) -> bool {
+    pub(super) fn stage(&mut self, record: Record<A>, origin: &DatagramOrigin) -> bool {
         self.staged.push((record, Traffic::of(&record, origin)));
         self.staged.len() >= BATCH
     }
@@ -112,9 +112,9 @@ impl<A: Address> Family<A> {
         for ((usual_ms, _), (prefixes, since)) in kinds {
             let usual = Duration::from_millis(usual_ms as u64);
             let reaches = |then: &Tick| tick.running - then.running < usual || then.read_at >= since;
-            let add = |record: &Record<A>, origin: Origin| {
+            let add = |record: &Record<A>, origin: DatagramOrigin| {
                 if let Ok(age) = (slice_of(tick.read_at) - origin.arrived).try_into() {
-                    self.backfills.add(record, out.run(Origin { arrived: 0, ..origin }, true), age);
+                    self.backfills.add(record, out.run(DatagramOrigin { arrived: 0, ..origin }, true), age);
                 }
             };
             self.recent.take(&prefixes, reaches, add);

@@ -24,7 +24,7 @@ use floodwall_wire::dual::Source;
 use self::family::Family;
 use self::outgoing::Outgoing;
 use self::recent::Tick;
-use self::record::{Origin, Record};
+use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
 use self::watched::Watched;
 use crate::slice_of;
@@ -51,7 +51,7 @@ pub struct Forwarder {
     v6: Family<Ipv6Addr>,
     out: Outgoing,
     /// Its rate is zero until it has a number in this tick.
-    origin: Origin,
+    origin: DatagramOrigin,
     origin_number: u16,
     /// How long it has been running, less its pauses.
     running: Duration,
@@ -75,7 +75,7 @@ impl Forwarder {
             watched: Watched::default(),
             v4: Family::new(),
             v6: Family::new(),
-            origin: Origin::default(),
+            origin: DatagramOrigin::default(),
             origin_number: 0,
             running: Duration::ZERO,
             ticked_at: Instant(i64::MIN),
@@ -113,9 +113,9 @@ impl Forwarder {
     pub fn begin(&mut self, source: Source, sent: Time, arrived: Time) {
         let arrived = slice_of(arrived);
         let delay = ((arrived - slice_of(sent)) / DELAY_STEP * DELAY_STEP).clamp(0, u16::MAX.into()) as u16;
-        let origin = Origin { source, rate: self.origin.rate, arrived, delay };
+        let origin = DatagramOrigin { source, rate: self.origin.rate, arrived, delay };
         if origin != self.origin {
-            self.origin = Origin { rate: 0, ..origin };
+            self.origin = DatagramOrigin { rate: 0, ..origin };
         }
     }
 
@@ -125,7 +125,7 @@ impl Forwarder {
             return;
         }
         if sample.rate != self.origin.rate {
-            let origin = Origin { rate: sample.rate, ..self.origin };
+            let origin = DatagramOrigin { rate: sample.rate, ..self.origin };
             let Ok(number) = self.out.run(origin, false).try_into() else { return };
             (self.origin, self.origin_number) = (origin, number);
         }

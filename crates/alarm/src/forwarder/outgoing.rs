@@ -11,7 +11,7 @@ use ipnet::IpNet;
 use smallvec::SmallVec;
 
 use super::address::Address;
-use super::record::{Origin, Record};
+use super::record::{DatagramOrigin, Record};
 use super::routes::{Route, Routes};
 use super::signs::{Traffic, Weights};
 use crate::{HORIZON, QUARTER, slice_of};
@@ -24,7 +24,7 @@ pub(super) struct Outgoing {
     pub(super) spanning: Vec<IpNet>,
     alarms: Vec<Alarm>,
     /// The origins of this tick, and after them those of its backfills, less their times of arrival.
-    runs: IndexSet<(Origin, bool), FixedState>,
+    runs: IndexSet<(DatagramOrigin, bool), FixedState>,
     /// By shard and run, the place of that shard's part of the run in its alarm.
     places: Vec<Vec<Option<u32>>>,
     pub(super) random: fastrand::Rng,
@@ -38,16 +38,16 @@ impl Outgoing {
 
     /// The number of an origin's run in this tick.
     #[inline]
-    pub(super) fn run(&mut self, origin: Origin, is_backfill: bool) -> u32 {
+    pub(super) fn run(&mut self, origin: DatagramOrigin, is_backfill: bool) -> u32 {
         self.runs.insert_full((origin, is_backfill)).0 as u32
     }
 
     #[inline]
-    pub(super) fn origin(&self, run: u32) -> &Origin {
+    pub(super) fn origin(&self, run: u32) -> &DatagramOrigin {
         &self.runs[run as usize].0
     }
 
-    pub(super) fn origins(&self) -> Arc<[Origin]> {
+    pub(super) fn origins(&self) -> Arc<[DatagramOrigin]> {
         self.runs.iter().map(|(origin, _)| *origin).collect()
     }
 
@@ -130,7 +130,7 @@ impl Outgoing {
             places.resize(self.runs.len(), None);
         }
         let place = *places[run as usize].get_or_insert_with(|| {
-            let (Origin { source, rate, delay, .. }, is_backfill) = self.runs[run as usize];
+            let (DatagramOrigin { source, rate, delay, .. }, is_backfill) = self.runs[run as usize];
             runs.push(Run { source, rate, delay, is_backfill, sums: Default::default() });
             runs.len() as u32 - 1
         });

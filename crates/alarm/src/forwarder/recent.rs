@@ -16,7 +16,7 @@ use prefetch_index::prefetch_index;
 
 use super::address::{Address, spread};
 use super::filter::Filter;
-use super::record::{Origin, Record};
+use super::record::{DatagramOrigin, Record};
 use crate::{FREE_BYTES, HORIZON, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
@@ -34,7 +34,7 @@ pub(super) struct Tick {
     /// How long the collector had been running.
     pub(super) running: Duration,
     pub(super) read_at: Time,
-    pub(super) origins: Arc<[Origin]>,
+    pub(super) origins: Arc<[DatagramOrigin]>,
 }
 
 /// A record, with all but its host in 64 bits, which are zero once it has been sent.
@@ -145,7 +145,7 @@ impl<A: Address> Recent<A> {
         &mut self,
         prefixes: &[IpNet],
         reaches: impl Fn(&Tick) -> bool,
-        mut each: impl FnMut(&Record<A>, Origin),
+        mut each: impl FnMut(&Record<A>, DatagramOrigin),
     ) {
         let subnets = |prefix: &IpNet| A::prefixes(*prefix, A::LENGTHS[1], GROUP_BITS);
         let groups: Vec<usize> = match prefixes.iter().map(subnets).collect::<Option<Vec<_>>>() {
@@ -230,7 +230,7 @@ mod tests {
             .collect();
         let mut recent = Recent::new();
         records.iter().for_each(|record| recent.push(record));
-        let origins = vec![Origin::default(); 256].into();
+        let origins = vec![DatagramOrigin::default(); 256].into();
         recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), origins }, LONGEST);
 
         let subnet: IpNet = "10.0.1.0/24".parse().unwrap();

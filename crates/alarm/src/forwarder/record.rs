@@ -5,7 +5,7 @@ use floodwall_wire::dual::Source;
 
 /// What the records of a datagram have in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Origin {
+pub(super) struct DatagramOrigin {
     pub(super) source: Source,
     pub(super) rate: u32,
     /// The slice in which they arrived.
@@ -14,7 +14,7 @@ pub(super) struct Origin {
     pub(super) delay: u16,
 }
 
-/// A sample, less its [`Origin`].
+/// A sample, less its [`DatagramOrigin`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Record<A> {
     pub(super) host: A,

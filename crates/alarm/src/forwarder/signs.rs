@@ -5,7 +5,7 @@ use floodwall_wire::alarm::WHOLE_LOAD;
 use wide::bytemuck::cast;
 use wide::{f32x4, i32x4, u32x4};
 
-use super::record::{Origin, Record};
+use super::record::{DatagramOrigin, Record};
 use crate::{HORIZON, QUARTER};
 
 /// The least weight of a sign is between these. Under a high limit a sign stands for many records even at the lowest,
@@ -84,7 +84,7 @@ pub(super) struct Traffic {
 
 impl Traffic {
     #[inline(always)]
-    pub(super) fn of<A>(record: &Record<A>, Origin { rate, arrived, .. }: &Origin) -> Self {
+    pub(super) fn of<A>(record: &Record<A>, DatagramOrigin { rate, arrived, .. }: &DatagramOrigin) -> Self {
         let amounts = [record.amounts[0] as f32 * *rate as f32, record.amounts[1] as f32 * *rate as f32];
         Self { amounts, last: (arrived - i64::from(record.lag)) as u64 }
     }

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use smallvec::SmallVec;
 
 use super::address::Address;
-use super::record::{Origin, Record};
+use super::record::{DatagramOrigin, Record};
 use crate::slice_of;
 
 /// Whose total a record went to.
@@ -62,7 +62,7 @@ impl<A: Address> Totals<A> {
         &mut self,
         record: &Record<A>,
         host_is_watched: bool,
-        origin: &Origin,
+        origin: &DatagramOrigin,
     ) -> Option<Owner> {
         let (owner, first) =
             if host_is_watched { (Owner::Host, record.host) } else { (Owner::Subnet, record.host.subnet()) };

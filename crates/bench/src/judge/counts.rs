@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::thread;
 
 use floodwall_model::{Count, Epoch, Time, subnet_of};
-use floodwall_traffic::{Bounds, Tally, Truth, World};
+use floodwall_traffic::{Bounds, Truth, WindowTruth, World};
 use ipnet::IpNet;
 
 use crate::Outage;
@@ -161,7 +161,7 @@ fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Fin
 }
 
 fn grouped<K: ToString + Eq + std::hash::Hash>(
-    tally: &Tally,
+    tally: &WindowTruth,
     key: impl Fn(IpAddr) -> Option<K>,
 ) -> BTreeMap<String, Bounds> {
     let mut groups = HashMap::<K, Bounds>::new();
@@ -172,7 +172,7 @@ fn grouped<K: ToString + Eq + std::hash::Hash>(
 }
 
 /// The truth of each address or network that a window has a row for.
-fn of_targets(tally: &Tally, window: &Window) -> BTreeMap<String, Bounds> {
+fn of_targets(tally: &WindowTruth, window: &Window) -> BTreeMap<String, Bounds> {
     let mut hosts: Vec<(&IpAddr, &Bounds)> = tally.hosts.iter().collect();
     hosts.sort_unstable_by_key(|(host, _)| **host);
     let truth_of = |key: &str| {

@@ -9,7 +9,7 @@ use super::header::{Column, Header};
 use super::write::{as_text_cell, from_text_cell, name_cell};
 use super::{is_filler, parse_name};
 use crate::limits::LimitName;
-use crate::{Error, Source, parse_network};
+use crate::{Error, SourceFile, parse_network};
 
 /// A row's cells, by heading. Settings go by their usual names, however the file spells them.
 pub type Cells = BTreeMap<String, String>;
@@ -18,7 +18,7 @@ pub type Cells = BTreeMap<String, String>;
 pub type RowEdits = BTreeMap<IpNet, Option<Cells>>;
 
 /// The cells that are not empty in each of a customer's rows, apart from its name.
-pub fn rows_of(source: &Source, customer: &str) -> Result<Vec<Cells>, Error> {
+pub fn rows_of(source: &SourceFile, customer: &str) -> Result<Vec<Cells>, Error> {
     let (header, records) = Header::find(source)?;
     let (names, place) = (header.names(), header.place(Column::Customer));
     let mut rows = Vec::new();
@@ -40,7 +40,7 @@ pub fn is_setting(heading: &str) -> bool {
 }
 
 /// The file's text after the edits. It gains a column for each setting that it lacked, and is not validated.
-pub fn edit_rows(source: &Source, mut edits: RowEdits) -> Result<String, Error> {
+pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Error> {
     let (header, records) = Header::find(source)?;
     let mut names = header.names();
     let cells = edits.values().flatten().flatten();
@@ -117,8 +117,8 @@ mod tests {
     const SAVED: &str = "January;;\r\nPrefix;Customer;Host PPS;Notes\r\n10.0.0.0/16;acme;300.000;call first\r\n\r\n\
                          # 10.2.0.0/16;old\r\n10.1.0.0/16;\"bolt\"\r\n10.3.0.0/16;acme";
 
-    fn saved() -> Source {
-        Source { path: "customers.csv".into(), text: SAVED.into() }
+    fn saved() -> SourceFile {
+        SourceFile { path: "customers.csv".into(), text: SAVED.into() }
     }
 
     fn cells(cells: &[(&str, &str)]) -> Cells {

@@ -57,10 +57,10 @@ pub(super) fn cells(escalation: Escalation) -> impl Iterator<Item = (String, Str
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{LimitTable, Source, parse_customers, write_customers};
+    use crate::{LimitTable, SourceFile, parse_customers, write_customers};
 
     fn read_file(text: &str) -> Result<floodwall_model::Customers, String> {
-        let source = Source { path: "customers.csv".into(), text: text.into() };
+        let source = SourceFile { path: "customers.csv".into(), text: text.into() };
         parse_customers(&source, &LimitTable::default()).map_err(|error| error.to_string())
     }
 

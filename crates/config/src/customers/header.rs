@@ -7,7 +7,7 @@ use csv::StringRecord;
 use super::records::{Record, records};
 use crate::limits::LimitName;
 use crate::rate::Unit;
-use crate::{Error, Source};
+use crate::{Error, SourceFile};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many rows of titles and notes may stand above the header.
@@ -117,7 +117,7 @@ pub(super) struct Header {
 impl Header {
     /// Returns the header, and the records below it.
     pub(super) fn find(
-        source: &Source,
+        source: &SourceFile,
     ) -> Result<(Self, impl Iterator<Item = Result<Record, Error>>), Error> {
         let mut failure =
             source.error(0, "no header was found; it must name the columns `customer` and `prefix`");

@@ -19,19 +19,19 @@ use self::escalation::StepCells;
 use self::header::{Column, Header};
 pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
-use crate::{Error, LimitTable, Source, parse_network};
+use crate::{Error, LimitTable, SourceFile, parse_network};
 
 /// Reading stops after this many bad rows.
 const MOST_PROBLEMS: usize = 10;
 const LONGEST_NAME: usize = 256;
 
 /// Reads a customer file. A limit that is absent or empty takes its value from `defaults`.
-pub fn parse_customers(source: &Source, defaults: &LimitTable) -> Result<Customers, Error> {
+pub fn parse_customers(source: &SourceFile, defaults: &LimitTable) -> Result<Customers, Error> {
     parse_at_most(source, defaults, usize::MAX)
 }
 
 pub(crate) fn parse_at_most(
-    source: &Source,
+    source: &SourceFile,
     defaults: &LimitTable,
     most_rows: usize,
 ) -> Result<Customers, Error> {
@@ -68,7 +68,7 @@ pub(crate) fn parse_at_most(
 }
 
 /// The headings of the columns that are not read, apart from those marked with `#`.
-pub fn ignored_columns(source: &Source) -> Result<Vec<String>, Error> {
+pub fn ignored_columns(source: &SourceFile) -> Result<Vec<String>, Error> {
     let (Header { columns, headings, .. }, _) = Header::find(source)?;
     let remarks = columns.into_iter().zip(&headings).filter(|(column, _)| *column == Column::Remark);
     Ok(remarks

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use csv::{ReaderBuilder, StringRecord};
 
-use crate::{Error, Source};
+use crate::{Error, SourceFile};
 
 const LONGEST_RECORD: u64 = 1 << 20;
 /// As many as a spreadsheet has.
@@ -14,7 +14,7 @@ const MOST_CELLS: usize = 16_384;
 /// A record, and where its text is, without its line end.
 pub(super) type Record = (Range<usize>, StringRecord);
 
-pub(super) fn records(source: &Source, delimiter: u8) -> impl Iterator<Item = Result<Record, Error>> {
+pub(super) fn records(source: &SourceFile, delimiter: u8) -> impl Iterator<Item = Result<Record, Error>> {
     let text = source.text.as_bytes();
     let mut reader =
         ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.take(0));

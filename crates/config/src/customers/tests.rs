@@ -9,7 +9,7 @@ fn read(bytes: impl AsRef<[u8]>) -> Result<Customers, String> {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("customers.csv");
     std::fs::write(&path, bytes).unwrap();
-    Source::read(&path)
+    SourceFile::read(&path)
         .and_then(|source| parse_customers(&source, &LimitTable::default()))
         .map_err(|error| error.to_string().replace(path.to_str().unwrap(), "FILE"))
 }
@@ -94,7 +94,7 @@ fn a_written_file_reads_back_the_same_and_holds_no_formula() {
 #[test]
 fn only_a_limit_that_the_row_or_the_configuration_states_may_block() {
     let source =
-        Source { path: "customers.csv".into(), text: "customer,prefix,host_pps\na,10.0.0.0/8,5k".into() };
+        SourceFile { path: "customers.csv".into(), text: "customer,prefix,host_pps\na,10.0.0.0/8,5k".into() };
     let chosen = |defaults: &str| {
         let customers = parse_customers(&source, &toml::from_str(defaults).unwrap()).unwrap();
         assert_eq!(read(write_customers(customers.rows())).as_ref(), Ok(&customers));

@@ -62,9 +62,9 @@ impl End {
 }
 
 /// An authenticated byte stream to a peer.
-pub trait Stream: AsyncBufRead + AsyncWrite + Send + Unpin {}
+pub trait ByteStream: AsyncBufRead + AsyncWrite + Send + Unpin {}
 
-impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl<T: AsyncBufRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 /// The longest message that a role may send, and the most that it queues in a lane for one peer.
 pub(super) fn message_limit(role: Role) -> usize {
@@ -83,7 +83,7 @@ pub(super) struct Destination<'a> {
 }
 
 pub(super) struct Connection<'a> {
-    stream: Box<dyn Stream>,
+    stream: Box<dyn ByteStream>,
     outbox: &'a Mutex<Option<Outbox>>,
     assembler: Assembler,
     out: Vec<u8>,
@@ -95,7 +95,7 @@ pub(super) struct Connection<'a> {
 impl<'a> Connection<'a> {
     /// All of a node's connections tick together, counting from `origin`, so that it wakes once for them.
     pub(super) fn new(
-        stream: Box<dyn Stream>,
+        stream: Box<dyn ByteStream>,
         me: Role,
         peer: &Peer,
         outbox: &'a Mutex<Option<Outbox>>,

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{Connection, Destination, End, Stream, message_limit};
+use super::connection::{ByteStream, Connection, Destination, End, message_limit};
 use super::framing::KEEPALIVE;
 use super::metrics::Metrics;
 use super::outbox::Outbox;
@@ -30,7 +30,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A stream, and the generation of the key with which its other end proved who it is.
 pub struct Verified {
-    pub stream: Box<dyn Stream>,
+    pub stream: Box<dyn ByteStream>,
     pub key_generation: u32,
 }
 

@@ -22,7 +22,7 @@ use floodwall_model::{Instant, NodeName};
 use floodwall_wire::link::{Hearsay, Ping, Pong};
 
 use super::middles;
-use super::offset::{MAX_ROUND_TRIP_US, OffsetEstimator, Reading};
+use super::offset::{MAX_ROUND_TRIP_US, OffsetEstimator, OffsetReading};
 use super::saved_errors::ClockErrors;
 
 /// How long a starting controller waits for every vote before it makes do with fewer.
@@ -69,7 +69,7 @@ enum Ground {
 #[derive(Default)]
 struct Voter {
     estimator: OffsetEstimator,
-    vote: Option<Reading>,
+    vote: Option<OffsetReading>,
 }
 
 impl ControllerTime {
@@ -138,7 +138,7 @@ impl ControllerTime {
             let at = Instant(now.0.saturating_sub(hearsay.age_us.max(0)));
             // Remembered votes drift apart with the rememberers' clocks, so the first name's memory leads.
             let margin = if *from < self.me { -RECENT_US } else { RECENT_US };
-            let better = |vote: Reading| match (vote.is_sure, reading.is_sure) {
+            let better = |vote: OffsetReading| match (vote.is_sure, reading.is_sure) {
                 (true, false) => false,
                 (false, true) => at.0 - vote.at.0 > -RECENT_US,
                 _ => now.0 - vote.at.0 > RECENT_US && at.0 - vote.at.0 > margin,
@@ -151,7 +151,7 @@ impl ControllerTime {
                 {
                     offset = offset.clamp(held.offset - NUDGE_US, held.offset + NUDGE_US);
                 }
-                voter.vote = Some(Reading { offset, at, ..reading });
+                voter.vote = Some(OffsetReading { offset, at, ..reading });
             }
         }
         false

@@ -43,7 +43,7 @@ pub(super) struct OffsetEstimator {
     best: Option<Sample>,
     /// It goes back to round trips that were not congested.
     is_sure: bool,
-    settled: Option<Reading>,
+    settled: Option<OffsetReading>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ impl Sample {
 
 /// A remote clock's offset, and when it was measured.
 #[derive(Clone, Copy)]
-pub(super) struct Reading {
+pub(super) struct OffsetReading {
     pub(super) offset: i64,
     pub(super) at: Instant,
     /// It rests on more than congested round trips.
@@ -106,7 +106,7 @@ impl OffsetEstimator {
             self.is_sure = earlier.map_or(is_calm, is_sure);
             let best = *self.best.insert(earlier.unwrap_or(all));
             self.settled =
-                Some(Reading { offset: best.low.midpoint(best.high), at: now, is_sure: self.is_sure });
+                Some(OffsetReading { offset: best.low.midpoint(best.high), at: now, is_sure: self.is_sure });
         }
         !settled || (!self.is_sure && self.seems_to_have_calmed())
     }
@@ -129,7 +129,7 @@ impl OffsetEstimator {
     }
 
     /// The last estimate that was fit for use.
-    pub(super) fn reading(&self) -> Option<Reading> {
+    pub(super) fn reading(&self) -> Option<OffsetReading> {
         self.settled
     }
 }

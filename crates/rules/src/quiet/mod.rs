@@ -98,7 +98,7 @@ impl fmt::Display for Held {
 }
 
 /// What the readings of one message have in common.
-pub(crate) struct Source<'a> {
+pub(crate) struct ReadingSource<'a> {
     pub(crate) replica: &'a NodeName,
     pub(crate) epoch: Epoch,
     pub(crate) missing: Arc<[Missing]>,
@@ -106,7 +106,7 @@ pub(crate) struct Source<'a> {
 
 /// What one edge has dropped for one rule, while this controller listened.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Share {
+pub(crate) struct EdgeShare {
     pub(crate) peak: Volume,
     pub(crate) total: Volume,
     /// There were seconds that it could not count, so `peak` is no bound.
@@ -114,7 +114,7 @@ pub(crate) struct Share {
 }
 
 #[derive(Debug, Default)]
-struct Second {
+struct TalliedSecond {
     drops: Volume,
     /// The most traffic that any replica saw and the rule would drop.
     matched: Volume,
@@ -136,7 +136,7 @@ pub(crate) struct Tally {
     /// The seconds from `floor` up to here were quiet, and have been forgotten.
     banked_until: Epoch,
     /// From `banked_until` on.
-    seconds: VecDeque<Second>,
+    seconds: VecDeque<TalliedSecond>,
     /// What the latest reading that lacked something lacked: a list, and its places in that.
     missing: (Arc<[Missing]>, Vec<u16>),
     /// The newest second in which an edge could not count its drops, and that edge.
@@ -146,7 +146,7 @@ pub(crate) struct Tally {
     /// The backlogs in the drops of the last few seconds that had any.
     backlogs: BTreeMap<Epoch, Volume>,
     /// By the edge's index.
-    shares: Vec<Share>,
+    shares: Vec<EdgeShare>,
     /// What all edges have dropped.
     pub(crate) dropped: Volume,
     /// The newest second with a reading, and the traffic seen in it.
@@ -185,7 +185,7 @@ impl Tally {
 
     pub(crate) fn handle_reading(
         &mut self,
-        &Source { replica, epoch, ref missing }: &Source<'_>,
+        &ReadingSource { replica, epoch, ref missing }: &ReadingSource<'_>,
         reading: &Reading,
         rule: &Rule,
         plan: &Plan,
@@ -245,14 +245,14 @@ impl Tally {
         }
     }
 
-    fn share_mut(&mut self, edge: usize) -> &mut Share {
+    fn share_mut(&mut self, edge: usize) -> &mut EdgeShare {
         if self.shares.len() <= edge {
-            self.shares.resize(edge + 1, Share::default());
+            self.shares.resize(edge + 1, EdgeShare::default());
         }
         &mut self.shares[edge]
     }
 
-    pub(crate) fn share(&self, edge: usize) -> Share {
+    pub(crate) fn share(&self, edge: usize) -> EdgeShare {
         self.shares.get(edge).copied().unwrap_or_default()
     }
 
@@ -270,12 +270,12 @@ impl Tally {
     }
 
     /// `None` for a second that no longer matters, or is too far ahead to be real.
-    fn second(&mut self, epoch: Epoch) -> Option<&mut Second> {
+    fn second(&mut self, epoch: Epoch) -> Option<&mut TalliedSecond> {
         let index = epoch
             .checked_sub(self.banked_until)
             .filter(|index| (0..3 * REVISABLE_SECONDS).contains(index))?;
         if self.seconds.len() <= index as usize {
-            self.seconds.resize_with(index as usize + 1, Second::default);
+            self.seconds.resize_with(index as usize + 1, TalliedSecond::default);
         }
         self.seconds.get_mut(index as usize)
     }
@@ -287,7 +287,7 @@ impl Tally {
     }
 }
 
-impl Second {
+impl TalliedSecond {
     fn has_room(&self, unheard: Volume) -> bool {
         self.room.is_some_and(|room| is_under(self.drops + unheard, room))
     }

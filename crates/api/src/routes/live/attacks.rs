@@ -21,7 +21,7 @@ const PAGE: usize = 100;
 const READING_LIFE: Life = Life::millis(500, 500);
 
 /// There may be 100,000 alerts, so only those on a page are made into JSON.
-pub(super) struct Reading {
+pub(super) struct Listing {
     in_force: InForce,
     entries: Vec<Entry>,
 }
@@ -34,9 +34,9 @@ struct Entry {
 }
 
 /// By the second in which they were read.
-pub(super) type Readings = Cache<Epoch, Result<Arc<Reading>, Error>>;
+pub(super) type Readings = Cache<Epoch, Result<Arc<Listing>, Error>>;
 
-async fn load(api: Api) -> Result<Arc<Reading>, Error> {
+async fn load(api: Api) -> Result<Arc<Listing>, Error> {
     let mut in_force = rules::in_force(&api).await?;
     let join = move || {
         let alerts: Vec<_> = api.controller.peek(|ledger| ledger.alerts().cloned().collect());
@@ -49,12 +49,12 @@ async fn load(api: Api) -> Result<Arc<Reading>, Error> {
             rule,
             view,
         });
-        Arc::new(Reading { entries: entries.collect(), in_force })
+        Arc::new(Listing { entries: entries.collect(), in_force })
     };
     Ok(offload(join).await)
 }
 
-async fn read(api: &Api) -> Result<Arc<Reading>, Error> {
+async fn read(api: &Api) -> Result<Arc<Listing>, Error> {
     let load = |_| {
         let api = api.clone();
         async move { (load(api).await, READING_LIFE) }
@@ -63,7 +63,7 @@ async fn read(api: &Api) -> Result<Arc<Reading>, Error> {
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct Tally {
+pub(super) struct RuleCounts {
     rules: usize,
     /// The rules that some edge still lacks.
     pending: usize,
@@ -76,7 +76,7 @@ pub(super) struct Tally {
     suppressions: usize,
 }
 
-impl Tally {
+impl RuleCounts {
     fn of(entries: &[&Entry], all: &InForce) -> Self {
         let stage = |entry: &&Entry| entry.view.as_ref().map_or(Stage::Alert, |view| view.state);
         let count = |wanted| entries.iter().filter(|entry| stage(entry) == wanted).count();
@@ -97,9 +97,9 @@ impl Tally {
     }
 }
 
-pub(super) async fn tally(api: &Api) -> Result<Tally, Error> {
+pub(super) async fn tally(api: &Api) -> Result<RuleCounts, Error> {
     let all = read(api).await?;
-    Ok(Tally::of(&all.entries.iter().collect::<Vec<_>>(), &all.in_force))
+    Ok(RuleCounts::of(&all.entries.iter().collect::<Vec<_>>(), &all.in_force))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -133,7 +133,7 @@ pub(super) struct Selection {
 #[derive(Debug, Serialize)]
 pub(super) struct Page {
     /// Of all that match, on any page.
-    tally: Tally,
+    tally: RuleCounts,
     page: usize,
     pages: usize,
     rules: Vec<Rule>,
@@ -163,7 +163,7 @@ impl Selection {
     }
 
     /// The page, without its rules, and their places among the entries.
-    fn select(&self, all: &Reading, plan: &floodwall_model::Plan) -> (Page, Vec<usize>) {
+    fn select(&self, all: &Listing, plan: &floodwall_model::Plan) -> (Page, Vec<usize>) {
         let mut wanted: Vec<_> =
             all.entries.iter().enumerate().filter(|(_, entry)| self.matches(&entry.rule)).collect();
         // Traffic that is both exported and dropped must count once.
@@ -188,7 +188,7 @@ impl Selection {
         });
         let pages = places.len().div_ceil(PAGE).max(1);
         let page = Page {
-            tally: Tally::of(&entries, &all.in_force),
+            tally: RuleCounts::of(&entries, &all.in_force),
             page: self.page.min(pages - 1),
             pages,
             rules: Vec::new(),

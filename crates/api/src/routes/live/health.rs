@@ -8,7 +8,7 @@ use floodwall_model::{ExporterState, NodeName, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::attacks::{self, Tally};
+use super::attacks::{self, RuleCounts};
 use crate::Api;
 use crate::cache::Life;
 use crate::routes::cluster::{self, Exporter, Exporters, Status};
@@ -51,7 +51,7 @@ pub(super) struct Pulse {
     exporters: usize,
     exporters_live: usize,
     /// Null while the rules cannot be read.
-    tally: Option<Tally>,
+    tally: Option<RuleCounts>,
     /// Each with its faults in one sentence.
     problems: Vec<Problem>,
 }

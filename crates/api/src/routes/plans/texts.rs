@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_config::{CONFIG_FILE, Config, Source};
+use floodwall_config::{CONFIG_FILE, Config, SourceFile};
 use floodwall_controller::{Base, Files, PackedTexts, Route};
 use floodwall_model::Plan;
 
@@ -70,14 +70,14 @@ pub(super) fn kept(api: &Api, version: u64) -> Result<(u64, PackedTexts), Error>
 
 pub(in crate::routes) struct Texts {
     pub(in crate::routes) config: Config,
-    pub(in crate::routes) customers: Source,
+    pub(in crate::routes) customers: SourceFile,
 }
 
 impl Texts {
     fn parse([config, customers]: [String; 2]) -> Result<Self, Error> {
         Ok(Self {
-            config: Config::parse(Source { path: CONFIG_FILE.into(), text: config })?,
-            customers: Source { path: "customers.csv".into(), text: customers },
+            config: Config::parse(SourceFile { path: CONFIG_FILE.into(), text: config })?,
+            customers: SourceFile { path: "customers.csv".into(), text: customers },
         })
     }
 

@@ -1,6 +1,6 @@
 //! What a controller's decider costs at the carrier's size, and what a short budget costs customers.
 //!
-//! `cargo run --release -p floodwall-rules --example costs`
+//! `cargo run --release -p floodwall-rules --example rule_costs`
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

@@ -1,5 +1,5 @@
 //! What the counting lane costs for each record, in one collector and in one replica of every shard, with no
-//! sockets. `costs [RECORDS_A_SECOND [LONGEST_FLOW_S [CUSTOMERS [VICTIM_SHARE]]]]`
+//! sockets. `sketch_costs [RECORDS_A_SECOND [LONGEST_FLOW_S [CUSTOMERS [VICTIM_SHARE]]]]`
 //!
 //! The load follows the carrier's: Zipf over 400 addresses a customer, a tenth IPv6, four sampling rates, and flows of
 //! up to a second. With a longest flow, a fifth of the flow records last up to that. A replica gets 60 such collectors.
