@@ -9,9 +9,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwall_model::{ClassSet, Filter, Instant};
+use floodwall_model::{ClassSet, Filter, Instant, Plan};
 use floodwall_wire::rules::{Provisional, ProvisionalFilter};
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use crate::budget::{self, Allotment};
 use crate::flood::Flood;
@@ -185,22 +186,21 @@ impl Pending {
         self.unsent.values().map(since).min().or((!self.unconfirmed.is_empty()).then_some(now))
     }
 
-    /// If not all can be sent, large floods go first. Then come those that have had no filter, the newest first, since
+    /// If not all can be sent, large floods go first, and then those that have had no filter. Among them the rows with
+    /// the fewest go first, so that one customer's storm does not delay another's flood, and then the newest, since
     /// the older ones' commit is nearer.
-    fn unsent_in_turn(&self, most: usize) -> Vec<IpNet> {
-        let mut targets: Vec<_> = self.unsent.keys().copied().collect();
-        if targets.len() > most {
-            let turn = |target: &IpNet| {
-                let flood = self.floods.get(target)?;
-                Some((
-                    !flood.is_large(),
-                    flood.provisional_since.is_some(),
-                    Reverse(self.unsent[target].since),
-                ))
-            };
-            targets.sort_by_cached_key(turn);
+    fn unsent_in_turn(&self, most: usize, plan: &Plan) -> Vec<IpNet> {
+        if self.unsent.len() <= most {
+            return self.unsent.keys().copied().collect();
         }
-        targets
+        let rows: Vec<_> = self.unsent.keys().map(|target| plan.customers.covering(*target)).collect();
+        let in_row = rows.iter().counts();
+        let turns = self.unsent.iter().zip(&rows).map(|((target, unsent), row)| {
+            let kind =
+                self.floods.get(target).map(|flood| (!flood.is_large(), flood.provisional_since.is_some()));
+            (kind, in_row[row], Reverse(unsent.since), *target)
+        });
+        turns.sorted_unstable().map(|(.., target)| target).collect()
     }
 
     pub(crate) fn poll_provisional(&mut self, most: usize, context: Context<'_>) -> Option<Provisional> {
@@ -217,7 +217,7 @@ impl Pending {
                 None => ProvisionalFilter { filter, warrant: None, is_large: false },
             });
         }
-        for target in self.unsent_in_turn(most) {
+        for target in self.unsent_in_turn(most, context.plan) {
             if message.filters.len() >= most {
                 break;
             }

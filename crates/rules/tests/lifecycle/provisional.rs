@@ -283,3 +283,13 @@ fn filters_that_find_no_room_in_one_write_follow_in_the_next_and_the_newest_goes
         [vec![net("10.0.0.3/32"), net("10.0.0.2/32")], vec![net("10.0.0.1/32")], vec![]]
     );
 }
+
+#[test]
+fn a_storm_in_one_row_does_not_delay_the_filter_of_another_rows_flood() {
+    let mut rig = Rig::new();
+    let lone = ipnet::IpNet::from(rows().last().unwrap().prefix.addr());
+    rig.hear(rig.crossing(&lone.to_string(), Class::Udp));
+    rig.stall(10);
+    (1..=9).for_each(|host| rig.hear(rig.crossing(&format!("10.0.0.{host}/32"), Class::Udp)));
+    assert_eq!(rig.provisional_up_to(1)[0].target, lone);
+}
