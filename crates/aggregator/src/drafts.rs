@@ -42,7 +42,7 @@ impl Drafts {
                     ));
                     return None;
                 }
-                if replica.is_behind() {
+                if replica.leaves_counting_to_a_sibling(now) {
                     (inquiry.respond)(Reply::Unavailable(
                         "the replica is short of processor time".to_owned(),
                     ));

@@ -1,6 +1,7 @@
 //! The counting lane at a replica: deltas go through the arbiter into the windows, and are added up in spare time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName, Time};
 use floodwall_sketch::{Sketch, Snapshot};
@@ -18,6 +19,11 @@ const MOST_WAITING_BYTES: usize = 128 << 20;
 const RESEND_BYTES: usize = 2 << 20;
 /// The most windows that are added up in one job.
 const WINDOWS_A_JOB: usize = 4;
+/// A replica that has been behind is short of time for so long. Where the whole process is rationed, it catches up again
+/// and again, and counting on another thread would take the ration from detection each time.
+const SHORT_FOR: Duration = Duration::from_secs(2);
+/// Meanwhile it adds up one window this often.
+const SHORT_PACE: Duration = Duration::from_secs(1);
 /// No collector sends anything for more seconds than this.
 const LONGEST_RATE: Epoch = 3600;
 
@@ -130,22 +136,37 @@ impl Replica {
         if std::mem::replace(&mut self.is_behind, is_behind) && !is_behind {
             // Collectors that have something to resend are waiting for credit.
             self.next_beat = self.ticked.instant;
+            self.behind_at = Some(self.ticked.instant);
         }
+    }
+
+    pub(super) fn is_short_of_time(&self, now: Now) -> bool {
+        self.is_behind || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
+    }
+
+    /// Any replica can answer for open windows and unsaved minutes, which clients keep asking about. If all are short
+    /// of time, only the first does, so that the other two have all of theirs for detection.
+    pub(crate) fn leaves_counting_to_a_sibling(&self, now: Now) -> bool {
+        self.is_short_of_time(now)
+            && self.siblings.first_serving(now.instant).is_some_and(|first| *first < self.me)
     }
 
     /// The summaries to make next, on another thread. Ask again when they are made.
     pub fn poll_summaries(&mut self, now: Now) -> Vec<Snapshot> {
-        if !self.is_caught_up() || (self.is_behind && self.windows.waiting_bytes() < MOST_WAITING_BYTES) {
+        let is_short = self.is_short_of_time(now);
+        let waits = self.is_behind || (is_short && now.instant - self.summed_at < SHORT_PACE);
+        if !self.is_caught_up() || (waits && self.windows.waiting_bytes(..) < MOST_WAITING_BYTES) {
             return Vec::new();
         }
+        self.summed_at = now.instant;
         let due = self.windows.due(now.instant).filter(|epoch| !self.siblings.uncopied().contains(epoch));
-        let due: Vec<_> = due.take(WINDOWS_A_JOB).collect();
+        let due: Vec<_> = due.take(if is_short { 1 } else { WINDOWS_A_JOB }).collect();
         due.into_iter().map(|epoch| self.windows.snapshot(epoch)).collect()
     }
 
     /// What each of so many collectors may resend until its next acknowledgement.
     pub(super) fn resend_credit(&self, collectors: usize) -> usize {
-        let has_room = !self.is_behind && self.windows.waiting_bytes() < MOST_WAITING_BYTES;
+        let has_room = !self.is_behind && self.windows.waiting_bytes(..) < MOST_WAITING_BYTES;
         if has_room { RESEND_BYTES / collectors.max(1) } else { 0 }
     }
 }

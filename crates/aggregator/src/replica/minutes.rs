@@ -15,6 +15,9 @@ use crate::{Now, minute_of};
 const REDRAFT: Duration = Duration::from_secs(2);
 /// A partial window is mended within seconds, or most likely never.
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
+/// A minute's first draft waits no longer than this after its end, as its windows are forgotten a minute later.
+const LONGEST_WAIT_SECONDS: Epoch = 60;
+const FEW_WAITING_BYTES: usize = 8 << 20;
 
 impl Replica {
     /// Whether a window may go into its minute's running peaks, which have to start over if it then changes.
@@ -61,7 +64,7 @@ impl Replica {
 
     /// Lets the archive find, ahead of time, the peaks of the two minutes that will settle next.
     pub(super) fn offer_rested(&mut self, now: Now) {
-        if self.is_behind {
+        if self.is_short_of_time(now) {
             return;
         }
         let mut minutes = Vec::new();
@@ -92,10 +95,19 @@ impl Replica {
         std::iter::successors(from(Epoch::MIN), move |start| from(start + 60))
     }
 
-    /// Whether a minute that has been drafted is still changing, or there is no time to draft it again.
+    /// Whether a minute that has been drafted is still changing.
     fn is_being_mended(&self, start: Epoch, now: Now) -> bool {
         let mut windows = self.windows.ledgers.range(start..start + 60);
-        self.is_behind || windows.any(|(_, window)| now.instant - window.changed_at < REDRAFT)
+        windows.any(|(_, window)| now.instant - window.changed_at < REDRAFT)
+    }
+
+    /// Adding a minute up is one long job, so it waits until there is time and its windows have been added up.
+    fn waits_for_time(&self, start: Epoch, now: Now) -> bool {
+        let is_overdue = !self.drafted.contains_key(&start)
+            && now.time >= Time::start_of(start + 60 + LONGEST_WAIT_SECONDS);
+        !is_overdue
+            && (self.is_short_of_time(now)
+                || self.windows.waiting_bytes(start..start + 60) > FEW_WAITING_BYTES)
     }
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
@@ -110,7 +122,9 @@ impl Replica {
             if !due || !self.has_copied(start) || !self.has_settled(start, now) {
                 continue;
             }
-            if self.drafted.contains_key(&start) && self.is_being_mended(start, now) {
+            if self.waits_for_time(start, now)
+                || (self.drafted.contains_key(&start) && self.is_being_mended(start, now))
+            {
                 continue;
             }
             let draft = self.draft(start, now);

@@ -77,6 +77,9 @@ pub struct Replica {
     detector: Detector,
     arbiter: Arbiter,
     is_behind: bool,
+    /// When it was last behind, and when it last handed out windows to be added up.
+    behind_at: Option<Instant>,
+    summed_at: Instant,
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     late: BTreeSet<(Epoch, CollectorId, bool)>,
@@ -106,6 +109,8 @@ impl Replica {
             detector: Detector::new(plans.clone(), now.time),
             arbiter: Arbiter::default(),
             is_behind: false,
+            behind_at: None,
+            summed_at: now.instant,
             drafted: BTreeMap::new(),
             late: BTreeSet::new(),
             started: now,

@@ -49,12 +49,6 @@ impl Replica {
         }
     }
 
-    /// Dashboards keep asking about the open windows, which any replica can answer for. If all are short of time, only
-    /// the first does, so that the other two have all of theirs for detection.
-    fn leaves_counting_to_a_sibling(&self, now: Now) -> bool {
-        self.is_behind && self.siblings.first_serving(now.instant).is_some_and(|first| *first < self.me)
-    }
-
     pub fn standing(&mut self, epoch: Epoch, now: Now) -> Reply {
         if !self.is_caught_up() {
             return unavailable("the replica is catching up");

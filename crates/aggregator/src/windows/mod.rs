@@ -3,7 +3,7 @@
 mod copies;
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::{Range, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -154,8 +154,8 @@ impl Windows {
     }
 
     /// The memory that sketches take until they are added up.
-    pub(crate) fn waiting_bytes(&self) -> usize {
-        self.ledgers.values().map(|window| window.counts.waiting_bytes()).sum()
+    pub(crate) fn waiting_bytes(&self, epochs: impl RangeBounds<Epoch>) -> usize {
+        self.ledgers.range(epochs).map(|(_, window)| window.counts.waiting_bytes()).sum()
     }
 
     /// The windows whose sketches are due to be added up, oldest first.

@@ -201,6 +201,22 @@ fn a_replica_that_is_behind_leaves_open_windows_to_the_first_and_still_answers_f
 }
 
 #[test]
+fn a_replica_that_keeps_falling_behind_adds_up_a_window_a_second_and_puts_off_a_minute_but_not_for_ever() {
+    let mut rig = Rig::new();
+    rig.run_to(30_000);
+    rig.replica.set_behind(true);
+    rig.run_to(50_000);
+    let summaries = rig.summaries;
+    for second in 51..=125 {
+        rig.replica.set_behind(true);
+        rig.replica.set_behind(false);
+        rig.run_to(second * 1000);
+        assert_eq!(rig.drafts, u32::from(second > 120), "after {second} s");
+        assert!(second > 120 || rig.summaries - summaries == second as usize - 50);
+    }
+}
+
+#[test]
 fn a_siblings_partial_window_does_not_take_the_place_of_deltas_that_have_been_acknowledged() {
     let mut rig = Rig::new();
     rig.cut = 202..205;
