@@ -26,6 +26,8 @@ use crate::windows::Windows;
 const START_WAIT: Duration = Duration::from_secs(2);
 /// How long a sibling may send no copy before those that it owes are asked for again.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A sibling that is short of processor time may not be heard for this long.
+const SLOWEST_BEAT: Duration = Duration::from_secs(10);
 /// The most copies on their way from one sibling: enough to keep a link between sites busy.
 const MAX_FETCHES: usize = 8;
 
@@ -106,9 +108,10 @@ impl Siblings {
         self.live(now).count()
     }
 
-    /// The first by name of those that are heard and have caught up.
-    pub(crate) fn first_serving(&self, now: Instant) -> Option<&NodeName> {
-        self.live(now).find(|(_, sibling)| sibling.caught_up).map(|(name, _)| name)
+    /// The last by name of those that have caught up and still run, if perhaps slowly.
+    pub(crate) fn last_serving(&self, now: Instant) -> Option<&NodeName> {
+        let serves = |sibling: &Sibling| sibling.caught_up && now - sibling.heard_at < SLOWEST_BEAT;
+        self.members.iter().rfind(|(_, sibling)| sibling.as_ref().is_some_and(serves)).map(|(name, _)| name)
     }
 
     /// Whether a collector's silence is its own: some sibling is heard, and none hears the collector.

@@ -144,11 +144,11 @@ impl Replica {
         self.is_behind || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
     }
 
-    /// Any replica can answer for open windows and unsaved minutes, which clients keep asking about. If all are short
-    /// of time, only the first does, so that the other two have all of theirs for detection.
+    /// A question that one replica is slow to answer goes to the next, so a shortage of time would spread to all three.
+    /// The last by name therefore answers none while it is short, and has all of its time for detection.
     pub(crate) fn leaves_counting_to_a_sibling(&self, now: Now) -> bool {
         self.is_short_of_time(now)
-            && self.siblings.first_serving(now.instant).is_some_and(|first| *first < self.me)
+            && self.siblings.last_serving(now.instant).is_some_and(|last| *last < self.me)
     }
 
     /// The summaries to make next, on another thread. Ask again when they are made.

@@ -39,9 +39,7 @@ impl Replica {
     /// A window's standing and its counts, or the reply to give in their place.
     pub fn window(&mut self, epoch: Epoch, now: Now) -> Result<(Standing, Snapshot), Reply> {
         match self.standing(epoch, now) {
-            Reply::Standing(standing)
-                if standing.status == Status::Open && self.leaves_counting_to_a_sibling(now) =>
-            {
+            Reply::Standing(_) if self.leaves_counting_to_a_sibling(now) => {
                 Err(unavailable("the replica is short of processor time"))
             }
             Reply::Standing(standing) => Ok((standing, self.windows.snapshot(epoch))),

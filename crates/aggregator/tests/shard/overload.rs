@@ -192,12 +192,13 @@ fn a_replica_that_is_behind_adds_nothing_up_unasked_and_asks_for_no_resend_and_l
 }
 
 #[test]
-fn a_replica_that_is_behind_leaves_open_windows_to_the_first_and_still_answers_for_settled_ones() {
+fn a_replica_that_is_behind_leaves_counts_to_its_siblings_if_it_is_the_last_and_still_says_how_windows_stand()
+{
     let mut rig = Rig::of("b", "a");
     rig.run_to(10_000);
     assert_eq!(rig.counted(START + 9), Some(SECOND));
     rig.replica.set_behind(true);
-    assert_eq!([rig.counted(START + 9), rig.counted(START + 3)], [None, Some(SECOND)]);
+    assert_eq!((rig.counted(START + 9), rig.standing(START + 9).total), (None, SECOND));
 }
 
 #[test]
