@@ -22,8 +22,7 @@ impl<'a> Narrator<'a> {
         let stamp = |ms: i64| format!("{:>7.1} s", Duration::from_millis(ms.max(0) as u64).as_secs_f64());
         let (floods, now_ms) = (self.world.floods(), wall_clock().ms_since(self.start));
         while let Some(flood) = floods.get(self.floods_told).filter(|flood| flood.start_ms <= now_ms) {
-            let vectors: Vec<String> =
-                flood.vectors.iter().map(|class| format!("{class:?}").to_lowercase()).collect();
+            let vectors: Vec<String> = flood.vectors.iter().map(ToString::to_string).collect();
             let vectors = vectors.join(if flood.is_mix { ", " } else { ", then " });
             let vectors = if vectors.is_empty() { "ordinary traffic" } else { &vectors };
             let (target, times) = (flood.target, (flood.times_limit * 100.0).round() / 100.0);

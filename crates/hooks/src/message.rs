@@ -98,6 +98,6 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
 
 fn names(classes: ClassSet) -> String {
     let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
-    let signatures = classes.signatures().map(|class| format!("{class:?}").to_lowercase());
+    let signatures = classes.signatures().map(|class| class.to_string());
     whole.chain(signatures).collect::<Vec<_>>().join(", ")
 }

@@ -78,6 +78,13 @@ pub enum Class {
     WsDiscovery,
 }
 
+impl fmt::Display for Class {
+    /// The name by which files and the API know it.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
 static BY_IP_PROTOCOL: [Class; 256] = {
     let mut table = [Class::Other; 256];
     (table[6], table[17], table[47], table[50]) = (Class::Tcp, Class::Udp, Class::Gre, Class::Esp);
@@ -238,6 +245,11 @@ impl FromIterator<Class> for ClassSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_class_is_shown_by_the_name_that_an_operator_types() {
+        assert_eq!(Class::WsDiscovery.to_string(), "ws_discovery");
+    }
 
     #[test]
     fn a_plain_class_brings_its_protocol_and_a_signature_does_not() {

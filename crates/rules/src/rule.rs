@@ -276,7 +276,7 @@ impl fmt::Display for Change {
             Self::Installed => f.write_str("installed at every edge"),
             Self::Widened { added } => {
                 let whole = added.whole_protocols().map(|protocol| protocol.to_string());
-                let signatures = added.signatures().map(|class| format!("{class:?}").to_lowercase());
+                let signatures = added.signatures().map(|class| class.to_string());
                 write!(f, "widened to {}", whole.chain(signatures).collect::<Vec<_>>().join(", "))
             }
             Self::TakenOver { by } => write!(f, "taken over by {by}"),

@@ -193,7 +193,7 @@ impl Rule {
     pub fn matches(&self) -> String {
         let is_whole = |protocol: &&Protocol| self.signatures.iter().all(|one| one.protocol() != **protocol);
         let whole = self.protocols.iter().filter(is_whole).map(Protocol::to_string);
-        let names: Vec<_> = whole.chain(self.signatures.iter().copied().map(class_name)).collect();
+        let names: Vec<_> = whole.chain(self.signatures.iter().map(Class::to_string)).collect();
         let is_everything = self.signatures.is_empty() && names.len() == Protocol::ALL.len();
         let what = if is_everything { "all".into() } else { names.join(",") };
         match self.rate_limit_bps {
@@ -203,14 +203,10 @@ impl Rule {
     }
 }
 
-fn class_name(class: Class) -> String {
-    format!("{class:?}").to_lowercase()
-}
-
 pub(super) fn limit_name(level: Level, ClassLimit { classes, .. }: ClassLimit) -> String {
     match (Vec::from_iter(classes.whole_protocols()).as_slice(), classes.iter().next()) {
         ([protocol], _) => protocol.to_string(),
-        ([], Some(class)) => class_name(class),
+        ([], Some(class)) => class.to_string(),
         _ => format!("{level:?}").to_lowercase(),
     }
 }
@@ -308,7 +304,7 @@ impl Story {
 }
 
 pub(super) fn class_shares(by_class: impl IntoIterator<Item = (Class, Volume)>) -> Vec<Share> {
-    shares(&Vec::from_iter(by_class.into_iter().map(|(class, volume)| (class_name(class), volume))))
+    shares(&Vec::from_iter(by_class.into_iter().map(|(class, volume)| (class.to_string(), volume))))
 }
 
 fn shares(volumes: &[(impl ToString, Volume)]) -> Vec<Share> {
