@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName};
 use floodwall_wire::query::{Backing, Status};
-use floodwall_wire::replica::{Beat, Standing};
+use floodwall_wire::replica::{Beat, CopyStanding};
 use rangemap::RangeSet;
 
 use crate::Now;
@@ -36,7 +36,7 @@ struct Sibling {
     caught_up: bool,
     remembers_from: Epoch,
     silent: Vec<NodeName>,
-    windows: BTreeMap<Epoch, Option<Standing>>,
+    windows: BTreeMap<Epoch, Option<CopyStanding>>,
     replicated: RangeSet<Epoch>,
 }
 
@@ -52,7 +52,7 @@ pub(crate) struct Siblings {
     /// Whom each copy is awaited from, and since when.
     fetching: BTreeMap<Epoch, (NodeName, Instant)>,
     /// The standings that have been copied, so that a copy which did not help is not fetched for ever.
-    tried: BTreeMap<Epoch, Standing>,
+    tried: BTreeMap<Epoch, CopyStanding>,
 }
 
 impl Siblings {
@@ -222,7 +222,7 @@ impl Siblings {
     }
 
     /// The siblings from which a window can be copied, with how much of it each has.
-    fn sources(&self, epoch: Epoch, now: Instant) -> impl Iterator<Item = (Option<Standing>, &NodeName)> {
+    fn sources(&self, epoch: Epoch, now: Instant) -> impl Iterator<Item = (Option<CopyStanding>, &NodeName)> {
         self.live(now)
             .filter(|(_, sibling)| sibling.caught_up)
             .filter_map(move |(name, sibling)| Some((*sibling.windows.get(&epoch)?, name)))

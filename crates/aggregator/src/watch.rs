@@ -55,7 +55,7 @@ fn max(a: Volume, b: Volume) -> Volume {
     a.zip(b, u64::max)
 }
 
-fn sighted(share: &CollectorShare) -> Volume {
+fn attributed(share: &CollectorShare) -> Volume {
     share.exporters.iter().map(|(_, volume)| *volume).sum()
 }
 
@@ -122,23 +122,23 @@ impl RuledFlood {
         &mut self,
         collector: CollectorId,
         epoch: Epoch,
-        sighted: Detail,
+        attributed: Detail,
         is_copy: impl Fn(IpAddr) -> bool,
     ) {
         let share = self.shares.entry(collector).or_default();
-        for (address, volume) in &sighted.exporters {
+        for (address, volume) in &attributed.exporters {
             raise(&mut share.exporters, *address, *volume);
         }
         // Most seconds are not described, and name only the exporters that have passed their peaks.
-        if sighted.source_networks.is_empty() {
+        if attributed.source_networks.is_empty() {
             return;
         }
-        let sighted = without_copies(sighted, is_copy);
+        let attributed = without_copies(attributed, is_copy);
         let detail = self.details.entry(epoch).or_default();
-        detail.exporters.extend(sighted.exporters);
-        detail.source_ports.extend(sighted.source_ports);
-        detail.destination_ports.extend(sighted.destination_ports);
-        detail.source_networks.extend(sighted.source_networks);
+        detail.exporters.extend(attributed.exporters);
+        detail.source_ports.extend(attributed.source_ports);
+        detail.destination_ports.extend(attributed.destination_ports);
+        detail.source_networks.extend(attributed.source_networks);
         if self.details.len() > DETAIL_SECONDS {
             self.details.pop_first();
         }
@@ -299,7 +299,7 @@ impl RuledFlood {
 
     /// The most that all of a collector's exporters together have carried.
     pub(crate) fn most_through(&self, collector: CollectorId) -> Volume {
-        self.shares.get(&collector).map_or(Volume::ZERO, |share| max(share.peak, sighted(share)))
+        self.shares.get(&collector).map_or(Volume::ZERO, |share| max(share.peak, attributed(share)))
     }
 
     fn collector_peak(&self, collector: CollectorId) -> Volume {
@@ -312,7 +312,7 @@ impl RuledFlood {
                 // Collectors report by exporter only once they know of the rule. What the flood carried
                 // before that, and no longer does, could have come through any of them.
                 let own = share.exporters.iter().find(|(exporter, _)| *exporter == address);
-                let unexplained = share.peak.zip(sighted(share), u64::saturating_sub);
+                let unexplained = share.peak.zip(attributed(share), u64::saturating_sub);
                 own.map_or(Volume::ZERO, |(_, volume)| *volume) + unexplained
             }
             _ => self.collector_peak(collector),

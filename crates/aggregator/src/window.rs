@@ -14,7 +14,7 @@ use floodwall_wire::delta::{Close, Incarnation};
 use floodwall_wire::dual::Source;
 use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::{Backing, Status};
-use floodwall_wire::replica::{Contribution, Standing};
+use floodwall_wire::replica::{Contribution, CopyStanding};
 use rangemap::RangeSet;
 
 use crate::counts::{Counts, Delivered};
@@ -24,7 +24,7 @@ use crate::streams::{CollectorId, StreamId, Streams, Unclosed};
 /// How long after its end a window stays open for what may merely be on its way.
 const GRACE: Duration = Duration::from_millis(3200);
 /// How much longer it stays open if it is complete here, and only a sibling's word for that is awaited.
-const SECONDING: Duration = Duration::from_millis(600);
+const REPLICATION_WAIT: Duration = Duration::from_millis(600);
 
 /// One reason why a window is not complete.
 #[derive(Clone, Debug, PartialEq)]
@@ -231,8 +231,8 @@ impl Window {
         }
     }
 
-    pub(crate) fn standing(&self) -> Standing {
-        Standing {
+    pub(crate) fn standing(&self) -> CopyStanding {
+        CopyStanding {
             complete: self.status == Status::Complete,
             accounted: self.accounted,
             packets: self.total.packets,
@@ -325,9 +325,9 @@ impl Window {
             Status::Open if held => None,
             Status::Open => Some(grace_ends),
             Status::Complete if self.open_until.is_none() && around.attentive => {
-                Some(grace_ends.max(around.now) + SECONDING)
+                Some(grace_ends.max(around.now) + REPLICATION_WAIT)
             }
-            Status::Complete => Some(grace_ends + SECONDING),
+            Status::Complete => Some(grace_ends + REPLICATION_WAIT),
             Status::Partial => Some(self.ends_at),
         };
     }
@@ -399,7 +399,7 @@ mod tests {
         };
         window.judge(0, &around);
         assert_eq!(window.shown_status(now), Status::Open);
-        assert_eq!(window.shown_status(now + SECONDING), Status::Partial);
+        assert_eq!(window.shown_status(now + REPLICATION_WAIT), Status::Partial);
         window.back(Backing::Replicated);
         assert_eq!(window.shown_status(now), Status::Complete);
     }

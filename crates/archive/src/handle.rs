@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
-use crate::peaks::{RunningPeaks, Second};
+use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::store::{self, Contents, Store};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -134,7 +134,7 @@ impl Archive {
     }
 
     /// Offers, by minute, the windows at rest of those that have yet to settle. Call it every second or so.
-    pub fn handle_rested(&self, minutes: Vec<(Epoch, Vec<Second>)>) {
+    pub fn handle_rested(&self, minutes: Vec<(Epoch, Vec<WindowCounts>)>) {
         if Arc::strong_count(&self.working_ahead) == 1 {
             let (working_ahead, peaks) = (self.working_ahead.clone(), self.peaks.clone());
             drop(self.disk.offload(move || {

@@ -17,7 +17,7 @@ mod tests;
 
 pub use handle::{Archive, Health, Inquiry, Respond, Surroundings};
 pub use minute::Draft;
-pub use peaks::Second;
+pub use peaks::WindowCounts;
 
 /// Why the archive cannot do something.
 #[derive(Debug, thiserror::Error)]

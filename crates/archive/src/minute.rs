@@ -11,7 +11,7 @@ use floodwall_wire::routing::Routing;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::peaks::{RunningPeaks, Second};
+use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::sealed::{seal_extended, unseal_extended};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
@@ -23,7 +23,7 @@ pub struct Draft {
     pub start: Epoch,
     /// Some of its windows are open, or still to come.
     pub open: bool,
-    pub seconds: Vec<(Standing, Second)>,
+    pub seconds: Vec<(Standing, WindowCounts)>,
     /// Set if a window that should be among `seconds` is not.
     pub absent: Option<Missing>,
 }

@@ -19,7 +19,7 @@ const AHEAD: usize = 4;
 
 /// One window's counts.
 #[derive(Clone, Debug)]
-pub struct Second {
+pub struct WindowCounts {
     pub epoch: Epoch,
     /// Changes whenever the counts do.
     pub version: u64,
@@ -31,7 +31,7 @@ pub struct Second {
 
 type Identity = (Epoch, u64, Count, Option<u64>);
 
-impl Second {
+impl WindowCounts {
     fn identity(&self) -> Identity {
         (self.epoch, self.version, self.total, self.counts.plan().map(|plan| plan.version))
     }
@@ -46,7 +46,7 @@ struct Running {
 
 impl Running {
     /// Reads up to `most` of the windows that it lacks, having started over if it held any but these.
-    fn extend<'a>(&mut self, seconds: impl Iterator<Item = &'a Second> + Clone, most: usize) {
+    fn extend<'a>(&mut self, seconds: impl Iterator<Item = &'a WindowCounts> + Clone, most: usize) {
         if !self.read.iter().all(|read| seconds.clone().any(|second| second.identity() == *read)) {
             *self = Self::default();
         }
@@ -77,7 +77,7 @@ impl RunningPeaks {
     }
 
     /// Reads a few more of a minute's windows that are at rest.
-    pub(crate) fn work_ahead(&self, start: Epoch, at_rest: &[Second]) {
+    pub(crate) fn work_ahead(&self, start: Epoch, at_rest: &[WindowCounts]) {
         self.with(start, |running| running.extend(at_rest.iter(), AHEAD));
     }
 
@@ -85,7 +85,7 @@ impl RunningPeaks {
     pub(crate) fn of<'a>(
         &self,
         start: Epoch,
-        seconds: impl Iterator<Item = &'a Second> + Clone,
+        seconds: impl Iterator<Item = &'a WindowCounts> + Clone,
     ) -> Vec<Peak> {
         let mut running = self.with(start, |running| {
             running.extend(seconds.clone().filter(|second| second.at_rest), usize::MAX);
@@ -127,7 +127,7 @@ mod tests {
 
     use super::*;
 
-    fn second(epoch: Epoch, version: u64, packets: u64) -> Second {
+    fn second(epoch: Epoch, version: u64, packets: u64) -> WindowCounts {
         let row = Row {
             customer: "acme".into(),
             prefix: "10.0.0.0/24".parse().unwrap(),
@@ -152,7 +152,7 @@ mod tests {
             rate: 1,
         });
         let sum = sketcher.take_all().remove(0).1;
-        Second {
+        WindowCounts {
             epoch,
             version,
             total: sum.total,
@@ -161,7 +161,7 @@ mod tests {
         }
     }
 
-    fn busiest(peaks: &RunningPeaks, seconds: &[Second]) -> u64 {
+    fn busiest(peaks: &RunningPeaks, seconds: &[WindowCounts]) -> u64 {
         peaks.of(0, seconds.iter())[0].prefix.packets
     }
 

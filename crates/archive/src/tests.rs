@@ -12,7 +12,7 @@ use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
-use crate::peaks::{RunningPeaks, Second};
+use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::store::Store;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -31,8 +31,13 @@ fn minute(start: Epoch) -> Minute {
         routing: Routing::of_window(start, Versions { oldest: 1, newest: 2 }),
         total: Count::ZERO,
     };
-    let counts =
-        Second { epoch: start, version: 0, total: Count::ZERO, at_rest: true, counts: Snapshot::default() };
+    let counts = WindowCounts {
+        epoch: start,
+        version: 0,
+        total: Count::ZERO,
+        at_rest: true,
+        counts: Snapshot::default(),
+    };
     Minute::render(
         &Draft { start, open: false, seconds: vec![(second, counts)], absent: None },
         &RunningPeaks::default(),

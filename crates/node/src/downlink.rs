@@ -10,7 +10,7 @@ use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Publisher};
 use crate::reporter::Reporter;
-use crate::time::{ControllerTime, Notebook};
+use crate::time::{ControllerTime, SavedErrors};
 use crate::{Env, Event, Frame, Peer, RuleSet};
 
 /// Enforcers come first: they are the ones that a block waits for.
@@ -74,7 +74,7 @@ pub struct Downlink {
     pub env: Env,
     reporter: Reporter,
     true_time: ControllerTime,
-    notebook: Notebook,
+    saved_errors: SavedErrors,
     publisher: Publisher,
     membership: Membership,
     roster: Roster,
@@ -93,7 +93,7 @@ impl Downlink {
         Self {
             reporter: Reporter::new(&env),
             true_time,
-            notebook: Notebook::open(env.disk.clone()),
+            saved_errors: SavedErrors::open(env.disk.clone()),
             publisher: Publisher::default(),
             membership: Membership::default(),
             roster,
@@ -245,11 +245,11 @@ impl Downlink {
     }
 
     fn note_clocks(&mut self) {
-        self.true_time.past_errors.clone_from(&self.notebook.errors());
+        self.true_time.past_errors.clone_from(&self.saved_errors.errors());
         let clock = &self.env.clock;
         if clock.is_synced() && !clock.is_guess() {
             for (name, vote) in self.true_time.votes(clock.wall_offset_us()) {
-                self.notebook.note(name, vote.saturating_sub(clock.offset_us()));
+                self.saved_errors.note(name, vote.saturating_sub(clock.offset_us()));
             }
         }
     }

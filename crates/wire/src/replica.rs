@@ -33,7 +33,7 @@ pub struct Beat {
     /// The collectors that the sender does not hear.
     pub silent: Vec<NodeName>,
     /// Every window that it holds, with a standing for those that have stopped changing.
-    pub windows: Vec<(Epoch, Option<Standing>)>,
+    pub windows: Vec<(Epoch, Option<CopyStanding>)>,
     /// Those that are complete.
     pub complete: RangeSet<Epoch>,
     /// Those that it knows to have been complete on two replicas.
@@ -42,7 +42,7 @@ pub struct Beat {
 
 /// How much of a window a replica has. The greater is the better copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Standing {
+pub struct CopyStanding {
     pub complete: bool,
     /// The collectors whose close it holds, with all that the close counts.
     pub accounted: u32,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use floodwall_archive::{Draft, Second};
+use floodwall_archive::{Draft, WindowCounts};
 use floodwall_model::{Epoch, Missing, MissingKind, Time};
 use floodwall_wire::query::Status;
 
@@ -56,10 +56,10 @@ impl Replica {
         draft
     }
 
-    fn second_of(&mut self, epoch: Epoch, now: Now) -> Second {
+    fn second_of(&mut self, epoch: Epoch, now: Now) -> WindowCounts {
         let window = &self.windows.ledgers[&epoch];
         let (version, at_rest) = (window.version, Self::is_at_rest(window, now));
-        Second { epoch, version, total: window.total, at_rest, counts: self.windows.snapshot(epoch) }
+        WindowCounts { epoch, version, total: window.total, at_rest, counts: self.windows.snapshot(epoch) }
     }
 
     /// Lets the archive find, ahead of time, the peaks of the two minutes that will settle next.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_alarm::Detector;
-use floodwall_archive::{Draft, Second};
+use floodwall_archive::{Draft, WindowCounts};
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
@@ -44,7 +44,7 @@ pub enum Output {
         counts: Snapshot,
     },
     /// For the archive: by minute, windows that are not expected to change again.
-    Rested(Vec<(Epoch, Vec<Second>)>),
+    Rested(Vec<(Epoch, Vec<WindowCounts>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.
     Minute(Draft),
     /// For the archive: records came for a minute whose windows are gone. `resent` if they are not new, so

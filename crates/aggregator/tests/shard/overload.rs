@@ -102,7 +102,8 @@ impl Rig {
     }
 
     fn beat(&self) -> Beat {
-        let standing = replica::Standing { accounted: 1, packets: 1000, settled: true, ..Default::default() };
+        let standing =
+            replica::CopyStanding { accounted: 1, packets: 1000, settled: true, ..Default::default() };
         Beat {
             remembers_from: 0,
             caught_up: self.ms > 0,
@@ -272,8 +273,13 @@ fn a_minute_that_is_being_mended_is_drafted_again_only_when_that_is_done() {
 fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_over_and_over() {
     let mut replica = Replica::new("a".into(), 0, Plans::new(plan().into()), Metrics::default(), at(0));
     let beat = |caught_up, packets: Option<u64>| {
-        let standing =
-            |packets| replica::Standing { complete: false, accounted: 1, packets, records: 1, settled: true };
+        let standing = |packets| replica::CopyStanding {
+            complete: false,
+            accounted: 1,
+            packets,
+            records: 1,
+            settled: true,
+        };
         let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
         Exchange::Beat(Beat {
             remembers_from: 0,

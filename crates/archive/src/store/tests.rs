@@ -6,7 +6,7 @@ use floodwall_wire::query::{Backing, Standing};
 
 use super::*;
 use crate::minute::Draft;
-use crate::peaks::Second;
+use crate::peaks::WindowCounts;
 
 type Rows = Vec<(String, IpNet, u64)>;
 
@@ -30,7 +30,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         routing: Default::default(),
         total,
     };
-    let seconds = vec![(standing, Second { epoch: start, version: 0, total, at_rest: true, counts })];
+    let seconds = vec![(standing, WindowCounts { epoch: start, version: 0, total, at_rest: true, counts })];
     Minute::outline(&Draft { start, open: false, seconds, absent: None })
         .with_summary(&summary)
         .into_candidate()

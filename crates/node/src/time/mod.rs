@@ -14,7 +14,7 @@ mod saved_errors;
 
 pub(crate) use controller::ControllerTime;
 pub(crate) use other_node::NodeTime;
-pub(crate) use saved_errors::Notebook;
+pub(crate) use saved_errors::SavedErrors;
 
 /// The two middle values, which are the same one if the count is odd.
 fn middles(mut values: Vec<i64>) -> Option<(i64, i64)> {

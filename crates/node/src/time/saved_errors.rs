@@ -19,15 +19,15 @@ const NOTABLE_US: u64 = 100_000;
 /// How far each controller's wall clock was last known to be ahead of true time. One that is not listed was right.
 pub(crate) type ClockErrors = BTreeMap<NodeName, i64>;
 
-pub(crate) struct Notebook {
+pub(crate) struct SavedErrors {
     /// `None` until the disk has been read.
     errors: watch::Sender<Option<ClockErrors>>,
     /// Ends when it is dropped.
     _keeper: JoinSet<()>,
 }
 
-impl Notebook {
-    /// Reads the notebook in the background.
+impl SavedErrors {
+    /// Reads the saved errors in the background.
     pub(crate) fn open(disk: Disk) -> Self {
         let (errors, mut keeper) = (watch::Sender::default(), JoinSet::new());
         keeper.spawn(keep(ReopeningDatabase::new(disk, "clocks", FORMAT), errors.clone()));
