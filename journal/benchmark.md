@@ -6,7 +6,7 @@ whatever that filter matched. No carrier has such traffic, so the figures said l
 
 ## What the load is now
 
-`scenarios/carrier.toml` follows the brief. Where the brief leaves a choice, these were made:
+`scenarios/carrier.toml` is the load that the goals are set for. Where they leave a choice, these were made:
 
 | choice | why |
 | --- | --- |

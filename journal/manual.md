@@ -40,3 +40,38 @@ One run of a release build, with nine nodes on a 32-core machine whose load aver
 | `attacks`, `attacks report`, `export --summary`, `token add`, `token revoke`, `audit` | 0.2 to 0.3 each |
 
 Slack and PagerDuty were timed afterwards, in one run with 200,000 customer rows. Both stand-ins had their message 0.58 s after the onset of a flood at twice its limit.
+
+## Read by a newcomer
+
+The manual was then followed from nothing, with no knowledge of the code, on a debug build of 14f3634. Afterwards its sentences were checked against the code.
+Three machines were network namespaces that spoke HTTPS to each other. The edges were nftables on forwarded traffic, and GoBGP 3 with BIRD, from the manual's own files.
+
+Every task could be finished: both kinds of install, routers, both edges, escalation, the first week, each command of an attack and afterwards, hooks, Prometheus, both restores,
+the upgrade from 0.3.0 with a flood running, both rotations, and adding, retiring and replacing nodes. No route, parameter, field or flag of 0.3.0 has gone, and only the three metrics that the changelog names.
+
+Not tried: the Debian package and systemd, `rsync`, `tcpdump`, the dashboard in a browser, hardware routers, the real Slack and PagerDuty, and more than minutes of traffic to learn from.
+
+| the product was wrong | how it showed |
+| --- | --- |
+| The guard against one turn too many of an sFlow timer went by slices of 50 ms, and the detector by slices of 25. At some phases a correction of 1 ms still put 1.25 seconds of traffic into a span. | Two constants were named `SLICE_MS`. The tests' model of the detector had the old length too, so they passed. |
+| `explain` named a cut row's home shard for every address. | Two addresses in neighbouring pieces got the same shard. |
+| `ws_discovery` was shown as `wsdiscovery`, which no command takes. | The manual's name was typed, and another came back. |
+
+| the manual was false | what is true |
+| --- | --- |
+| Each row belongs to one shard. | A heavy row is cut into pieces. |
+| Raw records never leave their collector. | Signs are single samples. |
+| The source is checked in `collector/src/intake.rs`. | `exporters` checks it. |
+| A collector sends an alarm at least ten times a second. | It does so only when it has something new. |
+| It keeps its samples for eleven seconds or more. | It keeps no more than four million. |
+| A watch starts with the last four seconds. | It reaches back to when the target became warm, if that is earlier. |
+| A rule matches every kind of traffic that has risen. | It stops taking kinds when the rest has not risen, and may wait 750 ms. |
+| A dead collector holds only the rules whose floods came through it. | After all replicas had restarted, a silent router held a rule whose flood it never carried. |
+| Delayed floods are blocked when their records arrive. | A delay that looks like a step caps the evidence first. |
+| A delay of over 20 s is taken for a clock error. | Only a level one is. |
+| Point a router at the address that `nodes` shows. | After the manual's own edit to `listen`, that is 127.0.0.1. |
+| A starved replica's health says `behind`. | `/healthz` says `ok`. Only `status --json` has the word. |
+| The leader never moves a target that has a rule. | A rule that starts while the move is on its way moves with it. |
+
+The reader also had to guess what `$ENFORCER` and `$CONTROLLER` were, which the folder's second token was, that an edge's settings need a reload before the restart, and that `retired` refuses a router's datagrams.
+With the manual's softflowd line on a nearly idle link, records were up to 5.1 s late, and `status` said so. A flood there was stopped in about 2 s.

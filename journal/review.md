@@ -104,14 +104,32 @@ beside its rules, and clears those that are no longer its own.
 | `hooks` depended on `api`, `config` on `node`, and the quorum read was in `api`. | `hooks` uses `attacks`, `config` uses `keys`, and the read is in `query`. |
 | council, follower, gauge, notebook | `ControllerTime`, `NodeTime`, `OffsetEstimator`, `SavedErrors` |
 | shelf, seconded, sighting | `ReopeningDatabase`, replicated, attribution |
+| `Watch`, `Run`, `Origin`, `Share`, `Place`, `Source`, `Second`, `Tally`, `Stream`, `Reading`, `Batch` and `Standing` each named three to seven types. | 47 types have names of their own. Each word now names one or two. |
+| Two constants were named `SLICE_MS`, and two examples `costs`. | There is one constant. Removing the other [showed a bug](manual.md#read-by-a-newcomer). |
+| Fifteen circles of imports joined sibling files, in twelve crates. | One is left, between `stream` and `succession` in `exporters`. |
 
 Left as it was:
 
 - `node` still has the network, true time, the disk and the links to the controllers. They share private state through `Clock` and `Mesh`, and every role needs all four.
-- `Source`, `Second`, `Tally`, `Stream`, `Reading`, `Batch` and `Standing` each still name three to seven types, and "room" and "stretch" keep several meanings. Each needs a choice
-  in each place, in files that were still being changed for right answers.
+- The API's `Source` and `Share` keep their names, which its OpenAPI document publishes. Many private types still share a plain word with a type of another crate, such as `Entry`,
+  `Key`, `Record` and `Table`. "Room", "stretch" and "apart" keep several meanings.
+- The count of circles leaves out a file that uses its own parent module, or a name that its crate's root passes on. Types whose methods are spread over several files do that.
 - The fake UDP socket is still in `collector`, since it implements that crate's own trait.
-- Circles of files inside crates, and the prefix tables, were not counted again.
+- One longest-match table, `Ranges`, serves the customer file and the alarm lane. The sketcher keeps a flat list because it walks addresses in order, and the trusted sources are a sorted list of their own.
+- Four pairs of six or more identical lines set up test data in two crates, or a subcommand's arguments. Sharing the first kind would need a crate for a few lines.
+
+### The simpler designs that were proposed
+
+| proposal | what was done |
+| --- | --- |
+| Delete what serves 0.1.0 and 0.2.0, and log decisions and not evidence. | Taken. The judgement of 0.3.0 stays in `ledger/v030.rs`, so that its log gives the same rules ([decisions](decisions.md)). |
+| Copy only settled windows, whole. | Taken for a running replica. A restarted one copies open windows too, or restarts in turn would lose them ([counting lane](counting-lane.md#what-was-not-simplified)). |
+| In dual export, the oldest collector wins. | Left, but for the salvage, which went. It would drop half of a router that is behind a load balancer ([counting lane](counting-lane.md#what-was-not-simplified)). |
+| True time never runs back. | Taken for corrections of up to 300 ms. Slewing away two hours would misname windows for 32 hours ([true time](true-time.md#slewing-in-place-of-stepping-back)). |
+| Put collectors' shares in the crossing, so that readings keep no state. | Left. Replicas still note shares from the proof on, and tell each other. A crossing holds only a flood's first second, so it would miss a flood that grows or moves to another collector, and that rule could end under a dead collector. This was reasoned, and not built. |
+| The shards answer queries. | Taken ([shards answer](shards-answer.md)). |
+| Decide a window's status once, with its reason as an enum. | Taken between collectors and replicas, where a gap's `Reason` is an enum that the product never compares as text. A controller still combines the replicas' statuses, and the reason is text from there on, as saved minutes hold it. |
+| A rule's `lifted`, `peak` and long hold are fields. | Taken. |
 
 ### Lines of source
 
