@@ -6,7 +6,7 @@
 //! A flood's shares are noted from its proof on, and not from its rule. By the time that the rule is here, the
 //! seconds of the proof may be long past, and the collector that brought them dead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -33,6 +33,10 @@ const READ_AGAIN: Duration = Duration::from_secs(1);
 const UNRULED_FOR: Duration = Duration::from_secs(15);
 /// The most seconds read in one poll, so that a backlog of them does not hold up detection.
 const SECONDS_PER_POLL: usize = 2;
+/// The readings that are due are spread over this many polls, as making all at once would hold up detection and answers.
+const POLLS: usize = 5;
+/// A replica that is behind makes no more than this.
+const FEWEST_PER_POLL: usize = 16;
 /// The most reasons that one reading gives for its allowance.
 const MAX_MISSING: usize = 8;
 
@@ -106,6 +110,13 @@ struct Read {
     at: Instant,
 }
 
+/// A second that is being read, and the targets that have yet to be.
+struct Turn {
+    epoch: Epoch,
+    first_time: bool,
+    targets: Vec<IpNet>,
+}
+
 pub(crate) struct Readings {
     watches: BTreeMap<IpNet, RuledFlood>,
     /// The floods that have been proved and have no rule, and until when each is kept.
@@ -115,6 +126,8 @@ pub(crate) struct Readings {
     /// Windows that end before this lack deltas that went to the replica's previous life.
     whole_from: Instant,
     read: BTreeMap<Epoch, Read>,
+    turns: VecDeque<Turn>,
+    per_poll: usize,
     /// Open seconds that were read while a target's late traffic was unknown, or far more than it is now.
     second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
 }
@@ -127,6 +140,8 @@ impl Readings {
             proofs: BTreeSet::new(),
             whole_from: now + READ_SETTLED,
             read: BTreeMap::new(),
+            turns: VecDeque::new(),
+            per_poll: FEWEST_PER_POLL,
             second_looks: BTreeMap::new(),
         }
     }
@@ -234,31 +249,45 @@ impl Readings {
         }
     }
 
+    /// Lines up the newest seconds that are due.
+    fn begin_turns(&mut self, windows: &Windows, sources: &Sources) {
+        let is_due = |(epoch, window): &(&Epoch, &Window)| {
+            window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources)
+        };
+        let due: Vec<_> = windows.ledgers.iter().rev().filter(is_due).collect();
+        self.per_poll = (self.watches.len() * due.len()).div_ceil(POLLS).max(FEWEST_PER_POLL);
+        for (epoch, window) in due.into_iter().take(SECONDS_PER_POLL).rev() {
+            let was_bounded = self.read.get(epoch).is_some_and(|read| read.was_bounded);
+            let awaited_siblings = sources.awaits_siblings(window);
+            let read = Read { version: window.version, awaited_siblings, was_bounded, at: sources.now };
+            let (first_time, targets) =
+                (self.read.insert(*epoch, read).is_none(), self.watches.keys().copied().collect());
+            self.turns.push_back(Turn { epoch: *epoch, first_time, targets });
+        }
+    }
+
     pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Vec<Evidence> {
         self.note_proofs(windows, sources);
         let (ledgers, detector) = (&windows.ledgers, sources.detector);
-        let due: Vec<Epoch> = ledgers
-            .iter()
-            .rev()
-            .filter(|(epoch, window)| {
-                window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources)
-            })
-            .map(|(epoch, _)| *epoch)
-            .take(SECONDS_PER_POLL)
-            .collect();
-        let mut evidence = Vec::new();
-        for epoch in due.into_iter().rev() {
-            let window = &ledgers[&epoch];
-            let (first_time, mut sheet) =
-                (!self.read.contains_key(&epoch), self.sheet(epoch, window, sources));
-            let read = Read {
-                version: window.version,
-                awaited_siblings: sources.awaits_siblings(window),
-                was_bounded: sheet.losses.is_empty(),
-                at: sources.now,
-            };
-            self.read.insert(epoch, read);
-            for (target, watch) in &mut self.watches {
+        if self.turns.is_empty() {
+            self.begin_turns(windows, sources);
+        }
+        let (mut evidence, mut left) =
+            (Vec::new(), if sources.is_behind { FEWEST_PER_POLL } else { self.per_poll });
+        while left > 0
+            && let Some(Turn { epoch, first_time, mut targets }) = self.turns.pop_front()
+        {
+            let Some(window) = ledgers.get(&epoch) else { continue };
+            let mut sheet = self.sheet(epoch, window, sources);
+            let rest = targets.split_off(left.min(targets.len()));
+            left -= targets.len();
+            if !rest.is_empty() {
+                self.turns.push_front(Turn { epoch, first_time, targets: rest });
+            } else if let Some(read) = self.read.get_mut(&epoch) {
+                read.was_bounded = sheet.losses.is_empty();
+            }
+            for target in &targets {
+                let Some(watch) = self.watches.get_mut(target) else { continue };
                 if watch.first_read.is_none() && first_time {
                     watch.first_read = Some(epoch);
                     watch.note_usual(&detector.reading(*target, epoch - LOOK_BACK - 1).collectors);
