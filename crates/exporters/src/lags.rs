@@ -22,6 +22,7 @@ pub(crate) struct Lags {
     present: RecentMax,
     /// The same over minutes, outside disturbances.
     calm: RecentMax,
+    calm_delay: RecentMax,
     /// The longest time from a flow's end to the sending of its record, in the last few seconds.
     delay: RecentMax,
     /// A lag that only one datagram has shown, and when.
@@ -36,6 +37,7 @@ impl Lags {
             announced: Timeouts::default(),
             seen: RecentMax::new(LAG_MEMORY, now),
             present: RecentMax::new(SECOND, now),
+            calm_delay: RecentMax::new(LAG_MEMORY, now),
             calm: RecentMax::new(LAG_MEMORY, now),
             delay: RecentMax::new(DELAY_MEMORY, now),
             odd: (0, LONG_AGO),
@@ -54,6 +56,7 @@ impl Lags {
         self.seen.observe(lag, now);
         self.present.observe(lag, now);
         self.calm.observe(if is_calm { lag } else { 0 }, now);
+        self.calm_delay.observe(if is_calm { delay.min(lag) } else { 0 }, now);
         self.delay.observe(delay.min(lag), now);
     }
 
@@ -79,6 +82,11 @@ impl Lags {
     /// The longest that it has shown lately, whatever it declares.
     pub(crate) fn seen(&self) -> Ms {
         self.seen.get()
+    }
+
+    /// Whether its flows have lately started well before the earliest of them ended.
+    pub(crate) fn has_long_flows(&self) -> bool {
+        self.calm.get() - self.calm_delay.get() > SECOND / 4
     }
 
     pub(crate) fn present(&self) -> Ms {

@@ -108,7 +108,7 @@ impl Placer {
         if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
-    /// The longest step back that may be hiding in either clock.
+    /// See [`Scale::hidden`].
     #[inline]
     pub(crate) fn hidden(&self) -> Option<Ms> {
         self.other.and_then(|other| other.hidden).max(self.main.hidden)

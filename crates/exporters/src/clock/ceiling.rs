@@ -8,7 +8,7 @@
 use crate::span::{LONG_AGO, Ms, SECOND};
 
 /// Leaves room under 1.33 for an offset's slew, seconds that begin inside a bin, and flows that a step has shortened.
-const PACE: f32 = 1.08;
+const PACE: f32 = 1.11;
 /// This many packets in a second, on top of innocent traffic, do not beat chance. A weak flood cannot spare any.
 const FEW: f32 = 45.0;
 const BIN: Ms = 50;

@@ -4,7 +4,7 @@
 //! has stood still and not returned. It lasts until the front is on time again, since a backlog may hold the stamps that
 //! were used twice. A step back makes the front late by its own length, so a front that is hardly late needs no ceiling.
 
-use super::front::{Front, SURE};
+use super::front::{Front, LUCK};
 use super::scale::Offset;
 use super::{HARMLESS, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -77,7 +77,7 @@ impl Disturbance {
     /// back at once after a step, so its return proves nothing then.
     pub(super) fn observe_front(&mut self, front: &Front, now: Ms) {
         let off = front.deviation.abs();
-        if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off, front.rate()) > SURE {
+        if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off, front.rate()) > 2 * LUCK {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
             self.worst = off;
         }
@@ -88,7 +88,7 @@ impl Disturbance {
     pub(super) fn hidden(&self, front: &Front, offset: Offset, arrived: Ms) -> Option<Ms> {
         self.ends?;
         if arrived <= self.shaken_until {
-            return Some(if self.is_unfenced { Ms::MAX } else { front.reach() })
+            return Some(front.reach().max(if self.is_unfenced { SECOND } else { 0 }))
                 .filter(|reach| *reach > STEADY);
         }
         let is_late =

@@ -89,15 +89,16 @@ impl Estimate {
         self.ended[1].high - self.ended[2].high > STEADY
     }
 
-    /// Whether datagrams have been late by the same amount for three rounds.
-    pub(super) fn is_level(&self) -> bool {
-        self.uneven_at < self.round_began && self.ended[2].high - self.round.high <= LEVEL
+    /// By how much datagrams have been late, if that has been the same for three rounds.
+    pub(super) fn level(&self) -> Option<Ms> {
+        let is_level = self.uneven_at < self.round_began && self.ended[2].high - self.round.high <= LEVEL;
+        is_level.then(|| self.ended[2].high - self.offset)
     }
 
     /// Whether they have been late for so long that the delay must count as part of the clock.
     pub(super) fn has_lasted(&self, now: Ms) -> bool {
         self.late_since.is_some_and(|since| {
-            (self.is_level() && now - self.uneven_at > LONGEST_LEVEL) || now - since > LONGEST_DELAY
+            (self.level().is_some() && now - self.uneven_at > LONGEST_LEVEL) || now - since > LONGEST_DELAY
         })
     }
 

@@ -50,9 +50,8 @@ pub(super) struct Placement {
     pub(super) fence: Fence,
     /// The latest moment at which a record has been placed.
     pub(super) filled: Ms,
-    /// See [`super::Scale::gaps`].
-    pub(super) gaps: Ms,
     slewed_at: Ms,
+    closed_at: Ms,
     /// How far it had left to go at the start of this second and of the last, and when this one began.
     left: ([Ms; 2], Ms),
     /// The estimate before its last rise, the size of that, and when it began.
@@ -68,7 +67,7 @@ impl Placement {
             fence: Fence::NONE,
             filled: LONG_AGO,
             slewed_at: now,
-            gaps: 0,
+            closed_at: LONG_AGO,
             left: ([0; 2], now),
             rise: (offset, 0, now),
             unused: 0,
@@ -123,8 +122,11 @@ impl Placement {
     }
 
     /// A steady clock has stepped ahead, and left stamps unused. Closing that gap at once keeps a burst in one piece.
-    pub(super) fn close_gap(&mut self, gap: Ms) {
-        self.offset = self.offset + if (1..STEADY).contains(&gap) { -gap } else { 0 };
+    /// It is done only seldom, so that it is harmless if the stamps had no gap after all.
+    pub(super) fn close_gap(&mut self, gap: Ms, now: Ms) {
+        if gap > 0 && now - self.closed_at > MEMORY && !self.fence.stands() {
+            (self.offset, self.closed_at) = (self.offset + -gap, now);
+        }
     }
 
     /// Follows a step back that a header has proved. No fall undoes that.
@@ -136,9 +138,7 @@ impl Placement {
 
     /// Follows a step back that no header showed.
     pub(super) fn rise_to(&mut self, offset: Offset, lag: Ms) {
-        let back = (offset - self.offset).max(0);
-        self.gaps += back;
-        self.set_back(back, lag);
+        self.set_back((offset - self.offset).max(0), lag);
     }
 
     /// Fences off the time up to `through`. `back` is how far the clock may have been set back.

@@ -7,7 +7,7 @@
 use super::scale::{Offset, Stamp};
 use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
-use crate::span::{LONG_AGO, Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::usual::Usual;
 
 /// How long the front has to return.
@@ -19,12 +19,53 @@ pub(super) const CREDIT: Ms = 50;
 /// A [`Front::surprise`] that chance often gives, and one that it does not.
 pub(super) const LUCK: Ms = 7;
 pub(super) const SURE: Ms = 11;
-/// A router with more flows in a second than this, and pauses between them, goes by a timer and not by a full datagram.
-const BUSY: Ms = 50;
+/// The most records that fit in a datagram.
+const FULL_DATAGRAM: Ms = 60;
+/// A flood needs every record if it has no more than this in a second.
+pub(super) const THIN: Ms = 50;
 /// Long enough to show the disorder of a few flows.
 const ROUND: Ms = 2 * SECOND;
 /// A step is decided on within this time.
 pub(super) const MEMORY: Ms = 5 * SECOND;
+
+/// What the believable ends of one datagram's flows say.
+#[derive(Clone, Copy)]
+pub(super) struct Ends {
+    latest: Stamp,
+    /// The furthest that one ended behind the front, and ahead of it.
+    behind: Ms,
+    leap: Ms,
+    records: Ms,
+    pub(super) any_unbelievable: bool,
+}
+
+impl Ends {
+    /// Reads ends that are relative to their header. This runs for every record.
+    #[inline(always)]
+    pub(super) fn read(
+        header: Stamp,
+        ends: impl Iterator<Item = Ms>,
+        believable: Span,
+        front: Option<&Front>,
+    ) -> Self {
+        let (mut latest, mut behind, mut leap, mut records, mut any_unbelievable) =
+            (LONG_AGO, 0, 0, 0, false);
+        let mut front = front.map_or(LONG_AGO, |front| front.stamp - header);
+        for end in ends {
+            if (believable.from..believable.to).contains(&end) {
+                (behind, leap) = (behind.max(front - end), leap.max(end - front));
+                (front, latest, records) = (front.max(end), latest.max(end), records + 1);
+            } else {
+                any_unbelievable = true;
+            }
+        }
+        Self { latest: header + latest, behind, leap: leap.min(SECOND), records, any_unbelievable }
+    }
+
+    pub(super) fn latest(&self) -> Option<Stamp> {
+        (self.records > 0).then_some(self.latest)
+    }
+}
 
 /// The front has stood still, and has not returned.
 #[derive(Clone, Copy)]
@@ -32,6 +73,8 @@ pub(super) struct Suspicion {
     pub(super) since: Ms,
     /// The front's distance from arrival before it stood still.
     pub(super) usual: Offset,
+    /// A step would have used the stamps up to this one twice.
+    pub(super) through: Stamp,
     /// The records of the last second of the wait.
     pub(super) records: Ms,
     /// The least that it has been late by in that second.
@@ -71,6 +114,8 @@ pub(super) struct Front {
     round: (Ms, Ms),
     usual_disorder: Option<RecentMax>,
     pub(super) receded: Recession,
+    /// A flow has ended so far behind that the stamps up to this one have surely been used twice.
+    pub(super) repeated: Option<Stamp>,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
     pub(super) suspicion: Option<Suspicion>,
@@ -95,27 +140,16 @@ impl Front {
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
+            repeated: None,
             receded: Recession { at: LONG_AGO, by: 0 },
             nearest: [Offset::between(stamp, arrived); 2],
             suspicion: None,
         }
     }
 
-    /// Takes the ends of a datagram's flows, and its stream's usual pause. Returns the latest of them.
-    #[inline]
-    pub(super) fn observe(
-        &mut self,
-        ends: impl Iterator<Item = Stamp>,
-        arrived: Ms,
-        usual_pause: Ms,
-    ) -> Stamp {
-        let (before, mut latest, mut behind, mut records) = (self.stamp, Stamp(LONG_AGO), 0, 0);
-        let mut leap = 0;
-        for end in ends {
-            leap = leap.max(end - before.max(latest));
-            latest = latest.max(end);
-            (behind, records) = (behind.max(before.max(latest) - end), records + 1);
-        }
+    /// Takes the ends of a datagram's flows, of which there are some, and its stream's usual pause.
+    pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms) {
+        let (Ends { latest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };
         self.gap.observe(gap.min(SECOND), arrived);
@@ -127,14 +161,10 @@ impl Front {
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
         self.records += records;
         (self.stamp, self.arrived) = (before + advance, arrived);
-        self.leapt_at =
-            if leap > SECOND / 2 && leap * self.rate() > SURE * SECOND { arrived } else { self.leapt_at };
-        let sooner = if pause > EXACT { usual_pause - pause } else { 0 };
-        let is_soon = sooner > self.usual_sooner.get() + HARMLESS && self.rate() > BUSY;
-        self.usual_sooner.observe(sooner, arrived);
-        self.soon_at = if is_soon { arrived } else { self.soon_at };
-        self.deviation =
-            if self.soon_at + EXACT >= arrived { -SECOND } else { self.distance() - self.usual_distance() };
+        if leap > SECOND / 2 && leap * self.rate() > SURE * SECOND {
+            self.leapt_at = arrived;
+        }
+        self.observe_deviation(if pause > EXACT { usual_pause - pause } else { 0 }, usual_pause);
         self.observe_disorder(behind, arrived);
         let distance = self.distance();
         self.nearest[0] = self.nearest[0].min(distance);
@@ -147,7 +177,18 @@ impl Front {
                 (self.suspicion, self.standing) = (None, 0);
             }
         }
-        latest
+    }
+
+    /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
+    /// brings full datagrams sooner too, so only bursts of several datagrams count.
+    fn observe_deviation(&mut self, sooner: Ms, usual_pause: Ms) {
+        let is_timer = self.rate() * usual_pause > FULL_DATAGRAM * SECOND;
+        if is_timer && sooner > self.usual_sooner.get() + HARMLESS {
+            self.soon_at = self.arrived;
+        }
+        self.usual_sooner.observe(sooner, self.arrived);
+        let is_soon = self.arrived - self.soon_at <= EXACT;
+        self.deviation = if is_soon { -SECOND } else { self.distance() - self.usual_distance() };
     }
 
     fn observe_disorder(&mut self, behind: Ms, now: Ms) {
@@ -155,6 +196,9 @@ impl Front {
         let most = self.usual_disorder.as_ref().map_or(Ms::MAX, |usual| usual.get() * 3 / 2 + CREDIT);
         if behind > most && self.rate() > 0 {
             self.receded = Recession { at: now, by: self.disorder.get() };
+        }
+        if behind > HARMLESS && behind - CREDIT > most && self.rate() > THIN {
+            self.repeated = Some(self.stamp);
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
@@ -196,7 +240,7 @@ impl Front {
 
     /// Whether it has few flows at present.
     pub(super) fn is_thin(&self) -> bool {
-        self.rates[0].max(self.records * SECOND / ROUND) <= BUSY
+        self.rates[0].max(self.records * SECOND / ROUND) <= THIN
     }
 
     /// How unlikely it is that flows in no order leave the front this late by chance, as a negative logarithm. `rate` is
@@ -209,8 +253,13 @@ impl Front {
     /// Gives the wait that ends now without the front's return, if there is one.
     pub(super) fn handle_time(&mut self, now: Ms, is_heard: bool) -> Option<Suspicion> {
         if self.suspicion.is_none() && self.is_behind() {
-            self.suspicion =
-                Some(Suspicion { since: now, usual: self.usual_distance(), records: 0, late: MEMORY });
+            self.suspicion = Some(Suspicion {
+                since: now,
+                usual: self.usual_distance(),
+                through: self.stamp + self.standing,
+                records: 0,
+                late: MEMORY,
+            });
         }
         if now - self.arrived < HARMLESS && self.suspicion.is_none_or(|suspicion| suspicion.since == now) {
             self.usual_standing.observe(self.standing, now);

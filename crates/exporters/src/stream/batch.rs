@@ -84,8 +84,7 @@ impl Batch<'_> {
             };
             counted += count;
             if let Some(span) = placer.place_usual(record.times).filter(|_| is_usual) {
-                let is_evidence =
-                    is_evidence && self.ceiling.admit(span.to - placer.main.gaps, packets(records), hidden);
+                let is_evidence = is_evidence && self.ceiling.admit(span.to, packets(records), hidden);
                 extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
                 extent.add(span);
             } else {
@@ -128,9 +127,8 @@ impl Batch<'_> {
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
         let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
         if beyond > 0.0 && !placed.is_astray {
-            let (end, packets) =
-                (stamped.to - self.placer.main.gaps, packets(flows.records) * beyond.min(1.0));
-            flows.is_evidence &= self.ceiling.admit(end, packets, self.placer.hidden());
+            let packets = packets(flows.records) * beyond.min(1.0);
+            flows.is_evidence &= self.ceiling.admit(stamped.to, packets, self.placer.hidden());
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);

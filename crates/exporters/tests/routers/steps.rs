@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_flow::Format;
 
+use crate::detector::{blocked_at, evidence};
 use crate::rig::{Rig, Router};
 
 const STEPS: [i64; 15] =
@@ -229,5 +230,69 @@ fn a_step_within_what_a_slow_timer_leaves_unknown_costs_no_later_window() {
         rig.run_to(at).router().wall -= 150;
         rig.run_to(at + 45_000).assert_innocent();
         rig.assert_undisturbed(at / 1_000 + 6..at / 1_000 + 40);
+    }
+}
+
+#[test]
+fn a_step_back_in_a_backlog_is_no_burst_though_another_destinations_flood_begins_with_it() {
+    for format in [Format::NetflowV9, Format::Ipfix] {
+        for at in (12_000..13_000).step_by(125) {
+            let mut rig = Rig::with(format, |router| (router.period, router.disorder) = (1_000, 1_000));
+            let leaves = |sent: i64| 12_000 + (sent - 9_500) / 4;
+            rig.network(move |sent| vec![1 + if sent < 9_500 { 0 } else { (leaves(sent) - sent).max(0) }]);
+            let router = rig.run_to(at - 1_500).router();
+            (router.wall, router.uptime, router.others) = (router.wall - 900, router.uptime - 900, 10);
+            rig.run_to(25_000).counted.retain(|flow| flow.is_for_victim);
+            rig.assert_innocent();
+        }
+    }
+}
+
+#[test]
+fn a_small_step_back_while_a_coarse_offset_is_being_corrected_is_no_burst_at_nine_tenths() {
+    for at in (6_000..30_000).step_by(1_700) {
+        let mut rig = Rig::with(Format::Ipfix, |router| {
+            (router.period, router.lag, router.wall) = (970, 700, router.wall + 900)
+        });
+        rig.run_to(at).router().wall -= 95;
+        rig.run_to(at + 5_000).assert_no_burst();
+    }
+}
+
+#[test]
+fn a_long_step_that_is_taken_back_before_the_next_datagram_is_no_burst() {
+    for step in [-3_600_000, 3_600_000] {
+        let mut rig = Rig::with(Format::NetflowV5, |router| router.period = 1_000);
+        rig.run_to(10_100).router().uptime += step;
+        rig.run_to(10_700).router().uptime -= step;
+        rig.run_to(20_000).assert_innocent();
+        rig.assert_complete_windows_keep_the_bound();
+    }
+}
+
+#[test]
+fn a_flood_that_ends_as_its_path_becomes_slower_is_blocked() {
+    for at in (11_500..13_000).step_by(250) {
+        let mut rig =
+            Rig::with(Format::Ipfix, |router| (router.disorder, router.per_second) = (1_000, Some(75)));
+        rig.network(move |sent| vec![1 + if sent < at { 0 } else { 700 }]);
+        rig.run_to(10_000).router().per_second = Some(200);
+        rig.run_to(12_000).router().per_second = Some(75);
+        let blocked = blocked_at(evidence(rig.run_to(17_000)), 100.0);
+        assert!(blocked.is_some_and(|blocked| blocked < 16_000), "{blocked:?}, slower from {at}");
+    }
+}
+
+#[test]
+fn a_step_back_just_after_traffic_has_begun_is_no_burst() {
+    for (period, disorder) in [(20, 0), (20, 1_000), (250, 300)] {
+        for at in (10_000..11_000).step_by(100) {
+            let mut rig = Rig::with(Format::Ipfix, |router| {
+                (router.period, router.disorder, router.sampling) = (period, disorder, false)
+            });
+            rig.run_to(at - 1_500).router().sampling = true;
+            rig.run_to(at).router().wall -= 600;
+            rig.run_to(20_000).assert_innocent();
+        }
     }
 }

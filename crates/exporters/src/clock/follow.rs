@@ -1,0 +1,204 @@
+//! When a clock's offset follows a step, and which windows that spoils.
+//!
+//! A step ahead shows at once, since no datagram arrives before it is sent. A step back that no header shows has to be
+//! told from a delay. A delay begins with a pause or grows by degrees, and leaves flows in their order. A wrong guess
+//! here misplaces records or keeps windows partial, and cannot cause a block.
+
+use super::estimate::{Bounds, Estimate};
+use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
+use super::front::{Front, LUCK, MEMORY, SURE, THIN};
+use super::steps::FOLLOWED_IN;
+use super::{Arrival, Beat, Clock, EXACT, HARMLESS, Offset, PATH, STEADY};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+
+impl Clock {
+    /// Begins afresh after a header has run back.
+    #[cold]
+    pub(super) fn follow_header_back(&mut self, bounds: Bounds, Arrival { at: now, lag, .. }: Arrival) {
+        let before = std::mem::replace(&mut self.estimate, Estimate::new(bounds, now)).offset;
+        self.placement.restart(self.estimate.offset - before, lag, now);
+        self.front_stepped = None;
+        self.disturbance.shake(now, lag, false);
+        self.spoil_around_jump(Span { from: now - SECOND / 2, to: self.followed_by(now) }, now, lag);
+    }
+
+    /// Takes what a datagram says of the offset.
+    #[inline]
+    pub(super) fn observe_bounds(&mut self, bounds: Bounds, beat: Beat, arrival: Arrival) {
+        let (now, before, was_late) = (arrival.at, self.estimate.offset, self.estimate.late_since);
+        let is_calm = !(self.disturbance.is_on() && self.steps.has_paused(now));
+        self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), is_calm, now);
+        let fall = before - self.estimate.offset;
+        match (self.estimate.late_since, was_late) {
+            (Some(since), _) => self.observe_late(bounds.low - self.estimate.offset, since, beat, now),
+            (None, Some(since)) if now - since > SECOND / 4 => {
+                self.observe_end_of_lateness(since, beat, arrival)
+            }
+            _ => {}
+        }
+        // Records that began to wait with the lateness must be placed first, or the ceiling would not see their repeats.
+        let wait = self.front.as_ref().and_then(|front| front.suspicion).filter(|_| self.dial.whole_seconds);
+        let is_placed = |since: Ms| wait.is_none_or(|wait| wait.since > since + 2 * SECOND);
+        if self.estimate.late_since.is_some_and(is_placed) || self.front_stepped.is_some() {
+            self.follow_hidden_step(arrival);
+        }
+        if (PATH..STEADY).contains(&fall) && !self.dial.whole_seconds && beat.pause <= self.usual_pause {
+            self.placement.close_gap((beat.advance - self.usual_pause).min(fall), now);
+        }
+        if self.estimate.is_draining() {
+            self.steps.prolong(now);
+        }
+        if bounds.high - self.estimate.offset < STEADY {
+            self.steps.note_on_time();
+        }
+    }
+
+    #[cold]
+    fn observe_late(&mut self, late: Ms, since: Ms, beat: Beat, now: Ms) {
+        self.disturbance.extend(now, now + MEMORY);
+        self.steps.note_late(late, since - self.grain() - STEADY, now);
+        let stood = if self.dial.whole_seconds { 0 } else { beat.pause.min(self.usual_pause) - beat.advance };
+        self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
+        // A header that stood still has all but proved a step. Samples have no ends that the ceiling could go by.
+        let has_samples = self.front.is_none() && self.placement.filled > LONG_AGO;
+        if stood > if has_samples { HARMLESS } else { 2 * HARMLESS } {
+            let header = self.placement.offset.moment_of(self.dial.newest);
+            self.placement.raise(self.placement.filled.max(header + stood), stood);
+        }
+    }
+
+    /// A step ahead can end a lateness too, by undoing a step back or by hiding a delay.
+    #[cold]
+    fn observe_end_of_lateness(&mut self, since: Ms, beat: Beat, Arrival { at: now, lag, .. }: Arrival) {
+        let has_skipped = beat.advance - self.grain() - self.usual_pause > EXACT;
+        if self.is_step(self.steps.latest, since, now) {
+            self.steps.spoil_doubted(Span::at(now - self.grain()), lag, now);
+        } else if has_skipped && beat.pause - self.usual_pause <= STEADY {
+            self.steps.absorb(now);
+        }
+    }
+
+    /// Raises the offset if the lateness is the clock's doing, is next to nothing, or has lasted too long for a delay.
+    #[cold]
+    fn follow_hidden_step(&mut self, Arrival { at: now, lag, .. }: Arrival) {
+        let rise = self.estimate.rise();
+        let level = self.estimate.late_since.zip(self.estimate.level());
+        let step = self.front_stepped.take().or(level);
+        let step = step.filter(|&(since, late)| late <= STEADY + PATH / 2 || self.is_step(late, since, now));
+        let Some((since, late)) = step.or(self.estimate.has_lasted(now).then_some((LONG_AGO, rise))) else {
+            return;
+        };
+        let rise = rise.clamp(0, late + STEADY);
+        self.estimate.raise(rise, now);
+        self.front.iter_mut().for_each(|front| front.follow(late));
+        self.disturbance.follow(late - rise);
+        self.placement.rise_to(self.estimate.offset, lag);
+        self.steps.spoil_doubted(
+            Span { from: now, to: now.max(since - self.grain() + FOLLOWED_IN) },
+            lag,
+            now,
+        );
+        self.steps.settle(now);
+    }
+
+    /// Whether a lateness is the clock's doing.
+    fn is_step(&self, late: Ms, since: Ms, now: Ms) -> bool {
+        let front = self.front.as_ref();
+        let could_hide = now - since < MEMORY && late <= SECOND + 2 * self.usual_pause + STEADY;
+        // Among few flows in no order the front often stands still, but a small lateness costs little if it is mistaken.
+        let is_luck = |front: &Front| {
+            late > 2 * HARMLESS && front.surprise(self.steps.stood.get(), front.rate()) < LUCK
+        };
+        let has_stood = self.steps.is_sudden(late) && !(self.dial.whole_seconds && front.is_none_or(is_luck));
+        let has_receded =
+            |front: &Front| front.receded.at > since - 2 * SECOND && late <= 2 * front.receded.by + STEADY;
+        (could_hide && has_stood) || front.is_some_and(has_receded)
+    }
+
+    /// Goes by the front where whole seconds could hide a step. A fine header shows any step by itself.
+    pub(super) fn watch_front(&mut self, now: Ms) {
+        let has_whole_seconds = self.grain() > 0;
+        let front = self.front.as_mut().filter(|_| has_whole_seconds);
+        self.steps.stood.observe(front.as_ref().map_or(0, |front| front.standing), now);
+        let Some(front) = front else { return };
+        self.disturbance.observe_front(front, now);
+        // A router that turns its flows' times into times of day as they leave moves them back by the step.
+        let doubted = front.suspicion.map(|wait| wait.since - HARMLESS - front.standing.min(SECOND));
+        let is_heard = now - self.dial.newest_arrived <= SECOND;
+        if let Some(wait) = front.handle_time(now, is_heard) {
+            let surprise = front.surprise(wait.late, wait.records);
+            // Otherwise it is late only for want of traffic.
+            if surprise >= LUCK || !is_heard || self.estimate.late_since.is_some() {
+                self.disturbance.extend(now, now + 2 * SECOND);
+            }
+            // The ceiling alone would miss that the step has shortened flows, and so moved their traffic together.
+            let is_sudden = self.steps.is_sudden(wait.late.max(self.steps.latest));
+            if self.has_long_flows && is_sudden && surprise >= LUCK && wait.records > THIN {
+                self.placement.raise(self.placement.offset.moment_of(wait.through), wait.late);
+            }
+            // Flows from before a jump make the front stand still too, and a tick that is seen closely says more.
+            let is_sure = surprise > SURE
+                && wait.late * wait.records > SURE * SECOND
+                && wait.late <= front.reach() + HARMLESS;
+            let is_needed =
+                self.usual_pause > EXACT + PATH && wait.since > self.disturbance.shaken_until + SECOND;
+            self.front_stepped = (is_sure && is_needed).then_some((wait.since, wait.late));
+        }
+        if let Some(from) = doubted {
+            self.steps.doubt(from, now, if self.front_stepped.is_some() { 2 * SECOND } else { STEADY });
+        }
+    }
+
+    /// Moves the placement towards the estimate, which has lately `risen`. What a steady router could explain is
+    /// slewed, and the rest is fenced.
+    #[inline]
+    pub(super) fn follow_estimate(&mut self, target: Offset, risen: Ms, now: Ms, lag: Ms) {
+        let blur = Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0);
+        let is_quick =
+            now < self.disturbance.shaken_until + 2 * SECOND || now - self.first_heard < FOLLOWED_IN;
+        let slew = match (is_quick, blur) {
+            (true, _) => QUICK_SLEW,
+            (false, 0) => SLEW,
+            (false, _) => COARSE_SLEW,
+        };
+        let is_doubted = self.steps.doubted_since(now + STEADY).is_some();
+        let tolerated = match blur {
+            // A step that hid in a delay shows only as a small fall at the delay's end.
+            0 if risen > STEADY || (is_doubted && self.steps.was_late(now)) => EXACT,
+            _ if self.front.as_ref().is_some_and(|front| front.leapt_at >= now) => {
+                STEADY + blur.min(SECOND / 2)
+            }
+            _ => STEADY + blur,
+        };
+        let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
+        // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
+        let is_undoing = (1..=SECOND + STEADY).contains(&risen);
+        let is_unfenced = is_undoing && self.front.as_ref().is_some_and(Front::is_thin);
+        if !is_unfenced {
+            self.placement.fence_off(fall.size);
+        }
+        self.disturbance.shake(now, lag, is_unfenced);
+        if fall.sudden > blur.max(EXACT) {
+            let sent = if is_undoing {
+                Span { from: now - self.grain() - SECOND, to: now }
+            } else {
+                Span { from: now - (self.grain() - fall.size).max(SECOND / 2), to: self.followed_by(now) }
+            };
+            self.spoil_around_jump(sent, now, lag);
+        } else if is_doubted {
+            // A coarse clock finds such a fall late. Its records were as exact as its health said, unless a delay hid it.
+            self.steps.spoil_doubted(Span::at(now), lag, now);
+            self.steps.doubt(now, now, 3 * SECOND);
+        }
+    }
+
+    /// When a step that shows now has to have been followed.
+    fn followed_by(&self, now: Ms) -> Ms {
+        now - self.usual_pause - self.grain() + FOLLOWED_IN
+    }
+
+    fn spoil_around_jump(&mut self, sent: Span, now: Ms, lag: Ms) {
+        self.placement.fence.earliest = self.steps.spoil_doubted(sent, lag, now);
+        self.steps.absorb(now);
+    }
+}
