@@ -48,7 +48,7 @@ With 5,000 of them ruled, on a busy machine, the first second cost a replica 2.0
 
 - **Fewer look-ups and a small combining cache gained nothing there** in the replica, and about a fifth in the collectors. Each sum is appended to its target's log, the logs are 700 MB by calculation, and so each sum misses
   to memory whatever else it does. The change stayed because a backfill now goes in one run for each exporter.
-- **So a replica that is behind sheds.** When an alarm is over 250 ms old, it does not log what a proved host's rule covers, and its readings say that they lack something, which holds the rules.
+- **So a replica that is behind sheds.** When an alarm is over 250 ms old, it does not log what a proved flood's rule covers, and its readings say that they lack something, which holds the rules.
   Past 500 ms it counts only the signs of half of each second (the first 375 ms found few of the benchmark's floods). A lasting flood is then found up to a second later, and a burst can be missed by that replica.
 
 The first second is not mended. It is about 200 µs for each victim, half of it for the backfill.

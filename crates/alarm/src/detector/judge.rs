@@ -29,6 +29,8 @@ const LOOK: usize = 300;
 /// A target whose judgement reads more shares than this is watched only while its signs are warm.
 const DEAR: usize = 100_000;
 const PAUSE_MS: [i64; 2] = [4, 250];
+/// A replica that is behind waits this many times as long.
+const PAUSES_BEHIND: i64 = 8;
 /// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
 const WAITING_MS: i64 = 15;
 /// The same for a target whose choice of classes is unsettled.
@@ -93,6 +95,7 @@ impl Detector {
         }
 
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
+        let pause_ms = if self.is_behind { PAUSES_BEHIND * pause_ms } else { pause_ms };
         let is_warm = all.verdict.highest >= WARM_LOAD && all.work < DEAR;
         let Some(track) = self.tree.track(target) else { return all.work };
         if is_warm || !ignored.is_empty() {

@@ -178,14 +178,9 @@ impl Detector {
             Some(tree.place_around(piece.host, plan.customers.row(plan.customers.owner(piece.host)?)))
         };
         let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
+        let is_skipped = self.is_skipping && self.tree.is_covered(place, piece.share.tag);
         let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
-        let is_covered = |track: &Track| {
-            track.level == Level::Host
-                && piece.share.tag.needs().without(track.covered(Test::Chosen)).is_empty()
-        };
-        if !(self.is_skipping
-            && node.track.as_ref().is_some_and(|track| !track.is_quiet && is_covered(track)))
-        {
+        if !is_skipped {
             node.log.push(*piece);
         }
         // Returns whether the piece is no part of any wider target's traffic.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use floodwall_model::{ClassSet, Level, Row, subnet_of};
+use floodwall_wire::alarm::Tag;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
@@ -89,6 +90,14 @@ impl Tree {
     pub(super) fn place_around(&mut self, host: IpAddr, row: &Row) -> usize {
         let subnet = self.nodes.get_index_of(&row.target(Level::Subnet, host));
         subnet.unwrap_or_else(|| self.place(cell_of(row, host), row))
+    }
+
+    /// Whether such traffic is part of a proved flood, for the narrowest target that is tracked at a place or around it.
+    pub(super) fn is_covered(&self, place: usize, tag: Tag) -> bool {
+        let Some((prefix, node)) = self.nodes.get_index(place) else { return false };
+        let around = || wider(*prefix, node.row).find_map(|target| self.nodes.get(&target)?.track.as_ref());
+        let track = node.track.as_ref().or_else(around).filter(|track| !track.is_quiet);
+        track.is_some_and(|track| tag.needs().without(track.covered(Test::Chosen)).is_empty())
     }
 
     /// Whether a log that can hold a piece has folded any traffic of its time.
