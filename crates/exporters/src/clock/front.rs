@@ -197,7 +197,8 @@ impl Front {
         if behind > most && self.rate() > 0 {
             self.receded = Recession { at: now, by: self.disorder.get() };
         }
-        if behind > HARMLESS && behind - CREDIT > most && self.rate() > THIN {
+        // Few flows show less disorder than there is.
+        if behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND } {
             self.repeated = Some(self.stamp);
         }
         self.round.1 = self.round.1.max(behind);
