@@ -164,21 +164,24 @@ impl Batch<'_> {
             self.steps.add(Reason::ClockStep, Span { from: from.min(to - self.lag), to }, 1.0);
         }
         let shift = cx.outlet.windows.shift();
-        let rest_until = if beyond > 0 { fence.through.max(from) } else { to };
         let doubted =
-            Flows { start: Time(from + shift), end: Time(rest_until + shift), is_evidence: false, ..*flows };
+            Flows { start: Time(from + shift), end: Time(to + shift), is_evidence: false, ..*flows };
         let (mut first, mut late) = (flows.first, 0);
         for record in flows.records {
-            let [packets, bytes] =
-                [record.packets, record.bytes].map(|count| ((count as f64 * part) as u64).min(count));
-            let mut rest = Flows { records: std::slice::from_ref(record), end: Time(to + shift), ..doubted };
+            let due = record.packets as f64 * part;
+            let packets = (due as u64).min(record.packets);
+            let mut rest = Flows { records: std::slice::from_ref(record), ..doubted };
+            let bytes =
+                (u128::from(record.bytes) * u128::from(packets) / u128::from(record.packets.max(1))) as u64;
             let remainder =
                 [Record { packets: record.packets - packets, bytes: record.bytes - bytes, ..*record }];
             if packets > 0 {
-                let (start, records) =
-                    (Time(fence.through + 1 + shift), &[Record { packets, bytes, ..*record }]);
+                // The cut lies at a whole packet, so that both parts keep the flow's rate.
+                let cut = fence.through + (beyond as f64 * (1.0 - packets as f64 / due)).round() as Ms;
+                let (start, records) = (Time(cut + 1 + shift), &[Record { packets, bytes, ..*record }]);
                 cx.outlet.emit(&Flows { first: std::mem::take(&mut first), records, start, ..*flows });
-                rest = Flows { records: &remainder, is_rest: true, ..doubted };
+                rest =
+                    Flows { records: &remainder, is_rest: true, end: Time(cut.max(from) + shift), ..doubted };
             }
             late += u64::from(cx.outlet.emit(&Flows { first: std::mem::take(&mut first), ..rest }));
         }

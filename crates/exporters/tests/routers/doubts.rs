@@ -95,3 +95,20 @@ fn a_long_record_across_a_step_counts_once_and_whole_and_is_evidence_beyond_it_a
         ));
     }
 }
+
+#[test]
+fn a_divided_record_of_few_packets_keeps_its_rate_in_both_parts() {
+    let mut rig =
+        Rig::with(Format::Ipfix, |router| (router.flow_ms, router.head.packets) = (10_000, Some(3)));
+    rig.run_to(20_300).router().wall += 500;
+    let divided: Vec<_> = rig.run_to(40_000).counted.windows(2).filter(|pair| pair[1].is_rest).collect();
+    assert!(!divided.is_empty());
+    for part in divided.into_iter().flatten() {
+        let at_its_rate = 3.0 * (part.end - part.start) as f64 / 10_000.0;
+        assert!(
+            (part.packets as f64 - at_its_rate).abs() < 0.25,
+            "{} packets for {at_its_rate}",
+            part.packets
+        );
+    }
+}
