@@ -18,6 +18,7 @@ NEW = "target/release/floodwall"
 ROLES = "leader,aggregator,collector,enforcer"
 HALF = "--preset carrier --scale 0.5 --seconds 30"
 QUARTER = "--preset carrier --scale 0.25 --seconds 24"
+SAME_ADDRESSES = "--preset tidy --scale 0.125 --seconds 18 --shards 2 --floods 1 --formats ipfix,v9,sflow --sampling 500,1000,2000,4096"
 # The runs of each group, by name. A group that is compared with the old build starts with a star.
 GROUPS = {
     "whole": {"whole": "--preset carrier --seconds 40"},
@@ -27,7 +28,8 @@ GROUPS = {
     "caches": {"caches": "--preset caches --seconds 76"},
     "*few-caches": {"few caches": "--preset caches --scale 0.125 --seconds 76"},
     "held": {f"held to {part}": f"--preset carrier --seconds 36 --hold-aggregators {part}" for part in (0.5, 0.25)},
-    "bytes": {f"{times}x records": f"--preset carrier --scale 0.125 --seconds 18 --rate {times * 1_500_000}" for times in (1, 4)},
+    # The counting bytes are for each record, so four times their ratio is the figure. No flood takes a part of the rate.
+    "bytes": {f"{times}x records": f"{SAME_ADDRESSES} --rate {times * 1_500_000}" for times in (1, 4)},
     "untuned": {
         "flat": f"{QUARTER} --zipf 0",
         "sFlow": f"{QUARTER} --formats sflow",
