@@ -136,3 +136,27 @@ detector's test rig went from 402 to 82 ms. The carpet is now the slowest flood,
 | false blocks | 3; 0 | 0; 0 |
 
 In the first run of e716573 the generator was once 109 ms late.
+
+## Beside FastNetMon
+
+`experiments/final_figures.py fastnetmon --rounds 3` ran Debian's FastNetMon Community 1.2.4 and the eight nodes of the smallest cluster of 14f3634 in turn, each on the same three cores.
+The load is one collector's: 200,000 records a second, Zipf over one /11. **Other work kept the machine busy.** Neither lost a record. The figures are the least, the median and the most.
+
+| | floodwall | FastNetMon |
+| --- | --- | --- |
+| IPFIX, M records a CPU-second | 1.27, 1.32, 1.34 | 0.43, 0.47, 0.56 |
+| sFlow | 1.03, 1.08, 1.21 | 0.41, 0.42, 0.42 |
+| memory, MiB | 247 to 259 | 2,283 |
+| ms to the notify script, 16 floods at twice the limit | 512, 541, 582 | 849, 1,481, 2,297 |
+| at ten times | 113, 154, 179 | 169, 971, 1,308 |
+| at 2.1 times for two seconds | 502, 535, 554 | 770, 1,288, 2,074 |
+| at 1.5 times for one second | 683, 713, 735 | none caught |
+
+At the medians that is 2.8 and 2.6 times FastNetMon's records for each CPU-second, with three replicas. For the times, FastNetMon had `average_calculation_time = 1`, where its default is 5.
+
+## What the other runs found
+
+- **The flow-cache load had wrong counts,** 8 rows in a run at 0.03 of the carrier. A long record that reached behind a clock's fence was divided with its packets rounded down and its bytes exact, so
+  a record of few packets put too few of them in some windows. It is now divided at a whole packet.
+- **The counting lane's bytes** rose 2.7 times for four times the records of the untidy mix, and 3.0 times without floods. Those are single runs at an eighth of the carrier on a busy machine. In the first, the floods' fixed
+  part made the background rise five times. In the second the generator fell behind.
