@@ -16,28 +16,6 @@ const OVERLAP: Ms = 10 * SECOND;
 /// The part of a stream's records that a successor in another domain must carry.
 const TAKEN_OVER: f32 = 0.5;
 
-/// A stream's place in the succession. It starts afresh if the stream returns after it has ended.
-pub(crate) struct Tenure {
-    began: Ms,
-    has_predecessor: bool,
-}
-
-impl Tenure {
-    pub(crate) fn new(began: Ms) -> Self {
-        Self { began, has_predecessor: false }
-    }
-
-    pub(crate) fn has_predecessor(&self) -> bool {
-        self.has_predecessor
-    }
-
-    /// Notes that this stream has taken another's place, and returns when it began.
-    pub(crate) fn succeed(&mut self) -> Ms {
-        self.has_predecessor = true;
-        self.began
-    }
-}
-
 /// Stops windows from waiting for the silent streams that have a successor. Returns each with its successor.
 pub(crate) fn end_replaced(streams: &mut BTreeMap<StreamId, Stream>, now: Ms) -> Vec<[StreamId; 2]> {
     let mut replaced = Vec::new();
@@ -87,7 +65,8 @@ fn successor(streams: &BTreeMap<StreamId, Stream>, id: &StreamId, now: Ms) -> Op
     let peers = || streams.iter().filter(|(_, stream)| stream.carries_flows == old.carries_flows);
     let older = || peers().filter(|(_, stream)| !is_newer(stream) && stream.expected_until > now);
     let candidates = || {
-        peers().filter(|(_, new)| is_newer(new) && new.pace.last_heard > ended && !new.tenure.has_predecessor)
+        peers()
+            .filter(|(_, new)| is_newer(new) && new.pace.last_heard > ended && !new.tenure.has_predecessor())
     };
     let began = |(_, new): &(&StreamId, &Stream)| new.tenure.began;
 

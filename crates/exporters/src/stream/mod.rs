@@ -2,6 +2,7 @@
 
 mod batch;
 mod outflow;
+mod tenure;
 mod waits;
 
 use std::collections::VecDeque;
@@ -11,6 +12,7 @@ use floodwall_model::ExporterCounters;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::outflow::Waiting;
+use self::tenure::Tenure;
 use crate::Flows;
 use crate::backlog::Backlog;
 use crate::clock::{Arrival, Ceiling, STEADY};
@@ -22,7 +24,6 @@ use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::succession::Tenure;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::windows::{KEPT, Outlet};
