@@ -9,6 +9,7 @@ the sketch. The files follow the data's path.
 - [Placing records when routers' clocks are wrong](router-clocks.md)
 - [One bound on how far traffic is squeezed](squeezing.md)
 - [One fence for routers' clocks](fence.md)
+- [A ceiling on evidence while a step back may be hiding](ceiling.md)
 - [An sFlow agent's backlog](sflow-backlog.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)

@@ -1,5 +1,7 @@
 # One fence for routers' clocks
 
+[The ceiling](ceiling.md) has since replaced the repeats and the surplus described here, and has the present figures.
+
 ## The problem
 
 In 0.3.0, 3,385 lines and 83 constants guessed at steps, stalls and backlogs. They had grown one failing seed at a time,
