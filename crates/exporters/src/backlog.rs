@@ -119,7 +119,7 @@ impl Backlog {
             let stall = stalls.find(|stall| stall.covers(turn.at)).map(Box::as_mut);
             return Judge { late: None, is_evidence: true, stall };
         }
-        let pause = self.measure(&last, &turn);
+        let mut pause = self.measure(&last, &turn);
         let is_evidence = self.suspect(&turn, pause);
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
@@ -127,6 +127,8 @@ impl Backlog {
         let sure = (turn.reading - last.reading).min(turn.arrived - last.arrived) - pause.lost;
         let is_lull = sure >= LULL.max(usual_pause + STEADY / 4) && usual * sure as f32 >= LEAST_DEBT;
         if self.stall.is_none() && (pause.is_silence || is_lull) {
+            // If the agent is still behind from a silence that only the arrivals showed, this stall goes on from that one.
+            pause.hidden += self.suspicion.as_ref().map_or(0, |suspicion| suspicion.silence);
             self.stall = Some(Box::new(Stall::new(pause.placed.from, usual, usual_pause)));
         }
         let ended = self.stall.take_if(|stall| stall.wait(pause));

@@ -15,6 +15,7 @@ const DRAINED: Ms = 30;
 const SLOWEST: Ms = 5;
 
 pub(crate) struct Suspicion {
+    pub(crate) silence: Ms,
     rate: f32,
     /// How many more samples keep to the pace, how many more may be doubted, and for how long.
     allowed: f32,
@@ -31,7 +32,7 @@ impl Suspicion {
     /// `rate` is the usual number of samples in a millisecond.
     pub(crate) fn new(rate: f32, silence: Ms, distance: Ms) -> Self {
         let (allowed, doubtful, remaining) = (rate * AHEAD, rate * silence as f32, SLOWEST * silence);
-        Self { rate, allowed, doubtful, remaining, distance, second: (0, 0), is_calm: false }
+        Self { silence, rate, allowed, doubtful, remaining, distance, second: (0, 0), is_calm: false }
     }
 
     pub(crate) fn is_over(&self, distance: Ms) -> bool {

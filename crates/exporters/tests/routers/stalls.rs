@@ -457,3 +457,19 @@ fn a_flood_that_begins_as_a_backlog_ends_is_all_evidence_once_the_slowest_drain_
     assert!(rig.counted.iter().filter(|flow| flow.at > 25_500).all(|flow| flow.is_evidence));
     rig.assert_complete(27..36);
 }
+
+#[test]
+fn a_backlog_in_bursts_is_no_flood_though_the_uptime_stood_still_and_other_traffic_swings() {
+    for from in (9_000..10_000).step_by(110) {
+        let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
+        for now in (500..20_000).step_by(10) {
+            let router = rig.run_to(now).router();
+            router.others = if now % 1_000 < 300 { 0 } else { 3 };
+            router.uptime -= if (from..from + 2_700).contains(&now) { 10 } else { 0 };
+            router.sending = now < from || (now >= from + 2_700 && (now - from) % 200 == 100);
+            router.most_at_once = (200 + 200 * router.others) * 2 / 5;
+        }
+        rig.counted.retain(|flow| flow.is_for_victim);
+        rig.assert_innocent();
+    }
+}
