@@ -8,7 +8,7 @@ use crate::span::{Ms, SECOND};
 
 /// Samples may come this much faster than usual, and be this far ahead of that pace.
 const PACE: f32 = 1.15;
-const AHEAD: f32 = 120.0;
+const AHEAD: f32 = 80.0;
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
 const DRAINED: Ms = 30;
 /// A drain that takes this many times its silence is too slow to matter.
