@@ -237,3 +237,62 @@ So it takes about 7.5 M a second at most, against `nfcapd`'s 5.1, in 300 to 330 
 4.5 M. In the one run that was traced, most of the loss came in the first two seconds, while a new router's records are held and kept
 apart. Twice `nfcapd`'s rate is missed: only two of the four cores are busy, because decoding and the sketching of each second
 share one thread.
+
+## Where the rest of a collector's time and memory go
+
+The aim was 280 ns a record, from 615. **It was missed, and no change below moved the total beyond the noise.** At the whole carrier on a quiet machine a collector took 695 ns under
+`perf` (9fdb020). The profile is flat. These shares are from a tenth of the carrier, on a busy machine, by the innermost line of our own code.
+
+| part | share | what limits it |
+| --- | --- | --- |
+| the kernel | 26 to 27% | About 2 µs for each of 10,000 datagrams a second, in copying and in first touches of its own buffers. |
+| the alarm lane's forwarder | 20% | See [the alarm lane](alarm-lane.md). |
+| clocks, sequences, duplicates and finding the stream | 14% | Some twenty steps for each datagram, none over 1.2%. |
+| attributions | 9%, then 7% | Cache misses in the sums. |
+| decoding | about 8% | 340 instructions for an sFlow sample, and about 150 for a flow (callgrind). |
+| the counting sketch | 6% | |
+
+A wrong guess: that messages from other nodes woke a collector between its ticks. With 400 floods and two shards it woke 51 times a second for timers and 11 for messages, so
+sleeping through them was not built.
+
+### Attributions
+
+Every collector described every ruled target in every second: three sorted lists, sent to three replicas, merged there, and passed to the controllers. A rule's record takes one
+description, once, and a replica keeps only each exporter's peak. So a target is now described in its first four seconds and in one of eight after, and otherwise only the exporters that have
+passed their peaks are named. Their volumes are still exact in every second, since a withdrawal rests on them. Sampling them too was rejected, because a flood could move to another router
+unseen. At a tenth of the carrier the counting lane went from 0.93 bytes a record to 0.81, with other changes to the sketch in between.
+
+### Memory
+
+By heaptrack, at 200,000 records a second, the heap's peak was 50 MB. Resident size adds 18 MiB of code, which a machine holds once.
+
+| what | MB |
+| --- | --- |
+| records kept for the alarm lane's backfill | 14.8 |
+| the sketch's logs and buffers | 14.6 |
+| attributions | 10.2 |
+| remembered datagrams | 2.3 |
+| long flows' ends, since halved | 2.1 |
+
+The largest collector of the whole carrier then had 77 MiB resident, so **the goal of 64 is missed** unless the shared code is left out. Returning freed pages after one second, and not ten, gave
+61 MiB against 63 in one pair of runs. Returning them at once gave 66 against 73, for three times the page faults. Neither was kept.
+
+### Loss in the first seconds
+
+A new IPFIX router's records are held until its clock ticks. When the room for them ran out they were let go, and holding began again, so every record was copied. Now such a stream is not held for a
+second, and the queue that is read ahead holds 128 MiB. The two went in together. IPFIX on four cores of a quiet machine, 6 s from the first datagram, in % lost:
+
+| M records a second | before (9fdb020) | after |
+| --- | --- | --- |
+| 5, about `nfcapd`'s best | 5.6, 1.2, 0, 0.14 | 0, 0, 0.09, 0, 0 |
+
+The collector then peaks at about 400 MiB. At 8 M a second, the length of a round beside the lanes mattered most.
+
+| round | lost (%) |
+| --- | --- |
+| 5 ms | 26, 29 |
+| 5 ms, without decoding on while a lane is busy | 18, 30 |
+| **1.5 ms** | 7, 19, and none in the last second |
+| 0.6 ms | 34, 17 |
+
+Decoding on while a lane sketches showed no gain at 5 ms. It stays, because the 1.5 ms round was measured with it. Twice `nfcapd`'s rate is still missed: one thread decodes, at about 130 ns a record.

@@ -27,6 +27,8 @@ const GROUPS: usize = 4;
 const SMALLEST_GROUP: usize = 12;
 /// The longest that reading may keep the node from its connections and timers.
 const LONGEST_READ: Duration = Duration::from_millis(5);
+/// The same while other threads run the lanes. A longer read's samples leave the cache before the lanes get to them.
+const READ_BESIDE_LANES: Duration = Duration::from_micros(1500);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 /// Rules change hundreds of times a second in a large attack, and attributions run a second behind anyway.
 const BETWEEN_TARGETS: Duration = Duration::from_millis(200);
@@ -164,10 +166,10 @@ impl<S: Socket> Driver<S> {
         let (socket, metrics) = (&mut self.socket, &mut self.metrics);
         let emptied = if is_behind && queue.is_heavy {
             self.collector.read_beside_lanes(|intake| {
-                read(socket, metrics, clock, |datagram| intake.handle_datagram(datagram))
+                read(socket, metrics, clock, READ_BESIDE_LANES, |datagram| intake.handle_datagram(datagram))
             })
         } else {
-            read(socket, metrics, clock, |datagram| self.collector.handle_datagram(datagram))
+            read(socket, metrics, clock, LONGEST_READ, |datagram| self.collector.handle_datagram(datagram))
         };
         if emptied {
             self.collector.handle_empty(asked, queue.drops);
@@ -221,11 +223,12 @@ impl<S: Socket> Driver<S> {
     }
 }
 
-/// Hands datagrams over for up to [`LONGEST_READ`]. Returns whether the socket is empty.
+/// Hands datagrams over for up to `longest`. Returns whether the socket is empty.
 fn read(
     socket: &mut impl Socket,
     metrics: &mut Metrics,
     clock: &Clock,
+    longest: Duration,
     mut handle: impl FnMut(Received) -> Result<(), Refusal>,
 ) -> bool {
     let (began, mut datagrams, mut bytes) = (clock.instant(), 0, 0);
@@ -236,7 +239,7 @@ fn read(
                 metrics.handle_refusal(refusal, datagram.source, began);
             }
         });
-        if !more || clock.instant() - began >= LONGEST_READ {
+        if !more || clock.instant() - began >= longest {
             break !more;
         }
     };
