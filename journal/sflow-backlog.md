@@ -25,7 +25,7 @@ would be late.
 Windows are marked afterwards, through the start of the first calm second. They used to be marked until the watch ended,
 which made the second after each backlog partial.
 
-The code did not become smaller. One file of 365 lines is now three of about 600 together, with their comments.
+The code did not become smaller. One file of 365 lines is now four of about 700 together, with their comments.
 
 ## What went wrong on the way
 
@@ -39,6 +39,25 @@ The code did not become smaller. One file of 365 lines is now three of about 600
 - **A rate since the group last kept pace** never grew where other traffic pauses in each second. The mean since the start is taken too.
 - **Judging a pause in arrivals by the same ration** missed floods of two seconds at a worth of 20, since every rate starts at zero.
   Such a pause keeps its own, milder rule.
+
+- **The bound never ran out.** It was never less than one pause, so a flood near a backlog kept the stall open, and was up to 13 s late. An agent that fell idle kept it open too.
+
+## New seeds
+
+Each run has every mix forced to sFlow, so its 6,600 seeds have as many sFlow routers as 20,000 ordinary ones. Each range was new when it ran, and the code changed between them.
+
+| seeds from | 0.75 times is blocked | a lasting flood is late | two seconds are missed |
+| --- | --- | --- | --- |
+| 7,000,000 | 0 | 3 | 0 |
+| 8,000,000 | 0 | 3 | not run |
+| 9,000,000 | 0 | 6 | not run |
+| 12,000,000 | 2 | 3 | 0 |
+| 13,000,000 | 0 | 3 | 0 |
+| 14,000,000 | 1 | not run | 0 |
+
+**The goal of no failure is missed.** The false blocks were a stall in which the uptime stood still (12003803), a lull inside a delay that was ending (14002753), and a step back among three
+delays with no stall (12002328). The first two are mended. In the last two runs that checked it, floods were late by 0.06 to 1.4 s, mostly at 1.25 times a limit after a step ahead. Of the seeds from 9,000,000, one had a
+complete window with the last of a backlog in it, and eight had a window partial for too long, before short stalls were marked only until they are made up.
 
 ## Where two promises conflict
 

@@ -124,8 +124,12 @@ impl Backlog {
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
         let (usual, usual_pause) = self.habits();
-        let sure = (turn.reading - last.reading).min(turn.arrived - last.arrived) - pause.lost;
-        let is_lull = sure >= LULL.max(usual_pause + STEADY / 4) && usual * sure as f32 >= LEAST_DEBT;
+        // Both clocks must show it, though a delay that is ending shortens it by ours.
+        let [stamped, waited] =
+            [turn.reading - last.reading, turn.arrived - last.arrived].map(|it| it - pause.lost);
+        let is_lull = stamped >= LULL
+            && stamped.min(waited) >= usual_pause + STEADY / 4
+            && usual * stamped as f32 >= LEAST_DEBT;
         if self.stall.is_none() && (pause.is_silence || is_lull) {
             // If the agent is still behind from a silence that only the arrivals showed, this stall goes on from that one.
             pause.hidden += self.suspicion.as_ref().map_or(0, |suspicion| suspicion.silence);
