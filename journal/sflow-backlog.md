@@ -25,7 +25,7 @@ would be late.
 Windows are marked afterwards, through the start of the first calm second. They used to be marked until the watch ended,
 which made the second after each backlog partial.
 
-The code did not become smaller. One file of 365 lines is now four of about 700 together, with their comments.
+The code did not become smaller. One file of 365 lines is now four of 640 together, with their comments.
 
 ## What went wrong on the way
 
@@ -55,8 +55,8 @@ Each run has every mix forced to sFlow, so its 6,600 seeds have as many sFlow ro
 | 13,000,000 | 0 | 3 | 0 |
 | 14,000,000 | 1 | not run | 0 |
 
-**The goal of no failure is missed.** The false blocks were a stall in which the uptime stood still (12003803), a lull inside a delay that was ending (14002753), and a step back among three
-delays with no stall (12002328). The first two are mended. In the last two runs that checked it, floods were late by 0.06 to 1.4 s, mostly at 1.25 times a limit after a step ahead. Of the seeds from 9,000,000, one had a
+**The goal of no failure is missed.** The false blocks were a stall in which the uptime stood still (12003803), a lull of 100 ms in a stream just too dense to count as thin, while a delay was ending (14002753), and a step back among three
+delays with no stall (12002328). Only the first is mended. Following denser streams would mend the second, and open stalls behind steady agents again. In the last two runs that checked it, floods were late by 0.06 to 1.4 s, mostly at 1.25 times a limit after a step ahead. Of the seeds from 9,000,000, one had a
 complete window with the last of a backlog in it, and eight had a window partial for too long, before short stalls were marked only until they are made up.
 
 ## Where two promises conflict
