@@ -17,5 +17,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     Peaks::new(plan.clone()).add(window.sum());
     question(&Summary::of(&plan, window.sum(), None));
-    question(&Snapshot::minute([&window, &window]));
+    question(&Snapshot::minute(&[window.clone(), window]));
 });

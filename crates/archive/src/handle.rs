@@ -20,8 +20,8 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::Error;
 use crate::keeper::{Input, Keeper, View};
 use crate::minute::{Draft, Minute};
-use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::store::{self, Contents, Store};
+use crate::sums::{Sums, WindowCounts};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The least time between two attempts to open the database.
@@ -69,9 +69,9 @@ pub struct Archive {
     queries: Arc<Semaphore>,
     /// Has another holder while a draft is being added up.
     rendering: Arc<()>,
-    /// The same, while windows' peaks are being read ahead.
+    /// The same, while windows are being added ahead.
     working_ahead: Arc<()>,
-    peaks: RunningPeaks,
+    sums: Sums,
 }
 
 /// The parts of a node that the archive works with.
@@ -102,7 +102,7 @@ impl Archive {
             queries: Arc::new(Semaphore::new(QUERIES)),
             rendering: Arc::default(),
             working_ahead: Arc::default(),
-            peaks: keeper.peaks.clone(),
+            sums: keeper.sums.clone(),
         };
         archive.set_plan(plan);
         (archive, keep(keeper, around, inbox, publish))
@@ -136,9 +136,9 @@ impl Archive {
     /// Offers, by minute, the windows at rest of those that have yet to settle. Call it every second or so.
     pub fn handle_rested(&self, minutes: Vec<(Epoch, Vec<WindowCounts>)>) {
         if Arc::strong_count(&self.working_ahead) == 1 {
-            let (working_ahead, peaks) = (self.working_ahead.clone(), self.peaks.clone());
+            let (working_ahead, sums) = (self.working_ahead.clone(), self.sums.clone());
             drop(self.disk.offload(move || {
-                minutes.iter().for_each(|(start, seconds)| peaks.work_ahead(*start, seconds));
+                minutes.iter().for_each(|(start, seconds)| sums.work_ahead(*start, seconds));
                 drop(working_ahead);
             }));
         }
@@ -212,9 +212,9 @@ impl Archive {
 
     /// Adds up a draft once, and answers all the `inquiries` from it. It takes no other query's place.
     pub fn render(&self, draft: Draft, inquiries: Vec<Inquiry>) {
-        let rendering = self.rendering.clone();
+        let (rendering, sums) = (self.rendering.clone(), self.sums.clone());
         drop(self.disk.offload(move || {
-            let (minute, summary) = (Minute::outline(&draft), draft.summary());
+            let (minute, summary) = (Minute::outline(&draft), draft.sum(&sums).summary());
             for Inquiry { question, plan, respond } in inquiries {
                 respond(Reply::Part(minute.part(summary.find(&question, Some(&plan)))));
             }

@@ -13,9 +13,9 @@ use rangemap::RangeSet;
 use crate::Error;
 use crate::agreement::{Action, Agreement, Voter};
 use crate::minute::{Draft, Minute, span};
-use crate::peaks::RunningPeaks;
 use crate::repair::{Repair, expiry, lacking};
 use crate::store::{Contents, Store};
+use crate::sums::Sums;
 
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// One saved minute is read back and checked this often: a month of them in five days.
@@ -86,7 +86,7 @@ pub(crate) struct Keeper {
     inventory: Inventory,
     agreements: BTreeMap<Epoch, Agreement>,
     unsettled: BTreeSet<Epoch>,
-    pub(crate) peaks: RunningPeaks,
+    pub(crate) sums: Sums,
     /// Minutes of which it has lost a record while it ran.
     forgotten: RangeSet<Epoch>,
     repair: Repair,
@@ -112,7 +112,7 @@ impl Keeper {
             inventory: Inventory::default(),
             agreements: BTreeMap::new(),
             unsettled: BTreeSet::new(),
-            peaks: RunningPeaks::default(),
+            sums: Sums::default(),
             forgotten: RangeSet::new(),
             repair: Repair::default(),
             next_inventory: now,
@@ -198,7 +198,7 @@ impl Keeper {
 
     fn handle_draft(&mut self, draft: &Draft) {
         if !self.inventory.saved.contains(&draft.start) {
-            let candidate = Minute::render(draft, &self.peaks).into_candidate();
+            let candidate = Minute::render(draft, &self.sums).into_candidate();
             self.agreements.entry(draft.start).or_default().offer(candidate);
         } else if self.read(draft.start, Store::merit).is_some_and(|saved| saved < draft.merit()) {
             self.supersede(vec![draft.start]);
@@ -279,7 +279,7 @@ impl Keeper {
             return;
         }
         self.inventory.saved.insert(span(start));
-        self.peaks.forget(start);
+        self.sums.forget(start);
         tracing::debug!(minute = start, bytes = value.len(), "saved a minute");
         if self.failure.take().is_some() {
             tracing::info!("saving minutes again");

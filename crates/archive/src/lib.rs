@@ -8,16 +8,16 @@ mod handle;
 mod index;
 mod keeper;
 mod minute;
-mod peaks;
 mod repair;
 mod sealed;
 mod store;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 pub use handle::{Archive, Health, Inquiry, Respond, Surroundings};
 pub use minute::Draft;
-pub use peaks::WindowCounts;
+pub use sums::WindowCounts;
 
 /// Why the archive cannot do something.
 #[derive(Debug, thiserror::Error)]

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, ShardId};
-use floodwall_sketch::{Findings, Snapshot, Summary};
+use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Standing, Status};
 use floodwall_wire::routing::Routing;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::sealed::{seal_extended, unseal_extended};
+use crate::sums::{Sum, Sums, WindowCounts};
 
 /// This level halves a minute. Higher ones gain a tenth more, for over twice the time.
 const COMPRESSION: i32 = 3;
@@ -64,15 +64,15 @@ impl Draft {
         }
     }
 
-    pub(crate) fn summary(&self) -> Summary {
-        Snapshot::minute(self.seconds.iter().map(|(_, second)| &second.counts))
+    pub(crate) fn sum(&self, sums: &Sums) -> Sum {
+        sums.of(self.start, self.seconds.iter().map(|(_, second)| second))
     }
 }
 
 impl Minute {
-    pub(crate) fn render(draft: &Draft, peaks: &RunningPeaks) -> Self {
-        let peaks = peaks.of(draft.start, draft.seconds.iter().map(|(_, second)| second));
-        Self { peaks, ..Self::outline(draft).with_summary(&draft.summary()) }
+    pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
+        let sum = draft.sum(sums);
+        Self { peaks: sum.peaks(), ..Self::outline(draft).with_summary(&sum.summary()) }
     }
 
     pub(crate) fn with_summary(self, summary: &Summary) -> Self {

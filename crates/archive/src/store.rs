@@ -24,8 +24,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 use crate::index::{self, ByProtocol, add};
 use crate::minute::{Minute, span};
-use crate::peaks::raise_peak;
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
+use crate::sums::raise_peak;
 
 pub(crate) const NAME: &str = floodwall_node::ARCHIVE;
 pub(crate) const FORMAT: u32 = 1;

@@ -12,8 +12,8 @@ use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
-use crate::peaks::{RunningPeaks, WindowCounts};
 use crate::store::Store;
+use crate::sums::{Sums, WindowCounts};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -40,7 +40,7 @@ fn minute(start: Epoch) -> Minute {
     };
     Minute::render(
         &Draft { start, open: false, seconds: vec![(second, counts)], absent: None },
-        &RunningPeaks::default(),
+        &Sums::default(),
     )
 }
 

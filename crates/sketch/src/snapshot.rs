@@ -78,17 +78,25 @@ impl Snapshot {
             .unwrap_or_else(|| Summary::of(plan, self.sum(), Some(question)).find(question, Some(plan)))
     }
 
-    /// The summary of a minute's windows, without the hosts that are too light to matter in it.
-    pub fn minute<'a>(windows: impl IntoIterator<Item = &'a Self>) -> Summary {
+    /// One sum for each plan that some windows have.
+    pub fn sums(windows: &[Self]) -> Vec<Self> {
         let mut by_plan = BTreeMap::new();
-        for (plan, sum) in windows.into_iter().filter_map(|window| Some((window.plan()?, window.sum()))) {
+        for (plan, sum) in windows.iter().filter_map(|window| Some((window.plan()?, window.sum()))) {
             by_plan.entry(plan.version).or_insert((plan, Vec::new())).1.push(sum);
         }
+        by_plan
+            .into_values()
+            .map(|(plan, sums)| Self::ready(Sketch::sum(&sums)).under(plan.clone()))
+            .collect()
+    }
+
+    /// The summary of a minute's windows, or of sums of them, without the hosts that are too light to matter in it.
+    pub fn minute(parts: &[Self]) -> Summary {
         let mut minute = Summary::default();
-        for (plan, windows) in by_plan.into_values() {
-            let sum = Sketch::sum(&windows);
+        for part in Self::sums(parts) {
+            let (plan, sum) = (part.plan().expect("a sum has a plan"), part.sum().clone());
             let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
-            minute.add(Summary::of(plan, &sum.thinned(plan, allowed, windows.len() as u64), None));
+            minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None));
         }
         minute
     }

@@ -26,7 +26,7 @@ fn answer(plan: &Plan, sketches: &[(u16, Sketch)], epoch: Epoch, question: &Ques
         let window = Snapshot::ready(early).under(plan.clone().into()).plus(late);
         let window = Snapshot::ready(window).under(plan.clone().into());
         assert_eq!(window.find(question), Summary::of(plan, window.sum(), None).find(question, Some(plan)));
-        let minute = Snapshot::minute([&window]);
+        let minute = Snapshot::minute(&[window]);
         Summary::decode(&minute.encode()).unwrap().find(question, Some(plan))
     };
     let parts: Vec<_> = (0..plan.shards).map(of_shard).collect();

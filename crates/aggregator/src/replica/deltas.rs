@@ -23,7 +23,7 @@ const WINDOWS_A_JOB: usize = 4;
 /// and again, and counting on another thread would take the ration from detection each time.
 const SHORT_FOR: Duration = Duration::from_secs(2);
 /// Meanwhile it adds up one window this often.
-const SHORT_PACE: Duration = Duration::from_secs(1);
+const SHORT_PACE: Duration = Duration::from_millis(500);
 /// No collector sends anything for more seconds than this.
 const LONGEST_RATE: Epoch = 3600;
 

@@ -20,7 +20,7 @@ const LONGEST_WAIT_SECONDS: Epoch = 60;
 const FEW_WAITING_BYTES: usize = 8 << 20;
 
 impl Replica {
-    /// Whether a window may go into its minute's running peaks, which have to start over if it then changes.
+    /// Whether a window may go into its minute's running sum, which has to start over if it then changes.
     fn is_at_rest(window: &Window, now: Now) -> bool {
         window.status == Status::Complete
             || (!window.is_pending() && now.instant - window.changed_at >= PARTIAL_RESTS_AFTER)
@@ -62,16 +62,19 @@ impl Replica {
         WindowCounts { epoch, version, total: window.total, at_rest, counts: self.windows.snapshot(epoch) }
     }
 
-    /// Lets the archive find, ahead of time, the peaks of the two minutes that will settle next.
+    /// Lets the archive add up, ahead of time, the two minutes that will settle next.
     pub(super) fn offer_rested(&mut self, now: Now) {
-        if self.is_short_of_time(now) {
+        if self.is_behind {
             return;
         }
+        let is_short = self.is_short_of_time(now);
         let mut minutes = Vec::new();
         for start in self.unsettled_minutes().into_iter().take(2) {
             let windows = self.windows.ledgers.range(start..start + 60);
             let rested: Vec<_> = windows
-                .filter(|(_, window)| Self::is_at_rest(window, now))
+                .filter(|(_, window)| {
+                    Self::is_at_rest(window, now) && !(is_short && window.counts.waiting_bytes() > 0)
+                })
                 .map(|(epoch, _)| *epoch)
                 .collect();
             minutes.push((start, rested.into_iter().map(|epoch| self.second_of(epoch, now)).collect()));

@@ -203,7 +203,7 @@ fn a_replica_that_is_behind_leaves_counts_to_its_siblings_if_it_is_the_last_and_
 }
 
 #[test]
-fn a_replica_that_keeps_falling_behind_adds_up_a_window_a_second_and_puts_off_a_minute_but_not_for_ever() {
+fn a_replica_that_keeps_falling_behind_adds_up_two_windows_a_second_and_puts_off_a_minute_but_not_for_ever() {
     let mut rig = Rig::new();
     rig.run_to(30_000);
     rig.replica.set_behind(true);
@@ -214,7 +214,7 @@ fn a_replica_that_keeps_falling_behind_adds_up_a_window_a_second_and_puts_off_a_
         rig.replica.set_behind(false);
         rig.run_to(second * 1000);
         assert_eq!(rig.drafts, u32::from(second > 120), "after {second} s");
-        assert!(second > 120 || rig.summaries - summaries == second as usize - 50);
+        assert!(second > 65 || rig.summaries - summaries == 2 * (second as usize - 50));
     }
 }
 

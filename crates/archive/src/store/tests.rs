@@ -6,7 +6,7 @@ use floodwall_wire::query::{Backing, Standing};
 
 use super::*;
 use crate::minute::Draft;
-use crate::peaks::WindowCounts;
+use crate::sums::WindowCounts;
 
 type Rows = Vec<(String, IpNet, u64)>;
 

@@ -1,21 +1,23 @@
-//! The peaks of each minute in progress.
+//! The running sum and the peaks of each minute in progress.
 //!
-//! Finding them means looking up every row of sixty windows. Done when the minute ends, that would fall on all
-//! replicas at once. So each window is read soon after it comes to rest. A peak cannot give a window back, so the
-//! peaks start over if one changes.
+//! Done when the minute ends, that work would fall on all replicas at once, and again on whichever is asked for that
+//! minute. So each window is added soon after it comes to rest. A sum cannot give a window back, so it starts over if one
+//! changes.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use floodwall_model::{Count, Epoch};
-use floodwall_sketch::{Peaks, Snapshot};
+use floodwall_sketch::{Peaks, Snapshot, Summary};
 use floodwall_wire::query::Peak;
 use ipnet::IpNet;
 
-/// The most minutes that have running peaks. Beyond it the oldest loses its own.
+/// The most minutes that have a sum. Beyond it the oldest loses its own.
 const MAX_MINUTES: usize = 3;
-/// The most windows read ahead in one go, so that peaks which keep starting over waste little.
+/// The most windows added ahead in one go, so that a sum which keeps starting over wastes little.
 const AHEAD: usize = 4;
+/// Adding to a sum reads all of it, so this many windows are added at a time.
+const AT_A_TIME: usize = 6;
 
 /// One window's counts.
 #[derive(Clone, Debug)]
@@ -38,19 +40,21 @@ impl WindowCounts {
 }
 
 #[derive(Clone, Default)]
-struct Running {
-    read: Vec<Identity>,
+pub(crate) struct Sum {
+    added: Vec<Identity>,
+    /// Sums of earlier windows, and the last few windows themselves.
+    parts: Vec<Snapshot>,
     /// By the version of their plan.
     peaks: BTreeMap<u64, Peaks>,
 }
 
-impl Running {
-    /// Reads up to `most` of the windows that it lacks, having started over if it held any but these.
+impl Sum {
+    /// Adds up to `most` of the windows that it lacks, having started over if it held any but these.
     fn extend<'a>(&mut self, seconds: impl Iterator<Item = &'a WindowCounts> + Clone, most: usize) {
-        if !self.read.iter().all(|read| seconds.clone().any(|second| second.identity() == *read)) {
+        if !self.added.iter().all(|added| seconds.clone().any(|second| second.identity() == *added)) {
             *self = Self::default();
         }
-        let lacking: Vec<_> = seconds.filter(|second| !self.read.contains(&second.identity())).collect();
+        let lacking: Vec<_> = seconds.filter(|second| !self.added.contains(&second.identity())).collect();
         for second in lacking.into_iter().take(most) {
             if let Some(plan) = second.counts.plan() {
                 self.peaks
@@ -58,42 +62,22 @@ impl Running {
                     .or_insert_with(|| Peaks::new(plan.clone()))
                     .add(second.counts.sum());
             }
-            self.read.push(second.identity());
+            self.added.push(second.identity());
+            self.parts.push(second.counts.clone());
+        }
+        if self.parts.len() >= self.peaks.len() + AT_A_TIME {
+            self.parts = Snapshot::sums(&self.parts);
         }
     }
-}
 
-/// Its methods block, also on each other. Clones share the peaks.
-#[derive(Clone, Default)]
-pub(crate) struct RunningPeaks(Arc<Mutex<BTreeMap<Epoch, Running>>>);
-
-impl RunningPeaks {
-    fn with<T>(&self, start: Epoch, work: impl FnOnce(&mut Running) -> T) -> T {
-        let mut minutes = self.0.lock().unwrap();
-        if minutes.len() == MAX_MINUTES && !minutes.contains_key(&start) {
-            minutes.pop_first();
-        }
-        work(minutes.entry(start).or_default())
+    pub(crate) fn summary(&self) -> Summary {
+        Snapshot::minute(&self.parts)
     }
 
-    /// Reads a few more of a minute's windows that are at rest.
-    pub(crate) fn work_ahead(&self, start: Epoch, at_rest: &[WindowCounts]) {
-        self.with(start, |running| running.extend(at_rest.iter(), AHEAD));
-    }
-
-    /// The peaks of all of a minute's windows, in order of row.
-    pub(crate) fn of<'a>(
-        &self,
-        start: Epoch,
-        seconds: impl Iterator<Item = &'a WindowCounts> + Clone,
-    ) -> Vec<Peak> {
-        let mut running = self.with(start, |running| {
-            running.extend(seconds.clone().filter(|second| second.at_rest), usize::MAX);
-            running.clone()
-        });
-        running.extend(seconds, usize::MAX);
+    /// In order of row.
+    pub(crate) fn peaks(&self) -> Vec<Peak> {
         let mut peaks = BTreeMap::new();
-        for (row, peak) in running.peaks.values().flat_map(Peaks::iter) {
+        for (row, peak) in self.peaks.values().flat_map(Peaks::iter) {
             let [host, subnet, prefix] = [peak.host, peak.subnet, peak.prefix].map(Count::volume);
             raise_peak(
                 &mut peaks,
@@ -101,6 +85,39 @@ impl RunningPeaks {
             );
         }
         peaks.into_values().collect()
+    }
+}
+
+/// Its methods block, also on each other. Clones share the sums.
+#[derive(Clone, Default)]
+pub(crate) struct Sums(Arc<Mutex<BTreeMap<Epoch, Sum>>>);
+
+impl Sums {
+    fn with<T>(&self, start: Epoch, work: impl FnOnce(&mut Sum) -> T) -> T {
+        let mut minutes = self.0.lock().unwrap();
+        if minutes.len() == MAX_MINUTES && !minutes.contains_key(&start) {
+            minutes.pop_first();
+        }
+        work(minutes.entry(start).or_default())
+    }
+
+    /// Adds a few more of a minute's windows that are at rest.
+    pub(crate) fn work_ahead(&self, start: Epoch, at_rest: &[WindowCounts]) {
+        self.with(start, |sum| sum.extend(at_rest.iter(), AHEAD));
+    }
+
+    /// The sum of all of a minute's windows.
+    pub(crate) fn of<'a>(
+        &self,
+        start: Epoch,
+        seconds: impl Iterator<Item = &'a WindowCounts> + Clone,
+    ) -> Sum {
+        let mut sum = self.with(start, |sum| {
+            sum.extend(seconds.clone().filter(|second| second.at_rest), usize::MAX);
+            sum.clone()
+        });
+        sum.extend(seconds, usize::MAX);
+        sum
     }
 
     pub(crate) fn forget(&self, start: Epoch) {
@@ -161,30 +178,32 @@ mod tests {
         }
     }
 
-    fn busiest(peaks: &RunningPeaks, seconds: &[WindowCounts]) -> u64 {
-        peaks.of(0, seconds.iter())[0].prefix.packets
+    /// The total, and the busiest second.
+    fn packets(sums: &Sums, seconds: &[WindowCounts]) -> (u64, u64) {
+        let sum = sums.of(0, seconds.iter());
+        (sum.summary().total().packets, sum.peaks()[0].prefix.packets)
     }
 
     #[test]
-    fn the_end_of_a_minute_reads_only_the_windows_that_were_not_read_ahead() {
-        let (peaks, mut seconds) =
-            (RunningPeaks::default(), (0..60).map(|epoch| second(epoch, 0, 10)).collect::<Vec<_>>());
-        (1..=58).for_each(|rested| peaks.work_ahead(0, &seconds[..rested]));
+    fn the_end_of_a_minute_reads_only_the_windows_that_were_not_added_ahead() {
+        let (sums, mut seconds) =
+            (Sums::default(), (0..60).map(|epoch| second(epoch, 0, 10)).collect::<Vec<_>>());
+        (1..=58).for_each(|rested| sums.work_ahead(0, &seconds[..rested]));
         for second in &mut seconds[..58] {
             second.counts =
                 Snapshot::new(|| panic!("read again")).under(second.counts.plan().unwrap().clone());
         }
-        assert_eq!(busiest(&peaks, &seconds), 10);
+        assert_eq!(packets(&sums, &seconds), (600, 10));
         seconds[59] = second(59, 1, 15);
-        assert_eq!(busiest(&peaks, &seconds), 15);
+        assert_eq!(packets(&sums, &seconds), (605, 15));
     }
 
     #[test]
-    fn a_window_that_changes_or_goes_after_it_was_read_leaves_nothing_behind() {
-        let (peaks, mut seconds) = (RunningPeaks::default(), [second(0, 0, 10), second(1, 0, 30)]);
-        peaks.work_ahead(0, &seconds);
+    fn a_window_that_changes_or_goes_after_it_was_added_leaves_nothing_behind() {
+        let (sums, mut seconds) = (Sums::default(), [second(0, 0, 10), second(1, 0, 30)]);
+        sums.work_ahead(0, &seconds);
         seconds[1] = second(1, 1, 20);
-        assert_eq!(busiest(&peaks, &seconds), 20);
-        assert_eq!(busiest(&peaks, &seconds[..1]), 10);
+        assert_eq!(packets(&sums, &seconds), (30, 20));
+        assert_eq!(packets(&sums, &seconds[..1]), (10, 10));
     }
 }
