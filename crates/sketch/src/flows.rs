@@ -38,7 +38,7 @@ struct SmallRest(u64);
 
 impl SmallRest {
     /// The bits of its packets, bytes, seconds and head.
-    const BITS: [u32; 4] = [16, 27, 7, 14];
+    const BITS: [u32; 4] = [16, 26, 8, 14];
 
     #[inline]
     fn new(Rest { volume, seconds, head }: Rest) -> Option<Self> {

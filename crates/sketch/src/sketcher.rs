@@ -13,9 +13,9 @@ use crate::flows::{Flows, RUNS};
 use crate::log::Log;
 use crate::{Sample, Sketch};
 
-/// The most pieces that are logged in all, and the most memory that long flows wait in.
+/// The most pieces that are logged in all, and the most memory that the shown and the earlier parts of long flows wait in.
 const MOST_PIECES: usize = 5 << 18;
-const MOST_FLOW_BYTES: usize = 16 << 20;
+const MOST_FLOW_BYTES: [usize; 2] = [16 << 20, 32 << 20];
 /// Late records wait so many seconds for more of the same window, unless it is closed first.
 const LATE_WAIT: u64 = 4;
 /// So few late records are not worth keeping back.
@@ -203,14 +203,12 @@ impl Sketcher {
     /// Takes the runs that start up to these windows: of the shown parts, and of the earlier ones. More go if they
     /// take too much memory, the oldest first.
     fn take_flows(&mut self, through: [Epoch; 2]) {
-        let is_over = |it: &Self| it.shown.bytes() + it.earlier.bytes() > MOST_FLOW_BYTES;
-        let mut is_full = true;
         loop {
-            is_full = is_full && is_over(self);
-            let due = [&self.shown, &self.earlier]
-                .into_iter()
-                .zip(through)
-                .filter_map(|(flows, through)| flows.oldest().filter(|oldest| is_full || *oldest <= through));
+            let due = [&self.shown, &self.earlier].into_iter().zip(through).zip(MOST_FLOW_BYTES).filter_map(
+                |((flows, through), most)| {
+                    flows.oldest().filter(|oldest| *oldest <= through || flows.bytes() > most)
+                },
+            );
             let Some(epoch) = due.min() else { return };
             let mut runs: [Log; RUNS] = Default::default();
             let mut second = self.seconds.remove(&epoch).unwrap_or_default();
