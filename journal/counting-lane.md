@@ -46,6 +46,8 @@ hour finds every second within two units of its share, and the sum exact.
 
 ## Figures
 
+These are from before [windows were kept as sums](window-sums.md), which has newer ones.
+
 `cargo run --release -p floodwall-sketch --example sketch_costs -- ARGUMENTS` runs one collector's sketcher and one replica of each of
 four shards, with no sockets. The load is the carrier's, with 40% of the records on one victim unless stated. Times are nanoseconds
 for each record on a virtual machine with 8 AMD EPYC cores, as the range of three runs.
