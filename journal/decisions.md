@@ -75,6 +75,9 @@ An edge that the flood does not cross has dropped nothing, and in S8000223 its f
 
 Five of the six recorded seeds pass. In R7001379 the filter is at an edge that the flood does not cross. It has dropped nothing, every collector is dead, and it is dismissed, which lets nothing in.
 
+Before that hearing, 4 of 1,500 new seeds still lost a filter, and all four pass with it. With it, none of 1,200 new storms and none of 10,000 new seeds lost one. Two of those 10,000 narrowed a filter (11004392 and 11008131).
+Warrants travelled in a list of their own and were matched to filters by target, so a widening that came in one message with its rule's confirmation got none. Each filter now carries its own.
+
 ## A blackhole inside a cover
 
 A cover is never blackholed for its size, since that would take its innocent addresses off the air. So merging a blackholed rule into one let the largest flood back onto the links for good. Such a rule now keeps its place,

@@ -62,11 +62,59 @@ The steps were run once each, most under a profiler and beside other changes, so
 | commits in the provisional message | 1.65 | 0.80 |
 | followers hold for 80 ms and not 40 | 1.48 | 0.76 |
 
-## What is left
+## Fewer wake-ups
 
-Followers still sent 22% of the filters, against 24% with the shorter hold. The guess had been that nearly none would, since only 2 of 949 commits took over 64 ms. The likely
-reason is that each miss makes a follower send at once for 1.5 s; that was not traced. A shorter spell would save up to a fifth of the messages, and make more floods wait 80 ms when
-the leader is paused. Time to block comes first, so it stays. A note from the leader that it has sent a filter would not depend on the disk, and would also help between distant
-sites, where every commit takes longer than the hold. It was not built.
+At the whole carrier, enforcers still took 2.9 cores and controllers 1.7. The goal was 0.8 for both, and 4 MiB for each enforcer.
 
-Readings and the quiet count were left alone. With 1,000 rules and no drops they take 6 ms a second (`examples/rule_costs.rs`).
+A wake-up costs an enforcer about 100 µs, and the write costs the controller some 25 more. A third of the 100 is in the kernel, a fifth in tokio, and no function of ours has 4%. The samples fall on the first
+instructions of `epoll_wait`, `malloc` and `clock_gettime`, which points to cold translation tables in a virtual machine; it has no counters to confirm that. So the roofline is 400 edges times 125 µs, or 0.05 cores for
+each wake-up a second. Blocking 20 floods a second at once then takes one core, before any report or ping. **The goal cannot be met on one machine without making floods wait for one another.**
+
+These are counts from the load above, with 50 dashboards, 40 s and about 43 floods a second. The machine was busy, so each change is given in what it counts and not in CPU time.
+
+| change | before | after |
+| --- | --- | --- |
+| The leader tells the followers what it has sent. They had taken any commit over 80 ms for a failed leader, and then repeated every filter for 1.5 s. | 9,400 messages a second from each follower | 1,500, with the next row |
+| An enforcer pings every 2 s while its time is steady. | 6 pings and 6 pongs a second | 1.5 each |
+| The enforcer runs as a task. tokio polls its sockets once more whenever it wakes the future in `block_on`. | 3 to 4 system calls a message | 2 |
+| An enforcer sends no keepalives between its reports. | 2,056 wake-ups a second in a controller | 1,395, at half the floods |
+| A connection sleeps through ticks at which nothing can be due. tokio's wheel wakes a process twice for each timer. | a timer every 300 ms | about one a second |
+| The leader leaves 8 ms between proposals for each aggregator, and 100 ms at most. A commit is three syncs and 72 messages with 12 replicas. | 29 commits a second on the tidy load | 10 at most |
+| The record of attacks reuses its compression contexts, and adds up drops twice a second and not ten times. | 8% of a controller's samples on the tidy load | not profiled again |
+| An enforcer keeps 28 bytes of each row, and not the plan. | 8.9 MiB | 5.9 |
+| jemalloc returns freed pages from a background thread. Its decay otherwise runs only when a process allocates. | 5.9 MiB | 4.7 |
+
+The first three took an enforcer from 73 wake-ups a second to 41, and all 400 from 2.83 cores to 1.65. The controllers went from 1.32 to 0.96. Of an enforcer's 4.7 MiB, 2.5 are live allocations and 0.6 the program's relocations.
+
+On a quiet machine with 32 cores, `--preset carrier --scale 0.5 --enforcers 400 --seconds 20 --seed 5` gave these. The two builds did not take turns, and other roles changed between them.
+
+| | 1c511e4: the first three changes, and the rows | 30e8f98: all |
+| --- | --- | --- |
+| enforcers, cores | 1.56, 1.60, 1.53 | 1.44, 1.51, 1.39 |
+| controllers, cores | 1.11, 1.10, 1.07 | 0.90, 0.94, 0.85 |
+| time to block, p99 (ms) | 608, 610, 610 | 611, 619, 613 |
+| lag behind the ideal detector, p99 | 62, 60, 53 | 44, 50, 41 |
+
+### A longer gap
+
+What is left is mostly one wake-up for each flood. [`experiments/longer-gap.patch`](../experiments/longer-gap.patch) leaves 30 ms between writes to 400 edges, and not 8. It took turns with 30e8f98 on the same load.
+
+| | 8 ms | 30 ms |
+| --- | --- | --- |
+| enforcers and controllers, cores | 2.34, 2.45, 2.24 | 1.57, 1.61, 1.57 |
+| time to block, p50 | 519, 518, 517 | 530, 532, 530 |
+| p99 | 611, 619, 613 | 629, 622, 619 |
+| lag behind the ideal detector, p99 | 44, 50, 41 | 63, 65, 64 |
+
+That is a tenth of the cluster's CPU for about 10 ms. Time to block comes first, and real edges do not share a machine, so the gap stays at 8 ms.
+
+### What failed
+
+| tried | result |
+| --- | --- |
+| Pings every 2 s whatever the clock does. | A test's enforcer, which drifts by 5,000 ppm, was 7 ms off where 5 are allowed. It now pings twice a second whenever it needed a correction of over 1 ms. |
+| Ticks of 500 ms on an enforcer's links. | An edge then took up to 3 s to notice a silent controller, where a test allows 2.2. Only the controller's side was relaxed, to 2.7 s. |
+| One codegen unit, measured together with the background thread on a quiet machine. | The guess was that inlining would touch far fewer pages. The cluster took 7.89, 8.16 and 7.85 cores against 8.17, 8.20 and 8.00, and the build 258 s against 110. Not taken. |
+| The program's text in huge pages (`-z max-page-size=0x200000`). | 7% less for enforcers in one run, but only if the file was copied in large writes. Not taken. |
+| An enforcer's heap in huge pages. | 11% less CPU in one run, and 9.8 MiB against 4.6. Not taken. |
+| Collectors' and aggregators' heaps in huge pages (`thp:always`). | One run on a busy machine showed 14% less for collectors. On the quiet one they took 3.63, 3.63 and 3.56 cores against 3.67, 3.78 and 3.54, and the largest grew from 75 to 87 MiB. Not taken. |

@@ -165,7 +165,7 @@ No seed blocked an innocent target. Seeds 0 to 199 pass. The first run's commit 
 | a window is partial for a socket drop | 2 | 2 | 0 | The simulator's socket was read only at ticks, and the real one also when a quarter full. Fixed there. |
 | an orphan stays | 3 | 1 | 0 | A wrong check. The leader could not commit, for want of witnesses. The check now needs them. |
 | **a complete window lacks a router** | 0 | 1 | 0 | 2006000284. A collector lost its disk during an sFlow stall. A router first heard in a collector's first five seconds now marks the windows that are still open. A longer stall can still close them empty. |
-| **an edge loses the filter of a live flood** | 5 | 6 | 16 | **Open.** See below. |
+| **an edge loses the filter of a live flood** | 5 | 6 | 16 | See below. Mended since: [the edge keeps the proof](decisions.md#the-edge-keeps-the-proof). |
 | a rule has not ended when the run does | 3 | 3 | 5 | Open. In the two that were traced, a stall made the simulated edge report four seconds' drops at once. That raised the flood's peak, and so the allowance for one lost datagram. |
 | an open window does not list a silent router | 4 | 5 | 3 | Open (R7000154). Two were fixed by naming a collector that has missed heartbeats. In two others the collector had just lost its disk. |
 | an undisturbed window is partial, as delayed or for a sequence gap | 2 | 5 | 0 | Not diagnosed. S6000156 and 6005983 still failed on 2dcb377. |

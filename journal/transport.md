@@ -57,9 +57,9 @@ Plans are pulled by digest, not pushed. Three controllers would otherwise each s
 
 ## Noticing a dead peer
 
-Silence is counted in ticks of 300 ms, not measured on a clock. After a process has been stopped for ten
-seconds, its timers can fire before it has read its sockets, and by the clock every peer is dead. By ticks,
-one has passed. All of a node's connections tick together, so hundreds of them cost one wake-up.
+After a process has been stopped for ten seconds, its timers can fire before it has read its sockets, and by the clock every peer is dead. So a silent peer is first
+suspected, and given up only if it is still silent a tick of 300 ms later. All of a node's connections share their ticks, so hundreds of them cost one wake-up. A connection
+[sleeps through](fan-out.md#fewer-wake-ups) the ticks at which nothing can be due.
 
 Nothing on the way to a block waits for this verdict, since deltas and evidence go to all three recipients
 anyway. That is why the limit can be a slack two seconds.

@@ -18,7 +18,9 @@ use std::time::Duration;
 
 use floodwall_model::Instant;
 
-/// For each node: the least time between writes, and between those that carry only commits.
+/// For each node: the least time between writes, and between those that carry only commits. A gap of 75 µs saves
+/// two fifths of the enforcers' CPU and adds 12 ms to a typical block. It suits only many edges on a machine that is short
+/// of CPU: see "A longer gap" in `journal/fan-out.md`.
 const GAP: Duration = Duration::from_micros(20);
 const COMMIT_GAP: Duration = Duration::from_micros(400);
 /// For each node: how long a follower holds a provisional filter, and the time between its commits.
