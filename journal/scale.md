@@ -170,3 +170,75 @@ six minutes and 8 cores for a run of this size, nearly all of it in one hash tab
 **A day of minutes.** After run 28 each replica was stopped, given 1,440 copies of one of its minutes (0.9 MB and 6,400
 rows), and started with a cold cache. The first series took 790 ms, five other customers' took 280 to 480 ms, and the
 first customer's again 120 and 150 ms. Every row's peaks took 660 ms.
+
+## Three times the carrier on the two lanes, while machines fail
+
+The black-box checker now plays the routers and judges, so these runs have the untidy mix, saved minutes and failures. Three times is 37 M records a second from 1,200 routers, 180 collectors,
+12 shards, 400 enforcers, 50 dashboards, 49,000 rows and traffic to 7.4 M addresses. One /11 has a third of the everyday records. About 1,000 floods at twice their limits run at once, and the budget is 30,000, so that
+a storm gets a rule for each victim. The machines were virtual, in three sites with 80 ms round trips and 0.1% loss. Eighteen ran collectors, their routers and enforcers, nine ran four replicas each, and three a controller each.
+
+| run | commit | set-up | result |
+| --- | --- | --- | --- |
+| 30 | 0dbfc08 | 3×, on 15 machines of collectors | **Void**, and stopped at 250 s. The checker's routers fell 44 s behind. |
+| 31 | near 1c511e4 | 3× | **Stopped** at 50 s. Two machines lost a quarter or more of their time to their hosts, and their routers were 1.2 s late. They were exchanged. |
+| 32 | the same | 1×, 4 shards, no fault, 80 s | No finding. p99 674 ms, 882 ns a record, busiest shard 1.06 times the mean. |
+| 33 | the same | 3×, every failure | **Failed, with no verdict on its answers:** the observer's record was lost in copying. The storm jammed the controllers' links. 1,076 ns a record. |
+| 34 | df6a6b3, before a rebase | 3×, every failure | **Failed**, as `Late`, with no wrong answer. See the table. |
+| 35 | the same | 3×, a minute, for a profile of the controller | No verdict. |
+| 36 | a77afa9 | as 32, on other machines | No finding. p99 678 ms, 873 ns a record, busiest shard 1.04. |
+| 37 | a77afa9 | as 34, on the machines of 36, with 8 cores and not 4 for each controller | **Failed**, as `Late`, with no wrong answer. See the table. |
+
+**Run 30.** Each of the routers' threads looked at every flood's stream in every tick, so their cost grew with threads times floods. They now visit only their own turns. The observer had the like: it went through each long flow of a minute.
+With hundreds of routers late, replicas rose from 0.45 of a core to 1.2. An eighth of that went to valuing each gap for each rule, which is not mended. Some floods then took 11 s, and some mixed ones got a narrow first filter.
+
+**Run 33.** Each controller sent 20,000 provisional filters, with their warrants, to 400 edges. Keepalives waited behind them, so hundreds of links were closed as silent, and each reconnection had every filter sent to every edge again.
+That still went on 40 s later, with 1.1 GiB in each controller. On one machine the same storm passes, since loopback has no such limit. Two changes were made together, and run 34 lost no link in the storm:
+
+- Provisional filters are rationed by the number of edges: with 400, 250 at once and 500 a second. The commit brings the rest, at a fraction of the bytes. Small clusters never reach the ration.
+- Long lists of filters are compressed, to under 16 bytes a filter.
+
+The guess had been that messages, as collectors × shards × replicas, would break first. At this size they do not, so no tier was tried.
+
+### Against the goals
+
+Each run had 3,402 floods and a storm of 20,000 more. All were blocked, nothing else was, and no count, rule or minute was wrong or lost. Times are the 99th percentile and the longest, in ms.
+
+| measure | must | run 34 | run 37 |
+| --- | --- | --- | --- |
+| floods stopped, no fault | 900 | 686, 785 | 686, 785 |
+| a site cut off for 15 s, floods that the other sites see at twice the limit | 1,200, 2,000 | 674, 702 | 675, 703 |
+| the same, with the floods of which the cut hides a third | none | 1,411, 1,808 | 1,559, 1,782 |
+| the leader's machine loses power | 1,200, 2,000 | 680, 792 | 683, 754 |
+| a machine with four replicas is destroyed and replaced | the same | 680, 765 | 692, 803 |
+| a tenth of the collectors restart | the same | 655, 655 | 674, 707 |
+| a reload | the same | 839, 850 | 885, 912 |
+| the storm, for the floods beside it | the same | **1,631**, 1,836 | **1,204**, 1,359 |
+| CPU a record, against the carrier's | 1.25 | 1.09, against run 32 on other machines | **1.26** |
+| the busiest shard's CPU against the mean | 1.3 | 1.10 | 1.08 |
+| dashboards' oldest data, with no fault and through any (s) | 2.5 | 1.9, 2.1 | 1.8, 2.1 |
+| a whole breakdown from the nearest controller, the slowest of about 40 | 250 | **765** | **301** |
+| windows complete again; a restarted node serving (s) | 10 | 5.0; 5.0 | 5.0; 5.0 |
+| rules that went late with no excuse | 0 | **122** | **122** |
+| other missed deadlines | 0 | no listing of rules for up to 14 s in the storm | two requests for a minute were a 503, as it was saved during the cut |
+
+**The site cut** had been thought slow, at 1,540 ms. Those were floods of which the cut hides a third, so that what is in sight is 1.4 times the limit and takes longer to prove. Floods that are seen whole lose nothing.
+
+**The storm.** In run 34 all victims were detected within 1.03 s of the onset, and were at a near edge within 2.9 s. Floods that began in the same second competed with them for the ration, and then waited for their commit.
+Rows with the fewest waiting floods now go first, and run 37 has that. What remains is probably the wait behind the commit's 260 kB on each edge's connection. It was not traced.
+
+**CPU.** The two runs' commits differ little, and their figures are 964 and 1,098 ns. Run 33, on a third set of machines, had 1.22. Processors and their neighbours vary by that much, so the ratio is somewhere from 1.1 to 1.3. In run 37
+collectors took 1.3 times the carrier's for a record, and replicas 1.3 to 1.4 times.
+
+**Breakdowns.** All subnets are 7 MB of JSON, and the machines' tunnel carried that in 170 to 430 ms. Asked on the controller's own machine in run 37, twelve took 92 to 269 ms, and all customers 42 to 214 ms. With four cores the API has one thread, and
+with eight it has two, which is the likely gain from run 34 to 37. Compressing the answers was estimated to cost about what it saves there, and was not built.
+
+**Late rules.** All 122 had the lowest limit, 200,000 packets a second, and their counts restarted with the 18 collectors. Such a flood brings each of 180 collectors one or two samples a second, so a collector's peak is several times its mean,
+and 18 peaks can add up to the limit. The contract's allowance goes by peak shares, so this can be read as right, but the checker does not excuse it and it stands as a miss. Scaling the peaks to add up to the flood's would
+mend it, and would end a rule early when a flood moves between collectors.
+
+**No row moved** in these runs: the /11 is cut from the start, and the hash then kept the shards within 15%. Moves under load are tested on one machine only.
+
+**Ten times was not run,** since three times did not pass whole. It would take about 95 machines, and an observer that is larger than one.
+
+**Flow caches** are not in the checker's load. On one of the same machines, `floodwall bench --scale 0.2 --seconds 130` of a77afa9 passed with `--preset carrier` and with `--preset caches`, once each. Collectors took 1.25 and 1.71 cores and at most 64 and
+150 MiB. Replicas took 0.49 and 1.04 cores and at most 225 and 358 MiB. An earlier start failed, as one of its ports was in use.
