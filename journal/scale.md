@@ -227,7 +227,7 @@ Each run had 3,402 floods and a storm of 20,000 more. All were blocked, nothing 
 Rows with the fewest waiting floods now go first, and run 37 has that. What remains is probably the wait behind the commit's 260 kB on each edge's connection. It was not traced.
 
 **CPU.** The two runs' commits differ little, and their figures are 964 and 1,098 ns. Run 33, on a third set of machines, had 1.22. Processors and their neighbours vary by that much, so the ratio is somewhere from 1.1 to 1.3. In run 37
-collectors took 1.3 times the carrier's for a record, and replicas 1.3 to 1.4 times.
+collectors and replicas grew alike.
 
 **Breakdowns.** All subnets are 7 MB of JSON, and the machines' tunnel carried that in 170 to 430 ms. Asked on the controller's own machine in run 37, twelve took 92 to 269 ms, and all customers 42 to 214 ms. With four cores the API has one thread, and
 with eight it has two, which is the likely gain from run 34 to 37. Compressing the answers was estimated to cost about what it saves there, and was not built.
