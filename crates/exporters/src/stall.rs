@@ -193,6 +193,8 @@ impl Stall {
             self.surplus = (self.surplus - USUAL * passed as f32).max(0.0);
             // A lull would make a drain seem slower than it is.
             let is_lull = passed <= self.usual_pause + SHORT;
+            // An agent that falters again has not shown that its burst was its last.
+            self.at_once *= f32::from(passed < self.usual_pause + pause.lost + STEADY / 2);
             let sending = if is_lull { passed.min(self.usual_pause + pause.lost) } else { passed };
             let sending = sending + self.looks.back().map_or(0, |last| last.sending);
             self.looks.push_back(Look { sent: self.sent, at: now, sending });
@@ -219,8 +221,9 @@ impl Stall {
     /// The time in which its samples have been late, as far as is known. The last second is still in doubt.
     pub(crate) fn late(&self) -> Option<Late> {
         let Span { from, to } = self.late.filter(|_| self.has_surplus)?;
-        // Where the traffic has risen, the usual rate says nothing of when the backlog was sent.
-        let is_known = self.made_up_at.is_some() && self.sent <= USUAL * self.moment.elapsed;
+        // The usual rate says when a backlog was sent only if that was soon, and the traffic has not risen.
+        let is_known = self.made_up_at.is_some_and(|at| at - self.began < SECOND)
+            && self.sent <= USUAL * self.moment.elapsed;
         let to = if self.has_run_out() && !is_known {
             to
         } else {
