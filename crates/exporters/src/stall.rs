@@ -194,7 +194,7 @@ impl Stall {
             // A lull would make a drain seem slower than it is.
             let is_lull = passed <= self.usual_pause + SHORT;
             // An agent that falters again has not shown that its burst was its last.
-            self.at_once *= f32::from(passed < self.usual_pause + pause.lost + STEADY / 2);
+            self.at_once *= f32::from(passed < self.usual_pause + pause.lost + STEADY / 4);
             let sending = if is_lull { passed.min(self.usual_pause + pause.lost) } else { passed };
             let sending = sending + self.looks.back().map_or(0, |last| last.sending);
             self.looks.push_back(Look { sent: self.sent, at: now, sending });
