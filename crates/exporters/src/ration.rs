@@ -74,7 +74,10 @@ impl Ration {
 
     pub(crate) fn spread_over(&mut self, silence: Span) {
         self.silence = Some(silence);
-        self.groups.iter_mut().chain([&mut self.all]).for_each(|group| group.spread = 0.0);
+        // What a group has saved up would come on top of what is spread.
+        for group in self.groups.iter_mut().chain([&mut self.all]) {
+            (group.spread, group.allowed) = (0.0, 0.0);
+        }
     }
 
     /// Where a sample is evidence, if anywhere: at its stamp, or else spread over the last silence.
