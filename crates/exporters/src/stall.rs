@@ -168,7 +168,7 @@ impl Stall {
 
         let moment = &mut self.moment;
         moment.elapsed += (length + pause.hidden).min(LONGEST) as f32;
-        moment.earliest = (moment.elapsed - self.lag - self.usual_pause as f32).max(moment.earliest);
+        moment.earliest = (moment.elapsed - self.lag - self.usual_pause as f32).max(0.0);
         moment.now = now;
         if is_over || self.has_run_out() {
             return true;
