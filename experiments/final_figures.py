@@ -54,7 +54,7 @@ def summary(report):
     parts = [
         f"block {spread(report['block_ms'])} lag {(report['lag_ms'] or {'p99': 0})['p99']:.0f}",
         f"mix {longest('mix'):.0f} carpet {longest('carpet'):.0f}" + (f" near {spread(near)}" if near else ""),
-        f"{cost['records_per_cpu_second'] / 1e6:.2f} M/CPU-s ({'+'.join('%.1f' % role['cores'] for role in roles)})",
+        f"{cost['records_per_cpu_second'] / 1e6:.2f} M/CPU-s ({'+'.join(format(role['cores'], '.1f') for role in roles)})",
         f"B {lanes['counting_bytes'] or 0:.2f}+{lanes['alarm_bytes'] or 0:.2f}",
         f"breakdown {(report['random_breakdown_ms'] or {'p99': 0})['p99']:.0f}",
         f"MiB {roles[0]['largest_node_mib']:.0f}, {cost['proportional_mib']:.0f} (RSS {max(cost['resident_mib']):.0f})",
@@ -70,7 +70,7 @@ def summary(report):
 
 def bench(name, options):
     with tempfile.NamedTemporaryFile("r") as result:
-        run = subprocess.run([NEW, "bench", *options, "--json", result.name], capture_output=True, text=True)
+        run = subprocess.run([NEW, "bench", *options, "--json", result.name], check=False, capture_output=True, text=True)
         text = result.read()
     print(f"{name}: {summary(json.loads(text)) if text else run.stderr.strip()[-200:]}", flush=True)
 
@@ -110,7 +110,7 @@ def main():
             beside_fastnetmon(options.peers, options.rounds)
         elif group == "nfcapd":
             rates = [str(millions * 1_000_000) for millions in (5, 10)]
-            subprocess.run([Path(__file__).with_name("collector_rates.sh"), NEW, options.peers, *rates])
+            subprocess.run([Path(__file__).with_name("collector_rates.sh"), NEW, options.peers, *rates], check=False)
         else:
             is_compared, runs = by_name[group]
             for seed in range(options.seed, options.seed + options.rounds):
