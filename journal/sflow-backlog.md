@@ -57,13 +57,14 @@ Each run has every mix forced to sFlow, so its 6,600 seeds have as many sFlow ro
 | 15,000,000 | 2 | not run | not run |
 | 16,000,000 | 1 | 4 | 1 |
 | 17,000,000 | 0 | 1 | 1 |
+| 18,000,000 | 0 | 6 | not run |
 
 **The goal of no failure is missed.** The false blocks were a stall in which the uptime stood still (12003803), a lull of 100 ms in a stream just too dense to count as thin, while a delay was ending (14002753), and a step back among three
 delays with no stall (12002328). Only the first is mended. Following denser streams would mend the second, and open stalls behind steady agents again.
 In 16002857 the bound rose after two lulls, and the earliest time of a sample did not go back with it. That is mended. Clearing a saved allowance at each silence was a wrong guess at its cause. The missed floods (16000666 and 17005571)
 have delays and no stall, and were not traced.
 Of the two from 15,000,000, a second short stall just after a burst is mended (15003728), and the other had no stall and passes with the newer clocks (15000237). Five seeds of that range
-had up to 280 ms of a slow drain's end in a complete window, all where other traffic swings. In the last four runs that checked it, floods were late by 0.06 to 1.7 s, often after a step ahead. Of the seeds from 9,000,000, one had a
+had up to 280 ms of a slow drain's end in a complete window, all where other traffic swings. In the last five runs that checked it, floods were late by 0.02 to 1.7 s, often after a step ahead. Of the seeds from 9,000,000, one had a
 complete window with the last of a backlog in it, and eight had a window partial for too long, before short stalls were marked only until they are made up.
 
 ## Where two promises conflict
