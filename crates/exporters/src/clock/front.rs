@@ -114,8 +114,8 @@ pub(super) struct Front {
     round: (Ms, Ms),
     usual_disorder: Option<RecentMax>,
     pub(super) receded: Recession,
-    /// A flow has ended so far behind that the stamps up to this one have surely been used twice.
-    pub(super) repeated: Option<Stamp>,
+    /// A flow has ended so far behind that the stamps up to this one may have been used twice, by a step of at least this length.
+    pub(super) repeated: Option<(Stamp, Ms)>,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
     pub(super) suspicion: Option<Suspicion>,
@@ -199,7 +199,7 @@ impl Front {
         }
         // Few flows show less disorder than there is.
         if behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND } {
-            self.repeated = Some(self.stamp);
+            self.repeated = Some((self.stamp, behind - most));
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {

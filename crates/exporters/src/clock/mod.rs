@@ -234,7 +234,8 @@ impl Clock {
         // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
         let ahead = if runs_back { 0 } else { now - self.estimate.offset.moment_of(header) };
         let believable = Span { to: ahead.max(BELIEVABLE.to), ..BELIEVABLE };
-        let latest_end = self.observe_flows(Ends::read(header, ends, believable, self.front.as_ref()), now);
+        let latest_end =
+            self.observe_flows(Ends::read(header, ends, believable, self.front.as_ref()), ahead, now);
         if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
         }
@@ -261,8 +262,8 @@ impl Clock {
         }
     }
 
-    /// Returns the latest end of a datagram's flows.
-    fn observe_flows(&mut self, ends: Ends, now: Ms) -> Option<Stamp> {
+    /// Returns the latest end of a datagram's flows. Its header is so `late`.
+    fn observe_flows(&mut self, ends: Ends, late: Ms, now: Ms) -> Option<Stamp> {
         if ends.any_unbelievable {
             let from = if now - self.unbelievable.to < HABIT { self.unbelievable.from } else { now };
             self.unbelievable = Span { from, to: now };
@@ -277,7 +278,9 @@ impl Clock {
         if front.receded.at == now && front.receded.by > 2 * HARMLESS {
             self.disturbance.extend(now + SECOND, now + MEMORY);
         }
-        if let Some(through) = front.repeated.take().filter(|_| now > self.disturbance.shaken_until) {
+        // A step back makes the header as late. Without that, the flow was only held for long.
+        let is_step = |(_, step): &(Stamp, Ms)| now > self.disturbance.shaken_until && *step <= late + SECOND;
+        if let Some((through, _)) = front.repeated.take().filter(is_step) {
             self.placement.raise(self.placement.offset.moment_of(through), front.receded.by);
         }
         Some(latest)
