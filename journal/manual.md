@@ -3,7 +3,7 @@
 ## The problem
 
 The manual of 0.3.0 had 30,000 words, and grew to about 33,000 with the new features. It restated the code threshold by threshold, and had no page on backups,
-rotating keys or finding a fault. It now has about 15,500 words besides the performance page and is ordered by what an operator does.
+rotating keys or finding a fault. It now has about 15,400 words besides the performance page and is ordered by what an operator does.
 
 Thresholds that an operator cannot act on stay in the code, beside their constants. The OpenAPI document and `/metrics` describe their own fields, so the manual no
 longer lists them. Pages for developers moved beside their code, and the runs on separate machines moved to [a journal entry](measured-0.3.0.md).
@@ -46,10 +46,10 @@ Slack and PagerDuty were timed afterwards, in one run with 200,000 customer rows
 The manual was then followed from nothing, with no knowledge of the code, on a debug build of 14f3634. Afterwards its sentences were checked against the code.
 Three machines were network namespaces that spoke HTTPS to each other. The edges were nftables on forwarded traffic, and GoBGP 3 with BIRD, from the manual's own files.
 
-Every task could be finished: both kinds of install, routers, both edges, escalation, the first week, each command of an attack and afterwards, hooks, Prometheus, both restores,
+Every task could be finished: a cluster on one machine and on three, routers, both edges, escalation, the first week, each command of an attack and afterwards, hooks, Prometheus, both restores,
 the upgrade from 0.3.0 with a flood running, both rotations, and adding, retiring and replacing nodes. No route, parameter, field or flag of 0.3.0 has gone, and only the three metrics that the changelog names.
 
-Not tried: the Debian package and systemd, `rsync`, `tcpdump`, the dashboard in a browser, hardware routers, the real Slack and PagerDuty, and more than minutes of traffic to learn from.
+Not tried: the Debian package and systemd, `rsync`, `tcpdump`, the dashboard beyond its first screen, hardware routers, the real Slack and PagerDuty, and more than minutes of traffic to learn from.
 
 | the product was wrong | how it showed |
 | --- | --- |
@@ -75,3 +75,6 @@ Not tried: the Debian package and systemd, `rsync`, `tcpdump`, the dashboard in 
 
 The reader also had to guess what `$ENFORCER` and `$CONTROLLER` were, which the folder's second token was, that an edge's settings need a reload before the restart, and that `retired` refuses a router's datagrams.
 With the manual's softflowd line on a nearly idle link, records were up to 5.1 s late, and `status` said so. A flood there was stopped in about 2 s.
+
+A second reading, of 8b0021f, covered the sentences that had changed and those that later commits could have outdated. The upgrade, a mixed flood on a cut row, and a restore were run again.
+It found two sentences too strong. A failover can delay a block by the moment for which a follower holds its filter, and a starved replica also puts off minutes and leaves questions to its siblings.

@@ -106,7 +106,7 @@ beside its rules, and clears those that are no longer its own.
 | shelf, seconded, sighting | `ReopeningDatabase`, replicated, attribution |
 | `Watch`, `Run`, `Origin`, `Share`, `Place`, `Source`, `Second`, `Tally`, `Stream`, `Reading`, `Batch` and `Standing` each named three to seven types. | 47 types have names of their own. Each word now names one or two. |
 | Two constants were named `SLICE_MS`, and two examples `costs`. | There is one constant. Removing the other [showed a bug](manual.md#read-by-a-newcomer). |
-| Fifteen circles of imports joined sibling files, in twelve crates. | One is left, between `stream` and `succession` in `exporters`. |
+| Fifteen circles of imports joined sibling files, in twelve crates. | None is left. |
 
 Left as it was:
 
@@ -133,40 +133,48 @@ Left as it was:
 
 ### Lines of source
 
-These are the lines of Rust under each crate's `src/`, less blank lines and unit tests. Comments count. The total grew, since the version also gained features.
+These are the lines of Rust under each crate's `src/`, less blank lines and unit tests. Comments count. The total grew by a third, since the version also gained features.
 
-| crate | 7cafafa | e1a620b |
+| crate | 7cafafa | 8b0021f |
 | --- | --- | --- |
-| `aggregator` | 4,076 | 3,757 |
-| `alarm` |  | 3,517 |
-| `api` | 3,251 | 5,913 |
-| `archive` | 1,529 | 1,691 |
-| `attacks` |  | 1,203 |
-| `bench` | 1,896 | 2,262 |
-| `collector` | 2,657 | 2,664 |
-| `config` | 1,744 | 2,217 |
-| `consensus` | 1,630 | 1,771 |
-| `controller` | 801 | 1,599 |
+| `aggregator` | 4,078 | 3,823 |
+| `alarm` |  | 4,302 |
+| `api` | 3,344 | 6,035 |
+| `archive` | 1,533 | 1,721 |
+| `attacks` |  | 1,228 |
+| `bench` | 1,898 | 2,290 |
+| `collector` | 2,657 | 2,813 |
+| `config` | 1,748 | 2,229 |
+| `consensus` | 1,630 | 1,770 |
+| `controller` | 801 | 1,878 |
 | `dashboard` | 42 | 42 |
 | `detect` | 2,684 |  |
-| `enforcer` | 2,005 | 2,355 |
-| `exporters` | 5,250 | 5,391 |
+| `enforcer` | 2,005 | 2,393 |
+| `exporters` | 5,250 | 6,284 |
 | `fakes` |  | 607 |
-| `floodwall` | 2,680 | 3,598 |
-| `flow` | 2,248 | 2,829 |
+| `floodwall` | 2,680 | 3,615 |
+| `flow` | 2,248 | 2,838 |
 | `hooks` | 470 | 693 |
 | `keys` |  | 168 |
-| `model` | 1,198 | 1,735 |
-| `node` | 4,057 | 2,752 |
-| `policy` |  | 116 |
+| `model` | 1,198 | 1,915 |
+| `node` | 4,057 | 2,897 |
+| `policy` |  | 199 |
 | `ports` |  | 36 |
 | `process` |  | 509 |
-| `query` |  | 688 |
-| `rules` | 2,586 | 3,725 |
-| `simulator` | 2,486 | 2,841 |
-| `sketch` | 2,043 | 2,282 |
+| `query` |  | 692 |
+| `rules` | 2,586 | 3,979 |
+| `simulator` | 2,488 | 2,876 |
+| `sketch` | 2,043 | 2,747 |
 | `testkit` | 327 | 373 |
-| `traffic` | 2,195 | 2,869 |
+| `traffic` | 2,195 | 2,992 |
 | `udp` | 200 | 200 |
-| `wire` | 764 | 1,099 |
-| all | 48,819 | 61,502 |
+| `wire` | 764 | 1,170 |
+| all | 48,926 | 65,314 |
+
+The routers' clocks are part of `exporters`. These counts include blank lines, as the aim of 1,200 did, and leave out the queues in which records wait. **The aim was missed.**
+
+| lines, and constants | 7cafafa | 8b0021f |
+| --- | --- | --- |
+| stamped flows: `clock/`, the timeline and the placer, and in 0.3.0 the chart, margin, resequencer and step | 2,352, and 55 | 1,960, and 41 |
+| sFlow: the backlog, stall, ration, suspicion, usual rate and turns | 651, and 25 | 754, and 26 |
+| both | 3,003, and 80 | 2,714, and 67 |
