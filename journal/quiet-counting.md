@@ -261,3 +261,19 @@ all controllers had restarted during that stall. Only the enforcer has the whole
 but a pulse over the limit after a minute of silence could then pass for a quiet second.
 
 A cut site still holds about half of the rules. A third of the collectors is then missing, and the sum of their peaks is over the limit of a flood at twice the limit. The contract asks for that allowance.
+
+## Two silences that were valued too low
+
+A run of 10,000 new seeds ended two acknowledged rules early. Both seeds pass with these changes, as do seeds 0 to 199 and 12003400 to 12003799.
+
+| seed | cause | now |
+| --- | --- | --- |
+| 12003553, 47 s after its flood | A partition had kept an edge's reports from the leader for three seconds. As it healed, the edge got the filter from another controller and died before the leader heard it. The leader took it to have been down before the flood. | A controller that regained touch with another from two seconds before the detection on does not vouch for any edge's silence under that rule. |
+| 12002457, 1.5 s early | One edge had been down all along and let 0.4 times the limit through. The other died while dropping 0.8 times. Each part was tested against the limit by itself. | The silent edges' peaks and the matched traffic in sight are added. |
+
+The first change has a price: a rule that begins just as a controller returns is held by an edge that really is down, for up to ten minutes.
+It also leaves a gap, found by reading. An edge that returns later in a rule's life, installs the filter and dies before any report is still taken to lack it.
+
+Seed 12000822 still fails, and is the same case as R7001379 in [decisions.md](decisions.md). An uncommitted filter had dropped nothing at an edge that its flood
+did not cross, and the edge with the drops was cut off from the new leader, which therefore dismissed the filter. The edge that carried the flood kept its own, so nothing got in,
+and the other had the filter back 10 s later, once the cut had healed. Waiting for every edge's word would let one dead edge keep orphans past their 10 s.

@@ -260,6 +260,9 @@ impl Driver {
             Event::Up(peer) if peer.role == Role::Enforcer => {
                 self.decide(Decider::handle_new_edge);
             }
+            Event::Up(peer) if peer.role == Role::Controller => {
+                self.decide(Decider::handle_new_controller);
+            }
             Event::Down(peer) if peer.role == Role::Controller => {
                 self.followed.take_if(|leader| *leader == peer.name);
                 self.decide(Decider::handle_lost_controller);

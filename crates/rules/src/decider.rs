@@ -26,7 +26,7 @@ use crate::flood::{self, Flood};
 use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally};
-use crate::silence::Listener;
+use crate::silence::{Listener, SLACK};
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
 /// How often quiet seconds are counted.
@@ -69,6 +69,8 @@ pub struct Decider {
     /// The first second that this decider listened to, or the first since true time stepped.
     pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
+    /// When a connection to another controller last began.
+    regained_touch: Option<Epoch>,
     followed_version: u64,
     keep_filters_until: Option<Instant>,
     next_recount: Instant,
@@ -168,6 +170,11 @@ impl Decider {
     /// The connection to another controller has ended.
     pub fn handle_lost_controller(&mut self, context: Context<'_>) {
         self.watches.values_mut().for_each(|watch| _ = watch.lost_touch.get_or_insert(context.now.epoch()));
+    }
+
+    /// A connection to another controller has begun. Until now, that one could pass on no edge's reports.
+    pub fn handle_new_controller(&mut self, context: Context<'_>) {
+        self.regained_touch = Some(context.now.epoch());
     }
 
     /// This controller has been out of touch with a majority for too long to know what became of its filters.
@@ -334,7 +341,7 @@ impl Decider {
             RuleTracker {
                 id: rule.id().clone(),
                 known_since: context.now,
-                lost_touch: None,
+                lost_touch: self.regained_touch.filter(|at| *at >= rule.detected_at.epoch() - SLACK),
                 tally,
                 exposure: Exposure::default(),
                 sizes: Sizes::default(),
@@ -367,6 +374,7 @@ impl Decider {
         if steady.is_none() {
             self.since = context.now.epoch();
             self.edges.forget_seconds();
+            self.regained_touch = self.regained_touch.map(|at| at.min(self.since));
             for watch in self.watches.values_mut() {
                 (watch.known_since, watch.exposure) = (context.now, Exposure::default());
                 watch.tally.start_over(self.since);

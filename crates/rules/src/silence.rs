@@ -17,7 +17,7 @@ use crate::edges::Silence;
 use crate::quiet::Tally;
 
 /// The seconds that news of a rule may take to reach an edge or a controller, and an edge to measure its share.
-const SLACK: Epoch = 2;
+pub(crate) const SLACK: Epoch = 2;
 /// The seconds after its last report by which an edge that no controller hears has the filter, if it ever gets it.
 const LAST_ORDER: Epoch = SLACK + 1;
 /// For how long a silent edge whose share is unknown is taken to carry the whole flood.
@@ -32,7 +32,7 @@ pub(crate) struct Listener<'a> {
     pub(crate) known_since: Epoch,
     /// The rule is from before the controller started, or from before a step in true time.
     pub(crate) is_inherited: bool,
-    /// When it first lost touch with another controller, since it learned of the rule.
+    /// When it was first out of touch with another controller, from just before the flood's detection on.
     pub(crate) lost_touch: Option<Epoch>,
     pub(crate) exposed_in: Option<Epoch>,
     pub(crate) now: Epoch,

@@ -47,8 +47,8 @@ impl Tally {
                 Some(second) => match unheard {
                     None => Ok(()),
                     Some(peak) if !second.has_room(peak) => Err(Held::SilentEdges(Vec::new())),
-                    // A silent edge may lack the filter, so what was seen need not be what the others dropped.
-                    Some(_) if !second.has_room(second.matched) => Err(Held::Flood),
+                    // A silent edge may lack the filter, so what was seen need not be what any edge dropped.
+                    Some(peak) if !second.has_room(peak + second.matched) => Err(Held::Flood),
                     Some(_) => Ok(()),
                 },
             };

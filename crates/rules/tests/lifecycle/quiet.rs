@@ -192,6 +192,31 @@ fn what_passes_an_edge_that_is_down_adds_to_what_the_others_drop() {
 }
 
 #[test]
+fn what_passes_an_edge_that_is_down_adds_to_what_another_silent_edge_was_dropping() {
+    let mut rig = Rig::new();
+    rig.pass(4, &Second::quiet().dropped([Some(0), None]));
+    rig.flood(VICTIM, Class::Udp);
+    let passing = Second::seen(&[(Class::Udp, 400)]);
+    rig.pass(5, &passing.clone().dropped([Some(800), None]));
+    assert_eq!(assert_held(&mut rig, &passing.dropped([None, None])), Held::Flood);
+    assert_goes_on_time(&mut rig, &Second::quiet().dropped([None, None]));
+}
+
+#[test]
+fn an_edge_that_was_unheard_while_controllers_were_apart_is_not_taken_to_have_been_down() {
+    let without = Second::quiet().dropped([Some(0), None]);
+    for (seconds_together, is_held) in [(0, true), (4, false)] {
+        let mut rig = Rig::new();
+        rig.lose_a_controller();
+        rig.pass(4, &without);
+        rig.regain_a_controller();
+        rig.pass(seconds_together, &without);
+        rig.flood(VICTIM, Class::Udp);
+        assert_eq!(rig.lasts(&without).is_none(), is_held, "{seconds_together}");
+    }
+}
+
+#[test]
 fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
     let mut rig = Rig::flooded();
     rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));

@@ -368,6 +368,10 @@ impl Rig {
         self.decider.handle_lost_controller(context!(self));
     }
 
+    pub(crate) fn regain_a_controller(&mut self) {
+        self.decider.handle_new_controller(context!(self));
+    }
+
     /// An edge says that it is dropping a target that has no rule.
     pub(crate) fn report_provisional_drops(&mut self, edge: &str, target: &str) {
         let filters = vec![Dropped {
