@@ -60,3 +60,20 @@ The first second is not mended. It is about 200 µs for each victim, half of it 
 - **That ten seconds is all that is owed.** An existing test has half of a burst 15 s late, which is the usual inactive timeout. So the time that records are kept follows the exporters.
 - **That the timing on a development machine carries over.** There the forwarder took 69 ns a record, and on the benchmark's older processor, among 80 processes, about 270.
 - **That the first profiles were sound.** The script took seconds to find the nodes, and so profiled the end of the run and the idle time after it.
+
+## Later changes, whose own gains were not measured
+
+- **Fewer requests for watches.** All three replicas woke every collector for each new target. The first now leaves 40 ms between requests, and the others 120 and 200.
+- **Readings in five parts.** One second's readings for 250 rules held a replica's thread for 20 ms at the median, on a busy machine.
+- **More shedding.** A replica that is behind also skips what a wide flood's rule covers, and waits eight times as long between looks. In one run each on a busy machine, at a quarter of the carrier with the
+  aggregators held to half, p99 went from 10.3 to 8.9 s. At the whole carrier it is 10 s, so the goal of 3 s is missed. At a quarter the ration is about 0.05 of a core, and taking in alarms and judging new floods fill it.
+
+## Compiler settings that were left alone
+
+The tidy load ran twice on each build of 30e8f98, in turn. The differences are inside the noise, and one unit takes twice as long to build.
+
+| build | M records a CPU-second |
+| --- | --- |
+| as released | 1.43, 1.62 |
+| one code generation unit | 1.57, 1.56 |
+| the same for x86-64-v3 | 1.56, 1.66 |
