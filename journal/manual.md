@@ -78,3 +78,6 @@ With the manual's softflowd line on a nearly idle link, records were up to 5.1 s
 
 A second reading, of 8b0021f, covered the sentences that had changed and those that later commits could have outdated. The upgrade, a mixed flood on a cut row, and a restore were run again.
 It found two sentences too strong. A failover can delay a block by the moment for which a follower holds its filter, and a starved replica also puts off minutes and leaves questions to its siblings.
+
+A third reading, of ba641e7, compared the figures, the assumptions and gaps, the table of flow fields and the security page with the code and this journal, and ran nothing.
+It mended the order in which addresses, times and packet reports are read, what needs no token, what an aggregator's counts can do to the plan, how silent edges hold a rule, and a rate of innocent protocols that the journal's table did not show.
