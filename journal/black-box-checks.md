@@ -6,6 +6,64 @@ at a load average of 20 to 220. The newest runs come first.
 
 ## For 0.4.0: the last round
 
+### The final check, on 8b0021f
+
+Release builds ran on 8-core virtual machines. Every seed was new, and nothing was run twice.
+
+| what | result |
+| --- | --- |
+| the 26 reported cases | All passed. |
+| the 114 scripted scenarios, seed 11101 | 113 passed. In `overload`, with all replicas at half their processor time, eight floods took over 3 s, and none was missed. |
+| `upgrade`, `soak` on one machine, `chance`, `ten-minutes` and `long-hold` | All passed. |
+| 10,000 simulator seeds from 12,000,000 | **7 failed.** None blocked an innocent target. |
+| 20,000 seeds of each of the mixes' eleven tests, from 12,000,000 | **47 failed.** None blocked innocent traffic. |
+| the soak on separate machines | **Failed**, on deadlines and on one machine's lost record. No flood was missed, and none was false or too narrow. |
+
+Only the first two simulator seeds were traced and mended, in 0125e74. They pass on it, and 12000822 and 12006726 still fail. No scenario or soak ran on that commit.
+
+| simulator seed | what happened |
+| --- | --- |
+| 12003553 | An acknowledged rule went 47 s after its flood. The edge that hid the flood had died half a second after it began, for 40 s. |
+| 12002457 | An acknowledged rule went 1.5 s early. |
+| 12000822 | A filter left an edge in mid-flood, after one controller had lost its disk and another had been down for 17 s. |
+| 12006726 | A rule never ended. Its collector had lost its disk, and then the routers stalled. |
+| 12006941 | Two complete windows were each out of bound by about one record, while datagrams were reordered. |
+| 12006099, 12007192 | A flood in long records was 7 s late after a stall, and a lasting flood was 30 ms late. |
+
+| failures in the mixes | how many | seeds |
+| --- | --- | --- |
+| twice the limit for two seconds is missed, behind a stalled IPFIX router on a timer of about a second | 3 | 12014036, 12017083, 12018296 |
+| a burst at a worth of 145 or 150 is missed across a step ahead of under 100 ms | 2 | 12008201, 12019392 |
+| a flood is late by up to 3 s, mostly after an sFlow stall | 7 | 12019644, 12016829, 12011399 |
+| a complete window holds a misplaced record, in a disturbance | 15 | 12016398, 12003535, 12015015 |
+| a steady IPFIX router's window is partial | 2 | 12007787, 12011377 |
+| a window that no disturbance overlaps stays partial | 18 | |
+
+The soak, with seed 11100, lasted 1,805 s, of which the last 85 had no floods. It had 12 M records a second of the untidy mix with a /11 and a hot victim, 60 collectors, six shards, 400 enforcers and
+50 dashboards, on 15 machines in three sites with 80 ms round trips and 0.1% loss. Seven events were staged, and 283 seeded faults followed. All 17,112 floods were blocked, and 1,519 of 1,803 windows were complete.
+No complete or saved count was out of its bound, no rule or minute was lost, and no node crashed.
+
+| stretch | time to block in ms: median, p99, longest |
+| --- | --- |
+| the whole run | 565, 706, 1,801 |
+| no fault | 564, 680, 793 |
+| a power cut of a controller's machine; of two replicas' | 592, 754, 779; 568, 724, 733 |
+| a site cut off for 15 s | 575, 1,486, 1,801. Floods that were still seen at twice the limit took 662 at most. |
+| 20 operations a second on every disk; a full disk | 566, 717, 766; 563, 672, 707 |
+| a tenth of the collectors restart; a reload | 578, 660, 687; 573, 680, 752 |
+
+| finding | what happened |
+| --- | --- |
+| A whole breakdown takes 250 ms at p99. | The nearest controller took 486 ms, and another 1,863. |
+| A rule goes after 65 quiet seconds. | Nine rules whose floods came under the slow disks went up to 78 s after them. In all, 1,411 went after over 66 s, the latest after 140, and a controller's fault excuses the rest. |
+| A minute is saved within 15 s. | One was about 6 s late, under the slow disks. |
+| A healthy controller answers. | Two requests for a minute that was being saved got a 503, while a replica was out of reach. |
+| Every record reaches the end. | One machine was lost as the run ended, and with it the record of its own faults after second 1,130. |
+| An undisturbed window is complete. | Ten were partial from second 1,592. They name a collector of that machine and its warming routers, so a seeded restart is the likely cause. |
+
+The record was judged with two timelines. The first ended each power cut when all of that machine's nodes had been started. It gave 15 `Wrong` answers, about an open and then partial window that was
+above the truth unless its neighbours were taken in. The collectors' logs showed that they had started 1.7 and 1.9 s sooner, so that window was in their first seconds. The figures above use the logs' times.
+
 ### The mixes, held to the interface's text
 
 Each allowance in `mixes.rs` was set against the text. On 8cfeb71 the strict version failed far more seeds than the old one, which failed about 2 in 1,000.
@@ -59,7 +117,8 @@ must not even cross its limit, which is what the text asks when each record hold
 | 85bef3d and b3a4e16: IPFIX routers on timers. | Accepted. Windows must now be complete, which is stricter, and exact to a pause, which the text allows. The longest pause sets the margin for all of a scenario's routers, so `mixes.rs` is the closer check. |
 | 3902794: a provisional filter goes by a dismissal, and not by a settlement. | As strict. The test that went was of a timer that went, and its successors hold a filter for longer. |
 
-No other test that changed up to 9746288 lost an assertion.
+The model detector of the mixes now slides by 25 ms, as the real one does. The test of an attack's totals was replaced by one with the same totals. A replica that is behind now leaves settled windows' counts to its siblings too, and its test
+says so. The checker's routers and truth were made quicker, and give the same traffic and counts. All four are accepted. The other tests that changed up to bd0af92 were searched for lost assertions, and had none, but were not read line by line.
 
 ### New scenarios
 
@@ -84,7 +143,10 @@ The judge of runs on several machines now holds a failure to 1.2 s at p99, and t
 | 55707da | 10,000 simulator seeds from 11,000,000 | 12 failed. One counted a dual export twice in a complete window. Two filters narrowed, two matched an innocent protocol, five floods were late or not stopped, and two windows were late. |
 | 55707da | 20,000 mixes from 11,000,000 | Stopped before its end, with most tests failing. The clocks had not been mended yet. |
 | a811212 | 2,860 seeds of a new climate, in which rows are cut into pieces and move | 8 failed, with no wrong count or false block. One rule never ended after its row moved, and a filter narrowed. Two floods were late or missed, and two windows were partial for an sFlow stall that never was. In the other two the check was wrong: it owed a block after the row had moved to a dead shard. |
-| 1c511e4 | 18 scenarios, seed 11011, and 200 simulator seeds, on the busy machine | `shard-outage` failed again. |
+| 1c511e4 | 18 scenarios, seed 11011, and 200 simulator seeds, on the busy machine | `shard-outage` failed again. It was mended in 6f05c3f. |
+| 9746288 | 15 scenarios, the 26 cases and 200 seeds, in the same way | One seed failed: windows stayed partial for 12 s after an sFlow backlog in which the collector had restarted. |
+| df6a6b3, 9353485 | 20 and 13 scenarios, and 200 seeds each | All passed. |
+| a343d47 | 9 scenarios and 200 seeds | `late-records` failed: an IPFIX router's wait did not grow. It was mended in 8b0021f. |
 
 ## For 0.4.0: the round before
 
