@@ -15,6 +15,7 @@ use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::link::Floor;
 use futures_util::FutureExt;
 use rand::Rng;
 use tokio::sync::watch;
@@ -104,10 +105,8 @@ struct Driver {
     backlog: Backlog,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
-    /// The highest version of the rule set that an edge has reported.
-    edge_version: u64,
-    /// The highest version of the plan that a node has reported.
-    node_plan: u64,
+    /// The lowest versions that every node would take, as of the last tick.
+    floor: Floor,
     /// When this controller was last in touch with a majority, and had a leader or was the best informed.
     in_touch_at: Option<Instant>,
 }
@@ -132,8 +131,7 @@ impl Driver {
             propose_at: Instant::default(),
             backlog: Backlog::default(),
             seal_key: SealKey(downlink.env.rng.random()),
-            edge_version: 0,
-            node_plan: 0,
+            floor: Floor::default(),
             in_touch_at: None,
             handle,
             downlink,
@@ -203,7 +201,7 @@ impl Driver {
         self.follow_touch();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
-        self.node_plan = self.handle.0.roster.newest_plan();
+        self.floor = self.handle.0.roster.floor();
         self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
@@ -275,8 +273,6 @@ impl Driver {
                 self.backlog.push(Work::Evidence(peer.name, evidence))
             }
             Event::Message(peer, Message::Edge(report)) => {
-                self.edge_version =
-                    self.edge_version.max(report.installed.last().map_or(0, |(version, _)| *version));
                 if self.stands_in_for(&report) {
                     self.publisher.stand_in(handle.0.clock.instant());
                 }
@@ -378,14 +374,14 @@ impl Driver {
 
     fn poll_change(&self) -> Option<Change> {
         self.handle.decide(|decider, context| {
-            // Nodes are ahead of the leader only if every controller has lost its disk.
-            if self.node_plan > context.plan.version {
-                return Some(Change::OutrankPlan(self.node_plan));
+            // Nodes are ahead of the leader only if every controller has lost its disk, or was restored from a backup.
+            if self.floor.plan > context.plan.version {
+                return Some(Change::OutrankPlan(self.floor.plan));
+            }
+            if self.floor.rules > context.ledger.version() {
+                return Some(Change::Rules(vec![Command::Outrank(self.floor.rules)]));
             }
             let mut commands = decider.poll_commands(context);
-            if self.edge_version > context.ledger.version() {
-                commands.insert(0, Command::Outrank(self.edge_version));
-            }
             if context.ledger.seal_key().is_none() {
                 commands.push(Command::SealWith(self.seal_key));
             }

@@ -64,7 +64,6 @@ async fn run(
     saved: Option<RuleUpdate>,
     devices: Devices,
 ) -> Infallible {
-    let saved_version = saved.as_ref().map(|saved| saved.version);
     let mut uplink = Uplink::start(env).await;
     let wanted = Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest(), saved);
     uplink.forget_customers();
@@ -72,7 +71,7 @@ async fn run(
     let (done, news) = watch::channel(());
     let former = former::run(handle.clone(), store.clone(), devices);
     let driver = Driver {
-        saved_version,
+        is_saved: true,
         report_gap: report_gap(uplink.plans().newest()),
         wanted,
         uplink,
@@ -106,7 +105,7 @@ struct Driver {
     orders: mpsc::UnboundedSender<Order>,
     store: Store,
     saving: Option<Offloaded<Result<(), DiskError>>>,
-    saved_version: Option<u64>,
+    is_saved: bool,
     save_at: Option<Instant>,
     /// When the newest set came, and the first that is not saved.
     rules_at: Instant,
@@ -165,7 +164,7 @@ impl Driver {
     fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate) {
         let clock = &self.handle.clock;
         if self.wanted.handle_rules(from, update, clock.instant()) {
-            self.rules_at = clock.instant();
+            (self.rules_at, self.is_saved) = (clock.instant(), false);
         }
     }
 
@@ -213,12 +212,14 @@ impl Driver {
         let report =
             EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..installed.report(now, instant) };
         env.net.broadcast_role(Role::Controller, &Message::Edge(report));
+        self.uplink.set_rules_floor(self.wanted.floor());
         self.uplink.report_health();
     }
 
     fn save(&mut self, instant: Instant) {
-        let unsaved = self.wanted.version().filter(|version| Some(*version) != self.saved_version);
-        let Some(version) = unsaved.filter(|_| self.saving.is_none()) else { return };
+        let Some(version) = self.wanted.version().filter(|_| !self.is_saved && self.saving.is_none()) else {
+            return;
+        };
         let gap =
             (SAVE_GAP_PER_FILTER * self.wanted.committed().len() as u32).clamp(SAVE_GAP, LONGEST_SAVE_GAP);
         let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + gap);
@@ -230,7 +231,7 @@ impl Driver {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
         self.saving = Some(self.store.save(Saved { version, filters: filters.collect() }));
-        (self.saved_version, self.save_at, self.saved_at) = (Some(version), None, instant);
+        (self.is_saved, self.save_at, self.saved_at) = (true, None, instant);
         self.unsaved_at = None;
     }
 
@@ -240,7 +241,7 @@ impl Driver {
             if self.handle.metrics.save_failures.inc().is_multiple_of(60) {
                 tracing::error!(?error, "the rule set is installed, but would not survive a restart");
             }
-            self.saved_version = None;
+            self.is_saved = false;
         }
     }
 }

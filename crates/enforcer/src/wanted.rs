@@ -4,10 +4,11 @@
 //! it changes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::{Dismissal, Provisional, RuleUpdate};
@@ -54,8 +55,7 @@ pub(crate) struct Wanted {
     committed: ByTarget<Arc<Filter>>,
     settled_at: Time,
     authority: Authority,
-    /// The connected controllers that have sent their set.
-    sources: BTreeSet<NodeName>,
+    feed: RuleFeed,
     /// How many controllers are a majority.
     majority: usize,
     provisional: Provisionals,
@@ -76,7 +76,7 @@ impl Wanted {
             committed: ByTarget::default(),
             settled_at: Time::default(),
             authority: Authority::Saved,
-            sources: BTreeSet::new(),
+            feed: RuleFeed::default(),
             majority: 1,
             provisional: Provisionals::default(),
             filters: ByTarget::default(),
@@ -105,23 +105,20 @@ impl Wanted {
     }
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
-        self.sources.remove(controller);
+        self.feed.handle_down(controller);
     }
 
     /// Takes a committed set or a change to it, unless a newer one is known. Returns whether it was news.
     pub(crate) fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate, instant: Instant) -> bool {
-        let (before, follows_on) = (self.authority, update.follows_on(self.version));
-        if update.since.is_none() {
-            self.sources.insert(from.clone());
-        }
-        if before != Authority::Current && (follows_on || before == Authority::Heard) {
-            let is_majority = self.sources.len() >= self.majority;
+        let (before, update) = (self.authority, self.feed.handle_update(from, update, self.version));
+        if before != Authority::Current && (update.is_some() || before == Authority::Heard) {
+            let is_majority = self.feed.sources() >= self.majority;
             self.authority = if is_majority { Authority::Current } else { Authority::Heard };
             self.changed |= self.authority != before;
         }
-        if !follows_on || (self.version == Some(update.version) && before != Authority::Saved) {
+        let Some(update) = update.filter(|it| before == Authority::Saved || !self.holds(it)) else {
             return false;
-        }
+        };
         let settled_at = update.settled_at;
         self.apply(update);
         if std::mem::replace(&mut self.settled_at, settled_at) != settled_at {
@@ -170,6 +167,10 @@ impl Wanted {
         self.version
     }
 
+    pub(crate) fn floor(&self) -> u64 {
+        self.feed.floor(self.version)
+    }
+
     pub(crate) fn committed(&self) -> impl ExactSizeIterator<Item = &Filter> {
         self.committed.values().map(|filter| &**filter)
     }
@@ -193,6 +194,15 @@ impl Wanted {
     /// The filters that this node's own check has kept from the edge.
     pub(crate) fn refused(&self) -> &BTreeMap<IpNet, Forbidden> {
         &self.refused
+    }
+
+    /// Whether an update only repeats the committed set.
+    fn holds(&self, update: &RuleUpdate) -> bool {
+        let is_held =
+            |filter: &Filter| self.committed.get(&filter.target).is_some_and(|held| **held == *filter);
+        self.version == Some(update.version)
+            && update.put.len() == self.committed.len()
+            && update.put.iter().all(is_held)
     }
 
     fn apply(&mut self, RuleUpdate { version, since, put, remove, .. }: RuleUpdate) {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use floodwall_model::{NodeName, Plans, Role, Time};
 use floodwall_wire::Message;
-use floodwall_wire::link::{FromController, Health, Ping, Pong, ToController};
+use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Publisher};
@@ -27,6 +27,7 @@ pub struct NodeHealth {
     pub ready: bool,
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
+    floor: Floor,
     /// How far its wall clock is ahead of true time, give or take the network's delay.
     pub clock_error_ms: i64,
     /// The JSON that its role last gave to [`Monitor::set_detail`](crate::Monitor::set_detail).
@@ -46,20 +47,28 @@ impl Roster {
         self.0.lock().unwrap().get(name).cloned()
     }
 
-    /// The highest version of a plan that any node has said it holds, or zero.
-    pub fn newest_plan(&self) -> u64 {
-        self.0.lock().unwrap().values().filter_map(|node| node.plan).max().unwrap_or(0)
+    /// The lowest versions that every node would take.
+    pub fn floor(&self) -> Floor {
+        self.0.lock().unwrap().values().map(|node| node.floor).fold(Floor::default(), Floor::max)
     }
 
     fn handle_up(&self, name: &NodeName, since: Time) {
-        let node =
-            NodeHealth { up: true, since, ready: false, plan: None, clock_error_ms: 0, detail: "{}".into() };
+        let node = NodeHealth {
+            up: true,
+            since,
+            ready: false,
+            plan: None,
+            floor: Floor::default(),
+            clock_error_ms: 0,
+            detail: "{}".into(),
+        };
         self.0.lock().unwrap().insert(name.clone(), node);
     }
 
     fn handle_health(&self, name: &str, health: Health) {
         self.change(name, |node| {
-            (node.ready, node.plan, node.detail) = (health.ready, health.plan, health.detail);
+            (node.ready, node.plan, node.floor, node.detail) =
+                (health.ready, health.plan, health.floor, health.detail);
         });
     }
 

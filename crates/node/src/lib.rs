@@ -24,7 +24,7 @@ pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer};
-pub use rules::RuleSet;
+pub use rules::{RuleFeed, RuleSet};
 pub use uplink::{Input, Uplink};
 
 /// What the maker of an [`Env`] implements. Roles have no use for it.

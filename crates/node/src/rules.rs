@@ -2,10 +2,14 @@
 //!
 //! Each controller sends the whole set when a node connects, and changes after that. A node keeps one copy, and applies
 //! whichever controller's change comes first.
+//!
+//! A version's number says what the set holds only within one history, and a restore from a backup starts another. A
+//! connection never outlasts a history. So a controller's changes count only once the node has taken a whole set over the
+//! same connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{Filter, RuleId};
+use floodwall_model::{Filter, NodeName, RuleId};
 use floodwall_wire::rules::RuleUpdate;
 
 /// The filters of the rules in force. A version always has the same content, on every controller.
@@ -16,9 +20,12 @@ pub struct RuleSet {
 }
 
 impl RuleSet {
-    /// Whether an update makes a copy newer, or gives a node its first.
+    /// Whether an update of the same history makes a copy newer, or gives a node its first.
     pub(crate) fn is_advanced_by(copy: Option<&Self>, update: &RuleUpdate) -> bool {
-        let version = copy.map(|set| set.version);
+        Self::is_advanced_from(copy.map(|set| set.version), update)
+    }
+
+    fn is_advanced_from(version: Option<u64>, update: &RuleUpdate) -> bool {
         update.follows_on(version) && version != Some(update.version)
     }
 
@@ -37,5 +44,54 @@ impl RuleSet {
 impl From<RuleSet> for RuleUpdate {
     fn from(set: RuleSet) -> Self {
         Self { version: set.version, put: set.filters.into_values().collect(), ..Self::default() }
+    }
+}
+
+/// Sorts out which of the controllers' updates a node may apply to its copy.
+#[derive(Debug, Default)]
+pub struct RuleFeed {
+    /// The controllers whose whole set the node has taken.
+    in_step: BTreeSet<NodeName>,
+    /// The sets of those that are below the node's copy, because they lag or were restored.
+    behind: BTreeMap<NodeName, RuleSet>,
+}
+
+impl RuleFeed {
+    /// Returns what to apply to the copy, whose version is `held`. A whole set may differ from a copy of its version.
+    pub fn handle_update(
+        &mut self,
+        from: &NodeName,
+        update: RuleUpdate,
+        held: Option<u64>,
+    ) -> Option<RuleUpdate> {
+        if self.in_step.contains(from) {
+            return RuleSet::is_advanced_from(held, &update).then_some(update);
+        }
+        if update.since.is_some() && !self.behind.contains_key(from) {
+            return None;
+        }
+        let (mut set, settled_at) = (self.behind.remove(from).unwrap_or_default(), update.settled_at);
+        set.apply(update);
+        if Some(set.version) < held {
+            self.behind.insert(from.clone(), set);
+            return None;
+        }
+        self.in_step.insert(from.clone());
+        Some(RuleUpdate { settled_at, ..set.into() })
+    }
+
+    pub fn handle_down(&mut self, controller: &NodeName) {
+        self.in_step.remove(controller);
+        self.behind.remove(controller);
+    }
+
+    /// How many connected controllers have sent their set.
+    pub fn sources(&self) -> usize {
+        self.in_step.len() + self.behind.len()
+    }
+
+    /// The node's [floor](floodwall_wire::link::Floor::rules).
+    pub fn floor(&self, held: Option<u64>) -> u64 {
+        held.filter(|_| !self.behind.is_empty()).unwrap_or(0)
     }
 }

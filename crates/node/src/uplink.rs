@@ -8,11 +8,12 @@ use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::FromController;
+use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Fetcher, Membership};
 use crate::reporter::Reporter;
 use crate::time::NodeTime;
-use crate::{Env, Event, Peer, RuleSet};
+use crate::{Env, Event, Peer, RuleFeed, RuleSet};
 
 /// How long a starting node waits for the controllers before it goes by its cached plans.
 const PATIENCE: Duration = Duration::from_millis(2000);
@@ -29,7 +30,7 @@ pub enum Input {
     Message(Peer, Message),
     /// The plans have changed since [`Uplink::start`] or the last such input.
     Plans(Plans),
-    /// The committed rule set has a higher version than any before. An enforcer gets each
+    /// The committed rule set has changed. An enforcer gets each
     /// [`Message::Rules`] instead, since it acts on what has changed.
     Rules(Arc<RuleSet>),
 }
@@ -57,6 +58,7 @@ pub struct Uplink {
     fetcher: Fetcher,
     membership: Membership,
     rules: Option<Arc<RuleSet>>,
+    feed: RuleFeed,
     /// How far each controller has said that its disk has come. Never stored: an old copy would be a
     /// false witness.
     witnessed: BTreeMap<NodeName, Mark>,
@@ -78,6 +80,7 @@ impl Uplink {
             reporter,
             membership: Membership::default(),
             rules: None,
+            feed: RuleFeed::default(),
             witnessed: BTreeMap::new(),
             plans: None,
             ready: VecDeque::new(),
@@ -121,6 +124,11 @@ impl Uplink {
     /// The newest rule set, or `None` if no controller has sent one since this process started.
     pub fn rules(&self) -> Option<&Arc<RuleSet>> {
         self.rules.as_ref()
+    }
+
+    /// For an enforcer, which keeps its own copy of the rule set: what its [`RuleFeed::floor`] is now.
+    pub fn set_rules_floor(&mut self, floor: u64) {
+        self.reporter.floor.rules = floor;
     }
 
     /// Sends a change in the node's health now, and not with the next pings.
@@ -183,19 +191,29 @@ impl Uplink {
                 self.reporter.handle_down(&peer.name);
                 self.true_time.handle_down(&peer.name);
                 self.fetcher.handle_down(&peer.name);
+                self.feed.handle_down(&peer.name);
                 self.ready.push_back(Input::Down(peer));
                 self.poll_plans();
             }
             Event::Message(peer, Message::FromController(message)) => self.handle_link(&peer, message),
-            Event::Message(_, Message::Rules(update)) if self.env.me.role != Role::Enforcer => {
-                if RuleSet::is_advanced_by(self.rules.as_deref(), &update) {
-                    let rules = self.rules.get_or_insert_default();
-                    Arc::make_mut(rules).apply(update);
-                    self.ready.push_back(Input::Rules(rules.clone()));
-                }
+            Event::Message(peer, Message::Rules(update)) if self.env.me.role != Role::Enforcer => {
+                self.handle_rules(&peer.name, update);
             }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
+        }
+    }
+
+    fn handle_rules(&mut self, from: &NodeName, update: RuleUpdate) {
+        let held = self.rules.as_ref().map(|rules| rules.version);
+        let update = self.feed.handle_update(from, update, held);
+        self.set_rules_floor(self.feed.floor(held));
+        let Some(update) = update else { return };
+        let before = self.rules.clone().filter(|rules| rules.version == update.version);
+        let rules = self.rules.get_or_insert_default();
+        Arc::make_mut(rules).apply(update);
+        if before.as_ref() != Some(rules) {
+            self.ready.push_back(Input::Rules(rules.clone()));
         }
     }
 
@@ -237,6 +255,7 @@ impl Uplink {
             self.ready.push_back(Input::Plans(plans.clone()));
             self.plans = Some(plans);
         }
+        self.reporter.floor.plan = self.fetcher.floor();
         if let Some(plans) = &self.plans {
             self.membership.update(&self.env.net, plans, self.env.clock.now());
         }

@@ -35,8 +35,8 @@ pub enum Command {
     Pause(bool),
     /// How far the leader's hooks have got.
     Delivered(Progress),
-    /// Raises the rule set's version above this one, which edges still have from controllers that lost
-    /// their disks.
+    /// Raises the rule set's version above this one, which a node still has from before the controllers
+    /// lost their disks or were restored.
     Outrank(u64),
     /// Starts an operator's rule, or takes over the target's rule without letting anything more through.
     Block(Block),

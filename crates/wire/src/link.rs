@@ -78,6 +78,24 @@ pub struct Health {
     pub ready: bool,
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
+    pub floor: Floor,
     /// JSON, whose shape is up to the role.
     pub detail: Arc<str>,
+}
+
+/// The lowest versions that a node would take from the controllers.
+///
+/// Controllers that were restored from a backup give numbers out again which nodes may still hold, with other contents.
+/// A leader that is below a node's floor knows that this has happened, and goes on from above it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    pub plan: u64,
+    /// Zero unless a controller has sent a lower version than the node holds.
+    pub rules: u64,
+}
+
+impl Floor {
+    pub fn max(self, other: Self) -> Self {
+        Self { plan: self.plan.max(other.plan), rules: self.rules.max(other.rules) }
+    }
 }

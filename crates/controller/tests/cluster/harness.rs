@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_controller::{Error, Files, Handle};
@@ -7,7 +8,7 @@ use floodwall_model::{
     Action, Class, ClassLimit, ClassSet, Crossing, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
     RuleId, Volume,
 };
-use floodwall_node::{Monitor, Net, Uplink};
+use floodwall_node::{Monitor, Net, RuleSet, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
@@ -44,6 +45,8 @@ pub(crate) fn host(last: u8) -> IpNet {
     std::net::IpAddr::from([198, 18, 0, last]).into()
 }
 
+type Held = (Arc<Plan>, Option<Arc<RuleSet>>);
+
 pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) controllers: BTreeMap<&'static str, Handle>,
@@ -51,6 +54,8 @@ pub(crate) struct Cluster {
     pub(crate) files: BTreeMap<&'static str, Files>,
     pub(crate) monitors: BTreeMap<&'static str, Monitor>,
     pub(crate) edge: Option<floodwall_enforcer::Handle>,
+    /// Each replica's newest plan, and its rule set.
+    pub(crate) held: Arc<Mutex<BTreeMap<&'static str, Held>>>,
     replicas: BTreeMap<&'static str, Net>,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
 }
@@ -60,8 +65,8 @@ impl Cluster {
         let world = World::new(seed, members());
         let files = Files::from(plan("acme"));
         let files = CONTROLLERS.map(|name| (name, files.clone())).into();
-        let (controllers, monitors, edge, replicas, tasks) = Default::default();
-        let mut cluster = Self { world, controllers, files, monitors, edge, replicas, tasks };
+        let (controllers, monitors, edge, held, replicas, tasks) = Default::default();
+        let mut cluster = Self { world, controllers, files, monitors, edge, held, replicas, tasks };
         for name in CONTROLLERS.into_iter().chain(REPLICAS).chain([EDGE]) {
             cluster.start(name).await;
         }
@@ -87,9 +92,13 @@ impl Cluster {
             }
             _ => {
                 self.replicas.insert(name, env.net.clone());
-                tasks.spawn(async {
+                let held = self.held.clone();
+                tasks.spawn(async move {
                     let mut uplink = Uplink::start(env).await;
                     loop {
+                        held.lock()
+                            .unwrap()
+                            .insert(name, (uplink.plans().newest().clone(), uplink.rules().cloned()));
                         uplink.next().await;
                     }
                 });
@@ -131,7 +140,7 @@ impl Cluster {
             target,
             level: Level::Host,
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
-            plan: 1,
+            plan: self.held.lock().unwrap().values().map(|(plan, _)| plan.version).max().unwrap(),
             built_in: false,
             span_end: now,
             traffic: vec![(class, Volume { packets: 2000, bytes: 200_000 })],

@@ -3,3 +3,4 @@
 mod blocking;
 mod harness;
 mod plans;
+mod restoring;

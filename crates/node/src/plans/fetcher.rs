@@ -112,10 +112,17 @@ impl Fetcher {
         }
     }
 
+    /// The lowest version of a plan that it would take. A number that it holds cannot be given to another plan.
+    pub(crate) fn floor(&self) -> u64 {
+        let Some(held) = self.adopted.last() else { return 0 };
+        let is_reused = |id: &PlanId| id.version == held.version && id.digest != held.digest;
+        held.version + u64::from(self.offers.values().flatten().any(is_reused))
+    }
+
     /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
     pub(crate) fn poll_plans(&mut self) -> Option<Plans> {
         let (from, offer) = self.offers.iter().max_by_key(|(_, offer)| rank(offer))?;
-        if rank(offer) <= rank(&self.adopted) {
+        if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor() {
             return None;
         }
         if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {

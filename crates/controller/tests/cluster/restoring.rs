@@ -1,0 +1,111 @@
+//! Controllers that are restored from a backup, among nodes that remember what came after it.
+
+use std::time::Duration;
+
+use floodwall_controller::{Actor, Base, Deed, Files, Route};
+use floodwall_fakes::DiskImage;
+use floodwall_model::{ClassSet, Plan};
+use floodwall_rules::{Block, Command, Withdrawal};
+use tokio::time::sleep;
+
+use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host, plan};
+
+async fn block(cluster: &Cluster, last: u8) -> floodwall_model::RuleId {
+    let (by, comment) = Default::default();
+    let block = Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment };
+    cluster.controllers["c0"].command(Command::Block(block)).await.unwrap().unwrap().id().clone()
+}
+
+async fn block_and_withdraw(cluster: &Cluster, last: u8) {
+    let (by, comment) = Default::default();
+    let withdrawal = Withdrawal { id: block(cluster, last).await, suppress_seconds: 0, by, comment };
+    cluster.controllers["c0"].command(Command::Withdraw(withdrawal)).await.unwrap();
+}
+
+async fn force(cluster: &Cluster, plan: Plan) {
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    let files = Files { base: Base::Any, ..plan.into() };
+    cluster.controllers["c0"].reload(deed, files, Route::Forced).await.unwrap();
+}
+
+async fn restore(cluster: &mut Cluster, backup: DiskImage) {
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, DiskImage::default()));
+    cluster.world.restore_disk("c0", backup);
+    cluster.restart_controllers().await;
+}
+
+async fn assert_all_follow(cluster: &Cluster, what: &str) {
+    let rules = cluster.rules("c0").await.unwrap();
+    assert_eq!(cluster.filters(), rules, "the edge, {what}");
+    for replica in REPLICAS {
+        let (plan, set) = cluster.held.lock().unwrap()[replica].clone();
+        let held = set.unwrap().filters.values().map(|it| (it.target, it.rule_id.clone())).collect();
+        assert_eq!(rules, held, "{replica}, {what}");
+        let newest = cluster.controllers["c0"].plans().unwrap().newest().clone();
+        assert_eq!(
+            (plan.version, plan.customers.rows()),
+            (newest.version, newest.customers.rows()),
+            "{replica}, {what}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_ran_on_take_the_restored_rules_though_no_edge_remembers_the_lost_ones() {
+    let mut cluster = Cluster::running(1).await;
+    block(&cluster, 1).await;
+    let backup = cluster.world.disk_image(cluster.roles()[0]);
+    block_and_withdraw(&cluster, 2).await;
+    block(&cluster, 3).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.world.restore_disk(EDGE, DiskImage::default());
+    restore(&mut cluster, backup).await;
+    cluster.start(EDGE).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_all_follow(&cluster, "after the restore").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_kept_a_filter_which_the_restored_plan_forbids_takes_the_restored_rules() {
+    let mut cluster = Cluster::running(1).await;
+    let mut sparing = plan("acme");
+    sparing.policy.never_block = vec![host(3)];
+    force(&cluster, sparing).await;
+    let backup = cluster.world.disk_image(cluster.roles()[0]);
+    force(&cluster, plan("acme")).await;
+    block(&cluster, 3).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill(EDGE);
+    REPLICAS.into_iter().for_each(|name| cluster.kill(name));
+    restore(&mut cluster, backup).await;
+    for name in REPLICAS.into_iter().chain([EDGE]) {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    block(&cluster, 4).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_all_follow(&cluster, "after the restore").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_were_out_of_reach_follow_whatever_numbers_the_new_history_has_come_to() {
+    for (rules_since, plans_since) in [(0, 0), (1, 1), (2, 1), (3, 1), (2, 2)] {
+        let mut cluster = Cluster::running(1).await;
+        let backup = cluster.world.disk_image(cluster.roles()[0]);
+        force(&cluster, plan("bolt")).await;
+        block(&cluster, 1).await;
+        block(&cluster, 2).await;
+        sleep(Duration::from_secs(5)).await;
+        REPLICAS.into_iter().chain([EDGE]).for_each(|name| cluster.world.isolate(name));
+        restore(&mut cluster, backup).await;
+        for number in 0..plans_since {
+            force(&cluster, plan(&format!("customer {number}"))).await;
+        }
+        for last in 0..rules_since {
+            block(&cluster, 10 + last).await;
+        }
+        cluster.world.heal();
+        sleep(Duration::from_secs(10)).await;
+        assert_all_follow(&cluster, &format!("{rules_since} rules and {plans_since} plans on")).await;
+    }
+}
