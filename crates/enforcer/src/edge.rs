@@ -178,13 +178,16 @@ impl Keeper {
         edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
 
         // A filter whose diversion or blackhole does not get through may still be filtering.
+        let mut hindered = Vec::new();
         filters.retain(|target, filter| {
             if edge.obstacle(filter).is_none() {
                 return true;
             }
             waiting.insert(*target);
             Arc::make_mut(filter).mitigation = Mitigation::Filter;
-            holds(&self.handle.settings, filter) && edge.obstacle(filter).is_none()
+            let filters = holds(&self.handle.settings, filter) && edge.obstacle(filter).is_none();
+            hindered.extend((!filters).then(|| filter.clone()));
+            filters
         });
         let shortfall = waiting.first().map(|first| {
             let why = edge.obstacle(&self.filters[first]);
@@ -197,6 +200,7 @@ impl Keeper {
         changed.extend(&self.changed);
         let mut installed = self.handle.installed();
         installed.handle_installed(&filters, changed, version, self.handle.clock.now());
+        installed.handle_hindered(hindered, self.handle.clock.now());
         installed.handle_shortfall(shortfall);
         installed.has_taken_over = order.authority == Authority::Current;
         Ok(())

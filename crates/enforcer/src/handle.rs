@@ -55,11 +55,18 @@ impl Handle {
         self.count_drops(drops)
     }
 
+    /// The same for what the scrubbing centre has dropped of diverted traffic.
+    pub fn add_scrubbed(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
+        self.installed().scrubber_posted_at = Some(self.clock.instant());
+        self.count_drops(drops)
+    }
+
     /// The same for the back end's own readings.
     pub(crate) fn count_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
-        let (mut installed, now) = (self.installed(), self.clock.instant());
-        let known =
-            drops.into_iter().filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now));
+        let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
+        let known = drops
+            .into_iter()
+            .filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now, instant));
         known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count()
     }
 
@@ -123,6 +130,9 @@ async fn filters(State(handle): State<Handle>) -> Response {
 #[derive(Deserialize)]
 struct DropsBody {
     drops: Vec<DropBody>,
+    /// They are the scrubbing centre's counters, and not the routers'.
+    #[serde(default)]
+    scrubber: bool,
 }
 
 /// Scripts work amounts out as a rate times an interval, so they need not be whole.
@@ -140,19 +150,20 @@ async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
     if handle.settings.has_counters() {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
-    let drops = match serde_json::from_slice::<DropsBody>(&body) {
-        Ok(body) => body.drops,
+    let DropsBody { drops, scrubber } = match serde_json::from_slice(&body) {
+        Ok(body) => body,
         Err(error) => return refuse(StatusCode::BAD_REQUEST, error.to_string()),
     };
     if let Some(drop) = drops.iter().find(|drop| drop.packets < 0.0 || drop.bytes < 0.0) {
         return refuse(StatusCode::BAD_REQUEST, format!("the drops for {} are negative", drop.target));
     }
-    let counted = handle.add_drops(drops.iter().filter_map(|drop| {
+    let known = drops.iter().filter_map(|drop| {
         let target = drop
             .target
             .parse::<IpNet>()
             .or_else(|_| drop.target.parse::<std::net::IpAddr>().map(IpNet::from));
         Some((target.ok()?.trunc(), Volume { packets: drop.packets as u64, bytes: drop.bytes as u64 }))
-    }));
+    });
+    let counted = if scrubber { handle.add_scrubbed(known) } else { handle.add_drops(known) };
     Json(json!({ "counted": counted, "ignored": drops.len() - counted })).into_response()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Drops, EdgeReport, INSTALLATIONS};
+use floodwall_wire::edge::{Counting, Drops, EdgeReport, INSTALLATIONS};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
@@ -33,12 +33,16 @@ pub(crate) struct Shortfall {
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
+    /// The filters that the edge does not hold whole, but of which some routes may be in force.
+    hindered: BTreeMap<IpNet, Entry>,
     /// The latest versions of the rule set that the edge has held, and since when. It holds the last.
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
     unreported: usize,
     settings: Settings,
+    /// When the routers' counters were last posted, and the scrubbing centre's.
     pub(crate) posted_at: Option<Instant>,
+    pub(crate) scrubber_posted_at: Option<Instant>,
     /// Why the edge cannot be set or read. While it cannot, its drops are unknown.
     pub(crate) failure: Option<String>,
     pub(crate) shortfall: Option<Shortfall>,
@@ -89,6 +93,17 @@ impl Installed {
         }
     }
 
+    /// The edge has been given these filters too, and something keeps each from its full effect.
+    pub(crate) fn handle_hindered(&mut self, filters: Vec<Arc<Filter>>, now: Time) {
+        let mut before = std::mem::take(&mut self.hindered);
+        for filter in filters {
+            let (installed_at, meter) = before
+                .remove(&filter.target)
+                .map_or((now, Meter::default()), |it| (it.installed_at, it.meter));
+            self.hindered.insert(filter.target, Entry { filter, installed_at, meter });
+        }
+    }
+
     pub(crate) fn filters(&self) -> Filters {
         self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
     }
@@ -103,8 +118,18 @@ impl Installed {
     }
 
     /// Returns whether the edge has a filter on the target.
-    pub(crate) fn handle_drops(&mut self, target: IpNet, dropped: Volume, now: Instant) -> bool {
-        self.entries.get_mut(&target).map(|entry| entry.meter.add(dropped, now)).is_some()
+    pub(crate) fn handle_drops(
+        &mut self,
+        target: IpNet,
+        dropped: Volume,
+        now: Time,
+        instant: Instant,
+    ) -> bool {
+        let Some(entry) = self.entries.get_mut(&target).or(self.hindered.get_mut(&target)) else {
+            return false;
+        };
+        entry.meter.add(dropped, Instant(instant.0 - now.ms_since(entry.installed_at) * 1000), instant);
+        true
     }
 
     pub(crate) fn has_news(&self) -> bool {
@@ -121,27 +146,40 @@ impl Installed {
     pub(crate) fn report(&mut self, now: Time, instant: Instant) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
-        let lacks_posts = self.posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
+        let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
+        let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
+        let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| {
-            let is_hidden = |filter: &Filter| {
-                self.settings.hides_drops()
-                    || (filter.step() == Mitigation::Divert && self.settings.hides_diverted())
-            };
-            let filters = self.entries.values().map(|entry| &*entry.filter);
-            let uncounted =
-                filters.filter(|filter| lacks_posts && is_hidden(filter)).map(|it| it.target).collect();
-            let filters = self.entries.iter_mut().filter_map(|(target, entry)| entry.meter.take(*target));
-            Drops { epoch, filters: filters.collect(), uncounted }
+            let mut drops = Drops { epoch, filters: Vec::new(), uncounted: Vec::new() };
+            for (target, entry) in self.entries.iter_mut().chain(&mut self.hindered) {
+                drops.filters.extend(entry.meter.take(*target, instant));
+                if hides_drops || (hides_diverted && entry.filter.step() == Mitigation::Divert) {
+                    drops.uncounted.push(*target);
+                }
+            }
+            drops.filters.sort_by_key(|dropped| dropped.target);
+            drops.uncounted.sort();
+            drops
         });
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         EdgeReport {
             installed,
             drops,
+            counting: counting(&self.settings),
             room_for,
             abilities: self.settings.abilities(),
             ..EdgeReport::default()
         }
+    }
+}
+
+fn counting(settings: &Settings) -> Counting {
+    match settings {
+        Settings::Simulated { .. } | Settings::Nftables {} => Counting::Device,
+        Settings::Bgp(bgp) if bgp.exports_discarded => Counting::Exported,
+        Settings::Bgp(bgp) if bgp.flowspec.is_none() => Counting::Partial,
+        Settings::Bgp(_) => Counting::Routers,
     }
 }

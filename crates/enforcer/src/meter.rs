@@ -2,12 +2,12 @@
 //!
 //! Reports come at any pace and say only how much was dropped since the last. Adding them up by the second
 //! in which they arrive is wrong both ways: a late report doubles one second, and a burst that straddles two
-//! is halved. So each report is spread back to the one before it, over a second at most, and the rate is the
-//! most in any one-second span. A span counts for no more than its last report's own pace, or the tail of a
-//! flood would make the following second loud too.
+//! is halved. So each report is spread back to the one before it, and the rate is the most in any one-second span.
+//! A span counts for no more than its last report's own pace, or the tail of a flood would make the following second
+//! loud too.
 //!
-//! A report after a silence is either a pulse or the backlog of a stall. It is loud either way, but what the earlier
-//! pace explains of it is marked, so that it does not pass for the flood's peak.
+//! A report after a silence is either a pulse or the backlog of a stall. It is loud as a pulse would be, but all that
+//! is above its mean since the report before is marked, so that it does not pass for the flood's size.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,15 +20,16 @@ const SECOND_US: i64 = 1_000_000;
 /// Reports this close together are one.
 const TOGETHER: Duration = Duration::from_millis(50);
 const SILENCE: Duration = Duration::from_secs(2);
+/// Reports that are further apart than this leave seconds with none.
+const SLOW_US: i64 = 1_100_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
     /// The reports that reach into the last second: 21 at most.
     reports: VecDeque<Report>,
     rate: Volume,
-    /// The same without backlogs, and the highest that it has been.
+    /// The same without backlogs.
     sure_rate: Volume,
-    pace: Volume,
     added: Volume,
     pub(crate) total: Volume,
 }
@@ -39,7 +40,7 @@ struct Report {
     to: Instant,
     /// It broke a silence, so how long it covers shows only from the pace of the next.
     is_first: bool,
-    /// When the report before it came.
+    /// When the report before it came, or else the filter.
     since: Instant,
     dropped: Volume,
 }
@@ -47,25 +48,29 @@ struct Report {
 impl Report {
     /// What it dropped in so many microseconds at its own pace.
     fn during(&self, micros: i64) -> Volume {
-        let share = |amount: u64| {
-            let share = u128::from(amount) * micros as u128 / (self.to.0 - self.from.0) as u128;
-            u64::try_from(share).unwrap_or(u64::MAX)
-        };
-        Volume { packets: share(self.dropped.packets), bytes: share(self.dropped.bytes) }
+        part(self.dropped, micros, self.to.0 - self.from.0)
     }
 }
 
+fn part(volume: Volume, micros: i64, of_micros: i64) -> Volume {
+    let share = |amount: u64| {
+        u64::try_from(u128::from(amount) * micros as u128 / of_micros as u128).unwrap_or(u64::MAX)
+    };
+    Volume { packets: share(volume.packets), bytes: share(volume.bytes) }
+}
+
 impl Meter {
-    pub(crate) fn add(&mut self, dropped: Volume, now: Instant) {
+    /// `installed` is when the edge got the filter.
+    pub(crate) fn add(&mut self, dropped: Volume, installed: Instant, now: Instant) {
         self.added += dropped;
         self.total += dropped;
         let second_ago = Instant(now.0 - SECOND_US);
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
             last => {
-                let since = last.as_ref().map_or(now, |last| last.to);
+                let since = last.as_ref().map_or(installed, |last| last.to);
                 let last = last.filter(|last| now - last.to < SILENCE);
-                let from = last.as_ref().map_or(second_ago, |last| last.to.max(second_ago));
+                let from = last.as_ref().map_or(second_ago, |last| last.to);
                 let is_first = last.is_none();
                 if let Some(first) = last.filter(|last| last.is_first) {
                     first.from = Instant(first.to.0 - (now.0 - from.0));
@@ -74,25 +79,31 @@ impl Meter {
                 self.reports.retain(|report| report.to > second_ago);
             }
         }
-        let Some(last) = self.reports.back() else { return };
+        let Some((first, last)) = self.reports.front().zip(self.reports.back()) else { return };
         let start = last.to.0 - SECOND_US;
         let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
         let rate = span.zip(last.during(SECOND_US), u64::min);
-        let idle = self.reports.iter().map(|report| (report.from.0 - report.since.0).max(0)).sum::<i64>()
-            as f64
-            / SECOND_US as f64;
-        let sure = rate.zip(self.pace, |rate, pace| {
-            rate.saturating_sub((pace as f64 * idle) as u64).max(rate.min(pace))
-        });
-        (self.rate, self.sure_rate) = (self.rate.zip(rate, u64::max), self.sure_rate.zip(sure, u64::max));
+        let covered = (last.to.0 - first.since.0).max(SECOND_US);
+        let mean = part(self.reports.iter().map(|report| report.dropped).sum(), SECOND_US, covered);
+        self.rate = self.rate.zip(rate, u64::max);
+        self.sure_rate = self.sure_rate.zip(rate.zip(mean, u64::min), u64::max);
     }
 
-    /// The highest rate and the amount dropped since the last call, if anything was dropped.
-    pub(crate) fn take(&mut self, target: IpNet) -> Option<Dropped> {
-        let [rate, sure, added] = [&mut self.rate, &mut self.sure_rate, &mut self.added].map(std::mem::take);
-        self.pace = self.pace.zip(sure, u64::max);
+    /// The highest rate and the amount dropped since the last call, if anything was dropped. Between slow reports the
+    /// last one's pace stands, or two edges that report in turn would never add up.
+    pub(crate) fn take(&mut self, target: IpNet, now: Instant) -> Option<Dropped> {
+        let [mut rate, mut sure, added] =
+            [&mut self.rate, &mut self.sure_rate, &mut self.added].map(std::mem::take);
+        if let Some(last) = self.reports.back()
+            && added == Volume::ZERO
+            && !last.is_first
+            && last.to.0 - last.from.0 > SLOW_US
+            && now - last.to < SILENCE
+        {
+            (rate, sure) = (last.during(SECOND_US), last.during(SECOND_US));
+        }
         let backlog = rate.zip(sure, u64::saturating_sub);
-        (added != Volume::ZERO).then_some(Dropped { target, rate, backlog, added })
+        (added + rate != Volume::ZERO).then_some(Dropped { target, rate, backlog, added })
     }
 }
 
@@ -101,10 +112,12 @@ mod tests {
     use super::*;
 
     fn measure(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> Dropped {
+        let mut now = Instant(0);
         for (ms, packets) in reports {
-            meter.add(Volume { packets, bytes: 0 }, Instant(ms * 1000));
+            now = Instant(ms * 1000);
+            meter.add(Volume { packets, bytes: 0 }, Instant(0), now);
         }
-        meter.take(IpNet::default()).unwrap()
+        meter.take(IpNet::default(), now).unwrap()
     }
 
     fn peak(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> u64 {
@@ -113,11 +126,33 @@ mod tests {
 
     #[test]
     fn what_piled_up_in_a_stall_is_loud_and_marked_as_a_backlog() {
-        for (report, backlog) in [(4000, 3000), (9000, 3000), (1000, 0)] {
+        for (report, backlog) in [(4000, 3000), (9000, 6750), (1000, 732)] {
             let mut meter = Meter::default();
             assert_eq!(peak(&mut meter, (0..=20).map(|tenth| (tenth * 100, 100))), 1000);
             let dropped = measure(&mut meter, [(6000, report - 1), (6010, 1), (6100, 100)]);
             assert_eq!((dropped.rate.packets, dropped.backlog.packets), (report, backlog));
+        }
+    }
+
+    #[test]
+    fn a_first_report_that_is_late_is_marked_as_a_backlog_too() {
+        let dropped = measure(&mut Meter::default(), [(4000, 4000)]);
+        assert_eq!((dropped.rate.packets, dropped.backlog.packets), (4000, 3000));
+    }
+
+    #[test]
+    fn reports_that_are_over_a_second_apart_give_the_true_rate_in_every_second() {
+        let mut meter = Meter::default();
+        let first = measure(&mut meter, [(1300, 1300)]);
+        assert_eq!(first.rate.packets - first.backlog.packets, 1000);
+        for ms in 2001..20_000 {
+            if ms % 1300 == 0 {
+                meter.add(Volume { packets: 1300, bytes: 0 }, Instant(0), Instant(ms * 1000));
+            }
+            if ms % 1000 == 0 {
+                let dropped = meter.take(IpNet::default(), Instant(ms * 1000)).unwrap();
+                assert_eq!((dropped.rate.packets, dropped.backlog.packets), (1000, 0), "at {ms} ms");
+            }
         }
     }
 
@@ -131,7 +166,7 @@ mod tests {
 
     #[test]
     fn a_late_report_and_a_prompt_one_in_the_same_second_do_not_double_the_rate() {
-        assert_eq!(peak(&mut Meter::default(), [(990, 600), (2010, 600), (2990, 600)]), 612);
+        assert_eq!(peak(&mut Meter::default(), [(990, 600), (2010, 600), (2990, 600)]), 611);
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub struct EdgeReport {
     pub installed: Vec<(u64, Time)>,
     /// Left out while the edge's counters cannot be read.
     pub drops: Option<Drops>,
+    /// How its drops stand to the flow export.
+    pub counting: Counting,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
     /// Set while some filters do not fit the edge: how many rules do.
@@ -28,6 +30,20 @@ pub struct EdgeReport {
     /// The controllers that the enforcer cannot reach. The others pass the report on to them: a leader that
     /// never heard of an edge's drops would take a working block for the end of its flood.
     pub pass_to: Vec<NodeName>,
+}
+
+/// What an edge's counters say of the traffic that its filters match.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counting {
+    /// It is one device, which counts all that it drops. The routers may export that too.
+    #[default]
+    Device,
+    /// The same for any number of routers, each of which lets a rate limit's worth through.
+    Routers,
+    /// All that it drops is exported, whether or not it is counted too.
+    Exported,
+    /// It takes only some steps, and the traffic of other rules passes it.
+    Partial,
 }
 
 /// A provisional filter that a leader has settled without. The controllers that sent it may all have restarted since.
@@ -57,7 +73,7 @@ pub struct Dropped {
     pub target: IpNet,
     /// The most in any one-second span that ended in this second.
     pub rate: Volume,
-    /// The part of `rate` that may belong to earlier seconds, in which the edge's counts were held up.
+    /// The part of `rate` that may belong to earlier seconds, for which the edge had no report.
     pub backlog: Volume,
     /// Everything since the last report.
     pub added: Volume,

@@ -61,6 +61,13 @@ pub enum Message {
     FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
     /// Another message's length, and that message compressed. The transport unpacks it.
     Packed(usize, bytes::Bytes),
+
+    /// The replicas that the sender does not hear. The other controllers pass their evidence on to it.
+    Unheard(Vec<floodwall_model::NodeName>),
+    /// The named replica's evidence, from a controller that hears it.
+    PassedEvidence(floodwall_model::NodeName, evidence::Evidence),
+    /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
+    EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
 }
 
 impl Message {
@@ -84,6 +91,9 @@ impl Message {
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
+            Self::Unheard(_) | Self::PassedEvidence(..) | Self::EdgesMet(_) => {
+                (from, to) == (Controller, Controller)
+            }
 
             Self::Consensus(_) | Self::Attacks(_) => (from, to) == (Controller, Controller),
             Self::Note(_) => (from, to) == (Controller, Aggregator),

@@ -74,10 +74,9 @@ impl Nftables {
                 self.limits.insert(limit.name);
             } else if let Some(Counter { name, packets, bytes }) = object.counter {
                 let now = Volume { packets, bytes };
-                // What a counter held when this process first saw it was dropped nobody knows when.
-                let grown = before
-                    .get(&name)
-                    .map(|old| if old.packets > packets { now } else { now.zip(*old, u64::saturating_sub) });
+                // What a counter held when this process first saw it was dropped nobody knows when. The same goes for
+                // one that has fallen, as it does when a saved ruleset is loaded.
+                let grown = before.get(&name).map(|old| now.zip(*old, u64::saturating_sub));
                 drops.extend(target_of(&name).zip(grown));
                 self.counters.insert(name, now);
             }
@@ -268,4 +267,19 @@ struct Counter {
     name: String,
     packets: u64,
     bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
+        let (mut edge, name) = (Nftables::default(), name_of("10.0.0.7/32".parse().unwrap()));
+        let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {
+            let listing = serde_json::json!({ "nftables": [{ "counter": { "name": name, "packets": packets, "bytes": 0 } }] });
+            edge.read(serde_json::from_value(listing).unwrap()).iter().map(|(_, grown)| grown.packets).sum::<u64>()
+        });
+        assert_eq!(grown, [0, 6000, 0, 2000]);
+    }
 }

@@ -1,6 +1,7 @@
 //! The real enforcer under scripted controllers, with each kind of edge.
 
 mod bgp;
+mod counters;
 mod escalation;
 mod gobgp4;
 mod nftables;
