@@ -29,6 +29,8 @@ struct Known {
     /// The ledger's last event, and the second in which it was read. Some changes, such as installations, make no event.
     read_at: (u64, Epoch),
     going_on: HashMap<RuleId, Arc<Rule>>,
+    /// The alerts beyond those that are followed. More can end at once than the ledger's history holds.
+    unfollowed: HashMap<RuleId, Arc<Rule>>,
     last_ended: Option<RuleId>,
 }
 
@@ -43,7 +45,18 @@ impl Known {
         let mut changes: Vec<_> =
             ended.map(|rule| (rule.clone(), rule.ending.as_ref().map(|end| end.at))).collect();
         self.last_ended = ledger.history().next().map(|rule| rule.id().clone());
-        changes.iter().for_each(|(rule, _)| drop(self.going_on.remove(rule.id())));
+        for (rule, _) in &changes {
+            self.going_on.remove(rule.id());
+            self.unfollowed.remove(rule.id());
+        }
+        self.unfollowed.retain(|id, known| {
+            let found = ledger.alert(known.target()).filter(|alert| alert.id() == id);
+            match found {
+                Some(alert) => known.clone_from(alert),
+                None => changes.push((known.clone(), Some(now))),
+            }
+            found.is_some()
+        });
 
         let mut alerts = 0;
         self.going_on.retain(|id, known| {
@@ -65,7 +78,11 @@ impl Known {
         let new_alerts = ledger.alerts().filter(is_new).take(FOLLOWED_ALERTS.saturating_sub(alerts));
         for rule in ledger.rules().filter(is_new).chain(new_alerts).collect::<Vec<_>>() {
             self.going_on.insert(rule.id().clone(), rule.clone());
+            self.unfollowed.remove(rule.id());
             changes.push((rule.clone(), None));
+        }
+        for alert in ledger.alerts().filter(|alert| !self.going_on.contains_key(alert.id())) {
+            self.unfollowed.entry(alert.id().clone()).or_insert_with(|| alert.clone());
         }
         changes
     }
@@ -125,5 +142,48 @@ impl Sources for LedgerAndWindows {
             is_lacking: view.status == Status::Partial || !view.missing.is_empty(),
             targets: targets.into_iter().zip(volumes).collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::net::{IpAddr, Ipv4Addr};
+
+    use floodwall_model::{Crossing, Level, Limit, Policy};
+    use floodwall_rules::{Command, Decision, Decisions, Unblocked};
+
+    use super::*;
+
+    #[test]
+    fn every_alert_is_recorded_though_more_end_at_once_than_the_history_holds() {
+        const ALERTS: u32 = 3 * FOLLOWED_ALERTS as u32 + 100;
+        let (customers, policy) = (Vec::new().into(), Policy::default());
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+        let alert = |host| Decision::Alert {
+            customer: "acme".into(),
+            why: Unblocked::AlertOnly,
+            evidence: Crossing {
+                target: IpAddr::from(Ipv4Addr::from_bits(host)).into(),
+                level: Level::Host,
+                limit: ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1, bps: 1 } },
+                plan: 1,
+                built_in: false,
+                span_end: Time(0),
+                traffic: Vec::new(),
+                matched: ClassSet::default(),
+                classes: ClassSet::ALL,
+                arrived_at: Time(0),
+                detected_at: Time(0),
+            },
+        };
+        let (mut ledger, mut known) = (Ledger::default(), Known::default());
+        let raise = Decisions { judged: 0, list: (0..ALERTS).map(alert).collect(), settles: false };
+        ledger.apply(&Command::Decide(raise), Time(0), &plan).unwrap();
+        known.changes(&ledger, Time(1000));
+        let all = ledger.alerts().map(|alert| (alert.target(), alert.id().clone(), alert.version));
+        ledger.apply(&Command::Quiet(all.collect()), Time(61_000), &plan).unwrap();
+        let ended = known.changes(&ledger, Time(62_000)).into_iter().filter(|(_, at)| at.is_some());
+        assert_eq!(ended.map(|(alert, _)| alert.target()).collect::<HashSet<_>>().len(), ALERTS as usize);
     }
 }

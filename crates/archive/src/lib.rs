@@ -17,6 +17,7 @@ mod tests;
 
 pub use handle::{Archive, Health, Inquiry, Respond, Surroundings};
 pub use minute::Draft;
+pub use repair::expiry;
 pub use sums::WindowCounts;
 
 /// Why the archive cannot do something.

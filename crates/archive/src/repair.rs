@@ -33,7 +33,7 @@ pub(crate) fn lacking(
 ///
 /// A minute goes only when the clock says that it is too old and a whole retention's worth of newer minutes
 /// has been saved. The second test needs no clock, so one that jumps years ahead deletes nothing early.
-pub(crate) fn expiry(saved: &RangeSet<Epoch>, retention_days: u32, now: Time) -> Epoch {
+pub fn expiry(saved: &RangeSet<Epoch>, retention_days: u32, now: Time) -> Epoch {
     let retention = Epoch::from(retention_days.max(1)) * 86_400;
     let mut to_keep = retention;
     for range in saved.iter().rev() {

@@ -1,6 +1,6 @@
-//! The loops that feed the recorder, save its records, and fetch what this controller missed.
+//! The loops that feed the recorder and save its records.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,19 +13,14 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::Attack;
-use crate::store;
+use crate::{store, upkeep};
 
-const LISTEN_EVERY: Duration = Duration::from_millis(100);
+pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 /// Adding up the drops takes a pass over all attacks, so it is done at every fifth turn of listening.
 const TURNS_TO_A_SUM: u32 = 5;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-const TIDY_EVERY: Duration = Duration::from_secs(30);
 /// A window is looked at at this age, and again at the second age if it was not complete.
 const WINDOW_AGES: [i64; 2] = [3, 7];
-/// Peers are asked about the attacks that ended since they were last asked, and for this long before.
-const OVERLAP_MS: i64 = 150_000;
-/// The records share a disk with the Raft log, which they must not fill.
-const MOST_BYTES: u64 = 2 << 30;
 
 /// Some targets' traffic in one window.
 pub struct WindowCounts {
@@ -53,7 +48,7 @@ pub async fn run(attacks: Arc<Attacks>, tap: Tap, sources: impl Sources) {
         listen(&attacks, tap, &sources),
         follow_windows(&attacks, &sources),
         save(&attacks),
-        tidy(&attacks)
+        upkeep::run(&attacks)
     );
 }
 
@@ -149,24 +144,5 @@ async fn save(attacks: &Attacks) {
         sleep(SAVE_EVERY).await;
         let records = attacks.recorder().poll_records(attacks.controller.now());
         attacks.save(records).await;
-    }
-}
-
-async fn tidy(attacks: &Attacks) {
-    let mut caught_up_to = BTreeMap::<NodeName, Time>::new();
-    loop {
-        sleep(if caught_up_to.is_empty() { SAVE_EVERY * 5 } else { TIDY_EVERY }).await;
-        let Some(plans) = attacks.controller.plans().filter(|_| attacks.controller.has_true_time()) else {
-            continue;
-        };
-        let now = attacks.controller.now();
-        let oldest = now.plus_ms(-86_400_000 * i64::from(plans.newest().policy.retention_days));
-        attacks.on_disk(move |database| store::expire(database, oldest, now, MOST_BYTES)).await;
-        for peer in attacks.controllers() {
-            let since = caught_up_to.get(&peer).map_or(oldest, |time| time.plus_ms(-OVERLAP_MS));
-            if peer == *attacks.controller.name() || attacks.catch_up(&peer, since, oldest).await.is_some() {
-                caught_up_to.insert(peer, now);
-            }
-        }
     }
 }

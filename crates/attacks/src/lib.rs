@@ -5,8 +5,8 @@
 //! with more news. Two records of one attack therefore merge by taking the larger of each figure, in any order and any
 //! number of times. That one operation saves new seconds, joins the controllers' answers, and refills a lost disk.
 //!
-//! [`recorder`] turns messages into records, [`store`] keeps them, [`peers`] asks the other controllers, and
-//! [`run`] drives them.
+//! [`recorder`] turns messages into records, [`store`] keeps them, [`peers`] asks the other controllers,
+//! [`upkeep`] copies what is lacking and deletes what is old, and [`run`] drives them.
 
 mod curve;
 mod driver;
@@ -16,6 +16,7 @@ mod recorder;
 mod store;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 
 pub use curve::{Curve, CurveSecond, Figure, Steps};
 pub use driver::{Sources, WindowCounts, run};

@@ -1,12 +1,13 @@
 //! Answers from this controller's records and those of every other controller in reach.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
-use floodwall_model::{NodeName, Role, RuleId, Time, Volume};
+use floodwall_model::{NodeName, Role, RuleId, Volume};
 use floodwall_node::{Frame, Net, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
@@ -22,11 +23,9 @@ use crate::store;
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How many records are compared at a time while catching up.
-const PAGE: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Question {
+pub(crate) enum Question {
     Search(Search),
     Get(RuleId, Steps),
 }
@@ -58,6 +57,7 @@ pub struct Attacks {
     /// Locked for each use, so that those who wait hold no thread.
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
+    pub(crate) has_caught_up: AtomicBool,
 }
 
 impl Attacks {
@@ -68,7 +68,13 @@ impl Attacks {
             recorder: Mutex::default(),
             database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
+            has_caught_up: false.into(),
         })
+    }
+
+    /// Whether this controller has copied what the others had recorded when it started.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Relaxed)
     }
 
     /// How a rule or an alert fares now, as this controller hears it.
@@ -120,7 +126,7 @@ impl Attacks {
         self.recorder.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// `None` if the disk failed. The database is then opened again for its next use.
+    /// `None` if the disk failed. The database is then opened again for its next use, or replaced if it is damaged.
     pub(crate) async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
@@ -129,39 +135,19 @@ impl Attacks {
         let database = self.database.lock().await;
         let outcome =
             database.write(move |database| work(database).map(|value| drop(sender.send(value)))).await;
-        outcome.inspect_err(|error| tracing::warn!(?error, "cannot use the record of attacks")).ok()?;
+        if let Err(error) = outcome {
+            tracing::warn!(?error, "cannot use the record of attacks");
+            if error.is_damage() && database.set_aside(&error).await.is_ok() {
+                self.has_caught_up.store(false, Ordering::Relaxed);
+                _ = database.load(store::open).await;
+            }
+        }
         result.await.ok()
     }
 
     pub(crate) fn controllers(&self) -> Vec<NodeName> {
         let plans = self.controller.plans_or_files();
         plans.newest().with_role(Role::Controller).map(|member| member.name.clone()).collect()
-    }
-
-    /// Copies from a peer what it knows better of the attacks that have ended since `from`, but no second
-    /// before `oldest`. `None` if that broke off.
-    pub(crate) async fn catch_up(&self, peer: &NodeName, from: Time, oldest: Time) -> Option<()> {
-        let mut search = Search { from: Some(from), limit: PAGE, ..Search::default() };
-        loop {
-            let page = self.ask(peer, Question::Search(search.clone())).await?;
-            let Some(last) = page.last() else { return Some(()) };
-            search.before = Some(last.head.key());
-            // The drops of an attack that goes on are a running sum here, which a copy would count twice.
-            let ended =
-                page.into_iter().map(|record| record.head).filter(|head| head.ended_at.is_some()).collect();
-            let mut copies = Vec::new();
-            for head in self.on_disk(|database| store::news_among(database, ended)).await? {
-                let span = span(&head);
-                for start in (span.start.max(oldest.epoch())..span.end).step_by(Steps::MOST as usize) {
-                    let steps = Steps { epochs: start..span.end.min(start + Steps::MOST), step: 1 };
-                    copies.extend(self.ask(peer, Question::Get(head.id.clone(), steps)).await?);
-                    if copies.len() >= PAGE / 10 {
-                        self.save(std::mem::take(&mut copies)).await?;
-                    }
-                }
-            }
-            self.save(copies).await?;
-        }
     }
 
     pub(crate) async fn save(&self, records: Vec<Record>) -> Option<()> {
@@ -208,7 +194,7 @@ impl Attacks {
         Ok(Merged { value: records.into_values().rev().collect(), unheard })
     }
 
-    async fn ask(&self, name: &NodeName, question: Question) -> Option<Vec<Record>> {
+    pub(crate) async fn ask(&self, name: &NodeName, question: Question) -> Option<Vec<Record>> {
         if name == self.controller.name() {
             return tokio::time::timeout(PATIENCE, self.answer(question)).await.ok()?;
         }
@@ -241,7 +227,7 @@ impl Attacks {
 }
 
 /// The seconds that an attack's curve spans. The newest seconds of one that goes on are still being reported.
-fn span(head: &Head) -> std::ops::Range<i64> {
+pub(crate) fn span(head: &Head) -> std::ops::Range<i64> {
     let (start, last) = (head.began_at.epoch() - LEAD_SECONDS, head.last_known().epoch());
     start..(last + if head.ended_at.is_some() { 1 } else { -2 }).max(head.began_at.epoch() + 1)
 }

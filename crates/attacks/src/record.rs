@@ -115,6 +115,12 @@ pub struct AtEdge {
     pub peak: Volume,
 }
 
+impl AtEdge {
+    pub(crate) fn raise(&mut self, to: Self) {
+        *self = Self { dropped: larger(self.dropped, to.dropped), peak: larger(self.peak, to.peak) };
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Details {
     /// The rule or alert as the API shows it. It is JSON, so that it outlives changes to the ledger's types.
@@ -137,11 +143,7 @@ impl Details {
     fn merge(&mut self, older: Self) {
         self.raise_vectors(older.vectors);
         for (name, theirs) in older.edges {
-            let edge = self.edges.entry(name).or_default();
-            *edge = AtEdge {
-                dropped: larger(edge.dropped, theirs.dropped),
-                peak: larger(edge.peak, theirs.peak),
-            };
+            self.edges.entry(name).or_default().raise(theirs);
         }
     }
 }

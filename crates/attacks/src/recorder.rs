@@ -166,6 +166,16 @@ impl Recorder {
         self.earlier_drops = unfinished.into_iter().filter_map(edges).collect();
     }
 
+    /// Takes another controller's running sums for an attack that began before this one listened.
+    pub(crate) fn raise_drops(&mut self, theirs: &Record) {
+        let on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
+        for open in on_target.filter(|open| open.head.id == theirs.head.id) {
+            for (name, theirs) in theirs.details.iter().flat_map(|details| &details.edges) {
+                at(&mut open.edges, self.edges.insert_full(name.clone()).0).raise(*theirs);
+            }
+        }
+    }
+
     /// Takes an attack that is new, has changed or has ended.
     pub(crate) fn handle_attack(&mut self, attack: Attack, now: Time) {
         let Attack { id, target, customer, began_at, ended_at, has_filter, limit, proof, story } = attack;

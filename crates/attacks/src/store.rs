@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::io::Read;
 
 use floodwall_model::{Epoch, Time};
+use rangemap::RangeSet;
 use redb::{
     Database, Error, Key, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition,
-    WriteTransaction,
+    TableError, WriteTransaction,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,6 +36,10 @@ const CURVES: Definition = TableDefinition::new("curves");
 const BEGINNINGS: TableDefinition<&str, i64> = TableDefinition::new("beginnings");
 /// The bytes of all values.
 const SIZE: TableDefinition<(), u64> = TableDefinition::new("size");
+/// Has an entry from the making of a database until it has been filled from both other controllers.
+const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
+/// The minutes in which this controller has run, by their first second.
+const LIVED: TableDefinition<Epoch, ()> = TableDefinition::new("lived");
 
 /// When the records outgrow their space, the oldest go, this much time's worth at once.
 const EVICTION_MS: i64 = 600_000;
@@ -175,8 +180,44 @@ impl Writer<'_> {
 
 /// Makes the tables of a new database, and returns the attacks that had not ended.
 pub(crate) fn open(database: &Database) -> Result<Vec<Record>, Error> {
+    let is_empty = matches!(database.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_)));
+    if is_empty {
+        set_new(database, true)?;
+    }
     write(database, |_| Ok(()))?;
     search(database, &Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() })
+}
+
+pub(crate) fn is_new(database: &Database) -> Result<bool, Error> {
+    match database.begin_read()?.open_table(NEW) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(false),
+        table => Ok(table?.get(())?.is_some()),
+    }
+}
+
+pub(crate) fn set_new(database: &Database, is_new: bool) -> Result<(), Error> {
+    let transaction = database.begin_write()?;
+    if is_new {
+        transaction.open_table(NEW)?.insert((), ())?;
+    } else {
+        transaction.delete_table(NEW)?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// Notes that the controller runs, and returns the time before which records are too old to keep. As with saved
+/// minutes, that takes a whole retention of running as well as the clock's word.
+pub(crate) fn age_to(database: &Database, now: Time, retention_days: u32) -> Result<Option<Time>, Error> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(LIVED)?;
+    table.insert(minute_of(now.epoch()), ())?;
+    let minutes = table.iter()?.map(|entry| entry.map(|(start, _)| start.value()..start.value() + 60));
+    let lived: RangeSet<Epoch> = minutes.collect::<Result<_, _>>()?;
+    let oldest = floodwall_archive::expiry(&lived, retention_days, now);
+    table.retain_in(..oldest, |_, ()| false)?;
+    drop(table);
+    transaction.commit()?;
+    Ok((oldest > Epoch::MIN).then(|| Time::start_of(oldest)))
 }
 
 pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<(), Error> {

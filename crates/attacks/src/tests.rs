@@ -246,3 +246,24 @@ fn a_record_goes_by_the_age_of_its_end_or_oldest_first_when_space_is_short() {
     store::expire(&controller.database, at(5101), at(6000), u64::MAX).unwrap();
     assert_eq!(store::get(&controller.database, "r2", &Steps::default(), None).unwrap(), None);
 }
+
+#[test]
+fn records_age_only_as_the_controller_runs_whatever_the_clock_says() {
+    const DAY: Epoch = 86_400;
+    let memory = redb::backends::InMemoryBackend::new();
+    let (database, start) = (Database::builder().create_with_backend(memory).unwrap(), 20_000 * DAY);
+    let age_to = |epoch| store::age_to(&database, Time::start_of(epoch), 1).unwrap();
+    assert_eq!([age_to(start), age_to(start + 31 * DAY)], [None, None]);
+    let last = (start..=start + DAY + 120).step_by(60).map(age_to).collect::<Vec<_>>().pop();
+    assert_eq!(last, Some(Some(Time::start_of(start + 120))));
+}
+
+#[test]
+fn a_database_is_new_through_restarts_until_it_has_been_filled() {
+    let mut controller = Controller::new();
+    for is_new in [true, false] {
+        controller.restart(START);
+        assert_eq!(store::is_new(&controller.database).unwrap(), is_new);
+        store::set_new(&controller.database, false).unwrap();
+    }
+}

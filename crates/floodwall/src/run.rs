@@ -66,6 +66,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let (controller, run) = floodwall_controller::start(env, files).await?;
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             let api = floodwall_api::Api::new(controller.clone(), config.clone());
+            let attacks = api.attacks();
+            monitor.require(move || attacks.has_caught_up());
             floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;

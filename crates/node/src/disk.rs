@@ -41,7 +41,7 @@ pub enum DiskError {
 
 impl DiskError {
     /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
-    fn is_damage(&self) -> bool {
+    pub fn is_damage(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};
         match self {
             Self::Database { source: redb::Error::Corrupted(_), .. } => true,
@@ -123,7 +123,7 @@ impl ReopeningDatabase {
         Self { disk, name, format, database: Arc::default() }
     }
 
-    /// As [`Disk::load`]. It is called once, before any write.
+    /// As [`Disk::load`]. It is called before any write.
     pub async fn load<T: Send + 'static>(
         &self,
         read: fn(&Database) -> Result<T, redb::Error>,
@@ -132,6 +132,11 @@ impl ReopeningDatabase {
         let (database, value) = self.disk.load(self.name, self.format, read).await?;
         *self.database.lock().unwrap() = Some(database);
         Ok(value)
+    }
+
+    /// As [`Disk::set_aside`]. It is followed by another `load`.
+    pub async fn set_aside(&self, damage: &DiskError) -> Result<(), DiskError> {
+        self.disk.set_aside(self.name, &format!("{damage:?}")).await
     }
 
     pub fn write(

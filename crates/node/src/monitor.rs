@@ -18,6 +18,7 @@ pub struct Monitor(Arc<Shared>);
 
 struct Shared {
     ready: Gauge,
+    conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
     registry: Mutex<Registry>,
     detail: Mutex<Arc<str>>,
 }
@@ -27,7 +28,8 @@ impl Default for Monitor {
         let ready = Gauge::default();
         let mut registry = Registry::with_prefix("floodwall");
         registry.register("ready", "Whether the node has caught up and serves", ready.clone());
-        Self(Arc::new(Shared { ready, registry: registry.into(), detail: Mutex::new("{}".into()) }))
+        let (conditions, detail) = (Mutex::default(), Mutex::new("{}".into()));
+        Self(Arc::new(Shared { ready, conditions, registry: registry.into(), detail }))
     }
 }
 
@@ -41,7 +43,13 @@ impl Monitor {
 
     /// Says whether the node has caught up and serves. `/healthz` answers 200 only while it does.
     pub fn set_ready(&self, ready: bool) {
+        let ready = ready && self.0.conditions.lock().unwrap().iter().all(|holds| holds());
         self.0.ready.set(ready.into());
+    }
+
+    /// Lets a part that runs beside the role's own loop have a say in each later [`Self::set_ready`].
+    pub fn require(&self, condition: impl Fn() -> bool + Send + 'static) {
+        self.0.conditions.lock().unwrap().push(Box::new(condition));
     }
 
     pub fn is_ready(&self) -> bool {
