@@ -35,8 +35,9 @@ fn slice_of(time: Time) -> i64 {
 /// The slices in a quarter second, by which signs are counted.
 const QUARTER: i64 = SECOND as i64 / 4;
 
-/// How far back traffic counts. It covers the longest span that is tested, behind a flow cache's timeouts.
-const HORIZON: i32 = 120 * SECOND;
+/// How far back traffic counts. It covers the longest span that is tested, behind a flow cache's timeouts, and a flood
+/// behind the slowest router that a window waits for.
+const HORIZON: i32 = 160 * SECOND;
 
 /// Records and signs are kept for as long as more traffic of their time may come: for this many seconds, or for as long
 /// as exporters have lately taken. While they take less than [`FREE_BYTES`], they are kept up to the horizon.

@@ -79,7 +79,7 @@ pub struct Sign<const N: usize> {
 }
 
 /// The number of quarter seconds that signs tell apart.
-pub const QUARTERS: u16 = 1 << 9;
+pub const QUARTERS: u16 = 1 << 10;
 /// The weight of one second at a target's limit.
 pub const WHOLE_LOAD: u16 = 640;
 
@@ -93,14 +93,14 @@ pub struct Signs<const N: usize> {
     /// the quarters before `newest` above five for the weight.
     #[serde(with = "serde_bytes")]
     plain: Vec<u8>,
-    /// The rest. Each is the address, the three weights, and two bytes with the row's length above the quarter.
+    /// The rest. Each is the address, the three weights, the row's length, and two bytes for the quarter.
     #[serde(with = "serde_bytes")]
     full: Vec<u8>,
 }
 
 impl<const N: usize> Signs<N> {
     pub fn len(&self) -> usize {
-        self.plain.len() / (N + 1) + self.full.len() / (N + 5)
+        self.plain.len() / (N + 1) + self.full.len() / (N + 6)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -115,37 +115,45 @@ impl<const N: usize> Signs<N> {
 
     #[inline(always)]
     pub fn push(&mut self, Sign { host, quarter, weights, row_length }: Sign<N>) {
-        let (mut bytes, age) = ([0; 21], self.newest.wrapping_sub(quarter) % QUARTERS);
+        let (mut bytes, age) = ([0; 22], self.newest.wrapping_sub(quarter) % QUARTERS);
         bytes[..N].copy_from_slice(&host);
         if (age < 8) & (weights[0] < 32) & (weights[1] | weights[2] == 0) {
             bytes[N] = (age as u8) << 5 | weights[0];
             self.plain.extend_from_slice(&bytes[..N + 1]);
         } else {
-            let rest = u16::from(row_length % 128) * QUARTERS + quarter % QUARTERS;
             bytes[N..N + 3].copy_from_slice(&weights);
-            bytes[N + 3..N + 5].copy_from_slice(&rest.to_le_bytes());
-            self.full.extend_from_slice(&bytes[..N + 5]);
+            bytes[N + 3] = row_length;
+            bytes[N + 4..N + 6].copy_from_slice(&(quarter % QUARTERS).to_le_bytes());
+            self.full.extend_from_slice(&bytes[..N + 6]);
         }
     }
 
     /// The plain ones come first.
     #[inline(always)]
     pub fn for_each(&self, mut each: impl FnMut(Sign<N>)) {
-        let host = |bytes: &[u8]| *bytes.first_chunk().expect("a sign starts with its address");
         for bytes in self.plain.chunks_exact(N + 1) {
             let quarter = self.newest.wrapping_sub((bytes[N] >> 5).into()) % QUARTERS;
-            each(Sign { host: host(bytes), quarter, weights: [bytes[N] % 32, 0, 0], row_length: 0 });
+            each(Sign { host: Self::host(bytes), quarter, weights: [bytes[N] % 32, 0, 0], row_length: 0 });
         }
-        for bytes in self.full.chunks_exact(N + 5) {
-            let (weights, rest) =
-                ([bytes[N], bytes[N + 1], bytes[N + 2]], u16::from_le_bytes([bytes[N + 3], bytes[N + 4]]));
+        self.for_each_wide(each);
+    }
+
+    /// Those that may weigh on a subnet or a row.
+    #[inline(always)]
+    pub fn for_each_wide(&self, mut each: impl FnMut(Sign<N>)) {
+        for bytes in self.full.chunks_exact(N + 6) {
             each(Sign {
-                host: host(bytes),
-                quarter: rest % QUARTERS,
-                weights,
-                row_length: (rest / QUARTERS) as u8,
+                host: Self::host(bytes),
+                quarter: u16::from_le_bytes([bytes[N + 4], bytes[N + 5]]) % QUARTERS,
+                weights: [bytes[N], bytes[N + 1], bytes[N + 2]],
+                row_length: bytes[N + 3],
             });
         }
+    }
+
+    #[inline(always)]
+    fn host(bytes: &[u8]) -> [u8; N] {
+        *bytes.first_chunk().expect("a sign starts with its address")
     }
 }
 
@@ -253,17 +261,17 @@ mod tests {
     #[test]
     fn signs_come_back_as_they_were_pushed_and_recent_light_ones_take_five_bytes() {
         let sign = |quarter, weights, row_length| Sign { host: [10, 1, 2, 3], quarter, weights, row_length };
-        let plain = [sign(0, [31, 0, 0], 0), sign(505, [1, 0, 0], 0)];
+        let plain = [sign(0, [31, 0, 0], 0), sign(1017, [1, 0, 0], 0)];
         let full = [
-            sign(504, [1, 0, 0], 0),
+            sign(1016, [1, 0, 0], 0),
             sign(1, [1, 0, 0], 0),
             sign(0, [32, 0, 0], 0),
             sign(0, [0, 5, 255], 127),
         ];
-        let (mut signs, mut read) = (Signs::default().successor(511), Vec::new());
+        let (mut signs, mut read) = (Signs::default().successor(1023), Vec::new());
         full.into_iter().chain(plain).for_each(|sign| signs.push(sign));
         let bytes = postcard::to_stdvec(&signs).unwrap();
-        assert_eq!(bytes.len(), 3 + 2 * 5 + 4 * 9);
+        assert_eq!(bytes.len(), 3 + 2 * 5 + 4 * 10);
         postcard::from_bytes::<Signs<4>>(&bytes).unwrap().for_each(|sign| read.push(sign));
         assert_eq!(read, [&plain[..], &full].concat());
     }

@@ -1,15 +1,18 @@
 //! Gives [`classes`] a target's traffic with what is known of its past, and keeps a flood's choice of classes open.
 
-use floodwall_model::{ClassSet, Level, subnet_of};
-use floodwall_wire::alarm::SLICE_MS;
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::{ClassSet, Level, Time, subnet_of};
 use itertools::Itertools;
 
 use super::Detector;
 use super::classes::{self, Known, Suspects, Taken};
+use super::judge::Width;
+use super::narrower::Traffic;
 use super::proof::Verdict;
 use super::series::{Condensed, Piece, Slice};
 use super::track::{Case, Choice};
-use crate::{SECOND, backfill_ms};
+use crate::{LEAST_KEPT, SECOND, backfill_ms};
 
 /// A crossing waits this long at most while its choice is in doubt.
 const DOUBT_MS: i64 = 750;
@@ -24,40 +27,46 @@ impl Detector {
         left: &Verdict,
         traffic: Option<Vec<Known>>,
     ) -> Option<Choice> {
-        let traffic = || traffic.unwrap_or_else(|| self.known_traffic(case));
+        let traffic = |onset| traffic.unwrap_or_else(|| self.known_traffic(case, Width::Expected(onset)));
         let (open, classes) = (case.track.choosing(case.test, self.now), matched.as_matched());
         let Some(proof) = &left.proof else {
             let is_due = |it: &&Choice| left.crossing.is_some() || it.is_unsettled(left, self.now);
             let choice = open.filter(|it| !it.waits && !matched.is_empty()).filter(is_due)?;
-            let traffic = traffic();
+            let traffic = traffic(choice.onset);
             let end = traffic.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
             let suspects = Suspects::new(&traffic, &(choice.onset..end), &choice.proof.limit);
             let taken = suspects.take(Taken { classes, ..choice.taken }, false);
             return (taken.classes != classes).then(|| Choice { taken, ..choice.clone() });
         };
-        let traffic = traffic();
+        let traffic = traffic(proof.flood.start);
         let flood = classes::flood_span(&traffic, matched, proof);
         let taken =
             Suspects::new(&traffic, &flood, &proof.limit).take(Taken { classes, ..Taken::default() }, true);
         let proved_at = open.filter(|it| it.waits).map_or(self.now, |it| it.proved_at);
-        let waits = (taken.has_guess || taken.may_leave_flood) && self.now.ms_since(proved_at) < DOUBT_MS;
+        // A wide flood that has waited for its hosts has no time left.
+        let has_time = case.track.waits_until[case.test as usize].is_none_or(|until| self.now < until);
+        let waits =
+            (taken.has_guess || taken.may_leave_flood) && has_time && self.now.ms_since(proved_at) < DOUBT_MS;
         Some(Choice { proof: proof.clone(), proved_at, onset: flood.start, taken, waits })
     }
 
     /// A target's own traffic. A collector's past is known as far back as the backfill reached, or to the last break in
     /// its alarms.
-    pub(super) fn known_traffic(&self, case: Case<'_>) -> Vec<Known> {
-        let (pieces, past) = self.cleared(case);
-        let filled_from =
-            self.slice(case.track.filled_at.plus_ms(-backfill_ms(case.target) - steady_lag_ms(&pieces)));
-        // The past no longer names its collectors, so no comparison may start inside it ahead of any break.
-        let past_end = past.iter().map(|share| share.last + 1).max().unwrap_or(Slice::MIN);
-        let from = filled_from.max(case.floor).max(past_end.min(self.slice(self.collectors.whole_from)));
+    pub(super) fn known_traffic(&self, case: Case<'_>, width: Width) -> Vec<Known> {
+        let Traffic { pieces, past } = self.cleared(case, width);
+        let (filled_from, lags) = (self.slice(self.filled_from(case)), SteadyLags::of(&pieces));
+        // The past names neither its lags nor its collectors, so no comparison may start inside it ahead of a break.
+        let past_from =
+            (filled_from - lags.least).max(case.floor).max(self.slice(self.collectors.whole_from));
+        let past_end = past.iter().map(|(_, share)| share.last + 1).max().unwrap_or(Slice::MIN);
+        let from =
+            |piece: &Piece| (filled_from - lags.like(piece)).max(case.floor).max(past_end.min(past_from));
         // After a break, a router may be heard later than its collector, as when its templates have yet to come.
-        let resumed: Vec<Slice> = self.collectors.each_whole_from().map(|time| self.slice(time)).collect();
+        let resumed: Vec<Slice> =
+            self.collectors.each().map(|stream| self.slice(stream.whole_from)).collect();
         let resumed = |piece: &Piece| resumed[usize::from(piece.collector)];
         let since_break =
-            pieces.iter().filter(|piece| resumed(piece) > from && piece.share.last >= resumed(piece));
+            pieces.iter().filter(|piece| resumed(piece) > from(piece) && piece.share.last >= resumed(piece));
         let heard =
             since_break.map(|it| ((it.collector, it.source), it.share.first())).into_grouping_map().min();
         // What a subnet's rule matches came as totals until the host was watched.
@@ -70,26 +79,63 @@ impl Detector {
             let from = if totalled.contains(piece.share.tag.class()) {
                 self.slice(case.track.filled_at)
             } else {
-                from
+                from(piece)
             };
             known.add(from.max(resumed(piece)).max(heard.unwrap_or(from)), &piece.share);
         }
-        past.iter().for_each(|share| known.add(from.max(self.slice(self.collectors.whole_from)), share));
+        past.iter().for_each(|(_, share)| known.add(past_from, share));
         known.into_shares().map(|(from, share)| Known { share, from }).collect()
+    }
+
+    /// The time of arrival from which a target's sums have come.
+    fn filled_from(&self, Case { target, track, .. }: Case<'_>) -> Time {
+        let usual = track.filled_at.plus_ms(-backfill_ms(target));
+        if !self.collectors.have_answered(track.asked.0, self.now) {
+            return usual;
+        }
+        let kept_from = track.asked.1.plus_ms(-1000 * i64::from(LEAST_KEPT - 1));
+        if track.since < track.asked.1.plus_ms(-backfill_ms(target)) {
+            usual.min(track.since.max(kept_from))
+        } else {
+            usual
+        }
     }
 }
 
-/// The export lag of a target's records, if they have all had the same for a while. A backfill goes by arrival, so it
-/// reaches that much further back.
-fn steady_lag_ms(pieces: &[&Piece]) -> i64 {
-    let seen = pieces.iter().filter(|piece| !piece.share.tag.is_doubted());
-    let lags =
-        seen.clone().map(|piece| Slice::from(piece.lag) - Slice::from(piece.delay)).minmax().into_option();
-    let arrivals = seen.map(|piece| piece.arrived()).minmax().into_option();
-    let is_steady = |((least, most), (first, last)): &((Slice, Slice), (Slice, Slice))| {
-        most - least <= SECOND / 5 && last - first >= SECOND / 2
-    };
-    lags.zip(arrivals)
-        .filter(is_steady)
-        .map_or(0, |((least, _), _)| i64::from(least.clamp(0, SECOND)) * SLICE_MS)
+/// The export lags with which a target's records have kept arriving for a while, as a backlog's do not. A backfill goes by
+/// arrival, so for records like those it reaches that much further back.
+struct SteadyLags {
+    /// In steps.
+    steady: BTreeSet<Slice>,
+    /// The least that it gives for any of the pieces.
+    least: Slice,
+}
+
+impl SteadyLags {
+    const STEP: Slice = SECOND / 10;
+
+    fn step(piece: &Piece) -> Slice {
+        (Slice::from(piece.lag) - Slice::from(piece.delay)).max(0) / Self::STEP
+    }
+
+    fn of(pieces: &[&Piece]) -> Self {
+        let seen = pieces.iter().filter(|piece| !piece.share.tag.is_doubted());
+        let mut arrivals = BTreeMap::<Slice, (Slice, Slice)>::new();
+        for (step, arrived) in seen.map(|piece| (Self::step(piece), piece.arrived())) {
+            let (first, last) = arrivals.entry(step).or_insert((arrived, arrived));
+            (*first, *last) = (arrived.min(*first), arrived.max(*last));
+        }
+        let is_steady = |step: &Slice| {
+            let near = arrivals.range(step - 1..=step + 1).flat_map(|(_, (first, last))| [first, last]);
+            near.minmax().into_option().is_some_and(|(first, last)| last - first >= SECOND / 2)
+        };
+        let steady: BTreeSet<Slice> = arrivals.keys().copied().filter(is_steady).collect();
+        let least = arrivals.keys().next().filter(|_| steady.len() == arrivals.len());
+        Self { least: least.map_or(0, |step| step * Self::STEP), steady }
+    }
+
+    /// The lag of a piece if that is steady, and otherwise none.
+    fn like(&self, piece: &Piece) -> Slice {
+        Some(Self::step(piece)).filter(|step| self.steady.contains(step)).map_or(0, |step| step * Self::STEP)
+    }
 }

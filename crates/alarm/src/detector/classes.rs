@@ -29,7 +29,7 @@ const LIKELY: f64 = 4.0;
 /// With this much, it is worth waiting for more.
 const POSSIBLE: f64 = 2.0;
 /// A class has risen if its rate has doubled, by this part of the limit or more.
-const LEAST_RISE: f64 = 0.1;
+pub(super) const LEAST_RISE: f64 = 0.1;
 /// Most hosts live on these classes, which therefore rank as if they were this much lighter.
 const EVERYDAY: [(Class, f64); 2] = [(Class::Tcp, 0.2), (Class::Udp, 0.5)];
 

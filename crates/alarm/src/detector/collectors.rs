@@ -28,13 +28,13 @@ const UNHURRIED_MS: i64 = 1000;
 const USUAL_BACKFILL: Time = Time(i64::MAX);
 
 #[derive(Default)]
-struct AlarmStream {
+pub(super) struct AlarmStream {
     sequence: Option<u32>,
-    read_at: Time,
-    heard_at: Time,
-    answered: u32,
+    pub(super) read_at: Time,
+    pub(super) heard_at: Time,
+    pub(super) answered: u32,
     /// When its alarms began, or last had a break or a hole.
-    whole_from: Time,
+    pub(super) whole_from: Time,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
     /// The same for the alarms that were taken in only in part.
@@ -90,13 +90,8 @@ impl Collectors {
     }
 
     /// By collector.
-    pub(super) fn each_whole_from(&self) -> impl Iterator<Item = Time> {
-        self.streams.iter().map(|stream| stream.whole_from)
-    }
-
-    /// How far a collector has read, in milliseconds from the origin.
-    pub(super) fn read_ms(&self, id: CollectorId) -> i64 {
-        self.streams[usize::from(id)].read_at.ms_since(self.origin)
+    pub(super) fn each(&self) -> impl Iterator<Item = &AlarmStream> {
+        self.streams.iter()
     }
 
     /// Whether every collector that is in touch has carried out a watch.

@@ -1,29 +1,31 @@
-//! Decides whether a target is flooded, and repeats the proof until a rule answers it.
+//! Decides whether a target is flooded.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
 use ipnet::IpNet;
 
 use super::Detector;
+use super::aside::{Aside, inside};
 use super::classes::Known;
 use super::log::HORIZON;
-use super::narrower::{Visible, remove_on_course};
+use super::narrower::{PROOF_MS, Traffic};
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
-use super::track::{Case, Proved, Test, WARM_LOAD, WARM_MS};
+use super::track::{Case, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
-const USUAL_REACH: Slice = 2 * SECOND;
+pub(super) const USUAL_REACH: Slice = 2 * SECOND;
 /// A wide target waits this long at most for all collectors to answer its watch. Until they have, its hosts look lighter
 /// than they are.
 const ANSWER_MS: i64 = 1000;
 /// A target is not judged again for a millisecond for each so many shares that were read, which keeps it under a fifth
 /// of a core. That is within these bounds.
 const SHARES_PER_MS: usize = 10_000;
-/// A look that takes out the narrower targets costs this many times as much.
-const CLEARING: usize = 3;
+/// A look that takes out the narrower targets costs this many times as much again.
+const CLEARING: usize = 2;
 /// What a look costs beside its shares, in shares.
 const LOOK: usize = 300;
 /// A target whose judgement reads more shares than this is watched only while its signs are warm.
@@ -35,22 +37,36 @@ const PAUSES_BEHIND: i64 = 8;
 const WAITING_MS: i64 = 15;
 /// The same for a target whose choice of classes is unsettled.
 const CHOOSING_MS: i64 = 50;
-/// The first wait before a crossing is repeated. It doubles so many times.
-const REPEAT: (i64, u32) = (250, 3);
-/// Evidence that arrived longer ago than this starts no rule.
-const FRESH_MS: i64 = 10_000;
+/// A wide flood waits at least this long for what may yet come of its hosts' traffic, however long it took to prove.
+const LEAST_WAIT_MS: i64 = 700;
+/// When that wait is over, it is judged on what arrived at least this long ago, so that a flood which has just begun on
+/// one more host is not taken for a part of it.
+const SETTLED_SECONDS: f64 = 0.5;
+
+/// Which of a wide target's narrower ones are taken to be on course.
+#[derive(Clone, Copy)]
+pub(super) enum Width {
+    /// Those that may be, with what late routers and silent collectors have of a flood from this slice on.
+    Expected(Slice),
+    /// Those that are, by what has arrived.
+    Arrived,
+    /// The same, and the newest traffic is left out.
+    Settled,
+}
 
 /// What a look at a target found, and what it cost.
 #[derive(Default)]
-struct Finding {
-    verdict: Verdict,
+pub(super) struct Finding {
+    pub(super) verdict: Verdict,
     /// The traffic that the verdict's proof rests on.
-    shares: Vec<Share>,
+    pub(super) shares: Vec<Share>,
     /// The same with what is known of its past, for a wide target.
     known: Option<Vec<Known>>,
     /// A wide target is proved flooded, but narrower ones may yet explain that.
     waits: bool,
-    work: usize,
+    /// Only traffic that has yet to arrive could, and it is waited for until then.
+    waits_until: Option<Time>,
+    pub(super) work: usize,
 }
 
 impl Detector {
@@ -65,13 +81,18 @@ impl Detector {
         let mut all =
             Finding { verdict: Verdict { shortfall: f64::MAX, ..Verdict::default() }, ..Finding::default() };
         let mut trigger = Test::Chosen;
-        for test in Test::BOTH {
+        for test in Test::ALL {
             let is_proved = |this: &mut Self, test: Test| {
                 this.tree.track(target).is_some_and(|it| it.proved[test as usize].is_some())
             };
-            if test == Test::BuiltIn
-                && (is_proved(self, Test::Chosen) || row.limit(target) == row.chosen_limit(target))
-            {
+            let applies = match test {
+                Test::Chosen => true,
+                Test::BuiltIn => {
+                    !is_proved(self, Test::Chosen) && row.limit(target) != row.chosen_limit(target)
+                }
+                Test::Spared => inside(&self.tree.spared, target).next().is_some(),
+            };
+            if !applies {
                 self.tree.track(target).into_iter().for_each(|track| track.proved[test as usize] = None);
                 continue;
             }
@@ -80,7 +101,8 @@ impl Detector {
             all.work += finding.work;
             // Traffic that only raises an alert is looked at when that is repeated.
             if test == Test::Chosen || !is_proved(self, test) {
-                (trigger, all.waits) = (test, all.waits || finding.waits);
+                trigger = if test == Test::Spared { trigger } else { test };
+                all.waits |= finding.waits;
                 all.verdict.join(&finding.verdict);
             }
         }
@@ -105,7 +127,7 @@ impl Detector {
             (track.is_quiet, track.loud_at) = (false, now);
         }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
-        if Test::BOTH
+        if Test::ALL
             .iter()
             .filter_map(|test| track.choosing(*test, now))
             .any(|it| it.is_unsettled(&all.verdict, now))
@@ -118,7 +140,7 @@ impl Detector {
         all.work
     }
 
-    fn case<'a>(&'a self, target: IpNet, row: &'a Row, test: Test) -> Case<'a> {
+    pub(super) fn case<'a>(&'a self, target: IpNet, row: &'a Row, test: Test) -> Case<'a> {
         let track = self.tree.nodes[&target].track.as_ref().expect("only tracked targets are judged");
         // What came under a higher limit is not judged by a lower one.
         let was = self.plan_before.customers.covering(target).map(|id| self.plan_before.customers.row(id));
@@ -128,8 +150,12 @@ impl Detector {
                 !was.iter().any(|was| was.classes == is.classes && was.limit.tighter(is.limit) == was.limit)
             })
         });
+        // Nor is any second judged that was counted partly by other settings.
+        let (was, is) = (&self.plan_before.policy, &self.plan.policy);
+        let reach =
+            || if was.trusted == is.trusted && was.exporters == is.exporters { SECOND - 1 } else { 0 };
         let floor =
-            if is_lowered { self.slice(Time::start_of(self.plan.from)) - SECOND + 1 } else { Slice::MIN };
+            if is_lowered { self.slice(Time::start_of(self.plan.from)) - reach() } else { Slice::MIN };
         Case { target, row, test, track, floor: floor.max(self.slice(self.now) - HORIZON) }
     }
 
@@ -146,7 +172,9 @@ impl Detector {
         let covered = case.track.covered(test);
         let mut finding = self.look(case, covered, from);
         let Some(choice) = self.choose(case, covered, &finding.verdict, finding.known.take()) else {
-            self.tree.track(target).expect("it is tracked").choices[test as usize].take_if(|it| it.waits);
+            let track = self.tree.track(target).expect("it is tracked");
+            track.choices[test as usize].take_if(|it| it.waits);
+            track.waits_until[test as usize] = finding.waits_until;
             return finding;
         };
         let (classes, waits) = (choice.taken.classes, choice.waits);
@@ -157,41 +185,11 @@ impl Detector {
         if waits {
             return finding;
         }
+        track.waits_until[test as usize] = None;
         found.push(crossing.clone());
-        let kept = Crossing { matched: track.matched, ..crossing };
-        let proved = Proved { crossing: kept, repeat_at: self.now.plus_ms(REPEAT.0), repeats: 0 };
-        track.proved[test as usize] = Some(Box::new(proved));
-        self.repeats.push(Reverse((self.now.plus_ms(REPEAT.0), target)));
+        self.keep_proof(target, test, crossing);
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
-    }
-
-    /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
-    fn repeat(&mut self, target: IpNet, row: &Row, test: Test, found: &mut Vec<Crossing>) -> usize {
-        let (case, now) = (self.case(target, row, test), self.now);
-        let Some(proved) = case.track.proved[test as usize].as_ref().filter(|proved| proved.repeat_at <= now)
-        else {
-            return 0;
-        };
-        let (matched, finding) = (case.track.matched, self.look_again(case));
-        let renewed = finding
-            .verdict
-            .proof
-            .as_ref()
-            .map(|proof| self.crossing(case, &finding.shares, proof, matched, proved.crossing.classes));
-        let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
-        let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
-        let repeats = (proved.repeats + 1).min(REPEAT.1);
-        let is_fresh = now.ms_since(crossing.arrived_at) <= FRESH_MS;
-        found.extend((is_fresh && is_current).then(|| crossing.clone()));
-        let next = is_fresh
-            .then(|| Box::new(Proved { crossing, repeat_at: now.plus_ms(REPEAT.0 << repeats), repeats }));
-        self.tree.track(target).into_iter().next().expect("it is tracked").proved[test as usize] = next;
-        self.repeats.extend(is_fresh.then(|| Reverse((now.plus_ms(REPEAT.0 << repeats), target))));
-        if !is_fresh && matched.is_empty() {
-            self.tree.forget_past(target, row);
-        }
-        finding.work
     }
 
     /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if
@@ -212,14 +210,14 @@ impl Detector {
     fn shares(&self, case: Case<'_>, from: Slice) -> (Vec<Share>, usize) {
         let (mut recent, mut shares) = (Condensed::default(), Vec::new());
         let own = (case.target, case.row, case.test);
-        self.tree.own(own, from, |piece| recent.add((), &piece.share), |share| shares.push(*share));
+        self.tree.own(own, from, |piece| recent.add((), &piece.share), |_, share| shares.push(*share));
         let read = recent.count + shares.len();
         shares.extend(recent.into_shares().map(|((), share)| share));
         (shares, read)
     }
 
     /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.
-    fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
+    pub(super) fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
         let (limits, from) = (case.test.limits(case.row, case.target), from.max(case.floor));
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
             verdict: prove(&shares, from, &limits, matched),
@@ -233,24 +231,42 @@ impl Detector {
             let verdict = Verdict { highest: found.verdict.highest, ..whole.verdict };
             found = Finding { verdict, work: found.work + whole.work, ..whole };
         }
-        if found.verdict.proof.is_some() && case.track.level != Level::Host {
+        if let Some(proof) = found.verdict.proof.take_if(|_| case.track.level != Level::Host) {
             let (watch, asked_at) = case.track.asked;
-            found.verdict.proof = None;
             if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
-                let known = self.known_traffic(case);
-                found.shares = known.iter().map(|it| it.share).collect();
-                found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
-                (found.known, found.work) = (Some(known), CLEARING * found.work);
+                self.choose_width(case, matched, &proof.flood, &mut found);
             }
             found.waits = found.verdict.proof.is_none();
         }
         found
     }
 
+    /// Proves a wide target's `flood` again without its narrower targets. If only what may yet come could explain it, that
+    /// is waited for, and then what has arrived decides.
+    fn choose_width(&self, case: Case<'_>, matched: ClassSet, flood: &Range<Slice>, found: &mut Finding) {
+        let (limits, work) = (case.test.limits(case.row, case.target), found.work);
+        let is_proved = |width: Width, found: &mut Finding| {
+            let known = self.known_traffic(case, width);
+            found.shares = known.iter().map(|it| it.share).collect();
+            found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
+            (found.known, found.work) = (Some(known), found.work + CLEARING * work);
+            found.verdict.proof.is_some()
+        };
+        if is_proved(Width::Expected(flood.start), found) || !is_proved(Width::Arrived, found) {
+            return;
+        }
+        let deadline = || self.now.plus_ms((PROOF_MS - self.arriving_for(case, flood)).max(LEAST_WAIT_MS));
+        let until = case.track.waits_until[case.test as usize].unwrap_or_else(deadline);
+        let is_renewal = case.track.covered(case.test) != matched;
+        if !is_renewal && (self.now < until || !is_proved(Width::Settled, found)) {
+            (found.verdict.proof, found.known, found.waits_until) = (None, None, Some(until));
+        }
+    }
+
     /// Renews a proof. The last seconds nearly always do, which matters when tens of thousands are unanswered.
-    fn look_again(&self, case: Case<'_>) -> Finding {
+    pub(super) fn look_again(&self, case: Case<'_>) -> Finding {
         let (from, matched) =
-            (case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND), case.track.matched);
+            (case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND), case.track.matched(case.test));
         if case.track.level == Level::Host {
             let (shares, read) = self.shares(case, from);
             let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
@@ -261,29 +277,57 @@ impl Detector {
         self.look(case, matched, case.floor)
     }
 
-    /// A target's own traffic, less that of the narrower targets that are on course to get a rule: the recent pieces, and
-    /// the shares of the past.
-    pub(super) fn cleared(
-        &self,
-        Case { target, row, test, floor, .. }: Case<'_>,
-    ) -> (Vec<&Piece>, Vec<Share>) {
-        let (mut pieces, mut past) = (Vec::<&Piece>::new(), Vec::new());
-        self.tree.own((target, row, test), floor, |piece| pieces.push(piece), |share| past.push(*share));
+    /// A target's own traffic, less that of the narrower targets that are flooded or on course to get a rule.
+    pub(super) fn cleared(&self, case: Case<'_>, width: Width) -> Traffic<'_> {
+        let (Case { target, row, test, floor, .. }, mut traffic) = (case, Traffic::default());
+        let Traffic { pieces, past } = &mut traffic;
+        self.tree.own(
+            (target, row, test),
+            floor,
+            |piece| pieces.push(piece),
+            |to, share| past.push((to, share)),
+        );
         if target.prefix_len() < target.max_prefix_len() {
             let doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
-            let visible = Visible::of(&pieces, &self.collectors);
+            let visible = match width {
+                Width::Expected(onset) => self.expected(case, pieces, onset),
+                Width::Arrived | Width::Settled => self.arrived(),
+            };
             for level in [Level::Host, Level::Subnet] {
                 let narrower = row.target(level, target.addr());
                 if narrower.prefix_len() > target.prefix_len() {
-                    remove_on_course(&mut pieces, narrower, &test.limits(row, narrower), &visible);
+                    traffic.remove_narrower(narrower, &test.limits(row, narrower), &visible);
                 }
             }
-            pieces.extend(doubted);
+            if matches!(width, Width::Settled) {
+                traffic.pieces.retain(|piece| visible.age(piece) >= SETTLED_SECONDS);
+            }
+            traffic.pieces.extend(doubted);
         }
-        (pieces, past)
+        traffic
     }
 
-    fn crossing(
+    /// The never-block range inside a target that gets the most packets in a span. A flood on such ranges is reported
+    /// under its name, for which no rule is allowed.
+    fn busiest_spared(&self, case: Case<'_>, span: &Range<Slice>) -> IpNet {
+        let ranges: Aside = inside(&self.tree.spared, case.target).collect();
+        let mut packets: BTreeMap<_, _> =
+            inside(&self.tree.spared, case.target).map(|(it, _)| (it, 0)).collect();
+        let add = |piece: &Piece| {
+            if let Some((range, _)) = ranges.around(piece.host.into()).last() {
+                *packets.entry(range).or_default() += piece.share.within(span).volume().packets;
+            }
+        };
+        self.tree.own((case.target, case.row, case.test), span.start, add, |_, _| {});
+        let ranges = packets.into_iter().map(|(range, packets)| {
+            let was_named =
+                case.track.proved[case.test as usize].as_ref().is_some_and(|it| it.crossing.target == range);
+            (was_named && packets > 0, packets, range)
+        });
+        ranges.max().expect("the test applies only around a range").2
+    }
+
+    pub(super) fn crossing(
         &self,
         case: Case<'_>,
         shares: &[Share],
@@ -301,14 +345,14 @@ impl Detector {
         let note = |piece: &Piece| {
             arrived = arrived.max(if piece.share.first() < second.end { piece.arrived() } else { Slice::MIN })
         };
-        self.tree.own((case.target, case.row, case.test), second.start, note, |_| {});
+        self.tree.own((case.target, case.row, case.test), second.start, note, |_, _| {});
         let earlier = case.track.proved[case.test as usize].as_ref();
         Crossing {
-            target: case.target,
+            target: if case.test == Test::Spared { self.busiest_spared(case, second) } else { case.target },
             level: case.track.level,
             limit: proof.limit,
             plan: self.plan.version,
-            built_in: case.test == Test::BuiltIn,
+            built_in: case.test != Test::Chosen,
             span_end: self.time(second.end).min(self.now.max(self.time(second.start))),
             traffic: traffic.filter(|(_, volume)| *volume != Volume::ZERO).collect(),
             matched,

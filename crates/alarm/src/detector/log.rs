@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use floodwall_wire::alarm::Tag;
+use ipnet::IpNet;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
 use super::copies::Copies;
-use super::series::{Age, Amount, Piece, Series, Share, Slice, second_of, slices_of};
+use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, second_of, slices_of};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
 use crate::combiner::Combiner;
@@ -20,8 +21,16 @@ const TENTH: Slice = SECOND / 10;
 const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
-/// Traffic by its first slice, the one after its last, and its tag.
-pub(super) type Folded = Combiner<(Slice, Slice, Tag), Amount>;
+/// Traffic by what it went to, its first slice, the one after its last, and its kind.
+pub(super) type Folded = Combiner<(IpNet, Slice, Slice, (Tag, Grade)), Amount>;
+
+/// The past of a log's prefix, or of a narrower one that may have to be set aside.
+struct Past {
+    to: IpNet,
+    shares: Vec<Share>,
+    /// No share lies in this slice or a later one.
+    end: Slice,
+}
 
 #[derive(Default)]
 pub(super) struct Log {
@@ -29,9 +38,8 @@ pub(super) struct Log {
     recent: VecDeque<Piece>,
     /// How many of them there were at each of the last foldings, the oldest first.
     marks: [usize; RECENT_FOLDS - 1],
-    pub(super) past: Vec<Share>,
-    /// No share of the past lies in this slice or a later one.
-    past_end: Option<Slice>,
+    /// In the order of their prefixes.
+    past: Vec<Past>,
     folds: u8,
 }
 
@@ -76,63 +84,86 @@ impl Log {
 
     /// Whether any of the past lies in this slice or a later one.
     pub(super) fn has_past_from(&self, slice: Slice) -> bool {
-        self.past_end.is_some_and(|end| slice < end)
+        self.past.iter().any(|past| slice < past.end)
     }
 
-    /// The shares of the past that reach `from`.
-    pub(super) fn past_from(&self, from: Slice) -> impl Iterator<Item = &Share> {
-        let past = if self.has_past_from(from) { &self.past[..] } else { &[] };
-        past.iter().filter(move |share| share.last >= from)
+    /// The shares of the past that reach `from`, with what each went to.
+    pub(super) fn past_from(&self, from: Slice) -> impl Iterator<Item = (IpNet, &Share)> {
+        let parts = self.past.iter().filter(move |past| from < past.end);
+        let shares = parts.flat_map(|past| past.shares.iter().map(|share| (past.to, share)));
+        shares.filter(move |(_, share)| share.last >= from)
     }
 
-    /// Moves the oldest of the recent pieces to the past. Call it every two seconds. `sums` is only a buffer.
-    pub(super) fn fold(&mut self, copies: &Copies, now: Slice, sums: &mut Folded) {
+    /// Forgets the past of all that lies inside a prefix.
+    pub(super) fn forget(&mut self, prefix: IpNet) {
+        self.past.retain(|past| !prefix.contains(&past.to));
+    }
+
+    /// Moves the oldest of the recent pieces to the past, where each goes under the prefix that `part_of` gives. Call it
+    /// every two seconds. `sums` is only a buffer.
+    pub(super) fn fold(
+        &mut self,
+        copies: &Copies,
+        now: Slice,
+        part_of: impl Fn(&Piece) -> IpNet,
+        sums: &mut Folded,
+    ) {
         if let Some(is_rival) = copies.rivals_of_first(&self.recent, self.marks[0]) {
             self.take(is_rival);
         }
         let (due, tenth) = (self.marks[0], |slice: Slice| slice.div_euclid(TENTH) * TENTH);
-        for Piece { share, .. } in self.recent.drain(..due) {
-            *sums.entry((tenth(share.first()), tenth(share.last) + TENTH, share.tag)) += share.amount();
+        for piece @ Piece { share, .. } in self.recent.drain(..due) {
+            let (start, end) = (tenth(share.first()), tenth(share.last) + TENTH);
+            *sums.entry((part_of(&piece), start, end, share.kind())) += share.amount();
         }
-        for ((start, end, tag), amount) in sums.entries().iter().copied() {
-            self.past.push(Share::new(start..end, tag, Age::Past, amount));
-            self.past_end = self.past_end.max(Some(end));
+        for ((to, start, end, kind), amount) in sums.entries().iter().copied() {
+            let place = self.past.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
+                self.past.reserve_exact(1);
+                self.past.insert(place, Past { to, shares: Vec::new(), end });
+                place
+            });
+            let past = &mut self.past[place];
+            past.shares.push(Share::new(start..end, kind, Age::Past, amount));
+            past.end = past.end.max(end);
         }
         sums.clear();
         self.marks = [self.marks[1] - due, self.recent.len()];
         self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
         if self.folds == 0 {
-            self.coarsen(now);
+            self.past.iter_mut().for_each(|past| past.coarsen(now));
+            self.past.retain(|past| !past.shares.is_empty());
         }
         if self.recent.len() < self.recent.capacity() / 4 {
             self.recent.shrink_to(2 * self.recent.len());
         }
     }
+}
 
+impl Past {
     /// Adds up by the second whatever began before the fine part of the past, and forgets what is beyond the horizon.
     fn coarsen(&mut self, now: Slice) {
         let oldest = slices_of(second_of(now - HORIZON)).start;
-        self.past.retain(|share| share.last >= oldest);
+        self.shares.retain(|share| share.last >= oldest);
         let is_due = |share: &Share| share.age == Age::Past && share.first() < now - FINE;
-        let Some(from) = self.past.iter().filter(|share| is_due(share)).map(Share::first).min() else {
+        let Some(from) = self.shares.iter().filter(|share| is_due(share)).map(Share::first).min() else {
             return;
         };
         let from = slices_of(second_of(from.max(oldest))).start;
         let mut due: Vec<Share> = self
-            .past
+            .shares
             .extract_if(.., |share| is_due(share) || (share.age == Age::Second && share.last >= from))
             .collect();
-        due.sort_by_key(|share| share.tag);
-        for (tag, shares) in &due.iter().chunk_by(|share| share.tag) {
+        due.sort_by_key(|share| share.kind());
+        for (kind, shares) in &due.iter().chunk_by(|share| share.kind()) {
             let shares: Vec<_> = shares.collect();
             let seconds =
                 second_of(from)..=second_of(shares.iter().map(|share| share.last).fold(from, Slice::max));
             let series = Series::new(from..slices_of(*seconds.end()).end, shares.into_iter());
-            self.past_end = self.past_end.max(Some(series.range.end));
+            self.end = self.end.max(series.range.end);
             let sums = seconds.map(slices_of).map(|slices| (series.span(slices.end, SECOND), slices));
             let sums = sums.filter(|(amount, _)| amount.volume() != Default::default());
-            self.past.extend(sums.map(|(amount, slices)| Share::new(slices, tag, Age::Second, amount)));
+            self.shares.extend(sums.map(|(amount, slices)| Share::new(slices, kind, Age::Second, amount)));
         }
-        self.past.shrink_to(2 * self.past.len());
+        self.shares.shrink_to(2 * self.shares.len());
     }
 }

@@ -4,13 +4,12 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::chance::Samples;
-use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time, subnet_of};
+use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
-use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 
 use super::log::HORIZON;
-use super::series::{Age, Amount, Piece, Share, Slice};
+use super::series::{Age, Amount, Grade, Piece, Share, Slice};
 use super::track::{TRIAL_MS, Test, Track};
 use super::tree::{Tree, wider};
 use super::warmth::Warm;
@@ -36,8 +35,8 @@ impl Detector {
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         let is_starved = self.is_skipping && self.now.ms_since(alarm.read_at) > 2 * STALE_MS;
         if !is_starved || COUNTED_MS.contains(&alarm.read_at.0.rem_euclid(1000)) {
-            self.add_signs(&plan, &alarm.signs.0);
-            self.add_signs(&plan, &alarm.signs.1);
+            self.add_signs(&plan, collector, &alarm.signs.0);
+            self.add_signs(&plan, collector, &alarm.signs.1);
         }
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
@@ -74,23 +73,19 @@ impl Detector {
         }
     }
 
-    fn add_signs<const N: usize>(&mut self, plan: &Plan, signs: &Signs<N>)
+    fn add_signs<const N: usize>(&mut self, plan: &Plan, collector: CollectorId, signs: &Signs<N>)
     where
         IpAddr: From<[u8; N]>,
     {
-        let (mut warm, tree) = (std::mem::take(&mut self.warm), &self.tree);
+        let mut warm = std::mem::take(&mut self.warm);
         let newest = (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER);
-        // A flood that is proved is no part of the wider targets' traffic.
-        let is_explained = |host: IpAddr, length: u8| {
-            let subnet = subnet_of(host);
-            tree.explains(host.into()) || (length < subnet.prefix_len() && tree.explains(subnet))
-        };
-        self.warmth.count(signs, is_explained, (newest, self.now), &mut warm);
+        self.warmth.count(signs, (newest, self.now), &mut warm);
+        self.carriers.count(collector, signs, self.now);
         warm.drain(..).for_each(|warm| self.watch_warm(plan, warm));
         self.warm = warm;
     }
 
-    /// Sees to it that a target is watched from a second before it was warm.
+    /// Sees to it that a target is watched from before it was warm, for long enough to show what was usual.
     fn watch_warm(&mut self, plan: &Plan, Warm { host, length, quarter }: Warm) {
         let Some(id) = plan.customers.owner(host) else { return };
         // The collector's plan may be another.
@@ -101,7 +96,7 @@ impl Detector {
         }
         let Some(track) = self.tree.track(target) else { return };
         track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS));
-        let since = Time(quarter * QUARTER * SLICE_MS - 1000);
+        let since = Time(quarter * QUARTER * SLICE_MS - (backfill_ms(target) - 1000).max(1000));
         if since < track.since {
             track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
             self.watchlist.ask(target, since);
@@ -115,7 +110,7 @@ impl Detector {
         &self,
         present: Slice,
         (last, length): (Slice, u16),
-        tag: Tag,
+        kind: (Tag, Grade),
         mut amount: Amount,
     ) -> Option<Share> {
         let (start, end, oldest) = (last - Slice::from(length), last + 1, present - HORIZON);
@@ -123,7 +118,7 @@ impl Detector {
             amount = amount * (f64::from(end - oldest) / f64::from(end - start));
         }
         (oldest < end && end <= present + AHEAD)
-            .then(|| Share::new(start.max(oldest)..end, tag, Age::Recent, amount))
+            .then(|| Share::new(start.max(oldest)..end, kind, Age::Recent, amount))
     }
 
     fn add_sums<A: Copy + Into<IpAddr>>(
@@ -141,8 +136,12 @@ impl Detector {
                 Samples::of_packets(packets as f64, rate),
                 Samples::of_bytes(bytes as f64, packets as f64, rate),
             ]);
-            let share =
-                self.share(present, (read - Slice::from(age) - Slice::from(lag), length), tag, amount);
+            let share = self.share(
+                present,
+                (read - Slice::from(age) - Slice::from(lag), length),
+                (tag, Grade::of(run.rate, packets, bytes)),
+                amount,
+            );
             pieces.extend(share.map(|share| {
                 (Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill)
             }));
@@ -154,7 +153,9 @@ impl Detector {
         let amount =
             Amount([Samples::of_packets(packets as f64, 1.0), Samples::of_packets(bytes as f64, 1.0)]);
         let last = read - Slice::from(lag);
-        if let Some(share) = self.share(self.slice(self.now), (last, length), tag.doubted(), amount) {
+        if let Some(share) =
+            self.share(self.slice(self.now), (last, length), (tag.doubted(), Grade::default()), amount)
+        {
             let node = &mut self.tree.nodes[place];
             node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
             if self.is_skipping {
@@ -164,7 +165,7 @@ impl Detector {
                 share,
                 host: target.addr(),
                 collector,
-                source: Source::MAX,
+                source: Piece::TOTAL,
                 lag,
                 delay: 0,
             });
@@ -188,7 +189,7 @@ impl Detector {
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                 self.agenda.add(target, track, due);
             }
-            track.explains(Test::Chosen)
+            piece.share.tag.needs().without(track.covered(Test::Chosen)).is_empty()
         };
         if node.track.as_mut().is_some_and(|track| note(*prefix, track)) || !node.has_wider {
             return;

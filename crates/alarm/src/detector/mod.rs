@@ -1,6 +1,8 @@
 //! A replica's half of the lane: alarms in, watches and crossings out.
 
+mod aside;
 mod bucket;
+mod carriers;
 mod choice;
 mod classes;
 mod collectors;
@@ -11,9 +13,11 @@ mod merge;
 mod narrower;
 mod proof;
 mod reading;
+mod repeat;
 mod series;
 mod track;
 mod tree;
+mod visible;
 mod warmth;
 
 use std::cmp::Reverse;
@@ -26,6 +30,8 @@ use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use self::aside::inside;
+use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
 pub use self::reading::Seen;
 use self::series::Slice;
@@ -77,6 +83,7 @@ pub struct Detector {
     now: Time,
     collectors: Collectors,
     warmth: Warmth,
+    carriers: Carriers,
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
@@ -102,13 +109,14 @@ impl Detector {
         let plan = plans.at(now.epoch()).clone();
         Self {
             warmth: Warmth::default(),
+            carriers: Carriers::default(),
+            tree: Tree::new(&plan),
             plan_before: plan.clone(),
             plan,
             plans,
             now,
             collectors: Collectors::new(now),
             watchlist: Watchlist::default(),
-            tree: Tree::default(),
             agenda: Agenda::default(),
             repeats: BinaryHeap::new(),
             foldings: VecDeque::new(),
@@ -170,6 +178,7 @@ impl Detector {
     fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
+        self.tree.set_spared(&plan);
         let (customers, mut strays) = (&plan.customers, Vec::<series::Piece>::new());
         for prefix in self.tree.prefixes() {
             let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
@@ -225,7 +234,7 @@ impl Detector {
             let matched = classes.unwrap_or_default().as_matched();
             if let Some(track) = self.tree.track(target).filter(|track| track.matched != matched) {
                 // A crossing is answered, or out of date, once the rule is not the one that it was judged under.
-                (track.matched, track.proved, track.is_quiet) = (matched, [None, None], false);
+                (track.matched, track.proved, track.is_quiet) = (matched, Default::default(), false);
                 track.unjudged_from = Slice::MIN / 2;
                 self.agenda.add(target, track, self.now);
             }
@@ -350,9 +359,10 @@ impl Detector {
         while work < WORK_PER_POLL
             && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
         {
+            let row = self.plan.customers.covering(prefix).map(|id| self.plan.customers.row(id));
+            self.tree.fold(prefix, row, present, &mut self.folded);
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
             work += 100 + node.log.recent().len();
-            node.log.fold(&self.tree.copies, present, &mut self.folded);
             let is_needed = |track: &Track| {
                 now < track.warm_until
                     || track.due.is_some_and(|due| due <= now)
@@ -380,9 +390,12 @@ impl Detector {
     }
 
     /// Takes totals of what a rule matches, unless its flood is looked out for or a total could hold other traffic: a
-    /// nested row's, or a second copy of a router's.
+    /// nested row's, a second copy of a router's, or that of a range which is set aside.
     fn choose_totals(&mut self, target: IpNet) {
-        let may = !self.has_dual_export && self.plan.customers.inside(target).all(|row| row.prefix == target);
+        let may = !self.has_dual_export
+            && self.plan.customers.inside(target).all(|row| row.prefix == target)
+            && inside(&self.tree.spared, target).next().is_none()
+            && inside(&self.tree.rules, target).all(|(ruled, _)| ruled == ruled.addr().into());
         let is_plain = target == subnet_of(target.addr()) || target == target.addr().into();
         let track = self.tree.track(target).filter(|track| may && is_plain && !track.is_quiet);
         self.watchlist.total(target, track.map_or(ClassSet::NONE, |track| track.matched));

@@ -1,17 +1,20 @@
 //! Finds the proof of a flood in a target's traffic: a second over a limit, and a span that beats chance.
 
+use std::cell::OnceCell;
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use floodwall_model::{ClassLimit, ClassSet, chance};
 use floodwall_wire::alarm::SLICE_MS;
+use itertools::Itertools;
 
-use super::series::{Age, Amount, Series, Share, Slice, extent, units};
+use super::series::{Age, Amount, Grade, Series, Share, Slice, extent, units};
 use crate::SECOND;
 
 /// Sums of floats may pass a whole number by a hair.
 const OVER: f64 = 1.0 + 1e-6;
-/// The test of chance is applied where the newest so many crossing spans end.
+/// The test of chance is applied where the newest so many crossing spans end, and as many of the busiest.
 const TESTED_ENDS: usize = 2 * SECOND as usize;
 
 /// The lengths of the spans that are tested against chance.
@@ -57,46 +60,172 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
     }
     let mut best = 0.0;
     for limit in limits {
-        let (left, units) =
-            (shares.iter().filter(|share| is_left(share, limit, matched)), units(limit.limit));
-        let series = Series::new(range.clone(), left.clone());
-        let load = |end: &Slice| series.span(*end, SECOND).load(units);
-        let highest = series.ends().map(|end| load(&end)).fold(0.0, f64::max);
-        let (whole, length) = (series.span(range.end, range.len() as Slice), seconds(range.len() as Slice));
-        let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], length));
-        let strongest = |end| strongest(&series, usual, units, end);
-        let newest = strongest(range.end);
+        let left = shares.iter().filter(|share| is_left(share, limit, matched));
+        let trial = Trial::new(range.clone(), left.collect(), limit);
+        let highest = trial.all.series.ends().map(|end| trial.load(end)).fold(0.0, f64::max);
+        let newest = if highest > OVER { trial.strongest(range.end) } else { trial.all.strongest(range.end) };
         verdict.highest = verdict.highest.max(highest);
-        let worths = whole.0.into_iter().zip(units);
-        let worth = worths.map(|(samples, limit)| samples.worth(limit)).fold(f64::MAX, f64::min);
-        verdict.shortfall = verdict.shortfall.min(chance::shortfall(newest.0, worth));
+        verdict.shortfall = verdict.shortfall.min(chance::shortfall(newest.0, trial.all.worth));
         if highest <= OVER {
             continue;
         }
-        // Only what has lately arrived makes a crossing, or an innocent long flow would revive an old one or its ends.
-        let past = left.filter(|share| share.age != Age::Recent && share.last >= range.start);
-        let past_end = past.clone().map(|share| share.last + 1 + SECOND).fold(range.start, Slice::max);
-        let past = Series::new(range.start..past_end.min(range.end), past);
-        let old: Vec<Slice> = past.ends().filter(|end| past.span(*end, SECOND).load(units) > OVER).collect();
-        let is_new = |end: Slice| {
-            old.get(old.partition_point(|old| *old < end - SECOND)).is_none_or(|old| *old > end + SECOND)
-        };
-        let crosses = |end: &Slice| load(end) > OVER && is_new(*end);
-        let ends: Vec<Slice> = series.ends().rev().filter(crosses).take(TESTED_ENDS).collect();
-        let latest = ends.iter().take(SECOND as usize).rev();
-        let Some(end) = latest.max_by(|a, b| load(a).total_cmp(&load(b))) else { continue };
+        let ends = trial.new_crossings(limit);
+        let busiest = |ends: &[Slice]| ends.iter().rev().copied().max_by(|a, b| trial.by_load(*a, *b));
+        let Some(mut end) = busiest(&ends[..ends.len().min(SECOND as usize)]) else { continue };
+        let (latest, earlier) = ends.split_at(ends.len().min(TESTED_ENDS));
         let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
-        let tested = ends.iter().filter(|_| !is_plain).map(|end| strongest(*end));
-        let (evidence, flood) = tested.fold(newest, |best, next| if next.0 > best.0 { next } else { best });
-        let proof = Proof { limit: *limit, second: end - SECOND..*end, flood };
-        if evidence >= chance::THRESHOLD && load(end) > best {
-            (best, verdict.proof) = (load(end), Some(proof.clone()));
+        let tested = latest.iter().filter(|_| !is_plain).map(|end| trial.strongest(*end));
+        let (mut evidence, mut flood) = tested.fold(newest, stronger);
+        if evidence < chance::THRESHOLD {
+            // A slow router's burst may lie seconds behind a prompt one's chance crossings.
+            let tested = trial.busiest(earlier).map(|end| trial.strongest(end));
+            if let Some(found) = tested.reduce(stronger).filter(|found| found.0 >= chance::THRESHOLD) {
+                (end, (evidence, flood)) = (found.1.end, found);
+            }
+        }
+        let proof = Proof { limit: *limit, second: end - SECOND..end, flood };
+        if evidence >= chance::THRESHOLD && trial.load(end) > best {
+            (best, verdict.proof) = (trial.load(end), Some(proof.clone()));
         }
         verdict.crossing = Some(proof);
         verdict.crossed_from =
-            verdict.crossed_from.into_iter().chain(ends.last().map(|end| end - SECOND)).min();
+            verdict.crossed_from.into_iter().chain(latest.last().map(|end| end - SECOND)).min();
     }
     verdict
+}
+
+/// Where the last flood in some traffic ends, however old it is, and whether the traffic has lately crossed a limit
+/// by what may be chance.
+pub(super) fn flooded_until(shares: &[Share], limits: &[ClassLimit]) -> (Option<Slice>, bool) {
+    let (range, mut until, mut has_crossed) = (extent(shares, Slice::MIN), None, false);
+    let recent = shares.iter().filter(|share| share.age == Age::Recent).map(Share::first).min();
+    for limit in limits {
+        let left = shares.iter().filter(|share| is_left(share, limit, ClassSet::NONE));
+        let trial = Trial::new(range.clone(), left.collect(), limit);
+        for run in trial.runs(range.start).into_iter().rev() {
+            if trial.is_flood(&run) {
+                until = until.max(run.last().copied());
+                break;
+            }
+            has_crossed |= recent.is_some_and(|first| run.last() > Some(&first));
+        }
+    }
+    (until, has_crossed)
+}
+
+/// The evidence that a span holds, and the span.
+type Strength = (f64, Range<Slice>);
+
+fn stronger(best: Strength, next: Strength) -> Strength {
+    if next.0 > best.0 { next } else { best }
+}
+
+/// Samples that are tested together.
+struct Pool {
+    series: Series,
+    units: [f64; 2],
+    usual: [f64; 2],
+    worth: f64,
+}
+
+impl Pool {
+    fn new<'a>(range: Range<Slice>, shares: impl Iterator<Item = &'a Share>, units: [f64; 2]) -> Self {
+        let (series, length) = (Series::new(range.clone(), shares), range.len() as Slice);
+        let whole = series.span(range.end, length);
+        let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], seconds(length)));
+        let worth = [0, 1].map(|unit| whole.0[unit].worth(units[unit])).into_iter().fold(f64::MAX, f64::min);
+        Self { series, units, usual, worth }
+    }
+
+    /// The span with the most evidence of those that end at `end`.
+    fn strongest(&self, end: Slice) -> Strength {
+        let mut best = (0.0, end - SECOND..end);
+        for length in LENGTHS.iter().copied() {
+            let evidence = evidence(self.series.span(end, length), self.usual, self.units, seconds(length));
+            best = stronger(best, (evidence, end - length..end));
+            if end - length <= self.series.range.start {
+                break;
+            }
+        }
+        best
+    }
+}
+
+/// Some traffic under one limit.
+///
+/// A few heavy samples make a whole pool worth less, and more traffic must not undo a proof. Any part of innocent
+/// traffic is innocent too, and the part with the most evidence is always the samples up to some weight. So those parts
+/// are tested beside the whole.
+struct Trial<'a> {
+    shares: Vec<&'a Share>,
+    all: Pool,
+    lighter: OnceCell<Vec<Pool>>,
+}
+
+impl<'a> Trial<'a> {
+    fn new(range: Range<Slice>, shares: Vec<&'a Share>, limit: &ClassLimit) -> Self {
+        let all = Pool::new(range, shares.iter().copied(), units(limit.limit));
+        Self { shares, all, lighter: OnceCell::new() }
+    }
+
+    /// That of the second which ends at `end`.
+    fn load(&self, end: Slice) -> f64 {
+        self.all.series.span(end, SECOND).load(self.all.units)
+    }
+
+    fn by_load(&self, one: Slice, other: Slice) -> Ordering {
+        self.load(one).total_cmp(&self.load(other))
+    }
+
+    fn busiest(&self, ends: &[Slice]) -> impl Iterator<Item = Slice> {
+        ends.iter().copied().k_largest_by(TESTED_ENDS, |a, b| self.by_load(*a, *b))
+    }
+
+    fn strongest(&self, end: Slice) -> Strength {
+        let lighter = self.lighter.get_or_init(|| {
+            let grades = self.shares.iter().map(|share| share.grade).sorted_unstable().dedup().collect_vec();
+            let up_to = |grade: &Grade| {
+                let shares = self.shares.iter().copied().filter(|share| share.grade <= *grade);
+                Pool::new(self.all.series.range.clone(), shares, self.all.units)
+            };
+            grades.iter().rev().skip(1).map(up_to).collect()
+        });
+        lighter.iter().map(|pool| pool.strongest(end)).fold(self.all.strongest(end), stronger)
+    }
+
+    /// The ends after `from` of the seconds that are over the limit, in runs with no gap of a second.
+    fn runs(&self, from: Slice) -> Vec<Vec<Slice>> {
+        let ends = self.all.series.ends().filter(|end| *end > from && self.load(*end) > OVER).collect_vec();
+        ends.chunk_by(|one, next| next - one <= SECOND).map(<[Slice]>::to_vec).collect()
+    }
+
+    /// Whether a run of crossings beats chance, at its end or where it is busiest.
+    fn is_flood(&self, run: &[Slice]) -> bool {
+        let tested = run.iter().rev().step_by(4).take(10).copied().chain(self.busiest(run).take(10));
+        tested.into_iter().any(|end| self.strongest(end).0 >= chance::THRESHOLD)
+    }
+
+    /// The ends of the seconds that are over the limit with traffic that has lately arrived, the newest first.
+    ///
+    /// An innocent long flow must not revive an old flood or its ends. So near a flood that the past proves by itself, the
+    /// recent traffic must cross by itself too.
+    fn new_crossings(&self, limit: &ClassLimit) -> Vec<Slice> {
+        let range = &self.all.series.range;
+        let (recent, past): (Vec<&Share>, Vec<_>) = self.shares.iter().partition(|it| it.age == Age::Recent);
+        let Some(first) = recent.iter().map(|share| share.first().max(range.start)).min() else {
+            return Vec::new();
+        };
+        let past_end = past.iter().map(|share| share.last + 1 + SECOND).fold(range.start, Slice::max);
+        let past = Trial::new(range.start..past_end.min(range.end), past, limit);
+        let floods = past.runs(first - SECOND).into_iter().filter(|run| past.is_flood(run));
+        let floods = floods.map(|run| run[0] - SECOND..=run[run.len() - 1] + SECOND).collect_vec();
+        let recent = Series::new(first..range.end, recent.into_iter());
+        let is_new = |end: Slice| {
+            let least = if floods.iter().any(|flood| flood.contains(&end)) { OVER } else { OVER - 1.0 };
+            recent.span(end, SECOND).load(self.all.units) > least
+        };
+        recent.ends().rev().filter(|end| self.load(*end) > OVER && is_new(*end)).collect()
+    }
 }
 
 /// Whether a share is evidence under a limit, and would get past a rule.
@@ -116,19 +245,4 @@ pub(super) fn evidence(amount: Amount, usual: [f64; 2], units: [f64; 2], seconds
     let [packets, bytes] =
         [0, 1].map(|unit| amount.0[unit].evidence_after(usual[unit], units[unit], seconds));
     packets.max(bytes)
-}
-
-/// The span with the most evidence of those that end at `end`.
-fn strongest(series: &Series, usual: [f64; 2], units: [f64; 2], end: Slice) -> (f64, Range<Slice>) {
-    let mut best = (0.0, end - SECOND..end);
-    for length in LENGTHS.iter().copied() {
-        let evidence = evidence(series.span(end, length), usual, units, seconds(length));
-        if evidence > best.0 {
-            best = (evidence, end - length..end);
-        }
-        if end - length <= series.range.start {
-            break;
-        }
-    }
-    best
 }

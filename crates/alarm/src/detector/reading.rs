@@ -9,8 +9,8 @@ use super::track::Test;
 use super::{CollectorId, Detector};
 use crate::SECOND;
 
-/// A target's own traffic, doubted or not: all that is not trusted, less that of the narrower targets that are proved
-/// flooded or have a rule.
+/// A target's own traffic, doubted or not: all that is not trusted, less what narrower rules match or will, and less what
+/// goes to never-block ranges inside it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seen {
     /// In the busiest span that ends in the second, so that a pulse across two seconds shows whole.
@@ -37,7 +37,7 @@ impl Detector {
                 collectors[usize::from(piece.collector)] += piece.share.within(&second);
             }
         };
-        self.tree.own((target, row, Test::Chosen), range.start, recent, |share| past.push(*share));
+        self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
         shares.append(&mut past);
 
         let mut busiest = (0.0, second.end);

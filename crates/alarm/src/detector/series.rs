@@ -4,12 +4,13 @@ use std::hash::Hash;
 use std::net::IpAddr;
 use std::ops::{Add, AddAssign, Mul, Range, Sub};
 
-use floodwall_model::chance::Samples;
+use floodwall_model::chance::{FULL_PACKET_BYTES, Samples};
 use floodwall_model::{Limit, Volume};
 use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use ipnet::IpNet;
 
 use super::CollectorId;
 use crate::SECOND;
@@ -92,12 +93,25 @@ pub(super) enum Age {
     Second,
 }
 
+/// How heavy some samples are. It rises by two for each doubling of the sampling rate, and by one for jumbo frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Grade(u8);
+
+impl Grade {
+    #[inline]
+    pub(super) fn of(rate: u32, packets: u64, bytes: u64) -> Self {
+        let is_jumbo = bytes > packets.saturating_mul(2 * FULL_PACKET_BYTES as u64);
+        Self(2 * rate.max(1).ilog2() as u8 + u8::from(is_jumbo))
+    }
+}
+
 /// Some traffic of one kind, spread evenly over `first()..=last`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Share {
     pub(super) last: Slice,
     pub(super) length: u16,
     pub(super) tag: Tag,
+    pub(super) grade: Grade,
     pub(super) age: Age,
     /// Packets and bytes.
     pub(super) sums: [f32; 2],
@@ -106,11 +120,24 @@ pub(super) struct Share {
 
 impl Share {
     #[inline]
-    pub(super) fn new(slices: Range<Slice>, tag: Tag, age: Age, amount: Amount) -> Self {
+    pub(super) fn new(slices: Range<Slice>, (tag, grade): (Tag, Grade), age: Age, amount: Amount) -> Self {
         let Amount([packets, bytes]) = amount;
         let (sums, squares) =
             ([packets.sum as f32, bytes.sum as f32], [packets.squares as f32, bytes.squares as f32]);
-        Self { last: slices.end - 1, length: (slices.end - 1 - slices.start) as u16, tag, age, sums, squares }
+        Self {
+            last: slices.end - 1,
+            length: (slices.end - 1 - slices.start) as u16,
+            tag,
+            grade,
+            age,
+            sums,
+            squares,
+        }
+    }
+
+    #[inline]
+    pub(super) fn kind(&self) -> (Tag, Grade) {
+        (self.tag, self.grade)
     }
 
     #[inline]
@@ -143,7 +170,7 @@ impl Share {
 /// Adds up the shares that differ only in their amounts and have the same key. A carpet's million become a few thousand.
 #[derive(Default)]
 pub(super) struct Condensed<K> {
-    sums: IndexMap<(u64, K), (Share, Amount), FixedState>,
+    sums: IndexMap<(u64, Grade, K), (Share, Amount), FixedState>,
     /// How many shares have been added.
     pub(super) count: usize,
 }
@@ -153,13 +180,14 @@ impl<K: Hash + Eq> Condensed<K> {
     pub(super) fn add(&mut self, key: K, share: &Share) {
         let kind = u32::from(share.length) << 16 | u32::from(share.tag.0) << 8 | share.age as u32;
         let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
-        self.sums.entry((kind, key)).or_insert((*share, Amount::default())).1 += share.amount();
+        self.sums.entry((kind, share.grade, key)).or_insert((*share, Amount::default())).1 += share.amount();
         self.count += 1;
     }
 
     pub(super) fn into_shares(self) -> impl Iterator<Item = (K, Share)> {
-        let sum = |like: Share, amount| Share::new(like.first()..like.last + 1, like.tag, like.age, amount);
-        self.sums.into_iter().map(move |((_, key), (like, amount))| (key, sum(like, amount)))
+        let sum =
+            |like: Share, amount| Share::new(like.first()..like.last + 1, like.kind(), like.age, amount);
+        self.sums.into_iter().map(move |((_, _, key), (like, amount))| (key, sum(like, amount)))
     }
 }
 
@@ -251,6 +279,15 @@ pub(super) struct Piece {
 }
 
 impl Piece {
+    /// The source of a total, which is of all routers and of all the hosts of its log's prefix.
+    pub(super) const TOTAL: Source = Source::MAX;
+
+    /// What it went to, given the prefix of its log.
+    #[inline]
+    pub(super) fn to(&self, log: IpNet) -> IpNet {
+        if self.source == Self::TOTAL { log } else { self.host.into() }
+    }
+
     pub(super) fn arrived(&self) -> Slice {
         self.share.last + Slice::from(self.lag)
     }

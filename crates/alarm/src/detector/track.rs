@@ -4,7 +4,7 @@
 //! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
 //! when to look. Every verdict comes from the logs alone.
 
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
 use ipnet::IpNet;
 
 use super::bucket::{Bucket, Shape};
@@ -42,10 +42,12 @@ pub(super) enum Test {
     Chosen,
     /// The built-in ones too, which only raise an alert.
     BuiltIn,
+    /// The same, on what goes to the never-block ranges inside the target. The other tests leave that out.
+    Spared,
 }
 
 impl Test {
-    pub(super) const BOTH: [Self; 2] = [Self::Chosen, Self::BuiltIn];
+    pub(super) const ALL: [Self; 3] = [Self::Chosen, Self::BuiltIn, Self::Spared];
 
     /// The limit on all of a target's traffic, and then any on a host's classes.
     pub(super) fn limits(self, row: &Row, target: IpNet) -> Vec<ClassLimit> {
@@ -60,6 +62,8 @@ pub(super) struct Proved {
     pub(super) crossing: Crossing,
     pub(super) repeat_at: Time,
     pub(super) repeats: u32,
+    /// The highest load that each class has had in it.
+    pub(super) peaks: [f64; Class::ALL.len()],
 }
 
 pub(super) struct Track {
@@ -67,9 +71,11 @@ pub(super) struct Track {
     /// What its rule matches.
     pub(super) matched: ClassSet,
     /// By [`Test`].
-    pub(super) proved: [Option<Box<Proved>>; 2],
+    pub(super) proved: [Option<Box<Proved>>; 3],
     /// The choice of its last flood's classes, by [`Test`].
-    pub(super) choices: [Option<Box<Choice>>; 2],
+    pub(super) choices: [Option<Box<Choice>>; 3],
+    /// By [`Test`]: until when a wide flood waits for what late routers and silent collectors may show of its hosts.
+    pub(super) waits_until: [Option<Time>; 3],
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -104,8 +110,9 @@ impl Track {
         Self {
             level,
             matched,
-            proved: [None, None],
-            choices: [None, None],
+            proved: Default::default(),
+            choices: Default::default(),
+            waits_until: Default::default(),
             is_quiet: false,
             loudness: Bucket::empty(now),
             loud_at: now,
@@ -125,17 +132,23 @@ impl Track {
         }
     }
 
-    /// Whether its traffic is left out of wider targets'.
-    #[inline]
-    pub(super) fn explains(&self, test: Test) -> bool {
-        !self.matched.is_empty()
-            || self.proved[0].is_some()
-            || (test == Test::BuiltIn && self.proved[1].is_some())
+    /// The classes of its traffic that are left out of wider targets'.
+    pub(super) fn explained(&self, test: Test) -> ClassSet {
+        let tests = Test::ALL
+            .into_iter()
+            .filter(|other| *other == Test::Chosen || *other == test || test == Test::Spared);
+        tests.fold(ClassSet::NONE, |all, test| all | self.covered(test))
+    }
+
+    /// What its rule matches of the traffic that a test is applied to.
+    pub(super) fn matched(&self, test: Test) -> ClassSet {
+        if test == Test::Spared { ClassSet::NONE } else { self.matched }
     }
 
     /// What its rule matches, or will once it has answered the crossing that was sent.
+    #[inline]
     pub(super) fn covered(&self, test: Test) -> ClassSet {
-        self.proved[test as usize].as_ref().map_or(self.matched, |proved| proved.crossing.classes)
+        self.proved[test as usize].as_ref().map_or(self.matched(test), |proved| proved.crossing.classes)
     }
 
     /// The choice of its last flood's classes, while that is open.

@@ -2,22 +2,28 @@
 //!
 //! Each piece lies in one log, the narrowest there is: its host's, its subnet's, or else its *cell's*. A cell is a subnet,
 //! or in a very wide row one of 8,192 equal parts, so that a spray cannot make a log for every address that it hits.
+//! When a piece is folded, it keeps as much of its address as may be needed to set it aside later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use floodwall_model::{ClassSet, Level, Row, subnet_of};
+use floodwall_model::{ClassSet, Level, Plan, Row, subnet_of};
 use floodwall_wire::alarm::Tag;
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
 
+use super::aside::{Aside, inside};
 use super::copies::Copies;
-use super::log::Log;
+use super::log::{Folded, Log};
 use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
+use crate::scale::Scale;
 
 const CELL_BITS: u8 = 13;
+/// A host or a subnet whose recent pieces hold this much of a second at its limit has a past of its own.
+const HEAVY: f32 = 0.4;
 
 pub(super) struct Node {
     pub(super) log: Log,
@@ -37,6 +43,8 @@ pub(super) struct Tree {
     pub(super) new: Vec<IpNet>,
     /// What each rule in force matches. A lifted one matches nothing.
     pub(super) rules: BTreeMap<IpNet, ClassSet>,
+    /// The never-block ranges, each with all classes.
+    pub(super) spared: BTreeMap<IpNet, ClassSet>,
     pub(super) copies: Copies,
 }
 
@@ -52,17 +60,18 @@ pub(super) fn wider(prefix: IpNet, row: IpNet) -> impl Iterator<Item = IpNet> {
 }
 
 impl Tree {
-    pub(super) fn track(&mut self, target: IpNet) -> Option<&mut Track> {
-        self.nodes.get_mut(&target)?.track.as_mut()
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut tree = Self::default();
+        tree.set_spared(plan);
+        tree
     }
 
-    /// Whether a target's traffic is left out of wider targets'.
-    #[inline]
-    pub(super) fn explains(&self, target: IpNet) -> bool {
-        self.nodes
-            .get(&target)
-            .and_then(|node| node.track.as_ref())
-            .is_some_and(|it| it.explains(Test::Chosen))
+    pub(super) fn set_spared(&mut self, plan: &Plan) {
+        self.spared = plan.policy.never_block.iter().map(|range| (range.trunc(), ClassSet::ALL)).collect();
+    }
+
+    pub(super) fn track(&mut self, target: IpNet) -> Option<&mut Track> {
+        self.nodes.get_mut(&target)?.track.as_mut()
     }
 
     /// The place of a prefix's node, which is made if need be.
@@ -150,67 +159,97 @@ impl Tree {
             .map(|prefix| &self.nodes[prefix])
     }
 
-    /// The nodes that hold a target's own traffic: all inside it, less the targets that explain theirs.
-    fn own_nodes(&self, target: IpNet, row: &Row, test: Test) -> impl Iterator<Item = (IpNet, &Node)> {
-        let (row, mut explained) = (row.prefix, None::<IpNet>);
-        let inside = self.order.range(target..).take_while(move |prefix| target.contains(*prefix));
-        inside.filter_map(move |prefix| {
-            if explained.is_some_and(|outer| outer.contains(prefix)) {
-                return None;
-            }
-            let node = &self.nodes[prefix];
-            if *prefix != target && node.track.as_ref().is_some_and(|track| track.explains(test)) {
-                explained = Some(*prefix);
-                return None;
-            }
-            (node.row == row).then_some((*prefix, node))
-        })
+    /// The prefixes whose logs can hold a target's traffic.
+    fn logs(&self, target: IpNet, row: &Row) -> impl Iterator<Item = (IpNet, &Node)> {
+        let inside = self.order.range(target..).take_while(move |prefix| target.contains(*prefix)).copied();
+        let nodes = Self::around(target, row).chain(inside).filter_map(|it| Some((it, self.nodes.get(&it)?)));
+        let row = row.prefix;
+        nodes.filter(move |(_, node)| node.row == row)
     }
 
-    /// Visits a target's own traffic from `from` on: the pieces that are recent, and the shares of the past.
+    /// What is set aside inside a target: whatever a narrower rule matches or will, and the never-block ranges.
+    fn aside(&self, target: IpNet, row: &Row, test: Test) -> Aside {
+        if target.prefix_len() == target.max_prefix_len() {
+            return Aside::default();
+        }
+        let narrower = self.logs(target, row).filter(|(prefix, _)| prefix.prefix_len() > target.prefix_len());
+        let proved =
+            narrower.filter_map(|(prefix, node)| Some((prefix, node.track.as_ref()?.explained(test))));
+        match test {
+            Test::Spared => proved.collect(),
+            _ => proved.chain(inside(&self.rules, target)).chain(inside(&self.spared, target)).collect(),
+        }
+    }
+
+    /// Visits a target's own traffic from `from` on: the pieces that are recent, and the shares of the past with what
+    /// each went to.
     pub(super) fn own<'a>(
         &'a self,
         (target, row, test): (IpNet, &Row, Test),
         from: Slice,
         mut recent: impl FnMut(&'a Piece),
-        mut past: impl FnMut(&'a Share),
+        mut past: impl FnMut(IpNet, &'a Share),
     ) {
-        // A cover or an operator's rule may be for any prefix, and then has no node to say so.
-        let rules = self.rules.range(target..).take_while(|(ruled, _)| target.contains(*ruled));
-        let rules = rules.filter(|(ruled, classes)| **ruled != target && !classes.is_empty());
-        let untracked =
-            rules.filter(|(ruled, _)| self.nodes.get(*ruled).is_none_or(|node| node.track.is_none()));
-        let ruled = IpNet::aggregate(&untracked.map(|(ruled, _)| *ruled).collect());
-        let is_ruled = |prefix: IpNet| {
-            ruled[..ruled.partition_point(|ruled| *ruled <= prefix)]
-                .last()
-                .is_some_and(|ruled| ruled.contains(&prefix))
-        };
-        let mut visit = |node: &'a Node, is_whole: bool| {
-            let pieces = self.copies.once(node.log.recent()).filter(|piece| piece.share.last >= from);
-            match is_whole && ruled.is_empty() {
-                true => pieces.for_each(&mut recent),
-                false => pieces
-                    .filter(|it| target.contains(&it.host) && !is_ruled(it.host.into()))
-                    .for_each(&mut recent),
+        let aside = self.aside(target, row, test);
+        let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
+        let has_node = self.nodes.contains_key(&target);
+        for (prefix, node) in self.logs(target, row) {
+            let (is_inside, is_aside) = (target.contains(&prefix), aside.within(prefix));
+            let is_own = |to: IpNet, tag: Tag| {
+                (is_inside || target.contains(&to))
+                    && !is_aside(to, tag)
+                    && only.as_ref().is_none_or(|only| only.around(to).next().is_some())
+            };
+            // A new node has taken its recent pieces from the logs around it.
+            if is_inside || !has_node {
+                let pieces = self.copies.once(node.log.recent()).filter(|piece| piece.share.last >= from);
+                pieces.filter(|piece| is_own(piece.to(prefix), piece.share.tag)).for_each(&mut recent);
             }
+            let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share.tag));
+            shares.for_each(|(to, share)| past(to, share));
+        }
+    }
+
+    /// Folds a log. Ruled and never-block ranges keep a past of their own, and so do the hosts and subnets that are
+    /// heavy enough to be flooded, which may be another shard's to judge.
+    pub(super) fn fold(&mut self, prefix: IpNet, row: Option<&Row>, now: Slice, sums: &mut Folded) {
+        let ranges: Aside = inside(&self.rules, prefix).chain(inside(&self.spared, prefix)).collect();
+        let Some(node) = self.nodes.get_mut(&prefix) else { return };
+        let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));
+        let mut loads = Vec::new();
+        for (row, level) in targets {
+            let like = row.target(level, prefix.addr());
+            if like.prefix_len() > prefix.prefix_len() {
+                let limits = Test::BuiltIn.limits(row, like);
+                let (scale, mut sums) =
+                    (Scale::new(limits[0].limit, &limits[1..]), HashMap::<_, f32>::default());
+                for Piece { share, host, .. } in node.log.recent() {
+                    *sums.entry(row.target(level, *host)).or_default() +=
+                        scale.load(share.tag.class(), share.sums);
+                }
+                loads.push((row, level, sums));
+            }
+        }
+        let part_of = |piece: &Piece| {
+            let heavy = loads.iter().map(|(row, level, sums)| (row.target(*level, piece.host), sums));
+            let heavy = heavy.filter(|(target, sums)| sums[target] >= HEAVY).map(|(target, _)| target);
+            let to = piece.to(prefix);
+            let parts =
+                heavy.chain(ranges.around(to).map(|(range, _)| range)).filter(|part| part.contains(&to));
+            parts.max_by_key(IpNet::prefix_len).unwrap_or(prefix)
         };
-        if !self.nodes.contains_key(&target) {
-            Self::around(target, row)
-                .filter_map(|around| self.nodes.get(&around))
-                .for_each(|node| visit(node, false));
-        }
-        for (_, node) in self.own_nodes(target, row, test).filter(|(prefix, _)| !is_ruled(*prefix)) {
-            visit(node, true);
-            node.log.past_from(from).for_each(&mut past);
-        }
+        node.log.fold(&self.copies, now, part_of, sums);
     }
 
     /// Forgets the past of a flood that no longer explains itself, so that it supports no other crossing.
     pub(super) fn forget_past(&mut self, target: IpNet, row: &Row) {
-        let prefixes: Vec<_> = self.own_nodes(target, row, Test::Chosen).map(|(prefix, _)| prefix).collect();
-        for prefix in prefixes {
-            self.nodes.entry(prefix).and_modify(|node| node.log.past = Vec::new());
+        let stays = |prefix: IpNet, node: &Node| {
+            prefix.prefix_len() > target.prefix_len()
+                && node.track.as_ref().is_some_and(|track| !track.explained(Test::Chosen).is_empty())
+        };
+        let logs = self.logs(target, row).filter(|(prefix, node)| !stays(*prefix, node));
+        for prefix in logs.map(|(prefix, _)| prefix).collect::<Vec<_>>() {
+            self.nodes.entry(prefix).and_modify(|node| node.log.forget(target));
         }
     }
 }

@@ -22,9 +22,6 @@ use crate::{FREE_BYTES, HORIZON, LEAST_KEPT, QUARTER, SECOND};
 const WARM: [u16; 4] = [224, 339, 448, 547];
 /// A quarter with less than this is not added to its neighbours. If they are warm with it, they are warm alone.
 const NOTABLE: u8 = 96;
-/// A target with less than this in a quarter is not asked whether it is a proved flood, which would leave its traffic out of
-/// wider targets'. So that much of a flood does count for them.
-const MAY_BE_FLOODED: u8 = 48;
 /// A table doubles when it has had this many signs for each cell.
 const SIGNS_PER_CELL: usize = 2;
 const FEWEST_CELLS: usize = 1 << 12;
@@ -50,8 +47,6 @@ struct Mark<const N: usize> {
     length: u8,
     quarter: u16,
     weight: u8,
-    /// The mark before it is the same sign's, on a narrower target.
-    follows: bool,
 }
 
 #[derive(Default)]
@@ -121,48 +116,37 @@ impl Default for Warmth {
 
 impl Warmth {
     /// Counts some signs, none of which is of a quarter after `newest`, and adds to `warm` the targets that they make so.
-    /// Traffic to a host does not count for the prefixes of a length around it if `is_explained` says so.
     #[inline]
     pub(super) fn count<const N: usize>(
         &mut self,
         signs: &Signs<N>,
-        is_explained: impl Fn(IpAddr, u8) -> bool,
         (newest, now): (i64, Time),
         warm: &mut Vec<Warm>,
     ) where
         IpAddr: From<[u8; N]>,
     {
         let mut settle = |this: &mut Self, marks: &[Mark<N>]| {
-            let mut narrower = 0;
-            for Mark { hash, host, length, quarter, weight, follows } in marks.iter().copied() {
-                narrower = if follows { narrower } else { u8::MAX * u8::from(usize::from(length) < 8 * N) };
-                if narrower >= MAY_BE_FLOODED && is_explained(host.into(), length) {
-                    continue;
-                }
+            for Mark { hash, host, length, quarter, weight } in marks.iter().copied() {
                 let quarter = newest - (newest - i64::from(quarter)).rem_euclid(QUARTERS.into());
                 let own = this.add(hash, quarter, weight, now);
-                narrower = narrower.max(own);
                 if own >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
                     warm.push(Warm { host: host.into(), length, quarter });
                 }
             }
         };
-        let (mut marks, mut count) = (
-            [Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0, follows: false }; BATCH + 2],
-            0,
-        );
+        let (mut marks, mut count) =
+            ([Mark { hash: 0, host: [0; N], length: 0, quarter: 0, weight: 0 }; BATCH + 2], 0);
         let subnet_length = subnet_of([0; N].into()).prefix_len();
         signs.for_each(
             #[inline(always)]
             |Sign { host, quarter, weights, row_length }| {
-                let mut follows = false;
                 let table = &self.tables[usize::from(quarter % QUARTERS)];
                 let mut mark = |length: u8, weight: u8| {
                     if weight > 0 {
                         let hash = hash_of(host, length);
                         prefetch_index(&table.cells, table.places(hash)[0]);
-                        marks[count] = Mark { hash, host, length, quarter, weight, follows };
-                        (count, follows) = (count + 1, true);
+                        marks[count] = Mark { hash, host, length, quarter, weight };
+                        count += 1;
                     }
                 };
                 mark(8 * N as u8, weights[0]);

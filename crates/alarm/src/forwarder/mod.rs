@@ -178,8 +178,6 @@ impl Forwarder {
             self.v4.totals.set(target, classes);
             self.v6.totals.set(target, classes);
         }
-        let wide = self.watched.wide.iter().copied();
-        self.out.spanning = wide.filter(|prefix| self.out.routes.spans_pieces(*prefix)).collect();
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 

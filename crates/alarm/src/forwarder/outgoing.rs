@@ -7,7 +7,6 @@ use floodwall_model::{ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
-use ipnet::IpNet;
 use smallvec::SmallVec;
 
 use super::address::Address;
@@ -20,8 +19,6 @@ pub(super) struct Outgoing {
     pub(super) routes: Routes,
     /// Those of the plan before, while rows that have moved go to their former shards too.
     pub(super) former: Option<Routes>,
-    /// The watched prefixes that hold several pieces of a row. Their sums go to that row's home too.
-    pub(super) spanning: Vec<IpNet>,
     alarms: Vec<Alarm>,
     /// The origins of this tick, and after them those of its backfills, less their times of arrival.
     runs: IndexSet<(DatagramOrigin, bool), FixedState>,
@@ -32,8 +29,8 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub(super) fn new(routes: Routes, seed: u64) -> Self {
-        let (spanning, alarms, runs, places) = Default::default();
-        Self { routes, former: None, spanning, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+        let (alarms, runs, places) = Default::default();
+        Self { routes, former: None, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
     }
 
     /// The number of an origin's run in this tick.
@@ -107,15 +104,15 @@ impl Outgoing {
         }
     }
 
+    /// The sums of a cut row go to its home too. They leave the collector only once, and the home must have them all
+    /// when it comes to watch the row.
     #[inline]
     pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route) {
         let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
-        let widest = self.spanning.iter().filter(|it| it.contains(&host)).map(IpNet::prefix_len).min();
-        if widest.is_none() && self.former.is_none() {
-            return self.push_sum(self.routes.shard(kind, host, u8::MAX), run, sum);
+        if kind.is_whole() && self.former.is_none() {
+            return self.push_sum(kind.home, run, sum);
         }
-        let lengths = [u8::MAX, widest.unwrap_or(u8::MAX)];
-        shards(&self.routes, self.former.as_ref(), host, &lengths)
+        shards(&self.routes, self.former.as_ref(), host, &[u8::MAX, 0])
             .for_each(|shard| self.push_sum(shard, run, sum));
     }
 

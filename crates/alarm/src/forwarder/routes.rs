@@ -6,7 +6,6 @@ use std::sync::Arc;
 use floodwall_model::{Place, Plan, Ranges, Row, ShardId};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
-use ipnet::IpNet;
 
 use super::signs::{Chances, Weighing};
 
@@ -86,12 +85,6 @@ impl Routes {
     /// The same for any host.
     pub(super) fn find_shard(&self, host: IpAddr, length: u8) -> Option<ShardId> {
         Some(self.shard(self.kind(self.all.get(host))?, host, length))
-    }
-
-    /// Whether a prefix holds several pieces of some row.
-    pub(super) fn spans_pieces(&self, prefix: IpNet) -> bool {
-        let overlaps = |row: IpNet| row.contains(&prefix) || prefix.contains(&row);
-        self.cut.iter().any(|place| prefix.prefix_len() < place.piece_len() && overlaps(place.row()))
     }
 }
 

@@ -8,7 +8,7 @@ use floodwall_wire::alarm::Watch;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
-use crate::{LEAST_KEPT, backfill_ms, is_wide};
+use crate::{LEAST_KEPT, backfill_ms};
 
 #[derive(Default)]
 pub(super) struct Watched {
@@ -17,8 +17,6 @@ pub(super) struct Watched {
     wanted: HashMap<IpNet, (u32, Time)>,
     /// The time of the last tick.
     pub(super) now: Time,
-    /// Those that are wider than a subnet.
-    pub(super) wide: BTreeSet<IpNet>,
     /// Those that were asked for since the last tick, and from when.
     pub(super) new: BTreeMap<IpNet, Time>,
     /// What each replica in reach takes totals for.
@@ -53,7 +51,6 @@ impl Watched {
             *replicas -= 1;
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
-                self.wide.remove(&prefix);
                 self.has_shrunk = true;
             }
         }
@@ -64,7 +61,6 @@ impl Watched {
                 self.new.entry(prefix).and_modify(|asked| *asked = *since.min(asked)).or_insert(*since);
             }
             *replicas += u32::from(own.insert(prefix));
-            self.wide.extend(is_wide(prefix).then_some(prefix));
         }
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);

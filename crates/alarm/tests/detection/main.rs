@@ -3,6 +3,10 @@
 mod chance;
 mod floods;
 mod lane;
+mod network;
 mod pieces;
 mod protocols;
+mod reference;
 mod rig;
+mod routers;
+mod width;

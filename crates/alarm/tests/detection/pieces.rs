@@ -14,7 +14,6 @@ use crate::rig::*;
 struct Outcome {
     /// Each blocked target, with the shard that proved it and when.
     blocked: BTreeMap<String, (ShardId, i64)>,
-    sums_at_home: usize,
 }
 
 /// From one second on, sends so many samples a second to `hosts` in turn.
@@ -38,7 +37,6 @@ fn play(hosts: &[IpAddr], per_second: usize) -> Outcome {
         sent.for_each(|host| forwarder.add(&sample(*host, Class::Udp, now)));
         detectors.iter_mut().for_each(|detector| detector.handle_time(now));
         forwarder.poll_alarms(Instant(ms * 1000), now, |shard, alarm| {
-            outcome.sums_at_home += if shard == 0 { alarm.sum_count() } else { 0 };
             detectors[usize::from(shard)].handle_alarm(0, &alarm, alarm.answered.first().map(|(_, it)| *it));
         });
         for (shard, detector) in (0..).zip(&mut detectors) {
@@ -54,12 +52,11 @@ fn play(hosts: &[IpAddr], per_second: usize) -> Outcome {
 }
 
 #[test]
-fn a_host_or_a_subnet_is_proved_on_its_piece_and_costs_the_home_no_sums() {
+fn a_host_or_a_subnet_is_proved_on_its_piece_and_not_at_home() {
     for (target, per_second) in [("10.0.16.7/32", 200), ("10.0.17.0/24", 2000)] {
         let outcome = play(&hosts(target), per_second);
         assert!(outcome.blocked.keys().eq([target]));
         assert!(matches!(outcome.blocked[target], (1, ..600)), "{:?}", outcome.blocked);
-        assert_eq!(outcome.sums_at_home, 0);
     }
 }
 

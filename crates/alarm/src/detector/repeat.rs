@@ -1,0 +1,104 @@
+//! Repeats a proof until a rule answers it, with the classes that still carry the flood.
+
+use std::cmp::Reverse;
+
+use floodwall_model::{Class, ClassSet, Crossing, Row};
+use ipnet::IpNet;
+
+use super::Detector;
+use super::classes::LEAST_RISE;
+use super::judge::USUAL_REACH;
+use super::proof::{Proof, seconds};
+use super::series::{Amount, Share, units};
+use super::track::{Case, Proved, Test};
+
+/// The first wait before a crossing is repeated. It doubles so many times.
+const REPEAT: (i64, u32) = (250, 3);
+/// Evidence that arrived longer ago than this starts no rule.
+const FRESH_MS: i64 = 10_000;
+/// A class has left a flood if it is plainly under this part of its peak, and a rule can do without it.
+const FALLEN: f64 = 0.75;
+
+/// The loads of a crossing's classes, or their earlier peaks where those are higher.
+fn peaks(crossing: &Crossing, mut peaks: [f64; Class::ALL.len()]) -> [f64; Class::ALL.len()] {
+    for (class, volume) in &crossing.traffic {
+        peaks[*class as usize] = peaks[*class as usize].max(crossing.limit.limit.load(*volume));
+    }
+    peaks
+}
+
+impl Detector {
+    /// Keeps a crossing that has just been sent for the first time.
+    pub(super) fn keep_proof(&mut self, target: IpNet, test: Test, crossing: Crossing) {
+        let (track, repeat_at) =
+            (self.tree.track(target).expect("it is tracked"), self.now.plus_ms(REPEAT.0));
+        let peaks =
+            peaks(&crossing, track.proved[test as usize].as_ref().map(|it| it.peaks).unwrap_or_default());
+        let crossing = Crossing { matched: track.matched(test), ..crossing };
+        track.proved[test as usize] = Some(Box::new(Proved { crossing, repeat_at, repeats: 0, peaks }));
+        self.repeats.push(Reverse((repeat_at, target)));
+    }
+
+    /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
+    pub(super) fn repeat(
+        &mut self,
+        target: IpNet,
+        row: &Row,
+        test: Test,
+        found: &mut Vec<Crossing>,
+    ) -> usize {
+        let (case, now) = (self.case(target, row, test), self.now);
+        let Some(proved) = case.track.proved[test as usize].as_ref().filter(|proved| proved.repeat_at <= now)
+        else {
+            return 0;
+        };
+        let (matched, finding) = (case.track.matched(test), self.look_again(case));
+        let renewed = finding.verdict.proof.as_ref().map(|proof| {
+            let classes = self.lasting_classes(case, proved, &finding.shares, proof);
+            self.crossing(case, &finding.shares, proof, matched, classes)
+        });
+        let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
+        let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
+        let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
+        let (is_fresh, repeat_at) =
+            (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(REPEAT.0 << repeats));
+        found.extend((is_fresh && is_current).then(|| crossing.clone()));
+        self.tree.track(target).expect("it is tracked").proved[test as usize] =
+            is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, peaks }));
+        self.repeats.extend(is_fresh.then_some(Reverse((repeat_at, target))));
+        if !is_fresh && matched.is_empty() && test != Test::Spared {
+            self.tree.forget_past(target, row);
+        }
+        finding.work
+    }
+
+    /// A crossing's classes, less those that have left the flood since they were chosen.
+    fn lasting_classes(&self, case: Case<'_>, proved: &Proved, shares: &[Share], proof: &Proof) -> ClassSet {
+        let (classes, matched) = (proved.crossing.classes, case.track.matched(case.test));
+        if case.track.choosing(case.test, self.now).is_some() {
+            return classes;
+        }
+        let (span, mut amounts) =
+            (proof.second.end - USUAL_REACH..proof.second.end, [Amount::default(); Class::ALL.len()]);
+        shares.iter().for_each(|share| amounts[share.tag.class() as usize] += share.within(&span));
+        let at_most = |class: Class| {
+            amounts[class as usize].plus_deviations(2.0).load(units(proof.limit.limit)) / seconds(USUAL_REACH)
+        };
+        let ended: ClassSet =
+            classes.iter().filter(|it| at_most(*it) < FALLEN * proved.peaks[*it as usize]).collect();
+        if ended.without(matched).is_empty() {
+            return classes;
+        }
+        // A plain class goes with its whole protocol, unless a signature in that is the flood now.
+        let light: ClassSet =
+            ended.as_matched().iter().filter(|class| at_most(*class) < LEAST_RISE).collect();
+        let fewer =
+            [ended.as_matched(), ended | light].map(|gone| (classes.without(gone) | matched).as_matched());
+        let suffices = |fewer: &ClassSet| {
+            *fewer != classes
+                && *fewer != matched
+                && self.look(case, *fewer, case.floor).verdict.proof.is_none()
+        };
+        fewer.into_iter().find(suffices).unwrap_or(classes)
+    }
+}

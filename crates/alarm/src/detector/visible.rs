@@ -1,0 +1,144 @@
+//! How much of a wide target's newest traffic can have been seen.
+//!
+//! A host's flood looks lighter than it is while a part of it is with a late router or a silent collector. Each of those
+//! is taken to carry as much of a flood as it did of the wide target's traffic before it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use floodwall_model::Time;
+use floodwall_wire::alarm::SLICE_MS;
+
+use super::narrower::PROOF_MS;
+use super::proof::seconds;
+use super::series::{Piece, Slice, units};
+use super::track::Case;
+use super::{CollectorId, Detector};
+use crate::{HORIZON, SECOND};
+
+/// A collector with nothing to say is silent for nearly this long.
+const SILENT_MS: i64 = 250;
+/// A collector that has read this much less than another is behind.
+const BEHIND_MS: i64 = 60;
+/// A flood's own traffic shows which routers carry its target as much as this part of a second at the limit does.
+pub(super) const FLOODS_SAY: f64 = 0.1;
+
+pub(super) struct Visible {
+    /// How far each collector has read, in slices.
+    read: Vec<f64>,
+    /// The first slice, and for each the seconds since its start that can have been seen, on average over the traffic.
+    allowance: Option<(Slice, Vec<f64>)>,
+}
+
+impl Visible {
+    /// The seconds since a piece arrived.
+    pub(super) fn age(&self, piece: &Piece) -> f64 {
+        ((self.read[usize::from(piece.collector)] - f64::from(piece.arrived())) * seconds(1)).max(0.001)
+    }
+
+    /// For how many of those seconds the traffic of a flood that began with the piece can have been seen.
+    pub(super) fn seen(&self, piece: &Piece) -> f64 {
+        let Some((start, since)) = &self.allowance else { return self.age(piece) };
+        let since = since.get((piece.share.first() - start).max(0) as usize).copied().unwrap_or(0.0);
+        // Times are only as fine as a slice.
+        if since + seconds(1) < self.age(piece) { since.max(0.001) } else { self.age(piece) }
+    }
+}
+
+impl Detector {
+    /// Takes what has arrived for all there is, as if a silent collector had nothing to send.
+    pub(super) fn arrived(&self) -> Visible {
+        let read = self.collectors.each().map(|stream| {
+            self.in_slices(stream.read_at.plus_ms((self.now.ms_since(stream.heard_at) - SILENT_MS).max(0)))
+        });
+        Visible { read: read.collect(), allowance: None }
+    }
+
+    /// About how many milliseconds ago the traffic of a span began to arrive. Its median keeps a late flood apart from
+    /// the prompt traffic beside it.
+    pub(super) fn arriving_for(&self, case: Case<'_>, span: &Range<Slice>) -> i64 {
+        let (mut packets, mut all) = (BTreeMap::<Slice, f64>::new(), 0.0);
+        let add = |piece: &Piece| {
+            let within = piece.share.within(span).0[0].sum;
+            *packets.entry(piece.arrived()).or_default() += within;
+            all += within;
+        };
+        self.tree.own((case.target, case.row, case.test), span.start, add, |_, _| {});
+        let mut rest = all / 2.0;
+        let median = packets.into_iter().find(|(_, packets)| {
+            rest -= packets;
+            rest <= 0.0
+        });
+        let age_ms = median.map_or(0, |(arrived, _)| self.now.ms_since(self.time(arrived)).max(0));
+        age_ms + age_ms.min(span.len() as i64 * SLICE_MS / 2)
+    }
+
+    /// Allows for what may yet come of a flood from `onset` on. A router that is too slow to be waited for is left out.
+    pub(super) fn expected(&self, case: Case<'_>, pieces: &[&Piece], onset: Slice) -> Visible {
+        let behind = self.collectors_behind(case, onset);
+        let read: Vec<f64> = self.collectors.each().map(|stream| self.in_slices(stream.read_at)).collect();
+        let mut is_behind = vec![false; read.len()];
+        behind.iter().for_each(|(id, ..)| is_behind[usize::from(*id)] = true);
+        let timely = pieces.iter().filter(|piece| {
+            !is_behind[usize::from(piece.collector)] && i64::from(piece.lag) * SLICE_MS < PROOF_MS
+        });
+        let units = units(case.test.limits(case.row, case.target)[0].limit);
+        let (load, mut loads) = (|piece: &Piece| piece.share.amount().load(units), [0.0; 2]);
+        timely.clone().for_each(|piece| loads[usize::from(piece.arrived() >= onset)] += load(piece));
+        let weights = [1.0, (FLOODS_SAY / loads[1]).min(1.0)];
+        let rest = (1.0 - behind.iter().map(|(_, _, part)| part).sum::<f64>()).max(0.0);
+        let scale = rest / (loads[0] + loads[1] * weights[1]);
+        // Traffic like each piece's has been seen up to its front.
+        let fronts = timely.map(|piece| {
+            let length = f64::from(Slice::from(piece.share.length).min(SECOND));
+            let front = read[usize::from(piece.collector)] - f64::from(piece.lag.max(0)) - length / 2.0;
+            (front, scale * weights[usize::from(piece.arrived() >= onset)] * load(piece))
+        });
+        let fronts = fronts.chain(behind.iter().map(|(_, front, part)| (*front, *part)));
+        let start = pieces.iter().map(|piece| piece.share.first()).min().unwrap_or(0);
+        let has_any = !behind.is_empty() || loads != [0.0; 2];
+        let allowance = has_any.then(|| (start, seconds_seen(fronts, start)));
+        Visible { read, allowance }
+    }
+
+    /// Each collector that is behind the others, with how far its sums reach, and its part of a target's traffic.
+    fn collectors_behind(&self, case: Case<'_>, onset: Slice) -> Vec<(CollectorId, f64, f64)> {
+        let newest = self.collectors.each().map(|stream| stream.read_at).max().unwrap_or(self.now);
+        let behind = (0..).zip(self.collectors.each()).filter_map(|(id, stream)| {
+            let (has_answered, behind_ms) =
+                (stream.answered >= case.track.asked.0, newest.ms_since(stream.read_at));
+            if has_answered && behind_ms <= BEHIND_MS {
+                return None;
+            }
+            let is_silent = !has_answered || behind_ms > SILENT_MS;
+            let before = self.time(onset).min(stream.read_at);
+            let part = self.carriers.part(case.target, id, before, is_silent);
+            let front = if has_answered { self.in_slices(stream.read_at) } else { f64::MIN };
+            (part > 0.0).then_some((id, front, part))
+        });
+        behind.collect()
+    }
+
+    fn in_slices(&self, time: Time) -> f64 {
+        time.ms_since(self.collectors.origin) as f64 / SLICE_MS as f64
+    }
+}
+
+/// For each slice from `start` on, the mean time from it to some fronts, whose weights add up to one.
+fn seconds_seen(fronts: impl Iterator<Item = (f64, f64)>, start: Slice) -> Vec<f64> {
+    // By slice: the weight of the fronts that lie in it, and the same times the front.
+    let mut sums = Vec::<(f64, f64)>::new();
+    for (front, weight) in fronts.map(|(front, weight)| (front - f64::from(start), weight)) {
+        if front > 0.0 {
+            let slice = (front as usize).min(2 * HORIZON as usize);
+            sums.resize(sums.len().max(slice + 1), (0.0, 0.0));
+            sums[slice] = (sums[slice].0 + weight, sums[slice].1 + weight * front);
+        }
+    }
+    let (mut all, mut later) = (vec![0.0; sums.len()], (0.0, 0.0));
+    for (slice, sums) in sums.into_iter().enumerate().rev() {
+        later = (later.0 + sums.0, later.1 + sums.1);
+        all[slice] = (later.1 - later.0 * slice as f64) * seconds(1);
+    }
+    all
+}

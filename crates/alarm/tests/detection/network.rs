@@ -1,0 +1,186 @@
+//! Routers with their own rates and lags, two collectors, and one replica for each of one or several shards.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwall_alarm::{Detector, Forwarder};
+use floodwall_model::*;
+use floodwall_sketch::Sample;
+use ipnet::IpNet;
+
+use crate::rig::{RATE, START, sample};
+
+const TICK_MS: i64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Router {
+    pub(crate) rate: u32,
+    pub(crate) lag_ms: i64,
+    pub(crate) collector: usize,
+}
+
+pub(crate) const PROMPT: Router = Router { rate: RATE, lag_ms: 0, collector: 0 };
+
+pub(crate) fn late(lag_ms: i64) -> Router {
+    Router { lag_ms, ..PROMPT }
+}
+
+/// Evenly paced traffic through one router, dealt in turn to its hosts.
+#[derive(Clone, Debug)]
+pub(crate) struct Stream {
+    pub(crate) router: Router,
+    pub(crate) hosts: Vec<IpAddr>,
+    pub(crate) class: Class,
+    /// In thousands of packets a second, as the limits of `rig::row` are.
+    pub(crate) kpps: f64,
+    pub(crate) during: Range<i64>,
+}
+
+impl Stream {
+    /// Each sample's host, and the milliseconds after `START` at which it passed.
+    pub(crate) fn samples(&self) -> impl Iterator<Item = (IpAddr, i64)> {
+        let gap = f64::from(self.router.rate) / self.kpps;
+        let times = (0..).map(move |n| self.during.start + ((f64::from(n) + 0.5) * gap) as i64);
+        self.hosts.iter().copied().cycle().zip(times.take_while(|ms| *ms < self.during.end))
+    }
+}
+
+/// So many addresses, `step` apart.
+pub(crate) fn addresses(first: &str, count: u32, step: u32) -> Vec<IpAddr> {
+    let first = first.parse::<std::net::Ipv4Addr>().unwrap().to_bits();
+    (0..count).map(|n| std::net::Ipv4Addr::from_bits(first + n * step).into()).collect()
+}
+
+pub(crate) fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Network {
+    pub(crate) row: Row,
+    /// With more than one, the row is cut into sixteen pieces, and its home is the first.
+    pub(crate) shards: ShardId,
+    pub(crate) never_block: Vec<IpNet>,
+    /// Those that are in force from the start.
+    pub(crate) rules: BTreeMap<IpNet, ClassSet>,
+    pub(crate) streams: Vec<Stream>,
+    /// When the second collector is stopped. It loses no datagram.
+    pub(crate) paused: Range<i64>,
+    /// Until then, no crossing gets a rule.
+    pub(crate) blocks_from: i64,
+}
+
+/// What became of the crossings, each with its time.
+#[derive(Debug, Default)]
+pub(crate) struct Outcome {
+    /// Each rule as it began or was widened.
+    pub(crate) blocks: Vec<(i64, IpNet, ClassSet)>,
+    pub(crate) alerts: BTreeMap<IpNet, i64>,
+}
+
+impl Outcome {
+    pub(crate) fn targets(&self) -> Vec<IpNet> {
+        self.rules_at(i64::MAX).into_keys().collect()
+    }
+
+    pub(crate) fn rules_at(&self, ms: i64) -> BTreeMap<IpNet, ClassSet> {
+        self.blocks
+            .iter()
+            .filter(|(at, ..)| *at <= ms)
+            .map(|(_, target, classes)| (*target, *classes))
+            .collect()
+    }
+}
+
+impl Network {
+    pub(crate) fn new(row: Row) -> Self {
+        let (never_block, rules, streams) = Default::default();
+        Self { row, shards: 1, never_block, rules, streams, paused: 0..0, blocks_from: 0 }
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        router: Router,
+        hosts: &[IpAddr],
+        class: Class,
+        kpps: f64,
+        during: Range<i64>,
+    ) {
+        self.streams.push(Stream { router, hosts: hosts.to_vec(), class, kpps, during });
+    }
+
+    fn plans(&self) -> Plans {
+        let member = |shard: ShardId| {
+            let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
+            Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+        };
+        let (customers, members) = (vec![self.row.clone()].into(), (0..self.shards).map(member).collect());
+        let policy = Policy { never_block: self.never_block.clone(), ..Policy::default() };
+        let mut plan = Plan { version: 1, from: 0, customers, shards: self.shards, members, policy };
+        if self.shards > 1 {
+            plan.move_rows([Place::whole(self.row.prefix, 0).dealt(4, self.shards)]);
+        }
+        Plans::new(Arc::new(plan))
+    }
+
+    /// Plays until so many milliseconds after `START`, answering each crossing as a controller would.
+    pub(crate) fn play(&self, until: i64) -> Outcome {
+        let (plans, from) = (self.plans(), -3000);
+        let mut forwarders = [1, 2].map(|seed| Forwarder::new(plans.clone(), seed, START.plus_ms(from)));
+        let mut detectors: Vec<_> =
+            (0..self.shards).map(|_| Detector::new(plans.clone(), START.plus_ms(from))).collect();
+        let mut arrivals = [0, 1].map(|collector| {
+            let streams = (1..).zip(&self.streams).filter(|(_, it)| it.router.collector == collector);
+            let mut all: Vec<_> = streams
+                .flat_map(|(source, it)| {
+                    it.samples().map(move |(host, ms)| (ms + it.router.lag_ms, source, it, host))
+                })
+                .collect();
+            all.sort_by_key(|(arrival, ..)| *arrival);
+            all.into_iter().peekable()
+        });
+        let (mut outcome, mut rules) = (Outcome::default(), self.rules.clone());
+        for ms in (from..until).step_by(TICK_MS as usize) {
+            let now = START.plus_ms(ms);
+            for (shard, detector) in (0..).zip(&mut detectors) {
+                detector.handle_time(now);
+                let is_read = |target: &IpNet| plans.newest().shard_for(*target) == Some(shard);
+                detector.set_read(rules.keys().copied().filter(is_read).collect());
+                detector.set_rules(&rules);
+            }
+            for (collector, (forwarder, arrivals)) in (0..).zip(forwarders.iter_mut().zip(&mut arrivals)) {
+                if collector == 1 && self.paused.contains(&ms) {
+                    continue;
+                }
+                while let Some((arrival, source, stream, host)) = arrivals.next_if(|(at, ..)| *at <= ms) {
+                    let (Router { rate, lag_ms, .. }, arrival) = (stream.router, START.plus_ms(arrival));
+                    forwarder.begin(source, arrival, arrival);
+                    forwarder.add(&Sample { rate, ..sample(host, stream.class, arrival.plus_ms(-lag_ms)) });
+                }
+                forwarder.poll_alarms(Instant(now.0 * 1000), now, |shard, alarm| {
+                    let answered = alarm.answered.first().map(|(_, number)| *number);
+                    detectors[usize::from(shard)].handle_alarm(collector, &alarm, answered);
+                });
+            }
+            for (shard, detector) in detectors.iter_mut().enumerate() {
+                for Crossing { target, matched, classes, .. } in
+                    (0..4).flat_map(|_| detector.poll_crossings())
+                {
+                    let rule = rules.get(&target).copied().unwrap_or_default();
+                    if ms < self.blocks_from || self.never_block.iter().any(|range| range.contains(&target)) {
+                        outcome.alerts.entry(target).or_insert(ms);
+                    } else if matched == rule && !classes.without(rule).is_empty() {
+                        rules.insert(target, classes);
+                        outcome.blocks.push((ms, target, classes));
+                    }
+                }
+                if let Some(watch) = detector.poll_watch() {
+                    forwarders.iter_mut().for_each(|it| it.handle_watch(&shard.to_string().into(), &watch));
+                }
+            }
+        }
+        outcome
+    }
+}

@@ -1,0 +1,208 @@
+//! Random networks, held to a slow and plain reference that sees every sample in true time.
+//!
+//! `SEEDS=0..5000 cargo test --profile simulation -p floodwall-alarm reference` plays more of them.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
+
+use floodwall_model::Class::{Esp, Icmp, Ntp, Tcp, Udp};
+use floodwall_model::{Class, ClassSet, Level};
+use ipnet::IpNet;
+use rand::prelude::*;
+
+use crate::network::*;
+use crate::rig::row;
+
+const ONSET: i64 = 9000;
+const END: i64 = 24_000;
+/// Of the three seconds in which a flood must be blocked, the rest is for its filter to reach the edges.
+const DEADLINE_MS: i64 = 2700;
+
+fn seeds() -> Range<u64> {
+    let range = |text: String| text.split_once("..").map(|(a, b)| a.parse().unwrap()..b.parse().unwrap());
+    std::env::var("SEEDS").ok().and_then(range).unwrap_or(0..150)
+}
+
+fn any_router(rng: &mut SmallRng) -> Router {
+    let (rates, lags) = ([500, 1000, 1000, 4096, 16_384], [0, 0, 0, 150, 390, 1000, 3000, 6000, 8000]);
+    Router {
+        rate: *rates.choose(rng).unwrap(),
+        lag_ms: *lags.choose(rng).unwrap(),
+        collector: rng.random_range(0..2),
+    }
+}
+
+/// A row with ordinary TCP to the upper half of one subnet and to many others, and at times an operator's rule or a
+/// never-block range with a flood of its own.
+fn any_network(rng: &mut SmallRng) -> Network {
+    let worth = *[20, 100, 200].choose(rng).unwrap();
+    let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 40 * worth]));
+    network.shards = rng.random_range(1..4);
+    for (hosts, limit) in [(addresses("10.0.17.130", 100, 1), 5), (addresses("10.0.64.9", 500, 97), 35)] {
+        for _ in 0..2 {
+            let (router, kpps) = (any_router(rng), rng.random_range(0.02..0.35) * (limit * worth) as f64);
+            network.send(Router { rate: router.rate.min(1000), ..router }, &hosts, Tcp, kpps, -8000..END);
+        }
+    }
+    let (range, kpps) = (net("10.0.17.64/26"), rng.random_range(2.0..20.0) * worth as f64);
+    match rng.random_range(0..4) {
+        0 => network.never_block.push(range),
+        1 => _ = network.rules.insert(range, Esp.into()),
+        _ => return network,
+    }
+    network.send(
+        any_router(rng),
+        &addresses("10.0.17.65", 60, 1),
+        Esp,
+        kpps,
+        rng.random_range(0..ONSET)..END,
+    );
+    network
+}
+
+/// The load of a target's busiest second, of those samples of some streams that `counts` picks.
+fn busiest(
+    network: &Network,
+    target: IpNet,
+    streams: &[Stream],
+    counts: impl Fn(IpAddr, Class) -> bool,
+) -> f64 {
+    let mut weights = BTreeMap::<i64, u64>::new();
+    for stream in streams {
+        for (_, ms) in
+            stream.samples().filter(|(host, _)| target.contains(host) && counts(*host, stream.class))
+        {
+            *weights.entry(ms / 25).or_default() += u64::from(stream.router.rate);
+        }
+    }
+    let second = |from: &i64| weights.range(*from..from + 40).map(|(_, weight)| weight).sum::<u64>();
+    weights.keys().map(second).max().unwrap_or(0) as f64 / network.row.limit(target).pps as f64
+}
+
+/// The same for what some rules let through of the traffic that may be blocked.
+fn left(network: &Network, target: IpNet, streams: &[Stream], rules: &BTreeMap<IpNet, ClassSet>) -> f64 {
+    busiest(network, target, streams, |host, class| {
+        let is_dropped =
+            |(ruled, classes): (&IpNet, &ClassSet)| ruled.contains(&host) && classes.contains(class);
+        !network.never_block.iter().any(|range| range.contains(&host))
+            && !rules.iter().chain(&network.rules).any(is_dropped)
+    })
+}
+
+/// Plays the network that `draw` makes of each seed, and gathers what `judge` finds wrong.
+fn check<T>(
+    draw: impl Fn(&mut SmallRng) -> (Network, T),
+    judge: impl Fn(&Network, T, &Outcome) -> Option<String>,
+) {
+    let faults = seeds().filter_map(|seed| {
+        let (network, drawn) = draw(&mut SmallRng::seed_from_u64(seed));
+        let outcome = network.play(END);
+        let streams = network
+            .streams
+            .iter()
+            .map(|it| (it.router, it.hosts.len(), it.class, it.kpps as u64, &it.during));
+        let (streams, blocks) = (streams.collect::<Vec<_>>(), &outcome.blocks[..outcome.blocks.len().min(4)]);
+        judge(&network, drawn, &outcome)
+            .map(|fault| format!("seed {seed}: {fault}: {blocks:?} of {streams:?}"))
+    });
+    let faults: Vec<String> = faults.collect();
+    assert!(faults.is_empty(), "{} are wrong:\n{}", faults.len(), faults[..faults.len().min(8)].join("\n"));
+}
+
+#[test]
+fn a_flood_that_one_router_shows_is_stopped_in_time_whatever_other_traffic_is_added() {
+    let draw = |rng: &mut SmallRng| {
+        let mut network = any_network(rng);
+        let (level, load) = (*Level::ALL.choose(rng).unwrap(), *[2.05, 2.05, 3.0, 8.0].choose(rng).unwrap());
+        let target = network.row.target(level, "10.0.17.1".parse().unwrap());
+        let hosts = match level {
+            Level::Host => addresses("10.0.17.1", 1, 1),
+            Level::Subnet => addresses("10.0.17.1", rng.random_range(6..60), 1),
+            Level::Prefix => addresses("10.0.20.1", rng.random_range(60..900), 53),
+        };
+        let kpps = load * network.row.limit(target).pps as f64 / 1000.0;
+        let router = any_router(rng);
+        network.send(
+            Router { rate: router.rate.min(1000), ..router },
+            &hosts,
+            Udp,
+            kpps,
+            ONSET..ONSET + 2000,
+        );
+        let flood = network.streams.last().unwrap().clone();
+        for _ in 0..rng.random_range(0..3) {
+            let from = ONSET + rng.random_range(-3000..1000);
+            let (more, during) =
+                (kpps / load * rng.random_range(0.1..1.1), from..from + rng.random_range(500..4000));
+            network.send(any_router(rng), &hosts, *[Udp, Udp, Icmp].choose(rng).unwrap(), more, during);
+        }
+        (network, (target, flood))
+    };
+    check(draw, |network, (target, flood), outcome| {
+        let rules = outcome.rules_at(ONSET + flood.router.lag_ms + DEADLINE_MS);
+        let left = left(network, target, &[flood], &rules);
+        (left > 1.0).then(|| format!("{left:.2} times the limit of {target} gets through"))
+    });
+}
+
+#[test]
+fn floods_on_single_addresses_get_those_and_their_own_protocol_and_no_more() {
+    let draw = |rng: &mut SmallRng| {
+        let mut network = any_network(rng);
+        let step = *[1, 1, 4096].choose(rng).unwrap();
+        let victims = addresses("10.0.17.1", rng.random_range(1..12), step);
+        let (class, load) = (*[Udp, Ntp, Icmp].choose(rng).unwrap(), *[2.05, 3.0, 25.0].choose(rng).unwrap());
+        let kpps = load * victims.len() as f64 * network.row.limits.host.pps as f64 / 1000.0;
+        let during = ONSET..ONSET + rng.random_range(2000..12_000);
+        let router = any_router(rng);
+        network.send(Router { rate: router.rate.min(1000), ..router }, &victims, class, kpps, during.clone());
+        if rng.random() {
+            network.send(any_router(rng), &victims, class, kpps * rng.random_range(0.05..0.5), during);
+        }
+        if rng.random_ratio(1, 4) {
+            let from = ONSET + rng.random_range(-1000..500);
+            network.paused = from..from + 1500;
+        }
+        (network, (victims, class))
+    };
+    check(draw, |network, (victims, class), outcome| {
+        let right: BTreeMap<IpNet, ClassSet> =
+            victims.iter().map(|victim| ((*victim).into(), ClassSet::from(class).as_matched())).collect();
+        let wide =
+            [net("10.0.17.0/24"), network.row.prefix].map(|it| left(network, it, &network.streams, &right));
+        assert!(wide.iter().all(|load| *load < 0.9), "the rest is innocent: {wide:?}");
+        // A part that comes long before the rest is judged by itself, and may be a carpet.
+        let floods = network.streams.iter().filter(|it| it.class == class);
+        let last_ms = floods.map(|it| it.router.lag_ms).max().unwrap();
+        let is_early = |it: &&Stream| it.class != class || it.router.lag_ms + 1500 < last_ms;
+        let (early, mut rules) =
+            (network.streams.iter().filter(is_early).cloned().collect::<Vec<_>>(), outcome.rules_at(END));
+        rules.retain(|target, _| {
+            right.contains_key(target) || left(network, *target, &early, &BTreeMap::new()) <= 1.0
+        });
+        (rules != right).then(|| format!("{:?} are blocked", outcome.targets()))
+    });
+}
+
+#[test]
+fn a_carpet_gets_one_rule_for_its_own_protocol() {
+    let draw = |rng: &mut SmallRng| {
+        let mut network = any_network(rng);
+        let (target, hosts, load) = match rng.random() {
+            true => (net("10.0.17.0/24"), addresses("10.0.17.1", rng.random_range(25..60), 1), 2.1),
+            false => (network.row.prefix, addresses("10.0.20.1", 900, 53), rng.random_range(2.1..3.0)),
+        };
+        let (class, parts) = (*[Udp, Ntp, Icmp].choose(rng).unwrap(), rng.random_range(1..3));
+        for _ in 0..parts {
+            let (router, kpps) = (any_router(rng), load * network.row.limit(target).pps as f64 / 1000.0);
+            let router = Router { rate: router.rate.min(1000), ..router };
+            network.send(router, &hosts, class, kpps / f64::from(parts), ONSET..END);
+        }
+        (network, (target, class))
+    };
+    check(draw, |_, (target, class), outcome| {
+        let right = [(target, ClassSet::from(class).as_matched())].into();
+        (outcome.rules_at(END) != right).then(|| format!("{:?} are blocked", outcome.rules_at(END)))
+    });
+}

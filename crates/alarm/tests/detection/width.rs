@@ -1,0 +1,162 @@
+//! Whether a flood gets its hosts, its subnet or its row, and what is left out of a wide target's traffic.
+
+use floodwall_model::Class::{Icmp, Ntp, Tcp, Udp};
+use floodwall_model::{ClassSet, Protocol};
+use ipnet::IpNet;
+
+use crate::network::*;
+use crate::rig::row;
+
+const SUBNET: &str = "10.0.1.0/24";
+
+fn network() -> Network {
+    Network::new(row("10.0.0.0/16", [200, 1000, 10_000]))
+}
+
+/// The row is cut over two shards, and has slow ordinary traffic at 0.7 times its limit.
+fn cut_network(lag_ms: i64) -> Network {
+    let mut network = Network { shards: 2, ..network() };
+    network.send(late(lag_ms), &addresses("10.0.128.9", 120, 85), Udp, 7000.0, -lag_ms..30_000);
+    network
+}
+
+fn assert_blocked_alone(outcome: &Outcome, target: &str, by_ms: i64) {
+    assert!(outcome.targets() == [net(target)] && outcome.blocks[0].0 <= by_ms, "{outcome:?}");
+}
+
+fn assert_only_hosts(outcome: &Outcome, victims: &[std::net::IpAddr]) {
+    assert_eq!(outcome.targets(), victims.iter().copied().map(IpNet::from).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_carpet_whose_hosts_are_near_their_own_limit_gets_its_subnet_in_time() {
+    for (worth, hosts, load, most_ms) in [
+        (100, 100, 0.97, 1000),
+        (100, 12, 0.99, 1000),
+        (1000, 12, 0.99, 1600),
+        (200, 50, 1.1, 1000),
+        (20, 12, 1.3, 2500),
+    ] {
+        let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
+        let kpps = f64::from(hosts) * load * worth as f64;
+        network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, kpps, 1000..5000);
+        assert_blocked_alone(&network.play(1000 + most_ms + 20), SUBNET, 1000 + most_ms);
+    }
+}
+
+#[test]
+fn a_carpet_is_blocked_in_time_beside_ordinary_traffic_through_a_router_of_any_lag() {
+    for (lag_ms, most_ms) in [(390, 2500), (1500, 2500), (3000, 1000), (15_000, 1000)] {
+        let mut network = network();
+        network.send(late(lag_ms), &addresses("10.0.1.100", 100, 1), Tcp, 700.0, -lag_ms..9000);
+        network.send(PROMPT, &addresses("10.0.1.1", 12, 1), Udp, 2100.0, 5000..9000);
+        assert_blocked_alone(&network.play(9000), SUBNET, 5000 + most_ms);
+    }
+}
+
+#[test]
+fn host_floods_that_arrive_later_than_their_subnets_ordinary_traffic_get_only_their_hosts() {
+    for (lag_ms, count) in [(390, 1), (390, 10), (1000, 10), (6000, 10)] {
+        let (mut network, victims) = (network(), addresses("10.0.1.1", count, 1));
+        network.send(PROMPT, &addresses("10.0.1.100", 100, 1), Udp, 850.0, 0..15_000);
+        network.send(late(lag_ms), &victims, Udp, 400.0 * f64::from(count), 5000..9000);
+        assert_only_hosts(&network.play(15_000), &victims);
+    }
+}
+
+#[test]
+fn a_paused_collector_delays_host_floods_and_a_carpet_and_changes_the_width_of_neither() {
+    for usual in [0.0, 150.0, 430.0] {
+        for (each, paused) in [(150.0, 10_980..12_500), (150.0, 9000..12_500), (70.0, 10_980..30_000)] {
+            let (mut network, victims) = (Network { paused, ..network() }, addresses("10.0.1.1", 20, 1));
+            for router in [PROMPT, Router { collector: 1, ..PROMPT }] {
+                network.send(
+                    router,
+                    &addresses("10.0.1.100", 100, 1),
+                    Udp,
+                    usual,
+                    0..16_000 * i64::from(usual > 0.0),
+                );
+                network.send(router, &victims, Udp, 20.0 * each, 11_000..16_000);
+            }
+            match each > 100.0 {
+                true => assert_only_hosts(&network.play(16_000), &victims),
+                false => assert_blocked_alone(&network.play(16_000), SUBNET, 13_500),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_paused_collector_that_carried_none_of_a_subnet_does_not_delay_its_carpet() {
+    let mut network = Network { paused: 10_000..30_000, ..network() };
+    network.send(PROMPT, &addresses("10.0.1.100", 100, 1), Udp, 300.0, 0..13_000);
+    network.send(Router { collector: 1, ..PROMPT }, &addresses("10.0.2.1", 100, 1), Udp, 600.0, 0..13_000);
+    network.send(PROMPT, &addresses("10.0.1.1", 14, 1), Udp, 2100.0, 11_000..13_000);
+    assert_blocked_alone(&network.play(13_000), SUBNET, 11_800);
+}
+
+#[test]
+fn a_flood_on_one_address_of_another_shard_never_blocks_its_row() {
+    let victim = addresses("10.0.16.7", 1, 1);
+    for (lag_ms, until) in [(3000, 25_000), (6000, 25_000), (8000, 7000)] {
+        let mut network = cut_network(lag_ms);
+        network.send(PROMPT, &victim, Udp, 5000.0, 4000..until);
+        assert_only_hosts(&network.play(25_000), &victim);
+        for network in [
+            Network { never_block: vec![victim[0].into()], ..network.clone() },
+            Network { blocks_from: i64::MAX, ..network },
+        ] {
+            let outcome = network.play(25_000);
+            assert!(
+                outcome.blocks.is_empty() && outcome.alerts.keys().eq([&victim[0].into()]),
+                "{outcome:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn what_an_operators_rule_drops_is_left_out_of_the_older_past_too() {
+    let mut network = Network { rules: [(net("10.0.1.0/25"), ClassSet::ALL)].into(), ..network() };
+    network.send(late(6000), &addresses("10.0.1.130", 100, 1), Udp, 850.0, 0..20_000);
+    network.send(PROMPT, &addresses("10.0.1.1", 100, 1), Udp, 1000.0, 0..20_000);
+    assert_eq!(network.play(20_000).blocks, []);
+}
+
+#[test]
+fn a_narrow_rule_hides_only_what_it_matches() {
+    let mut network = Network { rules: [(net("10.0.1.0/25"), Icmp.into())].into(), ..network() };
+    network.send(PROMPT, &addresses("10.0.1.1", 100, 1), Udp, 3000.0, 1000..4000);
+    assert_blocked_alone(&network.play(4000), SUBNET, 2000);
+
+    let (mut network, hosts) = (self::network(), addresses("10.0.1.1", 30, 1));
+    network.send(PROMPT, &hosts, Ntp, 30.0 * 410.0, 1000..3000);
+    network.send(PROMPT, &hosts, Tcp, 30.0 * 160.0, 5000..8000);
+    let rules = network.play(6000).rules_at(6000);
+    assert_eq!((rules.len(), rules.get(&net(SUBNET))), (31, Some(&Protocol::Tcp.classes())));
+}
+
+#[test]
+fn a_flood_on_never_block_addresses_is_reported_under_their_range_and_blocks_no_neighbour() {
+    let range = net("10.0.1.0/28");
+    let mut network = Network { never_block: vec![range], ..network() };
+    network.send(PROMPT, &addresses("10.0.1.100", 50, 1), Udp, 50.0, 0..20_000);
+    network.send(PROMPT, &addresses("10.0.1.1", 14, 1), Udp, 2100.0, 1000..20_000);
+    let outcome = network.play(20_000);
+    assert!(outcome.blocks.is_empty() && outcome.alerts.keys().eq([&range]), "{outcome:?}");
+    assert!(outcome.alerts[&range] < 2000, "{outcome:?}");
+
+    network.send(PROMPT, &addresses("10.0.1.100", 50, 1), Udp, 2000.0, 15_000..17_000);
+    assert_blocked_alone(&network.play(20_000), SUBNET, 16_000);
+}
+
+#[test]
+fn a_carpet_on_a_cut_row_spares_the_protocol_of_busy_subnets_on_other_shards() {
+    let mut network = Network { shards: 2, ..network() };
+    for subnet in 16..20 {
+        network.send(PROMPT, &addresses(&format!("10.0.{subnet}.9"), 8, 1), Tcp, 870.0, 0..15_000);
+    }
+    network.send(PROMPT, &addresses("10.0.128.9", 200, 128), Udp, 21_000.0, 12_000..15_000);
+    assert_eq!(network.play(15_000).rules_at(15_000), [(net("10.0.0.0/16"), Protocol::Udp.classes())].into());
+}
