@@ -44,9 +44,6 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
     let (header, records) = Header::find(source)?;
     let mut names = header.names();
     let cells = edits.values().flatten().flatten();
-    if let Some((name, _)) = cells.clone().find(|(_, cell)| cell.contains(char::is_control)) {
-        return Err(Error::in_file(&source.path, format!("{name:?} holds a control character")));
-    }
     let used: BTreeSet<_> = cells.filter(|(_, cell)| !cell.is_empty()).map(|(name, _)| name).collect();
     let mut added: Vec<_> = used.into_iter().filter(|name| !names.contains(name)).cloned().collect();
     if let Some(name) =
@@ -71,12 +68,17 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
         line.trim_end_matches("\r\n").to_owned()
     };
     let filled = |old: &StringRecord, new: &Cells| {
-        let cell = |(place, name): (usize, &String)| match new.get(name) {
-            Some(cell) if name == "customer" => name_cell(cell),
-            Some(cell) => as_text_cell(cell).into(),
-            None => old.get(place).unwrap_or_default().into(),
+        let cell = |(place, name): (usize, &String)| match (new.get(name), old.get(place).unwrap_or_default())
+        {
+            (None, old) => Ok(old.into()),
+            (Some(cell), old) if name != "customer" && cell == from_text_cell(old.trim()) => Ok(old.into()),
+            (Some(cell), _) if cell.contains(char::is_control) => {
+                Err(Error::in_file(&source.path, format!("{name:?} holds a control character")))
+            }
+            (Some(cell), _) if name == "customer" => Ok(name_cell(cell)),
+            (Some(cell), _) => Ok(as_text_cell(cell).into()),
         };
-        line(&names.iter().enumerate().map(cell).collect::<Vec<_>>())
+        names.iter().enumerate().map(cell).collect::<Result<Vec<_>, _>>().map(|cells| line(&cells))
     };
 
     let (mut edited, mut copied) = (String::with_capacity(text.len()), 0);
@@ -85,7 +87,7 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
         let (span, record) = record?;
         let prefix = record.get(prefix_place).and_then(|cell| parse_network(cell.trim()).ok());
         let new = match prefix.filter(|_| !is_filler(&record, &header)).and_then(|it| edits.remove(&it)) {
-            Some(cells) => cells.map(|cells| filled(&record, &cells)),
+            Some(cells) => cells.map(|cells| filled(&record, &cells)).transpose()?,
             None if record == header.headings && !added.is_empty() => {
                 Some(line(&record.iter().map(String::from).chain(added.clone()).collect::<Vec<_>>()))
             }
@@ -105,7 +107,7 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
             edited.push_str(line_end);
         }
         cells.insert("prefix".into(), prefix.to_string());
-        edited.extend([&filled(&StringRecord::new(), &cells), line_end]);
+        edited.extend([&filled(&StringRecord::new(), &cells)?, line_end]);
     }
     Ok(edited)
 }
@@ -142,6 +144,16 @@ mod tests {
              # 10.2.0.0/16;old\r\n10.3.0.0/16;acme\r\n10.2.0.0/16;\"'=a;b\";;'+1 555;\r\n"
         );
         assert_eq!(edit(&[]).unwrap(), SAVED);
+    }
+
+    #[test]
+    fn notes_that_are_put_back_stay_as_they_were() {
+        let text = "customer,prefix,host_pps,Contact,Contact,Notes\nacme,10.0.0.0/16,5k,noc,billing,\"call\nthen mail\"\n";
+        let source = SourceFile { text: text.into(), ..saved() };
+        let mut row = rows_of(&source, "acme").unwrap().remove(0);
+        row.insert("host_pps".into(), "9k".into());
+        let edited = edit_rows(&source, [("10.0.0.0/16".parse().unwrap(), Some(row))].into());
+        assert_eq!(edited.unwrap(), text.replace("5k", "9k"));
     }
 
     #[test]

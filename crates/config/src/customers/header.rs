@@ -1,5 +1,6 @@
 //! Finds the header of the customer file, and with it the delimiter.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use csv::StringRecord;
@@ -149,10 +150,19 @@ impl Header {
         self.columns.iter().position(|column| *column == wanted).expect("every header has both")
     }
 
-    /// Each column's usual heading, or the file's own for a column that is not read.
+    /// Each column's usual heading, or the file's own for a column that is not read. A repeat of one is numbered.
     pub(super) fn names(&self) -> Vec<String> {
         let columns = self.columns.iter().zip(&self.headings);
-        columns.map(|(column, heading)| column.name().unwrap_or_else(|| heading.trim().into())).collect()
+        let mut seen = HashMap::<_, usize>::new();
+        let number =
+            |name: String| match *seen.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1) {
+                1 => name,
+                count => format!("{name} ({count})"),
+            };
+        columns
+            .map(|(column, heading)| column.name().unwrap_or_else(|| heading.trim().into()))
+            .map(number)
+            .collect()
     }
 }
 

@@ -6,10 +6,10 @@ mod header;
 mod records;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod write;
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
@@ -36,10 +36,13 @@ pub(crate) fn parse_at_most(
     most_rows: usize,
 ) -> Result<Customers, Error> {
     let (header, records) = Header::find(source)?;
+    unread::check_titles(source, &header)?;
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
     for record in records {
-        let (Range { start: offset, .. }, record) = record?;
+        let (span, record) = record?;
+        let offset = span.start;
         if is_filler(&record, &header) {
+            unread::check_quotes(source, &header, span, None)?;
             continue;
         }
         if rows.len() == most_rows {
@@ -51,7 +54,15 @@ pub(crate) fn parse_at_most(
                 None => Ok(row),
             });
         match row {
-            Ok(row) => rows.push(row),
+            Ok(row) => {
+                unread::check_quotes(
+                    source,
+                    &header,
+                    span,
+                    Some(record[header.place(Column::Prefix)].trim()),
+                )?;
+                rows.push(row);
+            }
             Err(cause) => problems.push((source.line(offset), cause)),
         }
         if problems.len() == MOST_PROBLEMS {

@@ -135,3 +135,26 @@ fn a_row_that_is_commented_out_is_never_in_force() {
     assert_eq!(read(write_customers(named.rows())), Ok(named));
     assert_eq!(read("ticket,customer,prefix\n#12,acme,10.0.0.0/8\n").unwrap().rows().len(), 1);
 }
+
+#[test]
+fn a_line_that_could_be_a_customer_is_read_or_refused() {
+    for (text, line) in [
+        ("customer,prefix,Notes\na,10.0.0.0/8,\"rack 4\nb,11.0.0.0/8,\n", 3),
+        ("customer,prefix,Notes\na,10.0.0.0/8,\"rack\nb,11.0.0.0/8,19\" rack\nc,12.0.0.0/8,\n", 3),
+        ("customer,prefix,Notes,Site,Rack\na,10.0.0.0/8,\"rack\n\"b, inc\",11.0.0.0/8\n", 3),
+        ("Notes,customer,prefix\n\"rack,a,10.0.0.0/8\n19\",b,11.0.0.0/8\n", 2),
+        ("customer,prefix\na,10.0.0.0/8\n# old,\"gone\nb,11.0.0.0/8\n", 4),
+        ("customer,prefix,\"Notes\na,10.0.0.0/8,19\"\nb,11.0.0.0/8\n", 2),
+        ("January\na,10.0.0.0/8\ncustomer,prefix\nd,11.0.0.0/8\n", 2),
+        ("10.0.0.1/8;a\r\nprefix;customer\r\n11.0.0.0/8;d\r\n", 1),
+    ] {
+        let error = read(text).expect_err(text);
+        assert!(error.starts_with(&format!("FILE: line {line}: ")), "{text}: {error}");
+    }
+    for text in [
+        "All of 10.0.0.0/8\n# old,12.0.0.0/8\ncustomer,prefix,Notes\na,10.0.0.0/8,\"call, then\n10.0.0.53\nis DNS\"\n",
+        "Notes,customer,prefix\n\"call\nthen mail\",a,10.0.0.0/8\n",
+    ] {
+        assert_eq!(read(text).unwrap().rows().len(), 1);
+    }
+}
