@@ -1,5 +1,6 @@
 //! Finds whose token a request carries, and whether its role allows the request.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -7,11 +8,12 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use floodwall_controller::{Actor, Handle};
+use floodwall_controller::{Actor, Handle, Token};
 use floodwall_model::Privilege;
 use floodwall_node::http::{self, Tokens};
 use futures_util::StreamExt;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 
@@ -19,13 +21,51 @@ use crate::Error;
 pub(crate) const NAMED_PREFIX: &str = "fw_";
 /// The names under which those two act.
 pub(crate) const FOLDER_NAMES: [&str; 2] = ["operator", "read-only"];
-/// How long a request waits for news of its token from the leader.
-const PATIENCE: Duration = Duration::from_millis(300);
+/// How long a request waits for news of its token from the leader: one election.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Unknown tokens cause at most one question to the leader in this long.
+const STRANGERS_WAIT: Duration = Duration::from_millis(300);
 const RECHECK_STREAM: Duration = Duration::from_millis(500);
+
+/// The named tokens, which only the leader knows for certain.
+#[derive(Clone)]
+pub(crate) struct NamedTokens {
+    controller: Handle,
+    /// The controller holds every change that was acknowledged before this. Requests share one question to the leader.
+    current_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl NamedTokens {
+    pub(crate) fn new(controller: Handle) -> Self {
+        Self { controller, current_at: Arc::default() }
+    }
+
+    /// The token with this digest, as it was at `since` or later.
+    async fn find(&self, digest: &str, since: Instant) -> Result<Token, Error> {
+        self.controller.plans().ok_or_else(Error::catching_up)?;
+        let find = || self.controller.access(|access| access.token(digest).cloned());
+        if find().is_none() {
+            sleep(STRANGERS_WAIT).await;
+        }
+        let catch_up = async {
+            let mut current_at = self.current_at.lock().await;
+            if current_at.is_none_or(|at| at <= since) {
+                let asked_at = Instant::now();
+                self.controller.catch_up().await.ok()?;
+                *current_at = Some(asked_at);
+            }
+            Some(())
+        };
+        let unsure =
+            "this controller cannot reach a leader, and so cannot tell whether a named token is valid";
+        timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(|| Error::Unavailable(unsure.into()))?;
+        find().ok_or(Error::Unauthorized)
+    }
+}
 
 /// Handlers find the [`Actor`] and the [`Privilege`] among the request's extensions.
 pub(crate) async fn authorize(
-    State((tokens, controller)): State<(Tokens, Handle)>,
+    State((tokens, named)): State<(Tokens, NamedTokens)>,
     route: MatchedPath,
     mut request: Request,
     next: Next,
@@ -37,7 +77,9 @@ pub(crate) async fn authorize(
             (Actor { name: name.into(), digest: None }, privilege)
         }
         None if token.starts_with(NAMED_PREFIX) => {
-            named(&controller, floodwall_keys::token_digest(token)).await?
+            let Token { name, digest, privilege, .. } =
+                named.find(&floodwall_keys::token_digest(token), Instant::now()).await?;
+            (Actor { name, digest: Some(digest) }, privilege)
         }
         None => return Err(Error::Unauthorized),
     };
@@ -56,25 +98,15 @@ pub(crate) async fn authorize(
     let is_stream = response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
     let Some(digest) = digest.filter(|_| is_stream) else { return Ok(response) };
     let revoked = async move {
-        while controller.access(|access| access.token(&digest).is_some()) {
+        loop {
+            let since = Instant::now();
             sleep(RECHECK_STREAM).await;
+            if named.find(&digest, since).await.is_err() {
+                break;
+            }
         }
     };
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(revoked))))
-}
-
-/// With no leader, a controller goes by the tokens that it last knew. It can then change nothing.
-async fn named(controller: &Handle, digest: String) -> Result<(Actor, Privilege), Error> {
-    controller.plans().ok_or_else(Error::catching_up)?;
-    let find = || controller.access(|access| access.token(&digest).cloned());
-    if find().is_none() {
-        // It may have been made a moment ago. A stranger must not be able to keep the leader busy.
-        sleep(PATIENCE).await;
-    } else if controller.leader().is_some() {
-        drop(timeout(PATIENCE, controller.catch_up()).await);
-    }
-    let token = find().ok_or(Error::Unauthorized)?;
-    Ok((Actor { name: token.name, digest: Some(digest) }, token.privilege))
 }
 
 /// A route that changes something and is not named here needs an admin.

@@ -91,7 +91,7 @@ impl Api {
             .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
             .route_layer(middleware::from_fn_with_state(
-                (tokens.clone(), self.controller.clone()),
+                (tokens.clone(), auth::NamedTokens::new(self.controller.clone())),
                 auth::authorize,
             ))
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))

@@ -192,7 +192,7 @@ fn note_still_dropped(api: &Api, attacks: &mut [Attack]) {
     });
 }
 
-#[derive(Default, Deserialize, IntoParams)]
+#[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CurveQuery {
     /// The curve's first Unix second. By default two seconds before the detection.
@@ -257,6 +257,11 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
 }
 
 pub(super) async fn must_find(api: &Api, id: &str, query: CurveQuery) -> Result<Record, Error> {
+    if let Some((record, _)) = find(api, id, query).await? {
+        return Ok(record);
+    }
+    // A controller that is cut off, or has just come back, would not have heard of it.
+    api.controller.catch_up().await?;
     let found = find(api, id, query).await?;
     found
         .map(|(record, _)| record)
