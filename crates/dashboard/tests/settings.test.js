@@ -73,6 +73,21 @@ test("a customer is added, and an edit of an older version is refused", async ()
   await see(page, /not based on plan \d/, "dialog");
 });
 
+test("a downloaded file does not undo a change that was made since", async () => {
+  const page = await signedIn("settings");
+  const downloading = page.waitForEvent("download");
+  await page.getByRole("button", { name: "customers.csv" }).first().click();
+  const file = await (await downloading).path();
+  await cluster.output("customer", "set", "idle", "198.18.1.0/24", "host_bps=11G");
+
+  await page.getByRole("link", { name: "Learn limits" }).click();
+  const choosing = page.waitForEvent("filechooser");
+  await press(page, "Preview a file…");
+  await (await choosing).setFiles(file);
+  await press(page, "Apply…");
+  await see(page, /would undo what has changed up to plan \d/);
+});
+
 test("a named token signs in under its role, and is signed out when it is revoked", async () => {
   const admin = await signedIn("settings?tab=tokens");
   await press(admin, "Add a token…");

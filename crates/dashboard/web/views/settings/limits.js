@@ -14,7 +14,9 @@ import {
   download,
   entered,
   moment,
+  splitBase,
   when,
+  withBase,
 } from "./shared.js";
 
 /** @import { Tab } from "./shared.js" */
@@ -25,6 +27,7 @@ const PERIODS = {
   86400: "The last day",
   3600: "The last hour",
 };
+const MOST_DIFFERENCES = 1000;
 /** The API's way of saying that there is no limit. */
 const UNLIMITED = 2 ** 63;
 
@@ -58,25 +61,32 @@ export const limitsTab = () => {
     picker.onchange = () =>
       propose(async () => {
         const [file] = picker.files ?? [];
-        return { customers: await file.text(), based_on: (await call("GET", "plans")).version };
+        return splitBase(await file.text());
       });
     picker.click();
   }
 
-  /** @param {{ customers: string, based_on: number }} files */
+  /** @param {{ customers: string, based_on?: number }} files */
   async function askToApply({ customers, based_on }) {
     const trial = new Job();
     await trial.run(() =>
-      callPatiently("POST", "reload", { dry_run: "true", limit: 10 }, { customers, based_on }),
+      callPatiently("POST", "reload", { dry_run: "true", limit: MOST_DIFFERENCES }, { customers, based_on }),
     );
     outcome = trial.error;
     if (!trial.value) return;
+    const { stale, version: inForce, diff } = trial.value;
+    if (stale && based_on !== undefined) {
+      outcome = `This file is based on plan ${based_on}, and would undo what has changed up to plan ${inForce}. Download that plan's file, and repeat your edits. To undo it all the same, delete the file's first line.`;
+      return;
+    }
     const content = [
-      h("p", null, `It replaces the whole customer file: ${counts(trial.value.diff)}.`),
-      h(".scroll", null, differences(trial.value.diff)),
+      stale && h("p.empty.warn", null, "This file names no plan, so it may undo what others have changed."),
+      h("p", null, `It replaces the whole customer file: ${counts(diff)}.`),
+      h(".scroll", null, differences(diff)),
     ];
-    confirm("Apply this file?", "Apply", content, async () => {
-      const { version } = await callPatiently("POST", "reload", {}, { customers, based_on });
+    confirm("Apply this file?", stale ? "Replace anyway" : "Apply", content, async () => {
+      const files = { customers, based_on: based_on ?? inForce };
+      const { version } = await callPatiently("POST", "reload", {}, files);
       outcome = `Applied as plan ${version}. Blocking is turned on and off under Plan.`;
     });
   }
@@ -106,7 +116,12 @@ export const limitsTab = () => {
       button("Preview a file…", chooseFile, isBusy),
     );
     const actions = files?.customers && [
-      button("Download", () => download("customers.csv", files.customers)),
+      button("Download", () =>
+        download(
+          "customers.csv",
+          files.based_on ? withBase(files.customers, files.based_on) : files.customers,
+        ),
+      ),
       " ",
       isAdmin && button("Apply…", () => askToApply(files), !preview.value),
     ];

@@ -6,7 +6,17 @@ import { UNKNOWN, whole } from "../../format.js";
 import { changed } from "../../route.js";
 import { confirm } from "../../ui/actions.js";
 import { cutShort, facts, panel, state, table } from "../../ui/parts.js";
-import { Job, button, callPatiently, counts, differences, download, moment, when } from "./shared.js";
+import {
+  Job,
+  button,
+  callPatiently,
+  counts,
+  differences,
+  download,
+  moment,
+  when,
+  withBase,
+} from "./shared.js";
 
 /**
  * @import { Differences, Tab } from "./shared.js"
@@ -25,7 +35,10 @@ export const planTab = ({ version }) => {
   /** @param {number} number @param {"customers" | "config"} part @param {string} name */
   const save = (number, part, name) =>
     button(name, () =>
-      saving.run(async () => download(name, (await callPatiently("GET", `plans/${number}`))[part])),
+      saving.run(async () => {
+        const text = (await callPatiently("GET", `plans/${number}`))[part];
+        download(name, part === "customers" ? withBase(text, number) : text);
+      }),
     );
 
   /** @param {PlanRecord[]} records @param {boolean} isAdmin */

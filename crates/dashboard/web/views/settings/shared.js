@@ -73,6 +73,19 @@ export function download(name, text) {
   URL.revokeObjectURL(href);
 }
 
+/** A customer file's first line while it is away. A spreadsheet may quote it, and add empty cells. */
+const BASE_LINE = /^"?# Based on plan (\d+)\b[^\r\n]*\r?\n?/;
+
+/** A customer file that names the plan which it is based on. @param {string} customers @param {number} based_on */
+export const withBase = (customers, based_on) =>
+  `# Based on plan ${based_on}\n${customers.replace(BASE_LINE, "")}`;
+
+/** The reverse. `based_on` is undefined for a file that names none. @param {string} text */
+export function splitBase(text) {
+  const version = BASE_LINE.exec(text)?.[1];
+  return { customers: text.replace(BASE_LINE, ""), based_on: version ? Number(version) : undefined };
+}
+
 /** @param {Differences} all */
 export function counts({ added, removed, changed }) {
   return `${whole(added)} added, ${whole(removed)} removed, ${whole(changed)} changed`;
