@@ -15,10 +15,11 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
 use tokio::runtime::{self, RuntimeFlavor};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::Error;
+use crate::offload::offload;
 
 const MIB: usize = 1 << 20;
 /// A body or an answer up to this size is always taken, so a block can be asked for whatever else goes on.
@@ -132,16 +133,28 @@ impl Default for Lane {
 }
 
 impl Lane {
-    /// Runs `work` in its turn. Once begun it runs to its end, since a client that leaves does not stop the threads
-    /// that work for it, and the next turn must not overlap them.
+    /// Runs `work` in its turn. If the client leaves, the work ends at its next wait, so that a change which nobody
+    /// waits for is not made later. Its thread cannot be stopped, and the next turn does not overlap it.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
         let turn =
             timeout(TURN_TIMEOUT, self.0.clone().acquire_owned()).await.map_err(|_| busy("long work"))?;
-        let task = self.1.get_or_init(own_threads).spawn(async move { (work.await, turn).0 });
-        task.await.expect("the work does not panic")
+        let (mut answer, answered) = oneshot::channel();
+        self.1.get_or_init(own_threads).spawn(async move {
+            let outcome = tokio::select! {
+                biased;
+                () = answer.closed() => None,
+                outcome = work => Some(outcome),
+            };
+            match outcome {
+                Some(outcome) => drop(answer.send(outcome)),
+                None => offload(|| ()).await,
+            }
+            drop(turn);
+        });
+        answered.await.expect("the work does not panic")
     }
 }
 
@@ -167,6 +180,18 @@ mod tests {
 
     fn stalling_after(bytes: usize) -> Body {
         Body::from_stream(stream::iter([Ok::<_, Error>(vec![0; bytes])]).chain(stream::pending()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_whose_client_has_left_goes_no_further() {
+        let (lane, (commit, committed)) = (Lane::default(), oneshot::channel());
+        let work = async move {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            Ok(commit.send(()))
+        };
+        assert!(timeout(Duration::from_secs(1), lane.run(work)).await.is_err());
+        assert!(committed.await.is_err());
+        assert_eq!(lane.run(async { Ok(7) }).await, Ok(7));
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,91 +1,121 @@
 //! Which plan a folder's files were edited from. The cluster takes them only while that plan is in force.
+//!
+//! A base may be older than the files, which makes them stale, but never newer. So it is read before them and written
+//! after them, commands that write it take turns, and every folder has one to overwrite another's with.
 
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use toml_edit::value;
-
 use crate::replace::{PUBLIC, replace_file};
-use crate::{Config, Error, SourceFile};
+use crate::{Config, Error};
 
 const BASE_FILE: &str = "based-on";
+/// The base of files that only the first plan can have had.
+const FIRST: &str = "first";
 
-impl Config {
-    /// The digest of the last plan that had this folder's files. `None` if only the first plan can have had them.
-    pub fn base(&self) -> Result<Option<u64>, Error> {
-        let path = self.dir.join(BASE_FILE);
-        let Some(source) = path.exists().then(|| SourceFile::read(&path)).transpose()? else {
-            return Ok(None);
+/// A folder's `based-on`, as it was before its other files were read.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Base {
+    digest: Option<u64>,
+    /// Changes whenever the file is written, even with the same text.
+    stamp: String,
+}
+
+/// While it lasts, no other command changes the folder.
+#[must_use]
+pub struct Turn(#[expect(dead_code, reason = "closing it releases the lock")] Option<File>);
+
+impl Base {
+    fn read(dir: &Path) -> Self {
+        let path = dir.join(BASE_FILE);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Self::default(),
+            text => text.unwrap_or_default(),
         };
         // A damaged file matches no plan, so the folder counts as stale and its controller still starts.
-        Ok(Some(u64::from_str_radix(source.text.trim(), 16).unwrap_or_default()))
-    }
-
-    pub fn set_base(&self, digest: u64) -> Result<(), Error> {
-        replace_file(&self.dir.join(BASE_FILE), &format!("{digest:016x}\n"), PUBLIC)
-    }
-
-    /// Replaces the folder's customer file.
-    pub fn write_customers(&self, text: &str) -> Result<(), Error> {
-        replace_file(&self.customers_path(), text, PUBLIC)
-    }
-
-    /// Copies the customer file to a new name beside it, and returns that.
-    pub fn set_customers_aside(&self) -> Result<PathBuf, Error> {
-        copy_aside(&self.customers_path())
-    }
-
-    /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers, and `old` those
-    /// of the plan that the folder is based on, if they are known.
-    ///
-    /// A file that only this folder has changed stays. One that has changed on both sides is replaced, and the
-    /// folder's own version is kept beside it. Returns the paths of those.
-    pub fn pull(
-        &self,
-        old: Option<[String; 2]>,
-        new: [String; 2],
-        digest: u64,
-    ) -> Result<Vec<PathBuf>, Error> {
-        // Each folder keeps its own hooks, so that no API token can make a controller run a program. It also keeps
-        // the customer file under a name of its own.
-        let own_hooks = self.document().remove("hook");
-        let localize = |[config, customers]: [String; 2]| -> Result<_, Error> {
-            let theirs = Self::parse(SourceFile { path: self.source.path.clone(), text: config })?;
-            let mut document = theirs.document();
-            if theirs.file.customers != self.file.customers {
-                document["customers"] = value(self.file.customers.to_string_lossy().as_ref());
-            }
-            document.remove("hook");
-            document.extend(own_hooks.clone().map(|hooks| ("hook", hooks)));
-            Ok([document.to_string(), customers])
-        };
-        let (old, new) = (old.map(localize).transpose()?, localize(new)?);
-        let own = localize([self.source.text.clone(), self.customers_source()?.text])?;
-        let own = [self.source.path.clone(), self.customers_path()].into_iter().zip(own);
-        let mut set_aside = Vec::new();
-        for (index, ((path, own), new)) in own.zip(new).enumerate() {
-            let old = old.as_ref().map(|old| &old[index]);
-            if own == new || old == Some(&new) {
-                continue;
-            }
-            if old != Some(&own) {
-                set_aside.push(copy_aside(&path)?);
-            }
-            replace_file(&path, &new, PUBLIC)?;
-        }
-        self.set_base(digest).map(|()| set_aside)
-    }
-
-    /// This configuration with `alert_only` set, and nothing else changed. Nothing is written.
-    pub fn with_alert_only(&self, alert_only: bool) -> Result<Self, Error> {
-        let mut document = self.document();
-        document["policy"]["alert_only"] = value(alert_only);
-        Self::parse(SourceFile { path: self.source.path.clone(), text: document.to_string() })
+        let words: Vec<_> = text.split_whitespace().collect();
+        let name = words.first().copied().unwrap_or_default();
+        let digest = (name != FIRST).then(|| u64::from_str_radix(name, 16).unwrap_or_default());
+        Self { digest, stamp: format!("{}+{}", words.join("+"), written_at(&path)) }
     }
 }
 
-fn copy_aside(path: &Path) -> Result<PathBuf, Error> {
-    let mut copies = (1..).map(|number| path.with_added_extension(format!("mine{number}")));
-    let copy = copies.find(|copy| !copy.exists()).expect("there is always another number");
-    std::fs::copy(path, &copy).map_err(|error| Error::in_file(&copy, error))?;
-    Ok(copy)
+impl Config {
+    /// Reads `DIR/floodwall.toml`. The customer file is read only by [`Config::plan`].
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        let base = Base::read(dir);
+        let note = fs::read_to_string(note_path(dir)).unwrap_or_default();
+        let config = Self::parse(crate::SourceFile::read(&dir.join(crate::CONFIG_FILE))?)?;
+        let digest = config.noted_base(&note, &base).or(base.digest);
+        Ok(Self { base: Base { digest, ..base }, ..config })
+    }
+
+    /// The same for a command that will write the folder. It waits for any other such command.
+    pub fn load_to_change(dir: &Path) -> Result<(Self, Turn), Error> {
+        // Some network file systems cannot lock a folder.
+        let turn = Turn(File::open(dir).ok().filter(|folder| folder.lock().is_ok()));
+        Ok((Self::load(dir)?, turn))
+    }
+
+    /// The digest of the last plan that had this folder's files. `None` if only the first plan can have had them.
+    pub fn base(&self) -> Option<u64> {
+        self.base.digest
+    }
+
+    /// Records that the cluster has, or had, the folder's files under this digest. The caller has the [`Turn`].
+    pub fn set_base(&mut self, digest: u64) -> Result<(), Error> {
+        write_base(&self.dir, Some(digest), "")?;
+        _ = fs::remove_file(note_path(&self.dir));
+        self.base = Base::read(&self.dir);
+        Ok(())
+    }
+
+    /// The same for a controller, which waits for nobody, and may be unable to write anything but `data/`. It does
+    /// nothing if the folder has moved on since it was loaded.
+    pub fn note_base(mut self, digest: u64) -> Result<(), Error> {
+        let folder = File::open(&self.dir).map_err(|error| Error::in_file(&self.dir, error))?;
+        let is_busy = matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock));
+        if is_busy || Base::read(&self.dir).stamp != self.base.stamp || self.base() == Some(digest) {
+            return Ok(());
+        }
+        self.set_base(digest).or_else(|_| {
+            let [config, customers] = self.times_written();
+            let note = format!("{digest:016x} {config} {customers} {}\n", self.base.stamp);
+            replace_file(&note_path(&self.dir), &note, PUBLIC)
+        })
+    }
+
+    /// A note holds until `based-on` is written again, or a file is replaced by an older copy.
+    fn noted_base(&self, note: &str, base: &Base) -> Option<u64> {
+        let [digest, config, customers, stamp] = Vec::from_iter(note.trim_end_matches('\n').split(' '))[..]
+        else {
+            return None;
+        };
+        let [config_now, customers_now] = self.times_written();
+        let holds = stamp == base.stamp
+            && config_now >= config.parse().ok()?
+            && customers_now >= customers.parse().ok()?;
+        u64::from_str_radix(digest, 16).ok().filter(|_| holds)
+    }
+
+    fn times_written(&self) -> [i128; 2] {
+        [written_at(&self.source.path), written_at(&self.customers_path())]
+    }
+}
+
+/// `files` tells one bundle's `based-on` from that of another with the same base.
+pub(crate) fn write_base(dir: &Path, digest: Option<u64>, files: &str) -> Result<(), Error> {
+    let name = digest.map_or(FIRST.into(), |digest| format!("{digest:016x}"));
+    replace_file(&dir.join(BASE_FILE), &format!("{}\n", format!("{name} {files}").trim_end()), PUBLIC)
+}
+
+/// Where a controller that cannot write `based-on` notes a later base.
+fn note_path(dir: &Path) -> PathBuf {
+    dir.join("data").join(format!(".{BASE_FILE}"))
+}
+
+/// In nanoseconds, or zero.
+fn written_at(path: &Path) -> i128 {
+    fs::metadata(path).map_or(0, |it| i128::from(it.mtime()) * 1_000_000_000 + i128::from(it.mtime_nsec()))
 }

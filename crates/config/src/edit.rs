@@ -3,17 +3,19 @@
 //! Every change is validated as a whole before anything is written, and `floodwall.toml` is replaced last
 //! and in one step, so a refused or interrupted change leaves the cluster's configuration as it was.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
-use floodwall_model::Role;
+use floodwall_model::{NodeName, Role};
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
+use crate::base::write_base;
 use crate::replace::{PUBLIC, replace_file};
 use crate::secrets::Secrets;
 use crate::{
-    CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Placement, SourceFile, THIS_HOST,
+    CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Node, Placement, SourceFile, THIS_HOST,
     parse_customers,
 };
 
@@ -46,6 +48,7 @@ impl Config {
         let config = Self::parse(SourceFile { path, text: document.to_string() })?;
         fs::create_dir_all(dir).map_err(|error| Error::in_file(dir, error))?;
         replace_file(&copy, &customers.text, PUBLIC)?;
+        write_base(dir, None, "")?;
         config.secrets().generate()?;
         config.secrets().issue(config.nodes())?;
         config.save()
@@ -83,13 +86,19 @@ impl Config {
         if self.nodes().all(|node| node.host != old) {
             return Err(Error::in_file(&self.source.path, format!("no node is on {old}")));
         }
+        // The file may be older than the last keys, and after a restore the whole folder is. The time is past them all.
+        let issued = |node| self.secrets().generation(node).unwrap_or(0).max(node.member().key_generation);
+        let known = self.nodes().filter(|node| node.host == old).map(issued).max().unwrap_or(0);
+        let now = UNIX_EPOCH.elapsed().map_or(0, |since| u32::try_from(since.as_secs()).unwrap_or(0));
+        let next = known
+            .checked_add(1)
+            .ok_or_else(|| Error::in_file(&self.source.path, "`key_generation` is too high"))?;
         let config = self.edit_nodes(|tables| {
             for table in tables.iter_mut().filter(|table| has(table, "host", old)) {
                 if new.host != old {
                     table.remove("listen");
                 }
-                let generation = table.get("key_generation").and_then(Item::as_integer).unwrap_or(0);
-                table["key_generation"] = value(generation + 1);
+                table["key_generation"] = value(i64::from(next.max(now)));
                 set_machine(table, new);
             }
         })?;
@@ -98,32 +107,57 @@ impl Config {
         config.save()
     }
 
+    /// Fails if the folder has a revoked key, or none, for one of its nodes. `in_force` has the cluster's generations.
+    pub fn check_keys(&self, in_force: &BTreeMap<NodeName, u32>) -> Result<(), Error> {
+        for node in self.local_nodes()? {
+            let least = node.member().key_generation.max(in_force.get(&*node.name).copied().unwrap_or(0));
+            let state = match self.secrets().generation(node) {
+                Ok(generation) if generation >= least => continue,
+                Ok(_) => "has been revoked".into(),
+                Err(error) => format!("cannot be used ({error})"),
+            };
+            let Node { name, host, .. } = node;
+            let cause = format!(
+                "this folder's key for {name} {state}; copy `secrets/` from the folder that made the newest, or make \
+                 another with `floodwall replace DIR {host} {host}`"
+            );
+            return Err(Error::in_file(&self.dir, cause));
+        }
+        Ok(())
+    }
+
+    /// A cluster on loopback needs no bundles, and a bundle cannot make others.
+    pub fn has_bundles(&self) -> bool {
+        self.nodes().any(|node| node.host != Machine::loopback().host) && !self.dir.join(THIS_HOST).exists()
+    }
+
     /// Writes `hosts/HOST` for each machine: a folder with only what that machine's nodes need.
-    /// A cluster on loopback needs none, and a bundle cannot make others.
     pub fn refresh_bundles(&self) -> Result<Option<PathBuf>, Error> {
-        let (bundles, hosts) =
-            (self.dir.join("hosts"), self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>());
-        if hosts.iter().all(|host| **host == Machine::loopback().host) || self.dir.join(THIS_HOST).exists() {
+        if !self.has_bundles() {
             return Ok(None);
         }
-        for host in hosts {
+        self.check_hooks()?;
+        self.check_keys(&BTreeMap::new())?;
+        let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?.text);
+        let files = floodwall_keys::token_digest(&format!("{}{customers}", self.source.text));
+        for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
             let bundle = bundles.join(host);
             let mut document = self.document();
             fs::create_dir_all(&bundle).map_err(|error| Error::in_file(&bundle, error))?;
             for node in self.nodes().filter(|node| node.host == *host) {
                 self.secrets().share(node, &Secrets::of(&bundle))?;
                 if node.role == Role::Controller {
-                    replace_file(&bundle.join(CUSTOMERS_FILE), &self.customers_source()?.text, PUBLIC)?;
+                    replace_file(&bundle.join(CUSTOMERS_FILE), &customers, PUBLIC)?;
                     document["customers"] = value(CUSTOMERS_FILE);
-                    if let Some(digest) = self.base()? {
-                        Self { dir: bundle.clone(), ..self.clone() }.set_base(digest)?;
-                    }
                     let files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
                     self.secrets().copy(files, &Secrets::of(&bundle))?;
                 }
             }
             replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"), PUBLIC)?;
             replace_file(&bundle.join(CONFIG_FILE), &document.to_string(), PUBLIC)?;
+            if self.nodes().any(|node| node.host == *host && node.role == Role::Controller) {
+                write_base(&bundle, self.base(), &files[..16])?;
+            }
         }
         Ok(Some(bundles))
     }
@@ -146,7 +180,10 @@ impl Config {
                 "this is one host's bundle; change the folder that `init` wrote",
             ));
         }
-        Self::parse(SourceFile { path: self.source.path.clone(), text })
+        Ok(Self {
+            base: self.base.clone(),
+            ..Self::parse(SourceFile { path: self.source.path.clone(), text })?
+        })
     }
 
     fn save(self) -> Result<Self, Error> {

@@ -20,6 +20,7 @@ mod inventory;
 mod limits;
 mod network;
 mod node;
+mod pull;
 pub mod rate;
 mod replace;
 mod secrets;
@@ -32,6 +33,7 @@ use std::path::{Path, PathBuf};
 
 use floodwall_model::{Member, Plan, Role};
 
+pub use base::Turn;
 pub use customers::{
     Cells, RowEdits, as_text_cell, edit_rows, ignored_columns, is_setting, parse_customers, rows_of,
     settings_of, write_customers,
@@ -57,14 +59,10 @@ pub struct Config {
     pub file: File,
     dir: PathBuf,
     source: SourceFile,
+    base: base::Base,
 }
 
 impl Config {
-    /// Reads `DIR/floodwall.toml`. The customer file is read only by [`Config::plan`].
-    pub fn load(dir: &Path) -> Result<Self, Error> {
-        Self::parse(SourceFile::read(&dir.join(CONFIG_FILE))?)
-    }
-
     pub fn parse(source: SourceFile) -> Result<Self, Error> {
         let file: File = source.toml()?;
         if *file.version.get_ref() != file::VERSION {
@@ -75,7 +73,7 @@ impl Config {
         let mut dir =
             std::path::absolute(&source.path).map_err(|error| Error::in_file(&source.path, error))?;
         dir.pop();
-        Ok(Self { file, dir, source })
+        Ok(Self { file, dir, source, base: base::Base::default() })
     }
 
     /// The cluster's folder, as an absolute path.

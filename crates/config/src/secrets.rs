@@ -41,9 +41,13 @@ impl Secrets {
         Ok(floodwall_keys::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
     }
 
-    /// What an HTTP server checks tokens against: the digests of the operator's and of the read-only one.
-    pub fn token_digests(&self) -> Result<(String, Vec<String>), Error> {
-        let digests = self.digests()?;
+    /// What a node's HTTP server checks tokens against: the digests of the operator's and of the read-only one.
+    ///
+    /// Copying a bundle deletes nothing, so a host may still have the file of a role that it has lost. Each role reads
+    /// only the file that its own bundle renews.
+    pub fn token_digests(&self, role: Role) -> Result<(String, Vec<String>), Error> {
+        let is_given = role == Role::Enforcer && self.0.join(TOKEN_DIGESTS).exists();
+        let digests = if is_given { self.read(TOKEN_DIGESTS)? } else { self.digests()? };
         let mut digests = digests.lines().map(String::from);
         Ok((digests.next().unwrap_or_default(), digests.collect()))
     }
@@ -60,6 +64,15 @@ impl Secrets {
             cert_pem: self.read(&cert)?,
             key_pem: self.read(&key)?,
         })
+    }
+
+    /// The generation of the key that a node has here.
+    pub(crate) fn generation(&self, node: &Node) -> Result<u32, Error> {
+        let [cert, _] = files_of(&node.name);
+        let holder = self.credentials(node)?.holder().ok().flatten();
+        Ok(holder
+            .ok_or_else(|| Error::in_file(&self.0.join(cert), "it is no node's certificate"))?
+            .key_generation)
     }
 
     /// Makes a new authority and new tokens.
@@ -115,9 +128,6 @@ impl Secrets {
     }
 
     fn digests(&self) -> Result<String, Error> {
-        if self.0.join(TOKEN_DIGESTS).exists() {
-            return self.read(TOKEN_DIGESTS);
-        }
         Ok([self.operator_token()?, self.read_only_token()?]
             .map(|token| floodwall_keys::token_digest(&token))
             .join("\n"))

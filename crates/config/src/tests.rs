@@ -205,17 +205,16 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
     let old = [config.source.text.clone(), customers().text];
     let hooked = format!("{}\n[[hook]]\nname = 'noc'\ncommand = ['true']\n", old[0]);
     fs::write(&config.source.path, &hooked).unwrap();
-    let config = Config::load(folder.path()).unwrap();
+    let mut config = Config::load(folder.path()).unwrap();
     let with = |row: &str| [old[0].clone(), format!("{}{row}", old[1])];
-    assert_eq!(config.base().unwrap(), None);
+    assert_eq!(config.base(), None);
     assert!(config.pull(Some(old.clone()), with("bolt,10.0.0.0/8"), 7).unwrap().is_empty());
     assert_eq!(fs::read_to_string(&config.source.path).unwrap(), hooked);
-    assert_eq!((config.plan().unwrap().customers.rows().len(), config.base().unwrap()), (2, Some(7)));
+    assert_eq!((config.plan().unwrap().customers.rows().len(), config.base()), (2, Some(7)));
 
     let theirs =
         old[0].replace("budget = 3000", "budget = 9") + "[[hook]]\nname = 'x'\ncommand = ['false']\n";
     assert!(config.pull(Some(old.clone()), [theirs, old[1].clone()], 7).unwrap().is_empty());
-    let config = Config::load(folder.path()).unwrap();
     assert_eq!(config.file.policy.budget, 9);
     assert_eq!(config.file.hooks.iter().map(|hook| &hook.name).collect::<Vec<_>>(), ["noc"]);
 

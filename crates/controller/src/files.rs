@@ -3,12 +3,15 @@
 use bytes::Bytes;
 use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::Registry;
 
 /// The plan that some files were edited from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Base {
     Version(u64),
+    /// A [`Revision::digest`](crate::Revision::digest).
     Digest(u64),
     /// The operator forces them over whatever plan is in force.
     Any,
@@ -64,30 +67,58 @@ impl PackedTexts {
         })
     }
 
+    /// Leaves out the configuration's blank lines, its line ends and its path to the customer file, which are each folder's own.
+    fn digest(&self) -> u64 {
+        let ([config, customers], mut hash) = (self.unpack(), Xxh3::new());
+        let is_path = |line: &&str| line.split_once('=').is_some_and(|(key, _)| key.trim() == "customers");
+        for line in config.lines().filter(|line| !is_path(line) && !line.trim().is_empty()) {
+            hash.update(line.as_bytes());
+            hash.update(b"\n");
+        }
+        hash.update(b"\0");
+        hash.update(customers.as_bytes());
+        hash.digest()
+    }
+
     pub(crate) fn size(&self) -> usize {
         self.0.iter().map(Bytes::len).sum()
     }
 }
 
-/// A plan that has no version yet.
+/// Files that have no version yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Draft {
+pub struct Draft {
     pub(crate) plan: Plan,
+    /// Names what the plan says.
+    pub(crate) meaning: u64,
+    /// Names the texts, which hold more than the plan does.
     pub(crate) digest: u64,
-    pub(crate) base: Base,
-    pub(crate) route: Route,
+    pub base: Base,
+    pub route: Route,
     pub(crate) texts: Option<PackedTexts>,
 }
 
 impl Draft {
     /// Encodes the plan, which takes a while for a large one.
-    pub(crate) fn new(Files { plan, base, texts }: Files, route: Route) -> Self {
+    pub fn new(Files { plan, base, texts }: Files, route: Route) -> Self {
         let plan = Plan { version: 0, from: 0, ..plan };
-        Self { digest: digest(&plan), plan, base, route, texts }
+        let meaning = xxh3_64(&postcard::to_stdvec(&plan).expect("every plan has a postcard form"));
+        let digest = texts.as_ref().map_or(meaning, PackedTexts::digest);
+        Self { plan, meaning, digest, base, route, texts }
     }
-}
 
-/// Names what a plan says. The plan has no version or first window yet.
-pub fn digest(plan: &Plan) -> u64 {
-    xxh3_64(&postcard::to_stdvec(plan).expect("every plan has a postcard form"))
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Files that version 0.4.0 stored go by their plan's digest. If these are the same, they take that name. It takes
+    /// a while too.
+    pub fn named_as_in(mut self, registry: &Registry) -> Self {
+        let stored =
+            registry.revision().filter(|it| it.digest == self.meaning).and_then(|it| it.texts.as_ref());
+        if stored.is_some_and(|texts| texts.digest() == self.digest) {
+            self.digest = self.meaning;
+        }
+        self
+    }
 }

@@ -11,9 +11,14 @@ use floodwall_wire::Message;
 use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
+use crate::startup::Started;
 use crate::state::{Change, Outcome, Proposal, State};
 use crate::{Denial, Rejection};
+
+/// How long a change waits for a controller that has just started to learn the time.
+const TIME_PATIENCE: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -44,8 +49,8 @@ pub(crate) struct Shared {
     /// What the files said when this controller started.
     pub(crate) configured: Arc<Plan>,
     pub(crate) listener: crate::tap::Listener,
-    /// Their digest, once they have been reported.
-    pub(crate) configured_digest: watch::Sender<Option<u64>>,
+    /// Set once they have been reported.
+    pub(crate) started: watch::Sender<Option<Started>>,
     pub(crate) state: watch::Receiver<State>,
     decider: Mutex<Decider>,
 }
@@ -68,7 +73,7 @@ impl Handle {
             queries: Calls::new(env.rng.random()),
             plans: watch::Sender::default(),
             configured,
-            configured_digest: watch::Sender::default(),
+            started: watch::Sender::default(),
             listener: Default::default(),
             decider: Mutex::default(),
         }))
@@ -150,7 +155,18 @@ impl Handle {
     }
 
     pub(crate) async fn propose(&self, change: Change) -> Result<Outcome, Unavailable> {
+        self.await_true_time().await?;
         self.0.consensus.propose(|| Proposal { at: self.now(), change }).await
+    }
+
+    /// A change is dated for good, so none is made by this machine's own clock.
+    pub(crate) async fn await_true_time(&self) -> Result<(), Unavailable> {
+        let learnt = async {
+            while !self.has_true_time() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(TIME_PATIENCE, learnt).await.map_err(|_| Unavailable::Rejoining)
     }
 
     /// Runs `step` on the decider and the state as it stands, unless there is no plan yet.

@@ -28,7 +28,7 @@ use floodwall_node::{DiskError, Downlink, Env};
 
 pub use access::{Access, Actor, Deed, Denial, Entry, Token};
 pub use balance::balance;
-pub use files::{Base, Files, PackedTexts, Route, digest};
+pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision};
 pub use tap::Tap;

@@ -22,8 +22,15 @@ impl Handle {
     /// Commits a plan, which takes effect a few seconds later. Call [`Self::catch_up`] first, or files that are based on
     /// a plan which this controller has yet to hear of are refused.
     pub async fn reload(&self, deed: Deed, files: Files, route: Route) -> Result<Reloaded, Error> {
-        self.check_plan(&files.plan)?;
-        let draft = self.0.disk.offload(move || Draft::new(files, route)).await;
+        let registry = self.registry(Registry::clone);
+        self.commit(deed, self.0.disk.offload(move || Draft::new(files, route).named_as_in(&registry)).await)
+            .await
+    }
+
+    /// The same for files that have been made ready.
+    pub async fn commit(&self, deed: Deed, draft: Draft) -> Result<Reloaded, Error> {
+        self.check_plan(&draft.plan)?;
+        self.await_true_time().await?;
         // The log checks again. Asking first keeps a large plan that would be refused out of it.
         self.registry(Registry::clone).admit(&draft, self.now())?;
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
@@ -69,11 +76,12 @@ impl Handle {
         look(&self.0.state.borrow().access)
     }
 
-    /// Returns the digest of the files that this controller started with, once they are the plan in force.
+    /// Once the files that this controller started with are in force, returns their revision's digest.
     pub async fn files_in_force(&self) -> Option<u64> {
-        let digest = (*self.0.configured_digest.subscribe().wait_for(Option::is_some).await.ok()?)?;
-        self.0.consensus.state().wait_for(|state| state.registry.holds(digest)).await.ok()?;
-        Some(digest)
+        let started = (*self.0.started.subscribe().wait_for(Option::is_some).await.ok()?)?;
+        let mut state = self.0.consensus.state();
+        let state = state.wait_for(|state| started.is_in_force(&state.registry)).await.ok()?;
+        Some(state.registry.digest())
     }
 
     async fn request(&self, deed: Deed, request: Request) -> Result<Outcome, Error> {

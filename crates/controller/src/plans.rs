@@ -3,6 +3,9 @@
 //! Every set of files names the plan that it was edited from. It is adopted only while that plan is still the
 //! newest, so a stale copy cannot undo somebody else's change. The check is made as the log is applied, because a
 //! proposal that a paused controller held back can follow a newer one.
+//!
+//! Every change to the files is a revision with a number of its own. One that leaves the plan as it is, such as a note
+//! or an edge's settings, is not handed to the nodes, so the numbers of the plans that they hold can have gaps.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,6 +22,8 @@ const RELOAD_LEAD_SECONDS: Epoch = 6;
 const START_LEAD_SECONDS: Epoch = 3;
 /// And a second later for each this many customer rows.
 const ROWS_A_SECOND: usize = 20_000;
+/// A plan that is due later than this was dated by a wrong clock.
+const LONGEST_LEAD_SECONDS: Epoch = 60;
 /// A plan is kept while a window this recent was counted under it.
 const KEEP_SECONDS: Epoch = 300;
 /// Every node holds the kept plans in memory. Beyond two plans, they may take this many bytes together.
@@ -29,10 +34,11 @@ const MOST_REVISIONS: usize = 1000;
 /// The files of earlier plans are kept, newest first, up to this many compressed bytes.
 const MOST_TEXT_BYTES: usize = 16 << 20;
 
-/// The record of one plan.
+/// The record of one set of files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
     pub version: u64,
+    /// Names its files. Version 0.4.0 named only the plan that they make.
     pub digest: u64,
     pub at: Time,
     /// The token's name. Empty for the files that the controllers started with.
@@ -43,14 +49,14 @@ pub struct Revision {
     pub texts: Option<PackedTexts>,
 }
 
-/// The newest plan after a reload.
+/// The newest revision after a reload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
     pub version: u64,
     pub digest: u64,
     /// The first window counted under it.
     pub from: Epoch,
-    /// False if the cluster already had these customers, members and policy.
+    /// False if the cluster already had these files.
     pub changed: bool,
 }
 
@@ -63,24 +69,26 @@ pub enum Rejection {
     ShardsMustStay(ShardId),
     #[error("too many plans have taken effect in five minutes; wait, or make the changes in one reload")]
     TooFrequent,
+    #[error("operators have {0} rules of their own in force, which is over that budget; withdraw some first")]
+    BudgetTooLow(usize),
 }
 
 /// What a controller found in its files as it started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Found {
+pub(crate) enum Found<D = Draft> {
     /// The plan in force, or an earlier one.
     Known,
     /// Edits of something other than the plan in force, or edits that the cluster cannot move to.
     Unusable,
-    Draft(Box<Draft>),
+    Draft(Box<D>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Registry {
     /// `None` until the first controller has reported its files.
     pub(crate) plans: Option<Plans>,
-    /// The digest of the newest plan's files.
-    pub(crate) digest: u64,
+    /// The [`Draft::meaning`] of the newest plan.
+    pub(crate) meaning: u64,
     /// The digests of the edited files that controllers have started with since the newest plan.
     pub(crate) edits: BTreeMap<NodeName, u64>,
     pub(crate) ignored: BTreeSet<NodeName>,
@@ -93,8 +101,14 @@ impl Registry {
         self.plans.as_ref().map(Plans::newest)
     }
 
+    /// The number of the newest revision, or zero.
+    pub fn version(&self) -> u64 {
+        self.revision().map_or(self.newest().map_or(0, |newest| newest.version), |revision| revision.version)
+    }
+
+    /// Its digest.
     pub fn digest(&self) -> u64 {
-        self.digest
+        self.revision().map_or(self.meaning, |revision| revision.digest)
     }
 
     /// The plans on record, oldest first.
@@ -104,12 +118,7 @@ impl Registry {
 
     /// The record of the newest plan.
     pub fn revision(&self) -> Option<&Revision> {
-        self.revisions.back().filter(|revision| revision.digest == self.digest)
-    }
-
-    /// The record of the plan with which the files in force came.
-    pub fn files_revision(&self) -> Option<&Revision> {
-        self.revision().and(self.revisions.iter().rfind(|revision| revision.route != Route::Balanced))
+        self.revisions.back()
     }
 
     /// The controllers that last started with edited files which were not used.
@@ -119,28 +128,40 @@ impl Registry {
 
     /// Whether files with this base may replace the newest plan.
     pub fn accepts(&self, base: Base) -> bool {
-        self.newest().is_none_or(|newest| match base {
-            Base::Version(version) => {
-                let same_files_since =
-                    self.files_revision().map_or(newest.version, |revision| revision.version);
-                (same_files_since..=newest.version).contains(&version)
+        self.plans.is_none()
+            || match base {
+                Base::Version(version) => {
+                    let files = self.revisions.iter().rfind(|revision| revision.route != Route::Balanced);
+                    (files.map_or(self.version(), |it| it.version)..=self.version()).contains(&version)
+                }
+                Base::Digest(digest) => digest == self.digest(),
+                Base::Any => true,
             }
-            Base::Digest(digest) => digest == self.digest,
-            Base::Any => true,
-        })
     }
 
-    pub(crate) fn holds(&self, digest: u64) -> bool {
-        self.plans.is_some() && self.digest == digest
+    /// Whether the newest plan has this meaning.
+    pub(crate) fn holds(&self, meaning: u64) -> bool {
+        self.plans.is_some() && self.meaning == meaning
+    }
+
+    /// Whether these are the files in force. Of a plan that version 0.3.0 adopted, only the meaning is known.
+    pub fn has(&self, draft: &Draft) -> bool {
+        self.holds(draft.meaning) && self.revision().is_none_or(|revision| revision.digest == draft.digest)
     }
 
     /// Whether a reload may go ahead.
     pub(crate) fn admit(&self, draft: &Draft, at: Time) -> Result<(), Rejection> {
-        let Some(plans) = self.plans.as_ref().filter(|_| !self.holds(draft.digest)) else { return Ok(()) };
+        let Some(plans) = self.plans.as_ref().filter(|_| !self.has(draft)) else { return Ok(()) };
         if !self.accepts(draft.base) {
-            return Err(Rejection::Stale(plans.newest().version));
+            return Err(Rejection::Stale(self.version()));
         }
-        check_room(plans, &draft.plan, at)
+        self.check_shards(&draft.plan)?;
+        if self.holds(draft.meaning) { Ok(()) } else { check_room(plans, &draft.plan, at) }
+    }
+
+    pub(crate) fn check_shards(&self, plan: &Plan) -> Result<(), Rejection> {
+        let more = self.newest().filter(|newest| plan.shards < newest.shards);
+        more.map_or(Ok(()), |newest| Err(Rejection::ShardsMustStay(newest.shards)))
     }
 
     /// Adds a plan in which some rows have new places, unless the plan that they were chosen for has been replaced.
@@ -151,29 +172,37 @@ impl Registry {
         at: Time,
     ) -> Result<Reloaded, Rejection> {
         let stale = Rejection::Stale(self.newest().map_or(0, |newest| newest.version));
-        let revision = self.revision().cloned();
+        let (revision, next) = (self.revision().cloned(), self.version() + 1);
         let plans = self.plans.as_mut().filter(|plans| plans.newest().version == version);
         let (plans, revision) = plans.zip(revision).ok_or(stale)?;
         let mut plan = Plan::clone(plans.newest());
         check_room(plans, &plan, at)?;
         plan.move_rows(places);
-        push(plans, plan, RELOAD_LEAD_SECONDS, at);
-        let &Plan { version, from, .. } = &**plans.newest();
+        push(plans, Plan { version: next, ..plan }, RELOAD_LEAD_SECONDS, Queue::Always, at);
         // Only the last of a run of moves stays on record, so that they do not push operators' plans off it.
         self.revisions.pop_back_if(|last| last.route == Route::Balanced);
         self.revisions.push_back(Revision {
-            version,
+            version: next,
             at,
             by: String::new(),
             route: Route::Balanced,
             ..revision
         });
-        Ok(Reloaded { version, digest: self.digest, from, changed: true })
+        Ok(Reloaded { changed: true, ..self.in_force() })
     }
 
     pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
         self.admit(&draft, at)?;
-        self.adopt_and_record(draft, by, at)
+        let changed = !self.has(&draft);
+        if changed || self.revision().is_none() {
+            self.revise(draft, by, at);
+        }
+        let newest = self.in_force();
+        Ok(Reloaded {
+            changed,
+            from: if changed { newest.from.max(at.epoch()) } else { newest.from },
+            ..newest
+        })
     }
 
     /// Edited files count once every controller has started with them, as after a stop of the whole cluster.
@@ -182,14 +211,16 @@ impl Registry {
         self.ignored.remove(&controller);
         match found {
             Found::Known => {}
-            Found::Draft(draft) if self.holds(draft.digest) => {
+            Found::Draft(draft) if self.has(&draft) => {
                 if self.revision().is_none() {
-                    _ = self.adopt_and_record(*draft, "", at);
+                    self.revise(*draft, "", at);
                 }
             }
-            Found::Draft(draft) if self.accepts(draft.base) => {
-                if self.is_unanimous(controller, draft.digest) {
-                    _ = self.adopt_and_record(*draft, "", at);
+            Found::Draft(draft) if self.accepts(draft.base) && self.check_shards(&draft.plan).is_ok() => {
+                // Copies that were edited one by one need only agree on the new plan.
+                let edit = if self.holds(draft.meaning) { draft.digest } else { draft.meaning };
+                if self.is_unanimous(controller, edit) {
+                    self.revise(*draft, "", at);
                 }
             }
             Found::Draft(_) | Found::Unusable => drop(self.ignored.insert(controller)),
@@ -205,45 +236,44 @@ impl Registry {
 
     /// Renumbers the newest plan above one that a node holds from controllers that have since lost every disk.
     pub(crate) fn outrank(&mut self, held: u64) {
+        let version = self.version().max(held) + 1;
         if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
-            *plans = Plans::new(Arc::new(Plan { version: held + 1, ..Plan::clone(plans.newest()) }));
-            self.revisions.back_mut().into_iter().for_each(|revision| revision.version = held + 1);
+            *plans = Plans::new(Arc::new(Plan { version, ..Plan::clone(plans.newest()) }));
+            self.revisions.back_mut().into_iter().for_each(|revision| revision.version = version);
         }
     }
 
-    fn adopt_and_record(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
-        let Draft { plan, digest, base, route, texts } = draft;
-        let (rows, is_based) = (plan.customers.rows().len(), self.accepts(base));
-        let reloaded = self.adopt(plan, digest, route == Route::Start, at)?;
-        match self.revisions.back_mut().filter(|revision| revision.version == reloaded.version) {
-            // Only comments, notes or hooks differ.
-            Some(revision) if is_based => revision.texts = texts,
-            Some(_) => {}
-            None => {
-                let version = reloaded.version;
-                self.revisions.push_back(Revision { version, digest, at, by: by.into(), route, rows, texts });
-                self.ignored.clear();
-            }
+    /// The answer to a reload that changes nothing.
+    pub(crate) fn in_force(&self) -> Reloaded {
+        let from = self.newest().map_or(0, |newest| newest.from);
+        Reloaded { version: self.version(), digest: self.digest(), from, changed: false }
+    }
+
+    /// Makes the files the newest revision, and their plan the newest if it is another.
+    fn revise(&mut self, draft: Draft, by: &str, at: Time) {
+        let version = self.version() + u64::from(!self.has(&draft));
+        let Draft { plan, meaning, digest, route, texts, .. } = draft;
+        let rows = plan.customers.rows().len();
+        if !self.holds(meaning) {
+            self.adopt(plan, meaning, route == Route::Start, Queue::IfNear, at);
         }
+        self.edits.clear();
+        self.record(Revision { version, digest, at, by: by.into(), route, rows, texts });
+    }
+
+    pub(crate) fn record(&mut self, revision: Revision) {
+        self.revisions.push_back(revision);
+        self.ignored.clear();
         self.revisions.drain(..self.revisions.len().saturating_sub(MOST_REVISIONS));
         let mut bytes = 0;
         for revision in self.revisions.iter_mut().rev().skip(1) {
             bytes += revision.texts.as_ref().map_or(0, PackedTexts::size);
             revision.texts.take_if(|_| bytes > MOST_TEXT_BYTES);
         }
-        Ok(reloaded)
     }
 
-    pub(crate) fn adopt(
-        &mut self,
-        mut plan: Plan,
-        digest: u64,
-        at_start: bool,
-        at: Time,
-    ) -> Result<Reloaded, Rejection> {
-        if let Some(newest) = self.newest().filter(|newest| plan.shards < newest.shards) {
-            return Err(Rejection::ShardsMustStay(newest.shards));
-        }
+    /// Adds a plan under the next number.
+    pub(crate) fn adopt(&mut self, mut plan: Plan, meaning: u64, at_start: bool, queue: Queue, at: Time) {
         // Forced old files do not bring a revoked key back.
         let members = self.newest().into_iter().flat_map(|newest| &newest.members);
         let generations: BTreeMap<_, _> =
@@ -252,25 +282,27 @@ impl Registry {
             member.key_generation =
                 member.key_generation.max(generations.get(&member.name).copied().unwrap_or(0));
         }
-        let changed = !self.holds(digest);
-        self.digest = digest;
-        self.edits.clear();
-        let plans = match self.plans.take() {
-            None => Plans::new(Arc::new(Plan { version: 1, from: at.epoch(), ..plan })),
-            Some(mut plans) if changed => {
+        (plan.version, self.meaning) = (self.version() + 1, meaning);
+        match &mut self.plans {
+            None => self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan }))),
+            Some(plans) => {
                 plan.inherit_places(plans.newest());
-                push(&mut plans, plan, if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS }, at);
-                plans
+                push(plans, plan, if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS }, queue, at);
             }
-            Some(plans) => plans,
-        };
-        let newest = self.plans.insert(plans).newest();
-        Ok(Reloaded { version: newest.version, digest, from: newest.from, changed })
+        }
     }
 }
 
+/// Whether a plan waits for an earlier one that is not yet in effect.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Queue {
+    Always,
+    /// Unless that one was dated by a wrong clock.
+    IfNear,
+}
+
 /// Fails if the kept plans would take too much memory with one more.
-fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rejection> {
+pub(crate) fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rejection> {
     let oldest = plans.at(at.epoch() - KEEP_SECONDS).version;
     let kept = plans.iter().filter(|plan| plan.version >= oldest).map(|plan| &**plan);
     let bytes = kept.chain([plan]).map(|plan| plan.footprint().max(LEAST_BYTES));
@@ -278,10 +310,11 @@ fn check_room(plans: &Plans, plan: &Plan, at: Time) -> Result<(), Rejection> {
     has_room.then_some(()).ok_or(Rejection::TooFrequent)
 }
 
-/// Numbers a plan, and has it take effect at least `lead` seconds from now.
-fn push(plans: &mut Plans, plan: Plan, lead: Epoch, at: Time) {
-    let lead = lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
-    let (version, from) = (plans.newest().version + 1, plans.newest().from.max(at.epoch() + lead));
-    plans.push(Arc::new(Plan { version, from, ..plan }));
+/// Has a plan take effect at least `lead` seconds from now.
+fn push(plans: &mut Plans, plan: Plan, lead: Epoch, queue: Queue, at: Time) {
+    let earliest = at.epoch() + lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
+    let ahead = plans.newest().from;
+    let waits = queue == Queue::Always || ahead <= at.epoch() + LONGEST_LEAD_SECONDS;
+    plans.push(Arc::new(Plan { from: if waits { earliest.max(ahead) } else { earliest }, ..plan }));
     plans.forget_before(at.epoch() - KEEP_SECONDS);
 }

@@ -7,14 +7,33 @@ use tokio::time::{sleep, timeout};
 
 use crate::Handle;
 use crate::files::{Base, Draft, Files, PackedTexts, Route};
-use crate::plans::Found;
+use crate::plans::{Found, Registry, Revision};
 use crate::state::Change;
 
 /// How long a controller with edited files waits for the others to start with them too.
 const OTHERS_START_WITHIN: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
-/// Returns once the controller has caught up and its files have had their say. Says whether they were news.
+/// The files that a controller started with.
+#[derive(Clone, Copy)]
+pub(crate) struct Started {
+    meaning: u64,
+    digest: u64,
+    /// The version that they would get, if they make a new plan.
+    candidate: Option<u64>,
+}
+
+impl Started {
+    /// Another controller's copy of a new plan's files may be the one that is kept.
+    pub(crate) fn is_in_force(self, registry: &Registry) -> bool {
+        let is_theirs = |it: &Revision| {
+            it.digest == self.digest || it.route == Route::Start && Some(it.version) == self.candidate
+        };
+        registry.holds(self.meaning) && registry.revision().is_some_and(is_theirs)
+    }
+}
+
+/// Returns once the controller has caught up and its files have had their say. Says whether they made a new plan.
 pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedTexts>) -> bool {
     let shared = &handle.0;
     let (consensus, me) = (&shared.consensus, &shared.me);
@@ -25,43 +44,52 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     while consensus.barrier().await.is_err() || !shared.clock.is_synced() {
         sleep(RETRY_AFTER).await;
     }
-    let draft = draft.await;
-    let digest = draft.digest;
+    let (draft, registry) = (draft.await, handle.registry(Registry::clone));
+    let draft = shared.disk.offload(move || draft.named_as_in(&registry)).await;
+    let (meaning, digest) = (draft.meaning, draft.digest);
     let objection = consensus.charter().and_then(|charter| charter.objection(&shared.configured));
     if let Some(why) = &objection {
         tracing::error!("the configuration is not used: {why}");
     }
 
     let mut state = consensus.state();
-    let (found, is_news, is_noted) = {
+    let (found, candidate, is_noted) = {
         let registry = &state.borrow().registry;
-        let is_news = objection.is_none() && !registry.holds(digest) && registry.accepts(base);
-        let found = if is_news || registry.holds(digest) && registry.revision().is_none() {
+        let is_edit = objection.is_none() && !registry.has(&draft) && registry.accepts(base);
+        let candidate = (is_edit && !registry.holds(meaning)).then(|| registry.version() + 1);
+        // Version 0.4.0 changed a revision's texts in place, so a base of its time may stand for older ones.
+        let is_doubtful = registry.holds(meaning) && registry.digest() == meaning;
+        let is_known = |name| name == digest || name == meaning;
+        let found = if is_edit && !is_doubtful || registry.has(&draft) && registry.revision().is_none() {
             Found::Draft(Box::new(draft))
-        } else if base == Base::Digest(digest) || registry.revisions().any(|past| past.digest == digest) {
+        } else if matches!(base, Base::Digest(name) if is_known(name))
+            || registry.revisions().any(|past| is_known(past.digest))
+        {
             Found::Known
         } else {
             Found::Unusable
         };
-        (found, is_news, registry.edits.contains_key(me) || registry.ignored.contains(me))
+        (found, candidate, registry.edits.contains_key(me) || registry.ignored.contains(me))
     };
+    let is_news = candidate.is_some();
     let change = || Change::Started(me.clone(), found.clone());
     if is_news || state.borrow().registry.edits.contains_key(me) {
         while handle.propose(change()).await.is_err() || consensus.barrier().await.is_err() {
             sleep(RETRY_AFTER).await;
         }
-        drop(timeout(OTHERS_START_WITHIN, state.wait_for(|it| !it.registry.edits.contains_key(me))).await);
+        let is_decided = state.wait_for(|it| !is_news || !it.registry.edits.contains_key(me));
+        drop(timeout(OTHERS_START_WITHIN, is_decided).await);
     } else if is_noted || !matches!(found, Found::Known) {
         // This changes no plan, so blocking does not wait for it.
         let (handle, change) = (handle.clone(), change());
         tokio::spawn(async move { handle.propose(change).await });
     }
     drop(state.wait_for(|state| state.registry.plans.is_some()).await);
-    if !state.borrow().registry.holds(digest) {
+    if !state.borrow().registry.holds(meaning) {
         tracing::warn!(
             "this controller's files differ from the plan in force, which stands; `floodwall plan DIR diff` shows how"
         );
     }
-    shared.configured_digest.send_replace(Some(digest));
+    shared.started.send_replace(Some(Started { meaning, digest, candidate }));
     is_news
 }

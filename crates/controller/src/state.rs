@@ -5,13 +5,13 @@ use std::sync::Arc;
 use floodwall_consensus::Machine;
 use floodwall_model::{NodeName, Place, Plans, Time};
 use floodwall_rules::v030::StoredLedger;
-use floodwall_rules::{Command, Ledger, Refusal, Rule};
+use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
-use crate::released;
+use crate::released::{v030, v040};
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,24 +26,26 @@ pub(crate) struct Proposal {
 pub(crate) enum Change {
     Rules(Vec<Command>),
     Unused,
-    ReleasedStart(NodeName, Option<Box<released::Draft>>),
+    ReleasedStart(NodeName, Option<Box<v030::Draft>>),
     /// A node holds this version of the plan, from controllers that have since lost every disk.
     OutrankPlan(u64),
-    ReleasedReload(Box<released::Draft>),
-    /// A controller has started.
-    Started(NodeName, Found),
+    ReleasedReload(Box<v030::Draft>),
+    Started040(NodeName, Found<v040::Draft>),
     /// An operator's request. If it succeeds, it enters the audit log in the same step.
     Asked(Deed, Request),
     /// New places for some rows of the plan with this version.
     MoveRows(u64, Vec<Place>),
+    /// A controller has started.
+    Started(NodeName, Found),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Rules(Command),
-    Reload(Box<Draft>),
+    Reload040(Box<v040::Draft>),
     AddToken(Token),
     RevokeToken(String),
+    Reload(Box<Draft>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,17 +63,17 @@ pub(crate) struct State {
     pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,
-    released: released::PlanSource,
+    released: v030::PlanSource,
 }
 
 /// The state as it is stored. Version 0.3.0 began with `Option<Plans>`, whose two tags are the first two here.
 #[derive(Serialize, Deserialize)]
 enum Snapshot {
     #[serde(skip_serializing)]
-    ReleasedEmpty(StoredLedger, released::Tail),
+    ReleasedEmpty(StoredLedger, v030::Tail),
     #[serde(skip_serializing)]
-    Released(Plans, StoredLedger, released::Tail),
-    Current(Registry, Ledger, Access, released::PlanSource),
+    Released(Plans, StoredLedger, v030::Tail),
+    Current(Registry, Ledger, Access, v030::PlanSource),
 }
 
 impl From<Snapshot> for State {
@@ -103,14 +105,23 @@ impl Machine for State {
     type Outcome = Outcome;
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
-        let before = self.registry.digest();
+        let before = self.registry.meaning;
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
             Change::Asked(deed, request) => {
                 outcome = self.answer(deed, request, at).unwrap_or_else(Outcome::Denied);
             }
-            Change::Started(controller, found) => self.handle_start(controller, found, at),
+            Change::Started(controller, found) => {
+                let found = match found {
+                    Found::Draft(draft) if self.check_budget(&draft, at).is_err() => Found::Unusable,
+                    found => found,
+                };
+                self.handle_start(controller, at, |registry, name| registry.handle_start(name, found, at));
+            }
+            Change::Started040(controller, found) => {
+                self.handle_start(controller, at, |registry, name| v040::start(registry, name, found, at));
+            }
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
@@ -121,7 +132,7 @@ impl Machine for State {
             Change::ReleasedReload(draft) => self.released.reload(&mut self.registry, *draft, false, at),
             Change::Unused => {}
         }
-        if let Some(plan) = self.registry.newest().filter(|_| self.registry.digest() != before) {
+        if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
         }
         outcome
@@ -140,13 +151,24 @@ impl State {
         outcomes.fold(Outcome::Nothing, |_, outcome| Outcome::Rules(outcome))
     }
 
-    fn handle_start(&mut self, controller: NodeName, found: Found, at: Time) {
-        let before = self.registry.digest();
-        self.registry.handle_start(controller.clone(), found, at);
-        if let Some(plan) = self.registry.newest().filter(|_| self.registry.digest() != before) {
+    fn handle_start(&mut self, controller: NodeName, at: Time, start: impl FnOnce(&mut Registry, NodeName)) {
+        let before = self.registry.version();
+        start(&mut self.registry, controller.clone());
+        if self.registry.version() != before {
             let by = Actor { name: format!("{controller} (files)"), digest: None };
-            self.access.record(Deed::new(&by, "start", format!("plan {}", plan.version)), at);
+            self.access.record(Deed::new(&by, "start", format!("plan {}", self.registry.version())), at);
         }
+    }
+
+    /// Nothing evicts an operator's rule, so a plan may not lower the budget below those that it would leave in force.
+    fn check_budget(&self, Draft { plan, .. }: &Draft, at: Time) -> Result<(), Rejection> {
+        if self.registry.newest().is_none_or(|newest| newest.policy.budget <= plan.policy.budget) {
+            return Ok(());
+        }
+        let mut ledger = self.ledger.clone();
+        ledger.apply_plan(plan, at);
+        let own = ledger.rules().filter(|rule| matches!(rule.origin, Origin::Operator { .. })).count();
+        if own > plan.policy.budget as usize { Err(Rejection::BudgetTooLow(own)) } else { Ok(()) }
     }
 
     fn answer(&mut self, mut deed: Deed, request: Request, at: Time) -> Result<Outcome, Denial> {
@@ -159,15 +181,19 @@ impl State {
                 }
                 refused => return Ok(refused),
             },
-            Request::Reload(draft) => match self.registry.reload(*draft, &deed.by.name, at) {
-                Ok(done) if done.changed => {
-                    (Outcome::Reloaded(Ok(done)), Some(format!("plan {}", done.version)))
-                }
-                other => return Ok(Outcome::Reloaded(other)),
-            },
+            Request::Reload(draft) => {
+                let fits = self.check_budget(&draft, at);
+                reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
+            }
+            Request::Reload040(draft) => {
+                reloaded(v040::reload(&mut self.registry, *draft, &deed.by.name, at))
+            }
             Request::AddToken(token) => self.access.add(token).map(|()| (Outcome::Nothing, None))?,
             Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,
         };
+        if matches!(outcome, Outcome::Reloaded(_)) && result.is_none() {
+            return Ok(outcome);
+        }
         deed.subject = match result {
             Some(result) if deed.subject.is_empty() => result,
             Some(result) => format!("{result}: {}", deed.subject),
@@ -176,4 +202,10 @@ impl State {
         self.access.record(deed, at);
         Ok(outcome)
     }
+}
+
+/// A reload's outcome, and the plan that came of it, if one did.
+fn reloaded(outcome: Result<Reloaded, Rejection>) -> (Outcome, Option<String>) {
+    let plan = outcome.as_ref().ok().filter(|done| done.changed).map(|done| format!("plan {}", done.version));
+    (Outcome::Reloaded(outcome), plan)
 }

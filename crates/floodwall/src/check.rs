@@ -46,6 +46,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 "{name}'s certificate is not for {host}; `floodwall replace DIR {host} {host}` makes one that is"
             );
         }
+        config.check_keys(&Default::default())?;
+        config.check_hooks()?;
         if nodes.iter().all(|node| node.role != Role::Controller) {
             return report(&args, &config.site_risks(), &[]);
         }

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use floodwall_api::routes::plans::diff::Differences;
-use floodwall_api::routes::plans::reload::{NewFiles, Reloaded};
-use floodwall_api::routes::plans::{PlanFiles, Plans};
-use floodwall_config::Config;
+use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
+use floodwall_api::routes::plans::{PlanFiles, PlanRecord, Plans};
+use floodwall_config::{Config, SourceFile, Turn};
 use floodwall_model::Time;
 use serde_json::json;
 use ureq::http::Method;
@@ -64,7 +64,7 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
             let differences: Differences = client.get(route)?;
             if cluster.json { output::json(&differences) } else { reload::print_differences(&differences) }
         }
-        Action::Pull => match pull(&config, &client)? {
+        Action::Pull => match pull(&config, &client)?.0 {
             version if cluster.json => output::json(&json!({ "version": version })),
             version => output::line(format!("{} is now based on plan {version}.", cluster.dir.display())),
         },
@@ -74,18 +74,28 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
 }
 
 const NO_CONFIG: &str = "the cluster gave no floodwall.toml: that takes an admin's token, and a plan from version \
-                         0.3.0 must be reloaded once";
+                         0.3.0 must be reloaded once, from its own files or with --force";
 
 pub(crate) fn files(client: &Client, version: Option<u64>) -> Result<PlanFiles> {
     client.get(Route::new(format!("plans/{}", version.map_or("current".into(), |it| it.to_string()))))
 }
 
 /// The version of the plan that the folder is based on, if it is on record.
-fn base(config: &Config, plans: &Plans) -> Result<Option<u64>> {
-    let Some(digest) = config.base()? else { return Ok(Some(1)) };
-    let known = plans.plans.iter().map(|plan| (plan.version, &plan.digest));
-    let mut known = [(plans.version, &plans.digest)].into_iter().chain(known);
-    Ok(known.find(|(_, text)| reload::digest(text).ok() == Some(digest)).map(|(version, _)| version))
+fn base<'a>(config: &Config, plans: &'a Plans) -> Option<&'a PlanRecord> {
+    plans.plans.iter().find(|plan| match config.base() {
+        Some(digest) => reload::digest(&plan.digest).ok() == Some(digest),
+        None => plan.version == 1,
+    })
+}
+
+/// That plan's files, if they are kept.
+fn base_texts(config: &Config, client: &Client, plans: &Plans) -> Result<Option<[String; 2]>> {
+    let kept = base(config, plans).filter(|plan| plan.kept);
+    kept.map(|plan| texts(files(client, Some(plan.version))?)).transpose()
+}
+
+fn texts(files: PlanFiles) -> Result<[String; 2]> {
+    Ok([files.config.context(NO_CONFIG)?, files.customers])
 }
 
 fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
@@ -110,46 +120,58 @@ fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
     let mode = if plans.policy.alert_only { "It only raises alerts" } else { "Blocking is on" };
     let from = units::moment(Time::start_of(plans.from));
     output::line(format!("Plan {} is in force from {from}. {mode}.", plans.version))?;
-    if base(config, &plans)? != Some(plans.version) {
+    if base(config, &plans).is_none_or(|base| base.digest != plans.digest) {
         output::line("This folder is not based on it; `floodwall plan DIR pull` brings it up to date.")?;
     }
     Ok(())
 }
 
-/// Brings the folder up to the plan in force, and returns that plan's version.
-pub(crate) fn pull(config: &Config, client: &Client) -> Result<u64> {
+/// Brings the folder up to the plan in force. Returns that plan's version, and keeps others from the folder meanwhile.
+pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
+    let (mut config, turn) = Config::load_to_change(config.dir())?;
     let plans: Plans = client.get(Route::new("plans"))?;
-    let base =
-        base(config, &plans)?.filter(|base| plans.plans.iter().any(|it| it.version == *base && it.kept));
-    let texts = |files: PlanFiles| anyhow::Ok([files.config.context(NO_CONFIG)?, files.customers]);
-    let old = base.map(|version| texts(files(client, Some(version))?)).transpose()?;
-    let new = files(client, None)?;
+    let (old, new) = (base_texts(&config, client, &plans)?, files(client, None)?);
     let (version, digest) = (new.version, reload::digest(&new.digest)?);
     for copy in config.pull(old, texts(new)?, digest)? {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
-    Config::load(config.dir())?.refresh_bundles()?;
-    Ok(version)
+    let keys = || if config.has_bundles() { config.check_keys(&plans.key_generations) } else { Ok(()) };
+    match config.check_hooks().and_then(|()| keys()) {
+        Ok(()) => drop(config.refresh_bundles()?),
+        Err(error) => eprintln!("warning: this folder cannot reload or write bundles yet: {error}"),
+    }
+    Ok((version, turn))
 }
 
 /// After a change that did not come from the folder's files: has the folder follow it, and reports it.
 pub(crate) fn follow(cluster: &Cluster, config: &Config, client: &Client, reloaded: &Reloaded) -> Result<()> {
     if let Err(error) = pull(config, client) {
-        eprintln!("warning: the change is made, but this folder could not be brought up to date: {error:#}");
+        reload::warn_of_stale_folder(error);
     }
     reload::report(cluster, client, reloaded)
 }
 
 fn set_alert_only(cluster: &Cluster, config: &Config, client: &Client, alert_only: bool) -> Result<()> {
+    let mut files = NewFiles { alert_only: Some(alert_only), ..NewFiles::default() };
     if !alert_only {
         // Going live before the new limits are reloaded would block under the old ones.
         let unsent = reload::differences(config, client)?;
         anyhow::ensure!(
-            unsent.stale || unsent.differences.total() == 0,
-            "this folder has edits that are not in force ({}); reload them first",
-            unsent.differences
+            unsent.differences.total() == 0 || unsent.stale && is_unedited(config, client)?,
+            "this folder has edits that are not in force ({}); {}reload them first",
+            unsent.differences,
+            if unsent.stale { "pull, and " } else { "" }
         );
+        files.based_on = Some(PlanName::Version(unsent.version));
     }
-    let files = NewFiles { alert_only: Some(alert_only), ..NewFiles::default() };
     follow(cluster, config, client, &client.send(Method::POST, Route::new("reload"), &files)?)
+}
+
+/// Whether the folder's files are known to make the plan that they are based on.
+fn is_unedited(config: &Config, client: &Client) -> Result<bool> {
+    let Some([text, customers]) = base_texts(config, client, &client.get(Route::new("plans"))?)? else {
+        return Ok(false);
+    };
+    let base = Config::parse(SourceFile { path: config.source().path.clone(), text })?;
+    Ok(base.plan_with(&SourceFile { path: config.customers_path(), text: customers })? == config.plan()?)
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use floodwall_api::routes::cluster::Status;
+use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::diff::{Difference, Differences, Setting, Verb};
 use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
 use floodwall_config::Config;
@@ -31,18 +32,30 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let config = Config::load(&args.cluster.dir)?;
-    let client = Client::new(&config)?.patient();
     if args.dry_run {
-        return dry_run(&args.cluster, &config, &client);
+        let config = Config::load(&args.cluster.dir)?;
+        return dry_run(&args.cluster, &config, &Client::new(&config)?.patient());
+    }
+    let (mut config, turn) = Config::load_to_change(&args.cluster.dir)?;
+    let client = Client::new(&config)?.patient();
+    config.check_hooks()?;
+    if config.has_bundles() {
+        config.check_keys(&client.get::<Plans>(Route::new("plans"))?.key_generations)?;
     }
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
     let reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
         .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
-    config.set_base(digest(&reloaded.digest)?)?;
-    config.refresh_bundles()?;
+    if let Err(error) = config.set_base(digest(&reloaded.digest)?).and_then(|()| config.refresh_bundles()) {
+        warn_of_stale_folder(error.into());
+    }
+    drop(turn);
     report(&args.cluster, &client, &reloaded)
+}
+
+/// A command whose change is committed does not fail.
+pub(crate) fn warn_of_stale_folder(error: anyhow::Error) {
+    eprintln!("warning: the change is made, but this folder could not be brought up to date: {error:#}");
 }
 
 pub(crate) fn digest(text: &str) -> Result<u64> {
@@ -58,7 +71,7 @@ fn files(config: &Config) -> Result<NewFiles> {
         config: Some(config.source().text.clone()),
         customers: Some(customers.text),
         alert_only: None,
-        based_on: Some(PlanName::base_of(config)?),
+        based_on: Some(PlanName::base_of(config)),
     })
 }
 
@@ -77,6 +90,9 @@ pub(crate) fn dry_run(cluster: &Cluster, config: &Config, client: &Client) -> Re
         Reloaded { stale: true, version, .. } => output::line(format!(
             "This folder is not based on plan {version}, which is in force, so a reload would be refused."
         )),
+        Reloaded { version, files_differ: true, differences, .. } if differences.total() == 0 => {
+            output::line(format!("Against plan {version}: only notes or settings outside the plan differ."))
+        }
         Reloaded { version, differences, .. } => {
             output::line(format!("Against plan {version}: {differences}."))
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Machine, Placement};
 use floodwall_model::Role;
 
@@ -56,7 +56,7 @@ fn parse_machine(text: &str) -> Result<Machine, std::convert::Infallible> {
 }
 
 pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
-    let before = Config::load(&dir)?;
+    let (before, _turn) = Config::load_to_change(&dir)?;
     let (role, together) = match what {
         Addition::Collector => (Role::Collector, 1),
         Addition::Enforcer => (Role::Enforcer, 1),
@@ -91,12 +91,13 @@ pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
 }
 
 pub(crate) fn retire(Retire { dir, nodes }: Retire) -> Result<()> {
-    let after = Config::load(&dir)?.retire(&nodes)?;
+    let (before, _turn) = Config::load_to_change(&dir)?;
+    let after = before.retire(&nodes)?;
     finish(&after, "Point their routers elsewhere, apply the change with `floodwall reload`, then stop them.")
 }
 
 pub(crate) fn replace(Replace { dir, old, new }: Replace) -> Result<()> {
-    let before = Config::load(&dir)?;
+    let (before, _turn) = Config::load_to_change(&dir)?;
     let after = before.replace_host(&old, &with_site(&before, &new))?;
     finish(
         &after,
@@ -112,7 +113,9 @@ fn with_site(config: &Config, machine: &Machine) -> Machine {
 
 fn finish(config: &Config, next_steps: &str) -> Result<()> {
     config.site_risks().iter().for_each(|risk| eprintln!("warning: {risk}"));
-    if let Some(bundles) = config.refresh_bundles()? {
+    if let Some(bundles) =
+        config.refresh_bundles().context("floodwall.toml is changed, but not the bundles")?
+    {
         output::line(format!("Copy the folders in {} to their hosts again.", bundles.display()))?;
     }
     output::line(next_steps)

@@ -71,7 +71,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
-            let routes = api.router(&tokens(config)?, &monitor).merge(floodwall_dashboard::router());
+            let routes = api.router(&tokens(config, node)?, &monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
@@ -79,7 +79,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
-            let tokens = tokens(config)?.with_own(&config.secrets().edge_token(node)?);
+            let tokens = tokens(config, node)?.with_own(&config.secrets().edge_token(node)?);
             serve_http(tokens.protect(edge.routes())).await?;
             // The runtime polls its sockets once more each time that it wakes a future which is not a task.
             match tokio::spawn(run).await? {}
@@ -87,15 +87,15 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     }
 }
 
-fn tokens(config: &Config) -> Result<http::Tokens> {
-    let (operator, read_only) = config.secrets().token_digests()?;
+fn tokens(config: &Config, node: &Node) -> Result<http::Tokens> {
+    let (operator, read_only) = config.secrets().token_digests(node.role)?;
     Ok(http::Tokens::from_digests(operator, read_only))
 }
 
 fn files(config: &Config) -> Result<Files> {
     let customers = config.customers_source()?;
     let texts = Some(PackedTexts::new(&config.source().text, &customers.text));
-    let base = config.base()?.map_or(Base::Version(1), Base::Digest);
+    let base = config.base().map_or(Base::Version(1), Base::Digest);
     Ok(Files { plan: config.plan_with(&customers)?, base, texts })
 }
 
@@ -106,7 +106,7 @@ async fn note_base(config: Config, controller: Handle, texts: Option<PackedTexts
         let now =
             [Config::load(config.dir()).ok()?.source().text.clone(), config.customers_source().ok()?.text];
         if texts?.unpack() == now
-            && let Err(error) = config.set_base(digest)
+            && let Err(error) = config.note_base(digest)
         {
             tracing::info!("later edits of this folder will need `floodwall reload`: {error}");
         }

@@ -95,7 +95,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 /// The proposals are made from the plan in force, so they replace only a file that holds nothing else.
 fn write(config: &Config, client: &Client, based_on: u64, customers: &str) -> Result<()> {
-    let version = plan::pull(config, client)?;
+    let (version, _turn) = plan::pull(config, client)?;
     ensure!(version == based_on, "plan {version} was committed meanwhile; run this again");
     let own = config.customers_source()?.text;
     if own != customers && own != plan::files(client, Some(version))?.customers {

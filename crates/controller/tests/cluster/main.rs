@@ -4,3 +4,4 @@ mod blocking;
 mod harness;
 mod plans;
 mod restoring;
+mod revisions;

@@ -10,11 +10,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::{CONTROLLERS, Cluster, EDGE, plan};
 
-fn deed(action: &str) -> Deed {
+pub(crate) fn deed(action: &str) -> Deed {
     Deed::new(&Actor { name: "operator".into(), digest: None }, action, "")
 }
 
-async fn force(controller: &Handle, plan: Plan) -> Result<Reloaded, Error> {
+pub(crate) async fn force(controller: &Handle, plan: Plan) -> Result<Reloaded, Error> {
     controller.reload(deed("reload"), Files { base: Base::Any, ..plan.into() }, Route::Forced).await
 }
 

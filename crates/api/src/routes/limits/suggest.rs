@@ -148,6 +148,7 @@ pub(in crate::routes) async fn suggest(
         }
         offload(move || {
             let (mut all, edits) = learner.conclude(&period, &saved, terms, most(query.limit));
+            all.based_on = now.version;
             all.customers = edit_rows(&now.with(None, None)?.customers, edits)?;
             Ok(all)
         })

@@ -4,7 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_config::{Cells, RowEdits, edit_rows, is_setting, rows_of};
-use floodwall_controller::{Actor, Base, Deed, Rejection, Route};
+use floodwall_controller::{Actor, Base, Deed, Route};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
@@ -44,7 +44,7 @@ pub(in crate::routes) async fn show(
             let rows = rows_of(&now.with(None, None)?.customers, &name)?;
             let rows =
                 rows.into_iter().map(|row| row.into_iter().map(|(name, it)| (name, it.into())).collect());
-            let customer = Customer { based_on: now.plan.version, rows: rows.collect() };
+            let customer = Customer { based_on: now.version, rows: rows.collect() };
             if customer.rows.is_empty() { Err(unknown(&name)) } else { Ok(customer) }
         })
         .await
@@ -94,7 +94,7 @@ pub(in crate::routes) async fn remove(
 
 async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Result<Reloaded, Error> {
     let now = InForce::read(&api).await?;
-    let is_based = api.controller.registry(|registry| registry.accepts(Base::Version(customer.based_on)));
+    let shared = api.clone();
     let prepare = move || {
         let mut texts = now.with(None, None)?;
         let (old, count) = (rows_of(&texts.customers, &name)?, customer.rows.len());
@@ -102,21 +102,17 @@ async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Resu
             return Err(unknown(&name));
         }
         texts.customers.text = edit_rows(&texts.customers, edits(&now, &name, old, customer.rows)?)?;
-        let files = texts.into_files(Base::Version(customer.based_on))?;
-        if files.plan.customers.rows().iter().filter(|row| row.customer == name).count() != count {
+        let draft = texts.into_draft(&shared, Base::Version(customer.based_on), Route::Checked)?;
+        if draft.plan().customers.rows().iter().filter(|row| row.customer == name).count() != count {
             return Err(Error::Refused(format!(
                 "the customer file would not read {name:?} back as it is given"
             )));
         }
-        let differences = Differences::between(&now.plan, &files.plan, most(None));
-        // A repeat of a change that has been made succeeds.
-        if differences.total() > 0 && !is_based {
-            return Err(floodwall_controller::Error::from(Rejection::Stale(now.plan.version)).into());
-        }
-        Ok((files, differences))
+        let differences = Differences::between(&now.plan, draft.plan(), most(None));
+        Ok((draft, differences))
     };
-    let (files, differences) = offload(prepare).await?;
-    commit(&api, deed, files, Route::Checked, differences).await
+    let (draft, differences) = offload(prepare).await?;
+    commit(&api, deed, draft, differences).await
 }
 
 /// Notes that a new row does not mention stay as they are.

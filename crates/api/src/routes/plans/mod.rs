@@ -5,6 +5,8 @@ pub mod diff;
 pub mod reload;
 pub(super) mod texts;
 
+use std::collections::BTreeMap;
+
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -19,7 +21,7 @@ use super::most;
 use crate::offload::offload;
 use crate::{Api, Error};
 
-/// How a folder names the plan that it is based on. It depends only on what the plan says.
+/// How a folder names the plan that it is based on. It depends only on what the files say.
 pub(super) fn digest_text(digest: u64) -> String {
     format!("{digest:016x}")
 }
@@ -37,6 +39,9 @@ pub struct Plans {
     /// The controllers that last started with edited files which were not used.
     #[schema(value_type = Vec<String>)]
     pub ignored_files: Vec<NodeName>,
+    /// For each node whose key has been replaced, the lowest generation that is not revoked.
+    #[schema(value_type = BTreeMap<String, u32>)]
+    pub key_generations: BTreeMap<NodeName, u32>,
     /// The latest first.
     pub plans: Vec<PlanRecord>,
 }
@@ -71,12 +76,15 @@ pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
         Some(Plans {
-            version: newest.version,
+            version: registry.version(),
             digest: digest_text(registry.digest()),
             from: newest.from,
             rows: newest.customers.rows().len(),
             policy: newest.policy.clone(),
             ignored_files: registry.ignored().cloned().collect(),
+            key_generations: (newest.members.iter().filter(|member| member.key_generation > 0))
+                .map(|member| (member.name.clone(), member.key_generation))
+                .collect(),
             plans: registry.revisions().rev().map(PlanRecord::from).collect(),
         })
     });
@@ -105,7 +113,7 @@ pub(super) async fn show(
     let work = async move {
         let now = InForce::read(&api).await?;
         let version = now.number(&version)?;
-        if version == now.plan.version && now.texts.is_none() {
+        if version == now.version && now.texts.is_none() {
             let customers =
                 offload(move || floodwall_config::write_customers(now.plan.customers.rows())).await;
             return Ok(PlanFiles { version, digest: digest_text(now.digest), config: None, customers });

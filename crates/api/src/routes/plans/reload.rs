@@ -4,8 +4,7 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::Config;
-use floodwall_controller::{Actor, Base, Deed, Files, Route};
-use floodwall_model::Plan;
+use floodwall_controller::{Actor, Base, Deed, Draft, Route};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -26,8 +25,8 @@ pub enum PlanName {
 
 impl PlanName {
     /// The plan that a folder's files were edited from.
-    pub fn base_of(config: &Config) -> Result<Self, floodwall_config::Error> {
-        Ok(config.base()?.map_or(Self::Version(1), |digest| Self::Digest(digest_text(digest))))
+    pub fn base_of(config: &Config) -> Self {
+        config.base().map_or(Self::Version(1), |digest| Self::Digest(digest_text(digest)))
     }
 
     fn base(&self) -> Result<Base, Error> {
@@ -56,7 +55,8 @@ pub struct NewFiles {
     pub customers: Option<String>,
     /// Sets `alert_only` in the configuration's `[policy]`.
     pub alert_only: Option<bool>,
-    /// The plan that the files were edited from. The answer is 409 if another is in force.
+    /// The plan that the files were edited from. The answer is 409 if another is in force. Files that name none
+    /// can replace only the first plan.
     pub based_on: Option<PlanName>,
 }
 
@@ -74,7 +74,7 @@ pub(in crate::routes) struct ReloadQuery {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Reloaded {
-    /// False if the cluster already had this plan, and in a dry run.
+    /// False if the cluster already had these files, and in a dry run.
     pub changed: bool,
     /// The newest plan.
     pub version: u64,
@@ -83,6 +83,8 @@ pub struct Reloaded {
     pub from: i64,
     /// In a dry run: the files are not based on the plan in force, so a reload would be refused.
     pub stale: bool,
+    /// They were not the files in force. `diff` shows only how their plans differ, and so no notes, hooks or edges.
+    pub files_differ: bool,
     /// How the files differ from the plan that was in force.
     #[serde(rename = "diff")]
     pub differences: Differences,
@@ -103,31 +105,44 @@ pub(in crate::routes) async fn reload(
 
 async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<Reloaded, Error> {
     let (now, shared, is_own) = (InForce::read(&api).await?, api.clone(), body.is_empty());
-    let (now, mut files, mut route, differences) = offload(move || {
+    let (now, mut draft, own, differences) = offload(move || {
         let (texts, based_on) = if is_own { own_files(&shared.config)? } else { posted_files(&now, body)? };
-        let mut files = texts.into_files(based_on.as_ref().map_or(Ok(Base::Version(1)), PlanName::base)?)?;
-        let differences = Differences::between(&now.plan, &files.plan, most(query.limit));
-        if based_on.is_none() && undoes_nothing(&shared, &now, &files.plan, &differences) {
-            files.base = Base::Digest(now.digest);
-        }
-        Ok::<_, Error>((now, files, based_on.map_or(Route::Unchecked, |_| Route::Checked), differences))
+        let own = is_own.then(|| texts.config.clone());
+        let draft = match based_on {
+            Some(name) => texts.into_draft(&shared, name.base()?, Route::Checked)?,
+            None => texts.into_draft(&shared, Base::Version(1), Route::Unchecked)?,
+        };
+        let differences = Differences::between(&now.plan, draft.plan(), most(query.limit));
+        Ok::<_, Error>((now, draft, own, differences))
     })
     .await?;
 
-    let stale = differences.total() > 0 && !api.controller.registry(|registry| registry.accepts(files.base));
+    let (files_differ, is_based) = api.controller.registry(|it| (!it.has(&draft), it.accepts(draft.base)));
+    let stale = files_differ && !is_based;
     if query.dry_run {
-        api.controller.check_plan(&files.plan)?;
-        let (version, from, digest) = (now.plan.version, now.plan.from, digest_text(now.digest));
-        return Ok(Reloaded { changed: false, version, digest, from, stale, differences });
+        api.controller.check_plan(draft.plan())?;
+        let (version, from, digest) = (now.version, now.plan.from, digest_text(now.digest));
+        return Ok(Reloaded { changed: false, version, digest, from, stale, files_differ, differences });
     }
-    if query.force && !api.controller.registry(|registry| registry.accepts(files.base)) {
-        (files.base, route) = (Base::Any, Route::Forced);
+    if query.force && !is_based {
+        // It overrides what was in force when it was asked for, and nothing that is committed before its turn comes.
+        (draft.base, draft.route) = (Base::Version(now.version), Route::Forced);
+    } else if stale && draft.route == Route::Unchecked {
+        return Err(Error::Conflict(format!(
+            "these files name no plan, and could undo what was changed since they were read; send `based_on`, the \
+             version that they were edited from (plan {} is in force), or `?force=true`",
+            now.version
+        )));
     }
-    let action = if route == Route::Forced { "forced-reload" } else { "reload" };
-    let reloaded = commit(&api, Deed::new(&actor, action, &differences), files, route, differences).await?;
-    if is_own && let Ok(digest) = u64::from_str_radix(&reloaded.digest, 16) {
-        // If the folder is read-only, its next reload is refused as stale, which loses nothing.
-        drop(offload(move || api.config.set_base(digest)).await);
+    let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
+    let subject = match differences.total() {
+        0 => "only notes or settings outside the plan".into(),
+        _ => differences.to_string(),
+    };
+    let reloaded = commit(&api, Deed::new(&actor, action, subject), draft, differences).await?;
+    if let (Some(own), Ok(digest)) = (own, u64::from_str_radix(&reloaded.digest, 16)) {
+        // If this fails, the folder's next reload is refused as stale, which loses nothing.
+        drop(offload(move || own.note_base(digest)).await);
     }
     Ok(reloaded)
 }
@@ -135,18 +150,19 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
 pub(super) async fn commit(
     api: &Api,
     deed: Deed,
-    files: Files,
-    route: Route,
+    draft: Draft,
     differences: Differences,
 ) -> Result<Reloaded, Error> {
     let floodwall_controller::Reloaded { changed, version, digest, from } =
-        api.controller.reload(deed, files, route).await?;
-    Ok(Reloaded { changed, version, digest: digest_text(digest), from, stale: false, differences })
+        api.controller.commit(deed, draft).await?;
+    let digest = digest_text(digest);
+    Ok(Reloaded { changed, version, digest, from, stale: false, files_differ: changed, differences })
 }
 
 fn own_files(own: &Config) -> Result<(Texts, Option<PlanName>), Error> {
     let config = Config::load(own.dir())?;
-    let base = PlanName::base_of(&config)?;
+    config.check_hooks()?;
+    let base = PlanName::base_of(&config);
     Ok((Texts { customers: config.customers_source()?, config }, Some(base)))
 }
 
@@ -158,16 +174,5 @@ fn posted_files(now: &InForce, body: Bytes) -> Result<(Texts, Option<PlanName>),
     if let Some(alert_only) = alert_only {
         texts.config = texts.config.with_alert_only(alert_only)?;
     }
-    Ok((texts, based_on.or(carries_no_file.then_some(PlanName::Version(now.plan.version)))))
-}
-
-/// Whether files that name no base can be taken. A script that is the only one to change the cluster need not
-/// track versions. Nor need files that are the plan in force and more rows, unless they are an earlier plan.
-fn undoes_nothing(api: &Api, now: &InForce, plan: &Plan, differences: &Differences) -> bool {
-    let is_earlier = || {
-        let digest = floodwall_controller::digest(plan);
-        api.controller.registry(|registry| registry.revisions().any(|past| past.digest == digest))
-    };
-    let new_rows = plan.customers.rows().len().saturating_sub(now.plan.customers.rows().len());
-    now.route == Some(Route::Unchecked) || differences.total() == new_rows && !is_earlier()
+    Ok((texts, based_on.or(carries_no_file.then_some(PlanName::Version(now.version)))))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_config::{CONFIG_FILE, Config, SourceFile};
-use floodwall_controller::{Base, Files, PackedTexts, Route};
+use floodwall_controller::{Base, Draft, Files, PackedTexts, Registry, Route};
 use floodwall_model::Plan;
 
 use crate::{Api, Error, advice};
@@ -15,8 +15,9 @@ const MOST_MEGABYTES: usize = 120;
 /// The newest plan.
 pub(in crate::routes) struct InForce {
     pub(in crate::routes) plan: Arc<Plan>,
+    /// That of the files, which is higher than the plan's if only their notes or settings have changed since.
+    pub(in crate::routes) version: u64,
     pub(in crate::routes) digest: u64,
-    pub(in crate::routes) route: Option<Route>,
     pub(in crate::routes) texts: Option<PackedTexts>,
 }
 
@@ -28,7 +29,7 @@ impl InForce {
             Some(Self {
                 plan: registry.newest()?.clone(),
                 digest: registry.digest(),
-                route: registry.files_revision().map(|revision| revision.route),
+                version: registry.version(),
                 texts: registry.revision().and_then(|revision| revision.texts.clone()),
             })
         });
@@ -39,7 +40,7 @@ impl InForce {
     pub(super) fn number(&self, text: &str) -> Result<u64, Error> {
         match text.parse() {
             Ok(version) => Ok(version),
-            Err(_) if text == "current" => Ok(self.plan.version),
+            Err(_) if text == "current" => Ok(self.version),
             Err(_) => Err(Error::Invalid(format!("{text:?} is neither a plan's number nor `current`"))),
         }
     }
@@ -53,7 +54,8 @@ impl InForce {
         if let (Some(_), Some(_)) = (&config, &customers) {
             return Texts::parse([config, customers].map(Option::unwrap_or_default));
         }
-        let unseen = "the cluster has not kept the files of its plan; run `floodwall reload` once";
+        let unseen =
+            "the cluster has not kept the files of its plan; reload those files once, or others with --force";
         let [old_config, old_customers] = self.texts.as_ref().ok_or(Error::Refused(unseen.into()))?.unpack();
         Texts::parse([config.unwrap_or(old_config), customers.unwrap_or(old_customers)])
     }
@@ -96,13 +98,12 @@ impl Texts {
     }
 
     /// Checks the files as `floodwall check` does, and packs them.
-    pub(super) fn into_files(self, base: Base) -> Result<Files, Error> {
+    pub(super) fn into_draft(self, api: &Api, base: Base, route: Route) -> Result<Draft, Error> {
         let plan = self.plan()?;
         advice::objection(&self.config, &plan).map_or(Ok(()), |why| Err(Error::Refused(why)))?;
-        Ok(Files {
-            plan,
-            base,
-            texts: Some(PackedTexts::new(&self.config.source().text, &self.customers.text)),
-        })
+        let texts = Some(PackedTexts::new(&self.config.source().text, &self.customers.text));
+        drop(self);
+        Ok(Draft::new(Files { plan, base, texts }, route)
+            .named_as_in(&api.controller.registry(Registry::clone)))
     }
 }

@@ -1,7 +1,4 @@
-//! What version 0.3.0 left in the log and in snapshots.
-//!
-//! Its entries are applied exactly as it applied them. One controller may replay an entry that another has only
-//! in a snapshot, and both must come to the same state.
+//! The entries and snapshots of version 0.3.0.
 
 use std::collections::BTreeMap;
 
@@ -32,13 +29,13 @@ pub(crate) struct Tail {
 
 impl Tail {
     pub(crate) fn into_registry(self, plans: Option<Plans>) -> Registry {
-        Registry { plans, digest: self.source.digest, edits: self.edits, ..Registry::default() }
+        Registry { plans, meaning: self.source.digest, edits: self.edits, ..Registry::default() }
     }
 }
 
 impl PlanSource {
     pub(crate) fn reload(&mut self, registry: &mut Registry, draft: Draft, at_start: bool, at: Time) {
-        if registry.adopt(draft.plan, draft.source.digest, at_start, at).is_ok() {
+        if super::v040::adopt_plan(registry, draft.plan, draft.source.digest, at_start, at).is_ok() {
             *self = draft.source;
         }
     }

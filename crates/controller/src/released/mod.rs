@@ -1,0 +1,7 @@
+//! What released versions left in the log and in snapshots.
+//!
+//! Their entries are applied exactly as they applied them. One controller may replay an entry that another has only
+//! in a snapshot, and both must come to the same state.
+
+pub(crate) mod v030;
+pub(crate) mod v040;

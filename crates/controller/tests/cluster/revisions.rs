@@ -1,0 +1,126 @@
+//! Every change to the files is a revision, dated by true time, whether or not it changes the plan.
+
+use std::time::Duration;
+
+use floodwall_controller::{Base, Error, Files, Handle, PackedTexts, Rejection, Reloaded, Route};
+use floodwall_model::{ClassSet, Plan};
+use floodwall_rules::{Block, Command};
+use tokio::time::sleep;
+
+use crate::harness::{CONTROLLERS, Cluster, EDGE, host, plan};
+use crate::plans::{deed, force};
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn noted(note: &str, base: Base) -> Files {
+    Files { plan: plan("acme"), base, texts: Some(PackedTexts::new("", note)) }
+}
+
+async fn note(controller: &Handle, note: &str, based_on: u64) -> Result<Reloaded, Error> {
+    controller.reload(deed("reload"), noted(note, Base::Version(based_on)), Route::Checked).await
+}
+
+fn note_in_force(controller: &Handle) -> String {
+    let [_, note] = controller.registry(|it| it.revision().unwrap().texts.as_ref().unwrap().unpack());
+    note
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_has_its_own_number_and_audit_line_and_no_older_files_undo_it() {
+    let cluster = Cluster::running(1).await;
+    let controller = &cluster.controllers["c0"];
+    let first = controller.registry(|registry| registry.digest());
+    let noted_first = note(controller, "call first", 1).await.unwrap();
+    assert_eq!((noted_first.version, noted_first.changed), (2, true));
+    assert_eq!(controller.access(|access| access.log().next().unwrap().subject.clone()), "plan 2");
+    assert!(!note(controller, "call first", 1).await.unwrap().changed, "a retry succeeds");
+
+    assert_eq!(note(controller, "mail first", 1).await, Err(Rejection::Stale(2).into()));
+    let older = Files { base: Base::Digest(first), ..plan("bolt").into() };
+    assert_eq!(
+        controller.reload(deed("reload"), older, Route::Checked).await,
+        Err(Rejection::Stale(2).into())
+    );
+    assert_eq!(note_in_force(controller), "call first");
+}
+
+#[tokio::test(start_paused = true)]
+async fn notes_make_no_plan_for_the_nodes_and_use_up_no_room() {
+    let cluster = Cluster::running(1).await;
+    let controller = &cluster.controllers["c0"];
+    for version in 1..400 {
+        note(controller, &version.to_string(), version).await.unwrap();
+    }
+    assert_eq!(controller.plans().unwrap().iter().count(), 1);
+    assert_eq!(force(controller, plan("bolt")).await.unwrap().version, 401);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(controller.roster().get(EDGE).unwrap().plan, Some(401));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_counts_after_a_restart_only_if_it_is_based_on_the_files_in_force() {
+    let mut cluster = Cluster::running(1).await;
+    let second = note(&cluster.controllers["c0"], "second", 1).await.unwrap().digest;
+    for (text, in_force) in [("third", "third"), ("beside the third", "third")] {
+        cluster.files.values_mut().for_each(|files| *files = noted(text, Base::Digest(second)));
+        cluster.restart_controllers().await;
+        assert_eq!(note_in_force(&cluster.controllers["c1"]), in_force);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_has_just_started_does_not_date_a_plan_by_its_own_clock() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.world.step_clock("c1", HOUR_MS);
+    sleep(Duration::from_secs(10)).await;
+    CONTROLLERS.into_iter().for_each(|name| cluster.kill(name));
+    cluster.start("c0").await;
+    cluster.start("c1").await;
+    sleep(Duration::from_secs(8)).await;
+    for attempt in 0..10 {
+        cluster.start("c1").await;
+        let reloaded = loop {
+            match force(&cluster.controllers["c1"], plan(&attempt.to_string())).await {
+                Ok(reloaded) => break reloaded,
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        };
+        assert!(reloaded.from - cluster.world.now().epoch() < 10, "attempt {attempt}");
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_wrong_clocks_dated_holds_up_no_later_one() {
+    let cluster = Cluster::running(1).await;
+    for (step_ms, customer) in [(HOUR_MS, "bolt"), (-HOUR_MS, "cirrus")] {
+        CONTROLLERS.into_iter().for_each(|name| cluster.world.step_clock(name, step_ms));
+        sleep(Duration::from_secs(20)).await;
+        let controller = &cluster.controllers["c0"];
+        let reloaded = force(controller, plan(customer)).await.unwrap();
+        assert!(reloaded.from - controller.now().epoch() < 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_budget_cannot_fall_below_the_operators_rules() {
+    let mut cluster = Cluster::running(1).await;
+    let with_budget = |budget| {
+        let mut plan: Plan = plan("acme");
+        plan.policy.budget = budget;
+        plan
+    };
+    let controller = cluster.controllers["c0"].clone();
+    for last in 1..=3 {
+        let (by, comment) = Default::default();
+        let block = Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment };
+        controller.command(Command::Block(block)).await.unwrap();
+    }
+    assert_eq!(force(&controller, with_budget(2)).await, Err(Rejection::BudgetTooLow(3).into()));
+    drop(controller);
+    cluster.files.values_mut().for_each(|files| *files = with_budget(2).into());
+    cluster.restart_controllers().await;
+    let controller = &cluster.controllers["c0"];
+    assert_eq!(controller.registry(|registry| (registry.version(), registry.ignored().count())), (1, 3));
+    force(controller, with_budget(3)).await.unwrap();
+}

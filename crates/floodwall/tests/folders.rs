@@ -1,0 +1,261 @@
+//! No folder, bundle or request undoes an acknowledged change or brings a revoked secret back, against real processes.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::process::{Command, Output};
+
+use floodwall_testkit::{Cluster, Spec, eventually};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_floodwall");
+const OTHER_HOST: &str = "127.0.0.2";
+
+fn read(folder: &Path, name: &str) -> String {
+    fs::read_to_string(folder.join(name)).unwrap()
+}
+
+fn append(folder: &Path, name: &str, text: &str) {
+    fs::write(folder.join(name), read(folder, name) + text).unwrap();
+}
+
+/// Overwrites files and deletes none, as the manual's `rsync -a` does.
+fn copy_over(from: &Path, to: &Path) {
+    for entry in fs::read_dir(from).unwrap().flatten().filter(|entry| entry.file_name() != "data") {
+        assert!(Command::new("cp").arg("-a").arg(entry.path()).arg(to).status().unwrap().success());
+    }
+}
+
+fn copy_of(folder: &Path) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    copy_over(folder, copy.path());
+    copy
+}
+
+fn run_in(folder: &Path, words: &[&str]) -> Output {
+    Command::new(BINARY).arg(words[0]).arg(folder).args(&words[1..]).output().unwrap()
+}
+
+#[track_caller]
+fn succeed_in(folder: &Path, words: &[&str]) {
+    let output = run_in(folder, words);
+    assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[track_caller]
+fn fail_in(folder: &Path, words: &[&str], why: &str) {
+    let output = run_in(folder, words);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(why), "{words:?}: {said}");
+}
+
+fn ask(cluster: &Cluster, method: &str, path: &str, body: Value) -> (u16, Value) {
+    let answer = || cluster.request(method, "controller-1", &format!("/api/v1/{path}"), &body);
+    eventually("an answer", || Some(answer()).filter(|it| it.0 != 503))
+}
+
+fn in_force(cluster: &Cluster, part: &str) -> String {
+    ask(cluster, "GET", "plans/current", Value::Null).1[part].as_str().unwrap().into()
+}
+
+fn add_customer(cluster: &Cluster, name: &str, prefix: &str) {
+    let based_on = &ask(cluster, "GET", "plans", Value::Null).1["version"];
+    let body = json!({ "based_on": based_on, "rows": [{ "prefix": prefix }] });
+    assert_eq!(ask(cluster, "PUT", &format!("customers/{name}"), body).0, 200);
+}
+
+/// A folder that has bundles, since one enforcer is on another address.
+fn on_two_hosts() -> Cluster {
+    let cluster = Cluster::init(BINARY, Spec::default());
+    cluster.succeed(&["add", "enforcer", "--on", OTHER_HOST]);
+    cluster
+}
+
+fn key_generation(folder: &Path) -> u32 {
+    let text = read(folder, "floodwall.toml");
+    text.lines().find_map(|line| line.strip_prefix("key_generation = ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_change_that_leaves_the_plan_alone_reaches_every_folder_and_no_older_one_undoes_it() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let second = copy_of(cluster.dir());
+    append(cluster.dir(), "floodwall.toml", "edge.kind = 'simulated'\nedge.hides_drops = true\n");
+    cluster.succeed(&["reload"]);
+    assert!(cluster.succeed(&["audit", "--action=reload"]).contains("plan 2"));
+
+    append(second.path(), "customers.csv", "# checked in January\n");
+    fail_in(second.path(), &["reload"], "not based on plan 2");
+    succeed_in(second.path(), &["plan", "pull"]);
+    succeed_in(second.path(), &["reload"]);
+    assert!(in_force(&cluster, "config").contains("hides_drops = true"));
+    cluster.succeed(&["plan", "pull"]);
+    assert!(read(cluster.dir(), "customers.csv").contains("January"));
+}
+
+#[test]
+fn a_folder_that_lacks_a_new_hook_neither_gets_it_by_a_pull_nor_removes_it() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let second = copy_of(cluster.dir());
+    append(cluster.dir(), "floodwall.toml", "\n[[hook]]\nname = 'noc'\ncommand = ['/bin/true']\n");
+    cluster.succeed(&["reload"]);
+    succeed_in(second.path(), &["plan", "pull"]);
+    assert!(!read(second.path(), "floodwall.toml").contains("'noc'"));
+    fail_in(second.path(), &["reload"], "hooks-in-force.toml");
+    append(second.path(), "floodwall.toml", &read(second.path(), "hooks-in-force.toml"));
+    succeed_in(second.path(), &["reload"]);
+    assert!(in_force(&cluster, "config").contains("'noc'"));
+}
+
+#[test]
+fn files_that_name_no_base_replace_only_the_first_plan() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let first = in_force(&cluster, "customers");
+    let post = |path, row: &str| ask(&cluster, "POST", path, json!({ "customers": first.clone() + row }));
+    assert_eq!(post("reload", "cirrus,203.0.113.0/24\n").0, 200);
+    let (code, refusal) = post("reload", "dune,192.0.2.0/24\n");
+    assert!(code == 409 && refusal["error"].as_str().unwrap().contains("`based_on`"), "{refusal}");
+    assert_eq!(post("reload?force=true", "dune,192.0.2.0/24\n").0, 200);
+}
+
+#[test]
+fn a_stale_folder_goes_live_only_if_it_has_no_edits() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let edited = copy_of(cluster.dir());
+    append(edited.path(), "customers.csv", "dune,192.0.2.0/24\n");
+    add_customer(&cluster, "cirrus", "203.0.113.0/24");
+    fail_in(edited.path(), &["plan", "go-live"], "edits that are not in force");
+    cluster.succeed(&["plan", "go-live"]);
+}
+
+#[test]
+fn a_pull_waits_for_the_command_that_has_the_folder() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    add_customer(&cluster, "cirrus", "203.0.113.0/24");
+    let turn = fs::File::open(cluster.dir()).unwrap();
+    turn.lock().unwrap();
+    let mut pull = Command::new(BINARY).arg("plan").arg(cluster.dir()).arg("pull").spawn().unwrap();
+    eventually("the pull to wait", || {
+        assert!(pull.try_wait().unwrap().is_none(), "it did not wait");
+        let locks = fs::read_to_string("/proc/locks").unwrap();
+        locks
+            .lines()
+            .any(|line| line.contains("->") && line.contains(&format!(" {} ", pull.id())))
+            .then_some(())
+    });
+    assert!(!read(cluster.dir(), "customers.csv").contains("cirrus"));
+    drop(turn);
+    assert!(pull.wait().unwrap().success() && read(cluster.dir(), "customers.csv").contains("cirrus"));
+}
+
+#[test]
+fn a_stale_bundle_does_not_borrow_the_base_of_the_one_that_it_overwrites() {
+    let stale = on_two_hosts();
+    let newer = copy_of(stale.dir());
+    fs::write(newer.path().join("based-on"), "00000000000000aa\n").unwrap();
+    succeed_in(newer.path(), &["token", "--renew"]);
+    let host = copy_of(&newer.path().join("hosts/127.0.0.1"));
+    assert!(read(host.path(), "based-on").starts_with("00000000000000aa"));
+    copy_over(&stale.dir().join("hosts/127.0.0.1"), host.path());
+    assert!(!read(host.path(), "based-on").starts_with("00000000000000aa"));
+}
+
+#[test]
+fn edits_count_at_each_restart_of_controllers_that_cannot_write_their_base() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    // Even root cannot write the file's draft now.
+    fs::create_dir(cluster.dir().join("based-on.new")).unwrap();
+    cluster.start_all();
+    for row in ["cirrus,203.0.113.0/24\n", "dune,192.0.2.0/24\n"] {
+        append(cluster.dir(), "customers.csv", row);
+        cluster.with_role("controller").iter().for_each(|node| cluster.kill(&node.name));
+        cluster.start_all();
+        eventually("the edit", || in_force(&cluster, "customers").contains(row).then_some(()));
+        eventually("the base", || (!cluster.succeed(&["plan"]).contains("not based")).then_some(()));
+    }
+}
+
+#[test]
+fn a_rewritten_file_keeps_its_link_and_its_mode_under_any_umask() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let (link, real) = (cluster.dir().join("customers.csv"), cluster.dir().join("real.csv"));
+    fs::rename(&link, &real).and_then(|()| symlink(&real, &link)).unwrap();
+    fs::set_permissions(&real, fs::Permissions::from_mode(0o644)).unwrap();
+    add_customer(&cluster, "cirrus", "203.0.113.0/24");
+    let pull = ["-c", r#"umask 077 && exec "$0" plan "$1" pull"#, BINARY];
+    assert!(Command::new("sh").args(pull).arg(cluster.dir()).status().unwrap().success());
+    assert_eq!(fs::metadata(&link).unwrap().permissions().mode() & 0o777, 0o644);
+    assert!(link.is_symlink() && read(cluster.dir(), "real.csv").contains("cirrus"));
+}
+
+#[test]
+fn a_controller_takes_renewed_tokens_whatever_an_enforcer_has_left_on_its_host() {
+    let mut cluster = on_two_hosts();
+    let left = read(cluster.dir(), "hosts/127.0.0.2/secrets/token-digests");
+    let renewed = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    fs::write(cluster.dir().join("secrets/token-digests"), left).unwrap();
+    cluster.start_all();
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401);
+    cluster.token = renewed;
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 200);
+}
+
+#[test]
+fn a_new_key_revokes_those_that_the_file_has_forgotten() {
+    let cluster = on_two_hosts();
+    let older = read(cluster.dir(), "floodwall.toml");
+    let generations = [(); 3].map(|()| {
+        fs::write(cluster.dir().join("floodwall.toml"), &older).unwrap();
+        cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+        key_generation(cluster.dir())
+    });
+    assert!(generations.is_sorted_by(|a, b| a < b), "{generations:?}");
+}
+
+#[test]
+fn a_new_key_in_a_restored_folder_revokes_those_made_since_the_backup() {
+    let cluster = on_two_hosts();
+    let backup = copy_of(cluster.dir());
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    succeed_in(backup.path(), &["replace", OTHER_HOST, OTHER_HOST]);
+    assert!(key_generation(backup.path()) > key_generation(cluster.dir()));
+}
+
+#[test]
+fn a_folder_with_revoked_keys_ships_none() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    let second = copy_of(cluster.dir());
+    let older = read(second.path(), "floodwall.toml");
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+    succeed_in(second.path(), &["plan", "pull"]);
+    for words in [&["check"][..], &["reload"], &["token", "--renew"]] {
+        fail_in(second.path(), words, "key for enforcer-1 has been revoked");
+    }
+    fs::write(second.path().join("floodwall.toml"), older).unwrap();
+    fail_in(second.path(), &["reload"], "key for enforcer-1 has been revoked");
+    copy_over(&cluster.dir().join("secrets"), &second.path().join("secrets"));
+    succeed_in(second.path(), &["check"]);
+}
+
+#[test]
+fn a_controller_that_is_alone_cannot_tell_whether_a_named_token_is_valid() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    cluster.token = cluster.succeed(&["token", "add", "ana", "--role", "viewer"]).trim().into();
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 200);
+    ["controller-0", "controller-2"].into_iter().for_each(|name| cluster.kill(name));
+    assert_eq!(cluster.get("controller-1", "/api/v1/whoami").0, 503, "it may have been revoked since");
+    cluster.token = "fw_made-since".into();
+    assert_eq!(cluster.get("controller-1", "/api/v1/whoami").0, 503);
+}
+
+#[test]
+fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    assert_eq!(ask(&cluster, "GET", "attacks/r-7", Value::Null).0, 404);
+    ["controller-0", "controller-2"].into_iter().for_each(|name| cluster.kill(name));
+    assert_eq!(cluster.get("controller-1", "/api/v1/attacks/r-7").0, 503);
+}
