@@ -280,7 +280,7 @@ impl Driver {
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }
-                self.backlog.push(Work::Report(peer.name, report));
+                self.backlog.push(Work::Report(peer.name, *report));
             }
             Event::Message(peer, Message::FiltersSent(filters))
                 if self.followed.as_ref() == Some(&peer.name) =>
@@ -289,7 +289,7 @@ impl Driver {
                 self.decide(|decider, context| decider.handle_sent_by_leader(filters, context.instant));
             }
             Event::Message(_, Message::PassedEdge(enforcer, report)) => {
-                self.backlog.push(Work::Report(enforcer, report))
+                self.backlog.push(Work::Report(enforcer, *report))
             }
             Event::Up(_) | Event::Message(..) => {}
         }
@@ -310,8 +310,12 @@ impl Driver {
                 Work::Report(enforcer, report) => {
                     let dismissals = decider.handle_edge(&enforcer, &report, context);
                     let speaks = self.leadership.is_some() || self.stands_in_for(&report);
-                    if speaks && !dismissals.is_empty() && self.handle.0.consensus.is_current() {
-                        self.downlink.env.net.send(&enforcer, &Message::Dismissals(dismissals));
+                    let (net, is_current) = (&self.downlink.env.net, || self.handle.0.consensus.is_current());
+                    if speaks && !dismissals.is_empty() && is_current() {
+                        net.send(&enforcer, &Message::Dismissals(dismissals));
+                    }
+                    if speaks && report.wants_advice && !context.is_tentative && is_current() {
+                        net.send(&enforcer, &Message::Advice(floodwall_rules::advice(context.ledger)));
                     }
                 }
             });

@@ -66,7 +66,8 @@ impl Metrics {
         self.rule_budget.set(plan.policy.budget.into());
         self.alerts.set(ledger.alerts().len() as i64);
         self.paused.set(ledger.is_paused().into());
-        let Some(timed) = self.timed_version.replace(ledger.installed_version()) else { return };
+        let installed = self.timed_version.unwrap_or(0).max(ledger.installed_version());
+        let Some(timed) = self.timed_version.replace(installed) else { return };
         for rule in ledger.rules().filter(|rule| rule.first_version > timed && rule.evidence.is_some()) {
             if let Some(installed_at) = rule.installed_at {
                 self.install_seconds.observe(installed_at.ms_since(rule.detected_at) as f64 / 1000.0);

@@ -8,7 +8,7 @@ use floodwall_config::edge::Settings;
 use floodwall_model::{Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::rules::RuleUpdate;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
@@ -151,6 +151,7 @@ impl Driver {
             Input::Message(_, Message::Dismissals(dismissals)) => {
                 dismissals.into_iter().for_each(|dismissal| self.wanted.handle_dismissal(dismissal));
             }
+            Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
@@ -194,14 +195,14 @@ impl Driver {
         let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
         let trouble = installed.failure.clone().or(refusal).or(shortfall).or(installed.leftovers.clone());
 
-        metrics.filters.set(installed.entries.len() as i64);
+        let filters = installed.entries.values().filter(|entry| entry.carried.is_some()).count();
+        metrics.filters.set(filters as i64);
         metrics.provisional.set(self.wanted.provisional_count() as i64);
         metrics.refused.set(refused.len() as i64);
         metrics.failing.set(installed.failure.is_some().into());
-        let has_caught_up = self.wanted.authority() > Authority::Saved
-            && (installed.version().is_some() || installed.shortfall.is_some());
+        let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version().is_some();
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());
-        env.monitor.set_detail(&json!({ "filters": installed.entries.len(), "trouble": trouble }));
+        env.monitor.set_detail(&json!({ "filters": filters, "trouble": trouble }));
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
         let has_overdue_filters = self.wanted.has_overdue_filters(instant);
@@ -209,9 +210,13 @@ impl Driver {
             |target| installed.entries.get(&target).is_some_and(|it| it.meter.total != Volume::ZERO);
         // Controllers judge orphans by the drops that come with them.
         let orphans = if is_new_second { self.wanted.orphans(has_dropped) } else { Vec::new() };
-        let report =
+        let mut report =
             EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..installed.report(now, instant) };
-        env.net.broadcast_role(Role::Controller, &Message::Edge(report));
+        if let Lacks::Only(targets) = &mut report.lacks {
+            targets.extend(refused.keys());
+        }
+        report.wants_advice = self.wanted.authority() == Authority::Heard || report.room_for.is_some();
+        env.net.broadcast_role(Role::Controller, &Message::Edge(Box::new(report)));
         self.uplink.set_rules_floor(self.wanted.floor());
         self.uplink.report_health();
     }

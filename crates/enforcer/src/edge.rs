@@ -19,9 +19,9 @@ use floodwall_model::{Filter, Mitigation, Volume};
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
-use self::room::Fitted;
+use self::room::Room;
 use crate::Handle;
-use crate::installed::Shortfall;
+use crate::installed::{Handover, Shortfall};
 use crate::wanted::{Authority, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
@@ -58,13 +58,33 @@ trait Edge {
         0
     }
 
-    /// Why a filter has no effect, although it is applied.
+    /// Why a filter lacks some or all of its effect, although it is applied.
     fn obstacle(&self, _filter: &Filter) -> Option<String> {
         None
     }
 
-    /// Installs what is lacking or different. Removes what else is ours only if `prune` is set.
-    async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError>;
+    /// The part of an applied filter that is in effect.
+    fn carried(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+        Some(filter.clone())
+    }
+
+    /// Fails if the edge took the filters, and can give effect to none.
+    fn check(&self) -> Result<(), EdgeError> {
+        Ok(())
+    }
+
+    /// Installs what is lacking or different.
+    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError>;
+}
+
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    /// Sources that every filter spares.
+    trusted: &'a [IpNet],
+    /// The most routes that the edge may hold at any moment.
+    budget: usize,
+    /// Whatever else is ours is removed.
+    prune: bool,
 }
 
 /// A back end's ties to the rest of the enforcer.
@@ -76,6 +96,10 @@ pub(crate) struct Keeper {
     done: watch::Sender<()>,
     /// What all orders so far add up to, on this kind of edge.
     filters: Filters,
+    /// The filters that this kind of edge can do nothing for.
+    beyond: Filters,
+    /// The targets that may take the last tenth of the budget.
+    large: BTreeSet<IpNet>,
     /// The targets on which the edge may not have followed yet.
     changed: BTreeSet<IpNet>,
     /// The last order, less its changes.
@@ -112,7 +136,8 @@ impl Keeper {
         done: watch::Sender<()>,
     ) -> Self {
         let changed = handle.installed().entries.keys().copied().collect();
-        Self { orders, handle, done, filters: Filters::new(), changed, order: None }
+        let (filters, beyond, large) = Default::default();
+        Self { orders, handle, done, filters, beyond, large, changed, order: None }
     }
 
     pub(crate) async fn run(self) -> Infallible {
@@ -126,12 +151,12 @@ impl Keeper {
 
     async fn simulate(mut self) {
         while let Some(order) = self.orders.recv().await {
-            let (version, authority) = (order.version, order.authority);
+            let version = order.version;
             self.handle_order(order);
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
             let mut installed = self.handle.installed();
             installed.handle_installed(&self.filters, changed, version, now);
-            installed.has_taken_over = authority == Authority::Current;
+            installed.handover = self.handover([]);
             self.done.send_replace(());
         }
     }
@@ -147,10 +172,19 @@ impl Keeper {
             }
             self.take_orders();
             let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
-            let failure = result.unwrap_or(Err(EdgeError::Timeout)).err().map(|error| error.to_string());
+            let error = result.unwrap_or(Err(EdgeError::Timeout)).err();
+            let failure = error.as_ref().map(EdgeError::to_string);
             is_known = failure.is_none();
 
             let mut installed = self.handle.installed();
+            // A GoBGP that has stopped took its sessions with it.
+            if matches!(&error, Some(EdgeError::Gobgp(status)) if status.code() == tonic::Code::Unavailable) {
+                installed.handle_carried(|_| None, self.handle.clock.now());
+            }
+            installed.handover = match (&error, &installed.shortfall) {
+                (Some(_), _) => self.handover(self.filters.keys().chain(self.beyond.keys())),
+                (None, shortfall) => self.handover(shortfall.iter().flat_map(|it| &it.targets)),
+            };
             match &failure {
                 Some(error) if installed.failure != failure => tracing::error!(%error, "the edge is failing"),
                 None if installed.failure.is_some() => tracing::info!("the edge works again"),
@@ -171,39 +205,54 @@ impl Keeper {
         else {
             return Ok(());
         };
-        let routes = |filter: &Filter| edge.routes(filter, &order.trusted);
         let held = self.handle.installed().filters();
-        let Fitted { mut filters, mut waiting } = room::fit(&self.filters, &held, order.budget, routes);
-        let room_for = room::room_for(order.rules, self.filters.values().map(|it| routes(it)), order.budget);
-        edge.apply(&filters, &order.trusted, order.authority == Authority::Current).await?;
+        let (filters, free) = {
+            let routes = |filter: &Filter| edge.routes(filter, &order.trusted);
+            let room = Room { budget: order.budget, large: &self.large, routes };
+            (room.fit(&self.filters, &held), room.free(&self.filters, order.rules))
+        };
+        let prune = order.authority == Authority::Current;
+        edge.apply(&filters, Terms { trusted: &order.trusted, budget: order.budget.all, prune }).await?;
 
-        // A filter whose diversion or blackhole does not get through may still be filtering.
-        let mut hindered = Vec::new();
-        filters.retain(|target, filter| {
-            if edge.obstacle(filter).is_none() {
-                return true;
-            }
-            waiting.insert(*target);
-            Arc::make_mut(filter).mitigation = Mitigation::Filter;
-            let filters = holds(&self.handle.settings, filter) && edge.obstacle(filter).is_none();
-            hindered.extend((!filters).then(|| filter.clone()));
-            filters
+        // What was not pruned still drops, so it stays listed and its rule has not ended here.
+        let gone: Vec<_> = held.keys().filter(|target| !filters.contains_key(target)).collect();
+        let version = order.version.filter(|_| prune || gone.is_empty());
+        let changed = filters.keys().chain(gone.into_iter().filter(|_| prune)).copied().collect();
+        self.changed.clear();
+        let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
+        installed.handle_installed(&filters, changed, version, now);
+        installed.handle_carried(|filter| edge.carried(filter), now);
+
+        let is_whole = |filter: &Arc<Filter>| {
+            installed.entries.get(&filter.target).is_some_and(|entry| entry.carried.as_ref() == Some(filter))
+        };
+        let lacking = self.filters.values().filter(|filter| !is_whole(filter)).chain(self.beyond.values());
+        let targets: BTreeSet<_> = lacking.map(|filter| filter.target).collect();
+        let shortfall = targets.first().copied().map(|first| {
+            let why = match self.filters.get(&first) {
+                None => "this edge has no `flowspec`, and the rule is not diverted or blackholed".into(),
+                Some(filter) => (edge.obstacle(filter)).unwrap_or_else(|| {
+                    format!("the budget of {} FlowSpec routes is spent", order.budget.all)
+                }),
+            };
+            let trouble = format!("lacks {first} (1 of {}): {why}", targets.len());
+            Shortfall { targets, trouble, room_for: free.err() }
         });
-        let shortfall = waiting.first().map(|first| {
-            let why = edge.obstacle(&self.filters[first]);
-            let why =
-                why.unwrap_or_else(|| format!("the budget of {} FlowSpec routes is spent", order.budget));
-            Shortfall { trouble: format!("lacks {first} (1 of {}): {why}", waiting.len()), room_for }
-        });
-        let version = order.version.filter(|_| waiting.is_empty());
-        let mut changed = std::mem::replace(&mut self.changed, waiting);
-        changed.extend(&self.changed);
-        let mut installed = self.handle.installed();
-        installed.handle_installed(&filters, changed, version, self.handle.clock.now());
-        installed.handle_hindered(hindered, self.handle.clock.now());
         installed.handle_shortfall(shortfall);
-        installed.has_taken_over = order.authority == Authority::Current;
-        Ok(())
+        let counts_routes = matches!(&*self.handle.settings, Settings::Bgp(bgp) if bgp.flowspec.is_some());
+        installed.free_routes = counts_routes.then(|| free.unwrap_or(0));
+        edge.check()
+    }
+
+    /// What a former edge must keep, while this one lacks these targets.
+    fn handover<'a>(&self, lacking: impl IntoIterator<Item = &'a IpNet>) -> Option<Handover> {
+        let order = self.order.as_ref().filter(|order| order.authority == Authority::Current)?;
+        let filter =
+            |target: &IpNet| Some((*target, self.filters.get(target).or(self.beyond.get(target))?.clone()));
+        Some(Handover {
+            filters: lacking.into_iter().filter_map(filter).collect(),
+            trusted: order.trusted.clone(),
+        })
     }
 
     fn take_orders(&mut self) {
@@ -214,12 +263,18 @@ impl Keeper {
 
     fn handle_order(&mut self, mut order: Order) {
         for (target, filter) in std::mem::take(&mut order.changes) {
-            match filter.filter(|filter| holds(&self.handle.settings, filter)) {
-                Some(filter) => self.filters.insert(target, filter),
-                None => self.filters.remove(&target),
-            };
+            self.filters.remove(&target);
+            self.beyond.remove(&target);
+            match filter.filter(|filter| !filter.classes.is_empty()) {
+                Some(filter) if holds(&self.handle.settings, &filter) => {
+                    drop(self.filters.insert(target, filter))
+                }
+                Some(filter) => drop(self.beyond.insert(target, filter)),
+                None => drop(self.large.remove(&target)),
+            }
             self.changed.insert(target);
         }
+        self.large.extend(order.large.drain(..).filter(|target| self.filters.contains_key(target)));
         self.order = Some(order);
     }
 }

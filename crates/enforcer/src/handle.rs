@@ -41,10 +41,9 @@ impl Handle {
     /// What the edge drops now, by target.
     pub fn filters(&self) -> Vec<InstalledFilter> {
         let installed = self.installed();
-        let filters = installed.entries.values().map(|entry| InstalledFilter {
-            filter: effect(&self.settings, &entry.filter),
-            installed_at: entry.installed_at,
-            dropped: entry.meter.total,
+        let filters = installed.entries.values().filter_map(|entry| {
+            let filter = effect(&self.settings, entry.carried.as_ref()?);
+            Some(InstalledFilter { filter, installed_at: entry.installed_at, dropped: entry.meter.total })
         });
         filters.collect()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Counting, Drops, EdgeReport, INSTALLATIONS};
+use floodwall_wire::edge::{Counting, Drops, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
@@ -17,7 +17,10 @@ const POSTED_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Entry {
+    /// What the edge was given. Its drops count even while it is not known to be in effect.
     pub(crate) filter: Arc<Filter>,
+    /// The part of it that is in effect.
+    pub(crate) carried: Option<Arc<Filter>>,
     pub(crate) installed_at: Time,
     pub(crate) meter: Meter,
 }
@@ -25,16 +28,22 @@ pub(crate) struct Entry {
 /// The edge works, but lacks some filters.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Shortfall {
+    pub(crate) targets: BTreeSet<IpNet>,
     pub(crate) trouble: String,
     /// How many rules it has room for, if fewer would help.
     pub(crate) room_for: Option<u32>,
 }
 
+/// What an edge that this enforcer drove before must go on dropping, because the present one does not.
+#[derive(Clone, Debug)]
+pub(crate) struct Handover {
+    pub(crate) filters: Filters,
+    pub(crate) trusted: Vec<IpNet>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
-    /// The filters that the edge does not hold whole, but of which some routes may be in force.
-    hindered: BTreeMap<IpNet, Entry>,
     /// The latest versions of the rule set that the edge has held, and since when. It holds the last.
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
@@ -49,8 +58,10 @@ pub(crate) struct Installed {
     is_shortfall_new: bool,
     /// The edge has answered since the enforcer started, so it may have been given filters.
     pub(crate) has_answered: bool,
-    /// It has carried out an order that a majority of the controllers stand behind.
-    pub(crate) has_taken_over: bool,
+    /// `None` until there is an order that a majority of the controllers stand behind.
+    pub(crate) handover: Option<Handover>,
+    /// How many more routes ordinary floods may take, if the edge counts routes.
+    pub(crate) free_routes: Option<u32>,
     /// Why an edge that this enforcer drove before may still hold filters.
     pub(crate) leftovers: Option<String>,
     /// The second whose drops are being gathered.
@@ -78,7 +89,7 @@ impl Installed {
         for target in changed {
             match (filters.get(&target), self.entries.get_mut(&target)) {
                 (Some(filter), Some(entry)) if entry.filter.rule_id == filter.rule_id => {
-                    entry.filter = filter.clone()
+                    (entry.filter, entry.carried) = (filter.clone(), Some(filter.clone()))
                 }
                 (Some(filter), _) => self.insert(filter.clone(), now),
                 (None, _) => drop(self.entries.remove(&target)),
@@ -93,14 +104,17 @@ impl Installed {
         }
     }
 
-    /// The edge has been given these filters too, and something keeps each from its full effect.
-    pub(crate) fn handle_hindered(&mut self, filters: Vec<Arc<Filter>>, now: Time) {
-        let mut before = std::mem::take(&mut self.hindered);
-        for filter in filters {
-            let (installed_at, meter) = before
-                .remove(&filter.target)
-                .map_or((now, Meter::default()), |it| (it.installed_at, it.meter));
-            self.hindered.insert(filter.target, Entry { filter, installed_at, meter });
+    /// Notes what is in effect of each filter.
+    pub(crate) fn handle_carried(
+        &mut self,
+        carried: impl Fn(&Arc<Filter>) -> Option<Arc<Filter>>,
+        now: Time,
+    ) {
+        for entry in self.entries.values_mut() {
+            entry.carried = carried(&entry.filter);
+            if entry.carried.is_none() {
+                entry.installed_at = now;
+            }
         }
     }
 
@@ -114,7 +128,10 @@ impl Installed {
     }
 
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
-        self.entries.insert(filter.target, Entry { filter, installed_at, meter: Meter::default() });
+        self.entries.insert(
+            filter.target,
+            Entry { carried: Some(filter.clone()), filter, installed_at, meter: Meter::default() },
+        );
     }
 
     /// Returns whether the edge has a filter on the target.
@@ -125,7 +142,7 @@ impl Installed {
         now: Time,
         instant: Instant,
     ) -> bool {
-        let Some(entry) = self.entries.get_mut(&target).or(self.hindered.get_mut(&target)) else {
+        let Some(entry) = self.entries.get_mut(&target) else {
             return false;
         };
         entry.meter.add(dropped, Instant(instant.0 - now.ms_since(entry.installed_at) * 1000), instant);
@@ -152,20 +169,25 @@ impl Installed {
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| {
             let mut drops = Drops { epoch, filters: Vec::new(), uncounted: Vec::new() };
-            for (target, entry) in self.entries.iter_mut().chain(&mut self.hindered) {
+            for (target, entry) in &mut self.entries {
                 drops.filters.extend(entry.meter.take(*target, instant));
                 if hides_drops || (hides_diverted && entry.filter.step() == Mitigation::Divert) {
                     drops.uncounted.push(*target);
                 }
             }
-            drops.filters.sort_by_key(|dropped| dropped.target);
-            drops.uncounted.sort();
             drops
         });
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
+        let lacks = if self.failure.is_some() || self.versions.is_empty() {
+            Lacks::All
+        } else {
+            Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())
+        };
         EdgeReport {
             installed,
+            lacks,
+            free_routes: self.free_routes,
             drops,
             counting: counting(&self.settings),
             room_for,

@@ -11,7 +11,7 @@ use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
-use floodwall_wire::rules::{Dismissal, Provisional, RuleUpdate};
+use floodwall_wire::rules::{Advice, Dismissal, Provisional, RuleUpdate};
 use ipnet::IpNet;
 
 use crate::provisional::{Awaiting, ByTarget, Provisionals};
@@ -25,21 +25,37 @@ pub(crate) enum Authority {
     Saved,
     /// From a controller that may lag. It may add and change, but not remove.
     Heard,
-    /// The newest that a majority of the controllers have.
+    /// The newest that a majority of the controllers have, or one that a controller in touch with them vouches for.
     Current,
+}
+
+/// How many rules an edge may hold, or routes if it counts those.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    /// Without its last tenth.
+    pub(crate) ordinary: usize,
+    pub(crate) all: usize,
+}
+
+/// Whether a wider filter stops all that a narrower one does.
+pub(crate) fn covers(wider: &Filter, filter: &Filter) -> bool {
+    filter.classes.without(wider.classes).is_empty()
+        && !wider.except.iter().any(|spared| spared.contains(&filter.target))
 }
 
 /// How what an edge should hold has changed since the last order.
 #[derive(Debug)]
 pub(crate) struct Order {
-    /// The version of the rule set that it carries out in full, if it does.
+    /// The version of the committed set, once there is one.
     pub(crate) version: Option<u64>,
     /// Each target's new filter, or `None` if it has none now.
     pub(crate) changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     /// Sources that every filter spares.
     pub(crate) trusted: Vec<IpNet>,
     pub(crate) authority: Authority,
-    pub(crate) budget: usize,
+    pub(crate) budget: Budget,
+    /// More targets that may take the last tenth of the budget.
+    pub(crate) large: Vec<IpNet>,
     /// How many filters there are now, whether or not this kind of edge holds them.
     pub(crate) rules: usize,
 }
@@ -62,6 +78,7 @@ pub(crate) struct Wanted {
     filters: ByTarget<Arc<Filter>>,
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
+    large: Vec<IpNet>,
     changed: bool,
 }
 
@@ -82,6 +99,7 @@ impl Wanted {
             filters: ByTarget::default(),
             changes: Vec::new(),
             refused: BTreeMap::new(),
+            large: Vec::new(),
             changed: false,
         };
         wanted.follow_members(plan);
@@ -137,7 +155,16 @@ impl Wanted {
             filters.iter().filter(|it| it.is_large && !self.filters.contains_key(&it.filter.target)).count();
         self.make_room(policy::places(&self.guard.policy, true).saturating_sub(unplaced), false);
         filters.sort_by_key(|it| !it.is_large);
+        self.large.extend(filters.iter().filter(|it| it.is_large).map(|it| it.filter.target));
         filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant)));
+    }
+
+    pub(crate) fn handle_advice(&mut self, Advice { version, large }: Advice) {
+        if self.authority == Authority::Heard && self.version >= Some(version) {
+            self.authority = Authority::Current;
+        }
+        self.large.extend(large);
+        self.changed = true;
     }
 
     pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {
@@ -152,12 +179,16 @@ impl Wanted {
         let is_due =
             std::mem::take(&mut self.changed) && (self.version.is_some() || !self.changes.is_empty());
         is_due.then(|| Order {
-            version: self.version.filter(|_| self.refused.is_empty()),
+            version: self.version,
             changes: std::mem::take(&mut self.changes),
             trusted: policy::outermost(self.guard.policy.trusted.iter().copied()),
             // Controllers that cannot vote send no set, and their filters must still reach the edge.
             authority: self.authority.max(if has_provisional { Authority::Heard } else { Authority::Saved }),
-            budget: self.guard.policy.budget as usize,
+            budget: Budget {
+                ordinary: policy::places(&self.guard.policy, false),
+                all: policy::places(&self.guard.policy, true),
+            },
+            large: std::mem::take(&mut self.large),
             rules: self.filters.len(),
         })
     }
@@ -293,10 +324,7 @@ impl Wanted {
 
     fn is_covered(&self, filter: &Filter) -> bool {
         let wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
-        wider.filter_map(|net| self.committed.get(&net)).any(|cover| {
-            filter.classes.without(cover.classes).is_empty()
-                && !cover.except.iter().any(|spared| spared.contains(&filter.target))
-        })
+        wider.filter_map(|net| self.committed.get(&net)).any(|cover| covers(cover, filter))
     }
 
     /// Works out a target's filter again.

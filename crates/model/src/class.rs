@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::hint::select_unpredictable;
-use std::ops::BitOr;
+use std::ops::{BitAnd, BitOr};
 
 use serde::{Deserialize, Serialize};
 
@@ -225,6 +225,14 @@ impl ClassSet {
 impl From<Class> for ClassSet {
     fn from(class: Class) -> Self {
         Self(1 << class as u8)
+    }
+}
+
+impl BitAnd for ClassSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

@@ -12,10 +12,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
+use floodwall_model::{ClassLimit, ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
+use floodwall_wire::rules::Advice;
 use ipnet::IpNet;
 
-use crate::flood::Flood;
+use crate::flood::{self, Flood, LARGE};
 pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
@@ -96,12 +97,21 @@ pub(crate) fn start(flood: &Flood, Context { ledger, plan, now, .. }: Context<'_
 }
 
 /// Finds places for as many `floods` as covers allow, and brings the rules within a budget that has been lowered.
-/// `widenings` are committed just before, so covers match what they add.
-pub(crate) fn allot(floods: &[&Flood], widenings: &[Decision], context: Context<'_>) -> Allotment {
+/// `widenings` are committed just before, so covers match what they add. No cover is made that would take more than
+/// `free_routes` beyond those of the rules that it replaces.
+pub(crate) fn allot(
+    floods: &[&Flood],
+    widenings: &[Decision],
+    free_routes: Option<u32>,
+    context: Context<'_>,
+) -> Allotment {
     let (ledger, budget) = (context.ledger, places(&context.plan.policy, true));
     let ordinary = ledger.rules().len().clamp(places(&context.plan.policy, false), budget);
     let large = floods.iter().filter(|flood| flood.is_large()).count();
-    let mut groups = group(floods, budget.min(ordinary + large), |_, _| !ledger.is_paused(), context);
+    let is_wanted = |cover: &Permit<'_>, inside: &[Claim<'_>]| {
+        !ledger.is_paused() && free_routes.is_none_or(|free| added_routes(cover, inside) <= free as usize)
+    };
+    let mut groups = group(floods, budget.min(ordinary + large), is_wanted, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
 
     let widened = widenings.iter().filter_map(|decision| match decision {
@@ -129,19 +139,32 @@ pub(crate) fn allot(floods: &[&Flood], widenings: &[Decision], context: Context<
     allotment
 }
 
-/// The covers that bring the rules down to what a full edge has room for, as far as that can be done. Each range that
-/// a rule spares takes a route, so a cover that spares more than the rules inside it would make matters worse.
+/// The covers that bring the rules down to what a full edge has room for, as far as that can be done.
 pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
     let ledger = context.ledger;
     if ledger.is_paused() || ledger.rules().len() <= room_for {
         return Vec::new();
     }
-    let saves_routes = |cover: &Permit<'_>, inside: &[Claim<'_>]| {
-        cover.except.len()
-            <= inside.iter().filter_map(|claim| claim.rule()).map(|rule| rule.filter.except.len()).sum()
-    };
-    let groups = group(&[], room_for, saves_routes, context);
+    let groups = group(&[], room_for, |cover, inside| added_routes(cover, inside) == 0, context);
     groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
+}
+
+/// How many more ranges a cover spares than the rules inside it. Each takes a route.
+fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>]) -> usize {
+    let spared = inside.iter().filter_map(|claim| claim.rule()).map(|rule| rule.filter.except.len());
+    cover.except.len().saturating_sub(spared.sum())
+}
+
+/// The answer to an edge that asks for advice.
+pub fn advice(ledger: &Ledger) -> Advice {
+    let is_large = |rule: &Rule| {
+        let has_been_large = |crossed: &ClassLimit| crossed.limit.load(rule.peak) >= LARGE;
+        !rule.is_automatic()
+            || rule.evidence.as_ref().is_some_and(flood::is_large)
+            || rule.crossed.iter().any(has_been_large)
+    };
+    let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
+    Advice { version: ledger.version(), large: large.collect() }
 }
 
 /// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all.

@@ -138,7 +138,7 @@ impl Decider {
         self.edges.follow(context.plan);
         let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
         let drops = report.drops.as_ref().filter(|drops| !edge.has_reported(drops.epoch));
-        edge.handle_report(report, context.instant);
+        edge.handle_report(report, context);
         let index = edge.index;
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
         edge.dropped_ahead.clear();

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Volume};
-use floodwall_wire::edge::{EdgeReport, INSTALLATIONS};
+use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
 use crate::quiet::REVISABLE_SECONDS;
+use crate::{Context, Rule};
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
 const REACH: Duration = Duration::from_secs(3);
@@ -18,6 +19,12 @@ pub(crate) struct Edge {
     /// Its place in each rule's list of shares. Never used for another edge.
     pub(crate) index: usize,
     installed: VecDeque<(u64, Time)>,
+    /// The filters of its version that are not in effect.
+    lacks: Lacks,
+    /// The filters that it lacked for a while, and since when it has had each.
+    made_good: BTreeMap<IpNet, Time>,
+    /// When it last worked again, after it lacked every filter.
+    recovered_at: Time,
     heard: Option<Instant>,
     /// The recent seconds for which it reported its drops.
     reported: BTreeSet<Epoch>,
@@ -25,15 +32,17 @@ pub(crate) struct Edge {
     pub(crate) dropped_ahead: BTreeMap<IpNet, Volume>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
+    free_routes: Option<u32>,
     abilities: Option<Abilities>,
     has_overdue_filters: bool,
 }
 
 impl Edge {
-    pub(crate) fn handle_report(&mut self, report: &EdgeReport, now: Instant) {
-        self.heard = Some(now);
+    pub(crate) fn handle_report(&mut self, report: &EdgeReport, context: Context<'_>) {
+        self.heard = Some(context.instant);
+        self.follow_lacks(&report.lacks, context);
         self.trouble.clone_from(&report.trouble);
-        self.room_for = report.room_for;
+        (self.room_for, self.free_routes) = (report.room_for, report.free_routes);
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;
         for &(version, at) in &report.installed {
@@ -51,6 +60,31 @@ impl Edge {
                 self.reported.pop_first();
             }
         }
+    }
+
+    fn follow_lacks(&mut self, lacks: &Lacks, Context { ledger, now, .. }: Context<'_>) {
+        if self.lacks == *lacks {
+            return;
+        }
+        match std::mem::replace(&mut self.lacks, lacks.clone()) {
+            Lacks::All => self.recovered_at = now,
+            Lacks::Only(lacked) => self.made_good.extend(lacked.into_iter().map(|target| (target, now))),
+        }
+        self.made_good.retain(|target, _| ledger.rule(*target).is_some());
+    }
+
+    /// Whether a rule's filter, as it now is, was in effect when the edge last reported. `None` if it has not said.
+    pub(crate) fn has(&self, rule: &Rule) -> Option<bool> {
+        if self.lacks.contains(rule.target()) {
+            return Some(false);
+        }
+        self.version().map(|version| version >= rule.version)
+    }
+
+    /// Since when it has had a rule in effect.
+    pub(crate) fn has_since(&self, rule: &Rule) -> Option<Time> {
+        let given = self.installed_at(rule.first_version).filter(|_| !self.lacks.contains(rule.target()))?;
+        Some(given.max(self.recovered_at).max(self.made_good.get(&rule.target()).copied().unwrap_or(given)))
     }
 
     pub(crate) fn version(&self) -> Option<u64> {
@@ -130,6 +164,11 @@ impl Edges {
         self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.room_for).min()
     }
 
+    /// How many more routes the fullest edge has for ordinary floods, if any edge counts routes.
+    pub(crate) fn free_routes(&self) -> Option<u32> {
+        self.by_name.values().filter_map(|edge| edge.free_routes).min()
+    }
+
     /// Whether an edge in reach has held a provisional filter for longer than a commit should take.
     pub(crate) fn has_overdue_filters(&self, now: Instant) -> bool {
         self.by_name.values().any(|edge| edge.has_overdue_filters && edge.is_reachable(now))
@@ -152,11 +191,9 @@ impl Edges {
         self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(u64::MAX)
     }
 
-    /// When the last edge had `version`, if all have it.
-    pub(crate) fn installed_at(&self, version: u64) -> Option<Time> {
-        self.by_name
-            .values()
-            .try_fold(Time::default(), |last, edge| Some(last.max(edge.installed_at(version)?)))
+    /// When the last edge had a rule in effect, if all have.
+    pub(crate) fn installed_at(&self, rule: &Rule) -> Option<Time> {
+        self.by_name.values().try_fold(Time::default(), |last, edge| Some(last.max(edge.has_since(rule)?)))
     }
 
     /// When the first edge had `version`, as far as is known.

@@ -13,7 +13,7 @@ use crate::{Context, Floods, Ledger, Origin, Rule, is_fresh};
 /// A decision must enter the log within this long, so that its evidence is still fresh then.
 pub const PROPOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A flood of this many times its limit is large. Crossings hold lower bounds, so ten times must pass.
-const LARGE: f64 = 9.5;
+pub(crate) const LARGE: f64 = 9.5;
 /// A provisional filter may hide its flood from the export. It is still committed up to this long after the flood
 /// was last seen, which is as long as its rule would have stood.
 const PROVISIONAL_FOR: Duration = Duration::from_secs(60);

@@ -39,7 +39,7 @@ pub struct Ledger {
     barrier: u64,
     /// When a leader last had no rule left to commit.
     settled_at: Time,
-    /// Every enforcer has had this version.
+    /// Every enforcer of the newest plan has had this version.
     installed_version: u64,
     paused: bool,
     /// What the edges can do beyond filtering.
@@ -103,6 +103,8 @@ impl Ledger {
     /// Brings the rules into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
         self.raise_barrier(self.version);
+        // The plan may have added an enforcer.
+        self.installed_version = 0;
         for rule in self.rules.clone().into_values() {
             let is_operators = matches!(rule.origin, Origin::Operator { .. });
             let permit =

@@ -256,7 +256,12 @@ impl Pending {
     }
 
     /// What the leader should commit. The flag is set unless floods had to be left for later.
-    pub(crate) fn decide(&mut self, is_forced: bool, context: Context<'_>) -> (Allotment, bool) {
+    pub(crate) fn decide(
+        &mut self,
+        is_forced: bool,
+        free_routes: Option<u32>,
+        context: Context<'_>,
+    ) -> (Allotment, bool) {
         if !std::mem::take(&mut self.has_news) && !is_forced {
             return (Allotment::default(), false);
         }
@@ -270,7 +275,7 @@ impl Pending {
             let pause =
                 Duration::from_millis(((context.ledger.rules().len() + starts.len()) / SHARED_PER_MS) as u64);
             self.share_at = context.instant + pause.min(LONGEST_PAUSE);
-            allotment = budget::allot(&starts, &decisions, context);
+            allotment = budget::allot(&starts, &decisions, free_routes, context);
         }
         let crowded = std::mem::take(&mut allotment.crowded_out)
             .into_iter()

@@ -38,10 +38,11 @@ impl Decider {
     fn decisions(&mut self, recounted: bool, context: Context<'_>) -> Vec<Command> {
         let Context { ledger, plan, instant, .. } = context;
         let may_settle = recounted && instant >= self.settle_at && self.edges.has_overdue_filters(instant);
-        let (mut allotment, is_whole) = self.pending.decide(may_settle, context);
+        let free_routes = self.edges.free_routes();
+        let (mut allotment, is_whole) = self.pending.decide(may_settle, free_routes, context);
         let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
         if is_idle && ledger.rules().len() > budget::places(&plan.policy, true) {
-            allotment = budget::allot(&[], &[], context);
+            allotment = budget::allot(&[], &[], None, context);
         } else if let Some(room_for) = (is_idle && recounted).then(|| self.edges.room_for(instant)).flatten()
         {
             allotment.decisions = budget::fit(room_for as usize, context);
@@ -88,7 +89,7 @@ impl Decider {
         let rules: Vec<_> = ledger
             .rules()
             .filter(|rule| rule.installed_at.is_none() && rule.first_version <= version)
-            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule.first_version)?)))
+            .filter_map(|rule| Some((rule.target(), self.edges.installed_at(rule)?)))
             .collect();
         (!rules.is_empty() || ledger.rules().any(|rule| is_news(rule)))
             .then_some(Command::Installed { version, rules })

@@ -82,10 +82,7 @@ impl Decider {
                 !rule.is_alert() && ledger.rule(rule.target()).is_none() && listed.insert(rule.target())
             });
 
-        let mut versions: Vec<_> =
-            self.edges.by_name.values().map(|edge| edge.version().unwrap_or(0)).collect();
-        versions.sort_unstable();
-        ledger.rules().chain(withdrawing).map(|rule| self.view(rule, &versions, context)).collect()
+        ledger.rules().chain(withdrawing).map(|rule| self.view(rule, context)).collect()
     }
 
     /// One of the ledger's alerts: a flood that is going on and not blocked.
@@ -127,11 +124,11 @@ impl Decider {
                 _ if !edge.is_reachable(context.instant) => EdgeState::Unreachable,
                 Some(ending) if version >= ending.version => EdgeState::Removed,
                 _ if version >= rule.version && rule.is_lifted() => EdgeState::Removed,
-                _ if version >= rule.version => EdgeState::Installed,
+                _ if edge.has(rule) == Some(true) => EdgeState::Installed,
                 _ => EdgeState::Pending,
             };
             let share = watch.map(|watch| watch.tally.share(edge.index)).unwrap_or_default();
-            let installed_at = edge.installed_at(rule.first_version);
+            let installed_at = edge.has_since(rule);
             let is_known = !share.was_uncounted || share.total != Volume::ZERO;
             EdgeView {
                 name: name.clone(),
@@ -146,22 +143,23 @@ impl Decider {
         edges.collect()
     }
 
-    /// `versions` are the edges' versions, sorted.
-    fn view(&self, rule: &Arc<Rule>, versions: &[u64], context: Context<'_>) -> RuleView {
+    fn view(&self, rule: &Arc<Rule>, context: Context<'_>) -> RuleView {
         let mut rule = rule.clone();
         // The ledger has the correction only one commit later.
         if let Some(at) = self.late_commit(&rule, context.now) {
             Arc::make_mut(&mut rule).redate(at);
         }
         let rule = &rule;
-        let behind = versions.partition_point(|version| *version < rule.version);
         let installed_at = rule.installed_at.or_else(|| {
-            let all_have_it =
-                self.edges.is_known() && versions.first().is_none_or(|least| *least >= rule.first_version);
-            Some(all_have_it.then(|| self.edges.installed_at(rule.first_version))??.max(rule.acknowledged_at))
+            Some(self.edges.installed_at(rule).filter(|_| self.edges.is_known())?.max(rule.acknowledged_at))
         });
+        // The ledger speaks for the edges that this controller has not heard, if they were members when it was written.
+        let was_everywhere =
+            rule.installed_at.is_some() && rule.version <= context.ledger.installed_version();
+        let each = || self.edges.by_name.values().map(|edge| edge.has(rule));
+        let having = each().filter(|has| *has == Some(true)).count();
         let is_everywhere =
-            (behind == 0 && self.edges.is_known()) || rule.version <= context.ledger.installed_version();
+            (self.edges.is_known() || was_everywhere) && each().all(|has| has.unwrap_or(was_everywhere));
         let tally = self.watch_of(rule).map(|watch| &watch.tally);
         RuleView {
             rule: rule.clone(),
@@ -178,7 +176,7 @@ impl Decider {
                 None => Some(Held::Operator),
                 Some(_) => tally.map_or(Some(Held::Flood), |tally| tally.held.clone()),
             },
-            edges: (if rule.is_lifted() { 0 } else { versions.len() - behind }, versions.len()),
+            edges: (if rule.is_lifted() { 0 } else { having }, self.edges.by_name.len()),
         }
     }
 }

@@ -66,6 +66,14 @@ impl Speakers {
         self.gobgp = Some(Daemon::start(&command));
     }
 
+    /// From now on, BIRD closes the session for good if it is sent more IPv4 FlowSpec routes than this.
+    pub fn limit_flowspec_to(&self, routes: usize) {
+        let limited = BIRD.replace("flow4 { ", &format!("flow4 {{ import limit {routes} action disable; "));
+        std::fs::write(self.folder.path().join("bird.conf"), limited).unwrap();
+        let folder = self.folder.path().display();
+        shell(&format!("until birdc -s {folder}/bird.ctl configure; do sleep 0.1; done"));
+    }
+
     /// Each of BIRD's routes, with its communities and, unless it is FlowSpec, its next hop.
     pub fn received(&self) -> BTreeMap<String, String> {
         let mut birdc = Command::new("birdc");

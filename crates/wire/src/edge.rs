@@ -1,5 +1,7 @@
 //! From an enforcer to every controller.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use floodwall_model::{Abilities, Epoch, NodeName, Time, Volume};
 use ipnet::IpNet;
@@ -10,9 +12,10 @@ pub const INSTALLATIONS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeReport {
-    /// The versions of the rule set that the edge has installed since the last report, and when, oldest
+    /// The versions of the rule set that the edge has installed, but for what it `lacks`, since the last report, and when, oldest
     /// first. The current one is repeated each second, and earlier ones for a controller that was away.
     pub installed: Vec<(u64, Time)>,
+    pub lacks: Lacks,
     /// Left out while the edge's counters cannot be read.
     pub drops: Option<Drops>,
     /// How its drops stand to the flow export.
@@ -21,6 +24,10 @@ pub struct EdgeReport {
     pub trouble: Option<String>,
     /// Set while some filters do not fit the edge: how many rules do.
     pub room_for: Option<u32>,
+    /// Set by an edge that counts routes: how many more ordinary floods may take.
+    pub free_routes: Option<u32>,
+    /// It asks for [`Advice`](crate::rules::Advice).
+    pub wants_advice: bool,
     /// A provisional filter has waited for its commit for longer than that should take.
     pub has_overdue_filters: bool,
     /// What the edge can do beyond filtering.
@@ -44,6 +51,29 @@ pub enum Counting {
     Exported,
     /// It takes only some steps, and the traffic of other rules passes it.
     Partial,
+}
+
+/// The filters that are not in effect at an edge now, or only in part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lacks {
+    Only(BTreeSet<IpNet>),
+    /// The edge is failing, or has not been read yet, so none is known to be in effect.
+    All,
+}
+
+impl Default for Lacks {
+    fn default() -> Self {
+        Self::Only(BTreeSet::new())
+    }
+}
+
+impl Lacks {
+    pub fn contains(&self, target: IpNet) -> bool {
+        match self {
+            Self::Only(targets) => targets.contains(&target),
+            Self::All => true,
+        }
+    }
 }
 
 /// A provisional filter that a leader has settled without. The controllers that sent it may all have restarted since.

@@ -38,9 +38,9 @@ pub enum Message {
     Provisional(rules::Provisional),
     Dismissals(Vec<rules::Dismissal>),
 
-    Edge(edge::EdgeReport),
+    Edge(Box<edge::EdgeReport>),
     /// The named enforcer's report, from a controller that it can reach.
-    PassedEdge(floodwall_model::NodeName, edge::EdgeReport),
+    PassedEdge(floodwall_model::NodeName, Box<edge::EdgeReport>),
 
     Consensus(bytes::Bytes),
     Note(consensus::Note),
@@ -61,6 +61,7 @@ pub enum Message {
     FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
     /// Another message's length, and that message compressed. The transport unpacks it.
     Packed(usize, bytes::Bytes),
+    Advice(rules::Advice),
 
     /// The replicas that the sender does not hear. The other controllers pass their evidence on to it.
     Unheard(Vec<floodwall_model::NodeName>),
@@ -87,7 +88,9 @@ impl Message {
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
 
             Self::Rules(_) => from == Controller && to != Controller,
-            Self::Provisional(_) | Self::Dismissals(_) => (from, to) == (Controller, Enforcer),
+            Self::Provisional(_) | Self::Dismissals(_) | Self::Advice(_) => {
+                (from, to) == (Controller, Enforcer)
+            }
 
             Self::Edge(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),

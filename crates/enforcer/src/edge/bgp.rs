@@ -11,23 +11,27 @@ mod gobgp;
 mod nlri;
 mod routes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use floodwall_config::edge::Bgp;
-use floodwall_model::{Filter, Volume};
+use floodwall_model::{ClassSet, Filter, Mitigation, Volume};
 use ipnet::IpNet;
 
+use self::changes::Change;
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
-use self::routes::Route;
-use super::{Edge, EdgeError};
+use self::routes::{Route, Routes};
+use super::{Edge, EdgeError, Terms};
 use crate::wanted::Filters;
 
 pub(super) struct Speaker {
     settings: Bgp,
     gobgp: Gobgp,
-    /// Our routes in GoBGP's table. One that this process did not announce has unknown attributes.
-    held: BTreeMap<Key, Option<Route>>,
+    /// Our routes in GoBGP's table. One that this process did not announce has no attributes here.
+    held: Routes,
+    /// The routes for which the budget had no room.
+    unsent: BTreeSet<Key>,
     /// Where the last listing showed another's route as the best, or lacked one that we had announced. Only after
     /// announcing one of these is the table read again at once, since a reading delays the next block.
     in_doubt: BTreeSet<Key>,
@@ -42,19 +46,59 @@ impl Speaker {
         Self {
             gobgp: Gobgp::new(settings.api),
             settings,
-            held: BTreeMap::new(),
+            held: Routes::new(),
+            unsent: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
             has_unicast: true,
             negotiated: BTreeSet::new(),
         }
     }
 
+    /// For a former edge, whose settings are no longer known.
+    pub(super) async fn withdraw_all_but(&mut self, kept: &Filters) -> Result<(), EdgeError> {
+        self.inspect().await?;
+        let may_go =
+            |route: &Route| !kept.keys().any(|it| it.contains(&route.target) || route.target.contains(it));
+        self.update(changes::between(&self.held, &Routes::new(), 0, may_go)).await
+    }
+
+    async fn update(&mut self, changes: Vec<Change>) -> Result<(), EdgeError> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        // If the call fails, only the next listing can say what became of these.
+        changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
+        self.gobgp.update(&changes).await?;
+        let is_in_doubt = changes.iter().any(|(key, route)| route.is_some() && self.in_doubt.contains(key));
+        self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+        if is_in_doubt {
+            self.read_table().await?;
+        }
+        Ok(())
+    }
+
+    /// Why a route does not reach the routers.
+    fn hindrance(&self, key: &Key) -> Option<String> {
+        let family = || {
+            let kind = if key.safi == UNICAST { "unicast" } else { "flowspec" };
+            format!("ipv{}-{kind}", if key.afi == 1 { 4 } else { 6 })
+        };
+        if !self.negotiated.contains(&(key.afi, key.safi)) {
+            Some(format!("no BGP session with a router has {}", family()))
+        } else if self.in_doubt.contains(key) {
+            let why = "another is the best, or a policy rejects it";
+            Some(format!("GoBGP does not advertise its {} route: {why}", family()))
+        } else {
+            self.unsent.contains(key).then(|| "the budget of FlowSpec routes is spent".into())
+        }
+    }
+
     /// Notes which routes are in doubt, and returns those of ours that GoBGP has.
-    async fn read_table(&mut self) -> Result<BTreeSet<Key>, EdgeError> {
+    async fn read_table(&mut self) -> Result<Routes, EdgeError> {
         let table =
             self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await?;
         self.in_doubt = table.others_best;
-        self.in_doubt.extend(self.held.keys().filter(|key| !table.ours.contains(key)).cloned());
+        self.in_doubt.extend(self.held.keys().filter(|key| !table.ours.contains_key(key)).cloned());
         Ok(table.ours)
     }
 }
@@ -65,7 +109,8 @@ impl Edge for Speaker {
         self.negotiated = self.gobgp.negotiated().await?;
         let ours = self.read_table().await?;
         let mut known = std::mem::take(&mut self.held);
-        self.held = ours.into_iter().map(|key| (key.clone(), known.remove(&key).flatten())).collect();
+        self.held =
+            ours.into_iter().map(|(key, listed)| known.remove_entry(&key).unwrap_or((key, listed))).collect();
         self.has_unicast = self.settings.blackhole.is_some()
             || self.settings.divert.is_some()
             || self.held.keys().any(|key| key.safi == UNICAST);
@@ -85,37 +130,30 @@ impl Edge for Speaker {
     }
 
     fn obstacle(&self, filter: &Filter) -> Option<String> {
-        routes::essential(filter, &self.settings).into_iter().find_map(|key| {
-            let family = || {
-                let kind = if key.safi == UNICAST { "unicast" } else { "flowspec" };
-                format!("ipv{}-{kind}", if filter.target.addr().is_ipv4() { 4 } else { 6 })
-            };
-            if !self.negotiated.contains(&(key.afi, key.safi)) {
-                return Some(format!("no BGP session with a router has {}", family()));
-            }
-            self.in_doubt.contains(&key).then(|| {
-                format!(
-                    "GoBGP does not advertise its {} route: another is the best, or a policy rejects it",
-                    family()
-                )
-            })
-        })
+        routes::essential(filter, &self.settings).iter().find_map(|key| self.hindrance(key))
     }
 
-    async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {
-        let wanted = routes::routes(filters, trusted, &self.settings, &self.in_doubt);
-        let withdraw = self.held.extract_if(.., |key, _| prune && !wanted.contains_key(key)).collect();
-        let is_new = |(key, route): &(Key, Route)| self.held.get(key).and_then(Option::as_ref) != Some(route);
-        let changes = changes::in_order(wanted.into_iter().filter(is_new).collect(), withdraw);
-        if !changes.is_empty() {
-            self.gobgp.update(&changes).await?;
-            let is_in_doubt =
-                changes.iter().any(|(key, route)| route.is_some() && self.in_doubt.contains(key));
-            self.held.extend(changes.into_iter().filter(|(_, route)| route.is_some()));
-            if is_in_doubt {
-                self.read_table().await?;
-            }
+    /// A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
+    fn carried(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+        if self.obstacle(filter).is_none() {
+            return Some(filter.clone());
         }
+        let matching = routes::matching(filter, self.settings.flowspec.as_ref()?);
+        let hindered = matching.iter().filter(|(_, key)| self.hindrance(key).is_some());
+        let classes =
+            filter.classes.without(hindered.fold(ClassSet::NONE, |all, (classes, _)| all | *classes));
+        (!classes.is_empty())
+            .then(|| Arc::new(Filter { classes, mitigation: Mitigation::Filter, ..Filter::clone(filter) }))
+    }
+
+    fn check(&self) -> Result<(), EdgeError> {
         if self.negotiated.is_empty() { Err(EdgeError::NoSession) } else { Ok(()) }
+    }
+
+    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
+        let wanted = routes::routes(filters, terms.trusted, &self.settings, &self.in_doubt);
+        self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
+        self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@
 //!
 //! Every rule's comment is a digest of its chain's text. A listing therefore tells which chains are as they
 //! should be, even to an enforcer that has just started, and only the others are rewritten, in one atomic
-//! batch. Counters are kept through a rewrite.
+//! batch. Counters are kept through a rewrite. A table that holds anything of another form is replaced whole.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,15 +17,18 @@ use floodwall_model::{Action, Class, ClassSet, Filter, Protocol, Volume};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Edge, EdgeError};
+use super::{Edge, EdgeError, Terms};
 use crate::wanted::Filters;
 
 const TABLE: &str = "inet floodwall";
 const BASE: &str = "prerouting";
+const PRIORITY: i64 = -450;
+const NAMED_PROTOCOLS: [u8; 6] = [1, 6, 17, 47, 50, 58];
 /// IPv6 finds its neighbours by ICMP, so dropping this would cut a target off for every protocol. Only a packet
 /// from the link itself can have that hop limit (RFC 4861).
 const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
@@ -36,6 +39,10 @@ pub(super) struct Nftables {
     chains: BTreeMap<String, Vec<String>>,
     counters: BTreeMap<String, Volume>,
     limits: BTreeSet<String>,
+    /// The kernel's number for the table, which changes when a ruleset is loaded.
+    handle: Option<u64>,
+    /// It holds something that no enforcer would have made.
+    is_tampered_with: bool,
 }
 
 impl Edge for Nftables {
@@ -51,8 +58,8 @@ impl Edge for Nftables {
         self.chains.keys().all(|name| target_of(name).is_none())
     }
 
-    async fn apply(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Result<(), EdgeError> {
-        let script = self.script(filters, trusted, prune);
+    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
+        let script = self.script(filters, terms.trusted, terms.prune);
         if !script.is_empty() {
             nft(&["--file", "-"], &script.join("\n")).await?;
         }
@@ -63,10 +70,13 @@ impl Edge for Nftables {
 impl Nftables {
     /// Takes a listing as what is known, and returns how the counters have grown.
     fn read(&mut self, listing: Listing) -> Vec<(IpNet, Volume)> {
-        let before = std::mem::take(self).counters;
+        let before = std::mem::take(self);
         let mut drops = Vec::new();
         for object in listing.nftables {
-            if let Some(chain) = object.chain {
+            self.is_tampered_with |= !object.is_of_our_form();
+            if let Some(table) = object.table {
+                self.handle = Some(table.handle);
+            } else if let Some(chain) = object.chain {
                 self.chains.entry(chain.name).or_default();
             } else if let Some(rule) = object.rule {
                 self.chains.entry(rule.chain).or_default().push(rule.comment);
@@ -75,8 +85,12 @@ impl Nftables {
             } else if let Some(Counter { name, packets, bytes }) = object.counter {
                 let now = Volume { packets, bytes };
                 // What a counter held when this process first saw it was dropped nobody knows when. The same goes for
-                // one that has fallen, as it does when a saved ruleset is loaded.
-                let grown = before.get(&name).map(|old| now.zip(*old, u64::saturating_sub));
+                // one that has fallen, or came with a saved ruleset.
+                let grown = before
+                    .counters
+                    .get(&name)
+                    .filter(|_| before.handle == self.handle)
+                    .map(|old| now.zip(*old, u64::saturating_sub));
                 drops.extend(target_of(&name).zip(grown));
                 self.counters.insert(name, now);
             }
@@ -87,6 +101,10 @@ impl Nftables {
     /// The commands that bring the table into line. It is taken that they will succeed.
     fn script(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Vec<String> {
         let mut script = Vec::new();
+        if prune && self.is_tampered_with {
+            *self = Self::default();
+            script.extend(["delete", "add"].map(|verb| format!("{verb} table {TABLE}")));
+        }
         for filter in filters.values() {
             self.write_filter(filter, &mut script);
         }
@@ -96,12 +114,16 @@ impl Nftables {
         let targets = self.chains.keys().filter(|name| !is_unwanted(name)).filter_map(|name| target_of(name));
         let base = commented(base_rules(targets, trusted), "");
         if !self.holds(BASE, &base) {
-            script.push(format!("add chain {TABLE} {BASE} {{ type filter hook prerouting priority -450; }}"));
+            script.push(format!(
+                "add chain {TABLE} {BASE} {{ type filter hook prerouting priority {PRIORITY}; }}"
+            ));
             script.push(format!("flush chain {TABLE} {BASE}"));
             self.add_rules(BASE, base, &mut script);
         }
-        for (name, _) in self.chains.extract_if(.., |name, _| is_unwanted(name)) {
-            script.extend([format!("flush chain {TABLE} {name}"), format!("delete chain {TABLE} {name}")]);
+        // A chain cannot be deleted while another jumps to it.
+        let unwanted: Vec<_> = self.chains.extract_if(.., |name, _| is_unwanted(name)).collect();
+        for verb in ["flush", "delete"] {
+            script.extend(unwanted.iter().map(|(name, _)| format!("{verb} chain {TABLE} {name}")));
         }
         let counters = self.counters.extract_if(.., |name, _| is_unwanted(name));
         script.extend(counters.map(|(name, _)| format!("delete counter {TABLE} {name}")));
@@ -177,14 +199,16 @@ fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
     if classes == ClassSet::ALL {
         matches.push(String::new());
     } else {
-        matches.extend(classes.whole_protocols().map(|protocol| match protocol {
-            Protocol::Tcp => "meta l4proto 6".into(),
-            Protocol::Udp => "meta l4proto 17".into(),
-            Protocol::Icmp => "meta l4proto { 1, 58 }".into(),
-            Protocol::Gre => "meta l4proto 47".into(),
-            Protocol::Esp => "meta l4proto 50".into(),
-            Protocol::Other => "meta l4proto != { 1, 6, 17, 47, 50, 58 }".into(),
-        }));
+        // A set for each rule would cost the kernel seconds in a large batch.
+        for protocol in classes.whole_protocols() {
+            let numbers = NAMED_PROTOCOLS.iter();
+            if protocol == Protocol::Other {
+                matches.push(numbers.map(|number| format!("meta l4proto != {number}")).join(" "));
+            } else {
+                let own = numbers.filter(|number| Class::of(**number, 0, 0, false).protocol() == protocol);
+                matches.extend(own.map(|number| format!("meta l4proto {number}")));
+            }
+        }
         matches.extend(
             classes.signatures().filter_map(Class::matched_port).map(|port| format!("udp sport {port}")),
         );
@@ -198,8 +222,8 @@ fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
     let drop = format!("counter name \"{name}\" drop");
     let verdicts = match filter.action {
         Action::Drop => vec![drop],
-        // The first match decides, as in FlowSpec, so what a rate limit lets through meets no wider filter.
-        Action::RateLimit { .. } => vec![format!("limit name \"{name}\" {drop}"), "accept".into()],
+        // What a rate limit lets through goes on to the wider filters.
+        Action::RateLimit { .. } => vec![format!("limit name \"{name}\" {drop}"), "return".into()],
     };
     let spared = (!filter.except.is_empty())
         .then(|| format!("{family} daddr {{ {} }} return", filter.except.iter().join(", ")));
@@ -241,13 +265,45 @@ struct Listing {
     nftables: Vec<Object>,
 }
 
-/// One of these is set, or none for a kind that does not matter here.
+/// One of these is set, or none for a kind that no enforcer makes.
 #[derive(Deserialize)]
 struct Object {
-    chain: Option<Named>,
+    metainfo: Option<IgnoredAny>,
+    table: Option<Table>,
+    chain: Option<Chain>,
     rule: Option<Rule>,
     counter: Option<Counter>,
     limit: Option<Named>,
+}
+
+impl Object {
+    fn is_of_our_form(&self) -> bool {
+        if let Some(Chain { name, hook, prio, policy }) = &self.chain {
+            return match (hook.as_deref(), prio, policy.as_deref()) {
+                (Some("prerouting"), Some(PRIORITY), Some("accept")) => name == BASE,
+                (None, ..) => target_of(name).is_some(),
+                _ => false,
+            };
+        }
+        let name = self.counter.as_ref().map(|it| &it.name).or(self.limit.as_ref().map(|it| &it.name));
+        name.is_some_and(|name| target_of(name).is_some())
+            || self.metainfo.is_some()
+            || self.table.is_some()
+            || self.rule.is_some()
+    }
+}
+
+#[derive(Deserialize)]
+struct Table {
+    handle: u64,
+}
+
+#[derive(Deserialize)]
+struct Chain {
+    name: String,
+    hook: Option<String>,
+    prio: Option<i64>,
+    policy: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -2,7 +2,8 @@
 //!
 //! A router that is sent more than it has room for may drop the session, and every block with it. So some filters
 //! wait, each with all of its routes: a block never stands without the routes that spare part of it. What is
-//! blocked already goes first, so that a new flood or a widening never lets an old one through.
+//! blocked already goes first, so that a new flood, a widening or a cover never lets an old one through. Only large
+//! floods and operators' rules may take the last tenth.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,49 +11,101 @@ use std::sync::Arc;
 use floodwall_model::Filter;
 use ipnet::IpNet;
 
-use crate::wanted::Filters;
+use crate::wanted::{Budget, Filters, covers};
 
-/// The filters that fit.
-pub(super) struct Fitted {
-    pub(super) filters: Filters,
-    /// The targets whose filters are left out, or match less than they should.
-    pub(super) waiting: BTreeSet<IpNet>,
+/// How a set of filters stands against an edge's budget.
+pub(super) struct Room<'a, R> {
+    pub(super) budget: Budget,
+    /// The targets that may take the last tenth.
+    pub(super) large: &'a BTreeSet<IpNet>,
+    /// How many routes a filter takes.
+    pub(super) routes: R,
 }
 
-/// `held` is what the edge has now, and `routes` says how many a filter takes.
-pub(super) fn fit(
-    wanted: &Filters,
-    held: &Filters,
-    budget: usize,
-    routes: impl Fn(&Filter) -> usize,
-) -> Fitted {
-    let kept = wanted.values().filter_map(|filter| {
-        let (target, first) = held.range(filter.target..).next()?;
-        if first.rule_id == filter.rule_id {
-            let narrower = Arc::new(Filter { classes: first.classes, ..Filter::clone(filter) });
-            return Some(if routes(&narrower) < routes(filter) { narrower } else { filter.clone() });
+/// The filters chosen so far, and the routes that all of them take, and that the large ones take.
+#[derive(Default)]
+struct Chosen {
+    filters: Filters,
+    used: usize,
+    used_by_large: usize,
+}
+
+impl<R: Fn(&Filter) -> usize> Room<'_, R> {
+    /// What the edge should hold of `wanted`, if it has `held` now. A cover that does not fit leaves the filters that
+    /// it replaces standing.
+    pub(super) fn fit(&self, wanted: &Filters, held: &Filters) -> Filters {
+        let mut kept: Vec<_> = held.values().filter_map(|old| self.kept(old, wanted)).collect();
+        // A new plan can make held filters larger, and those give way first.
+        kept.sort_by_cached_key(|it| (self.routes)(it).saturating_sub((self.routes)(&held[&it.target])));
+        let mut chosen = Chosen::default();
+        for filter in kept {
+            self.admit(&mut chosen, filter, wanted, true);
         }
-        // A cover keeps the place of the filters that it replaces.
-        let mut inside = held.range(target..).take_while(|(target, _)| filter.target.contains(*target));
-        inside.any(|(target, _)| !wanted.contains_key(target)).then(|| filter.clone())
-    });
-    let (mut filters, mut used) = (Filters::new(), 0);
-    for filter in kept.chain(wanted.values().cloned()) {
-        let with = used + routes(&filter) - filters.get(&filter.target).map_or(0, |old| routes(old));
-        if with <= budget {
-            used = with;
-            filters.insert(filter.target, filter);
+        let (large, ordinary): (Vec<_>, Vec<_>) = wanted.values().partition(|it| self.is_large(it));
+        // A cover frees routes for those that were waiting, wherever it sorts.
+        for filter in large.iter().chain(&ordinary).chain(&large).chain(&ordinary) {
+            if chosen.filters.get(&filter.target) != Some(filter) {
+                self.admit(&mut chosen, Arc::clone(filter), wanted, self.is_large(filter));
+            }
         }
+        chosen.filters
     }
-    let waiting = wanted.iter().filter(|(target, filter)| filters.get(target) != Some(filter));
-    Fitted { waiting: waiting.map(|(target, _)| *target).collect(), filters }
-}
 
-/// How many of so many `rules` there is room for at their mean size, unless it is all. `routes` has each filter's.
-pub(super) fn room_for(rules: usize, routes: impl Iterator<Item = usize>, budget: usize) -> Option<u32> {
-    // No cover can make room for a filter that takes more than the whole budget.
-    let needed: usize = routes.filter(|routes| *routes <= budget).sum();
-    (needed > budget).then(|| (rules * budget / needed) as u32)
+    /// How many more routes ordinary floods may take. If the filters take too many, the error says how many of so many
+    /// `rules` there is room for at their mean size.
+    pub(super) fn free(&self, wanted: &Filters, rules: usize) -> Result<u32, u32> {
+        // No cover can make room for a filter that takes more than the whole budget.
+        let sizes = wanted.values().map(|it| ((self.routes)(it), self.is_large(it)));
+        let (needed, by_large) = (sizes.filter(|(routes, _)| *routes <= self.budget.all))
+            .fold((0, 0), |(all, large), (routes, is_large)| {
+                (all + routes, large + routes * usize::from(is_large))
+            });
+        let allowed = self.allowed(by_large);
+        allowed.checked_sub(needed).map(|free| free as u32).ok_or_else(|| (rules * allowed / needed) as u32)
+    }
+
+    fn is_large(&self, filter: &Filter) -> bool {
+        self.large.contains(&filter.target)
+    }
+
+    fn allowed(&self, used_by_large: usize) -> usize {
+        self.budget.all.min(self.budget.ordinary + used_by_large)
+    }
+
+    /// The least that must stay of a held filter.
+    fn kept(&self, old: &Filter, wanted: &Filters) -> Option<Arc<Filter>> {
+        if let Some(new) = wanted.get(&old.target) {
+            let narrower = Filter { classes: old.classes & new.classes, ..Filter::clone(new) };
+            let is_smaller = !narrower.classes.is_empty() && (self.routes)(&narrower) < (self.routes)(new);
+            return Some(if is_smaller { Arc::new(narrower) } else { new.clone() });
+        }
+        let mut wider = std::iter::successors(old.target.supernet(), IpNet::supernet);
+        let cover = wider.find_map(|net| wanted.get(&net).filter(|cover| covers(cover, old)))?;
+        let except = cover.except.iter().copied().filter(|spared| old.target.contains(spared)).collect();
+        Some(Arc::new(Filter { except, action: cover.action, ..old.clone() }))
+    }
+
+    /// Adds a filter if it fits in place of those that it replaces.
+    fn admit(&self, chosen: &mut Chosen, filter: Arc<Filter>, wanted: &Filters, may_take_all: bool) {
+        let inside = chosen.filters.range(filter.target..).take_while(|(it, _)| filter.target.contains(*it));
+        let is_replaced = |old: &&Arc<Filter>| {
+            old.target == filter.target || (!wanted.contains_key(&old.target) && covers(&filter, old))
+        };
+        let replaced: Vec<_> = inside.map(|(_, old)| old).filter(is_replaced).cloned().collect();
+        let freed: usize = replaced.iter().map(|old| (self.routes)(old)).sum();
+        let used = chosen.used - freed + (self.routes)(&filter);
+        let most = if may_take_all { self.budget.all } else { self.allowed(chosen.used_by_large) };
+        if used > most.max(chosen.used) {
+            return;
+        }
+        let of_large = |filter: &Filter| if self.is_large(filter) { (self.routes)(filter) } else { 0 };
+        for old in replaced {
+            chosen.used_by_large -= of_large(&old);
+            chosen.filters.remove(&old.target);
+        }
+        (chosen.used, chosen.used_by_large) = (used, chosen.used_by_large + of_large(&filter));
+        chosen.filters.insert(filter.target, filter);
+    }
 }
 
 #[cfg(test)]
@@ -75,31 +128,65 @@ mod tests {
 
     const ONE: &[Class] = &[Class::Ntp];
     const TWO: &[Class] = &[Class::Ntp, Class::Syn];
+    static NONE: BTreeSet<IpNet> = BTreeSet::new();
 
-    fn fit_in(budget: usize, wanted: &Filters, held: &Filters) -> (Filters, usize) {
-        let fitted = fit(wanted, held, budget, |filter| filter.classes.iter().count());
-        (fitted.filters, fitted.waiting.len())
+    fn room(ordinary: usize, all: usize, large: &BTreeSet<IpNet>) -> Room<'_, impl Fn(&Filter) -> usize> {
+        let routes = |filter: &Filter| filter.classes.iter().count() + filter.except.len();
+        Room { budget: Budget { ordinary, all }, large, routes }
+    }
+
+    fn fit_in(budget: usize, wanted: &Filters, held: &Filters) -> Filters {
+        room(budget, budget, &NONE).fit(wanted, held)
     }
 
     #[test]
     fn neither_a_new_filter_nor_a_widening_displaces_what_is_blocked() {
         let held = filters(&[("10.0.0.5/32", ONE), ("10.0.0.9/32", ONE)]);
         let wanted = filters(&[("10.0.0.0/24", ONE), ("10.0.0.5/32", TWO), ("10.0.0.9/32", ONE)]);
-        assert_eq!(fit_in(2, &wanted, &held), (held.clone(), 2));
-        assert_eq!(fit_in(4, &wanted, &held), (wanted, 0));
+        assert_eq!(fit_in(2, &wanted, &held), held);
+        assert_eq!(fit_in(4, &wanted, &held), wanted);
     }
 
     #[test]
     fn rules_that_all_gain_a_route_ask_for_only_as_many_covers_as_that_takes() {
-        assert_eq!(room_for(100, [3; 100].into_iter(), 300), None);
-        assert_eq!(room_for(100, [4; 100].into_iter(), 300), Some(75));
-        assert_eq!(room_for(2, [3, 301].into_iter(), 300), None);
+        let free = |sizes: &[usize]| {
+            let hosts: Vec<_> = (0..sizes.len()).map(|last| format!("10.0.0.{last}/32")).collect();
+            let wanted = filters(&hosts.iter().map(|host| (&**host, ONE)).collect::<Vec<_>>());
+            let routes =
+                |filter: &Filter| sizes[hosts.iter().position(|it| **it == *filter.rule_id).unwrap()];
+            Room { budget: Budget { ordinary: 300, all: 300 }, large: &NONE, routes }
+                .free(&wanted, sizes.len())
+        };
+        assert_eq!(free(&[3; 100]), Ok(0));
+        assert_eq!(free(&[4; 100]), Err(75));
+        assert_eq!(free(&[3, 301]), Ok(297));
     }
 
     #[test]
     fn a_cover_gets_the_room_of_its_members_ahead_of_filters_that_were_waiting() {
         let held = filters(&[("10.0.0.4/32", ONE), ("10.0.0.5/32", ONE)]);
         let wanted = filters(&[("10.0.0.1/32", TWO), ("10.0.0.4/31", ONE)]);
-        assert_eq!(fit_in(2, &wanted, &held), (filters(&[("10.0.0.4/31", ONE)]), 1));
+        assert_eq!(fit_in(2, &wanted, &held), filters(&[("10.0.0.4/31", ONE)]));
+        assert_eq!(fit_in(3, &wanted, &held), wanted);
+    }
+
+    #[test]
+    fn a_cover_that_does_not_fit_displaces_nothing_and_leaves_its_members_standing() {
+        let held = filters(&[("10.0.0.1/32", ONE), ("10.0.0.6/32", ONE), ("10.0.1.1/32", ONE)]);
+        let mut wanted = filters(&[("10.0.0.0/29", ONE), ("10.0.1.1/32", ONE)]);
+        let cover = Arc::make_mut(wanted.values_mut().next().unwrap());
+        cover.except = ["10.0.0.2/32", "10.0.0.4/32"].map(|spared| spared.parse().unwrap()).into();
+        assert_eq!(fit_in(3, &wanted, &held), held);
+        assert_eq!(fit_in(4, &wanted, &held), wanted);
+    }
+
+    #[test]
+    fn only_large_floods_take_the_last_tenth_in_whatever_order_the_filters_came() {
+        let wanted = filters(&[("10.0.0.1/32", TWO), ("10.0.0.2/32", TWO), ("10.0.0.3/32", TWO)]);
+        let first = filters(&[("10.0.0.1/32", TWO), ("10.0.0.2/32", TWO)]);
+        assert_eq!(room(4, 6, &NONE).fit(&wanted, &Filters::new()), first);
+        for target in wanted.keys() {
+            assert_eq!(room(4, 6, &[*target].into()).fit(&wanted, &first), wanted);
+        }
     }
 }

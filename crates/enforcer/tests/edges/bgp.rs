@@ -4,6 +4,7 @@ use floodwall_config::edge::Settings;
 use floodwall_fakes::DiskImage;
 use floodwall_model::{Action, Class, Filter, Mitigation};
 use floodwall_testkit::{GOBGP, Speakers, shell};
+use floodwall_wire::edge::Lacks;
 
 use crate::rig::*;
 
@@ -69,11 +70,11 @@ async fn blackhole_routes_go_around_other_customers_and_need_the_customers_leave
     let blackhole = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
     let rig = Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\n{blackhole}")).await;
     let targets = ["10.0.1.0/24", "10.0.1.129/32", "2001:db8::7/128"];
-    rig.install(
+    rig.commit(
         1,
         &targets.map(|target| Filter { mitigation: Mitigation::Blackhole, ..filter(target, &[Class::Udp]) }),
-    )
-    .await;
+    );
+    until((Some(1), Lacks::Only([net(targets[1])].into())), || rig.lacks()).await;
     expect(
         &speakers,
         &[

@@ -2,6 +2,7 @@
 
 use floodwall_model::{Class, Filter, Mitigation};
 use floodwall_testkit::Speakers;
+use floodwall_wire::edge::Lacks;
 
 use crate::bgp::{DISCARD, expect};
 use crate::rig::*;
@@ -46,7 +47,8 @@ async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_n
     let covering = ("10.0.4.0/24", "next_hop: 192.0.2.77; community: (64500,777)");
     let [seven, eight, v6, unwilling] = ["10.0.4.7/32", "10.0.4.8/32", "2001:db8::7/128", "10.0.1.129/32"]
         .map(|target| at(Mitigation::Divert, target));
-    rig.install(1, &[seven, eight.clone(), v6, unwilling]).await;
+    rig.commit(1, &[seven, eight.clone(), v6, unwilling.clone()]);
+    until((Some(1), Lacks::Only([unwilling.target].into())), || rig.lacks()).await;
     expect(&speakers, &[covering, ("2001:db8::/48", "next_hop: 100::7; community: (64500,777)")]).await;
 
     rig.install(2, &[at(Mitigation::Blackhole, "10.0.4.7/32"), eight.clone()]).await;
@@ -56,6 +58,7 @@ async fn a_covering_prefix_is_announced_while_any_target_in_it_is_diverted_and_n
     until(Some(vec![net("10.0.4.8/32")]), uncounted).await;
     rig.install(3, &[at(Mitigation::Blackhole, "10.0.4.0/22"), eight]).await;
     expect(&speakers, &[("10.0.4.0/22", BLACKHOLED)]).await;
-    rig.install(4, &[at(Mitigation::Filter, "10.0.4.8/32")]).await;
+    rig.commit(4, &[at(Mitigation::Filter, "10.0.4.8/32")]);
+    until((Some(4), Lacks::Only([net("10.0.4.8/32")].into())), || rig.lacks()).await;
     expect(&speakers, &[]).await;
 }

@@ -7,4 +7,5 @@ mod gobgp4;
 mod nftables;
 mod rig;
 mod simulated;
+mod truth;
 mod vendors;

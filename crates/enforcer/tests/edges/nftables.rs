@@ -118,13 +118,16 @@ async fn a_rate_limit_lets_its_share_through_and_can_be_changed() {
 
 #[tokio::test]
 #[ignore = "needs root and nftables"]
-async fn what_a_rate_limit_lets_through_meets_no_wider_filter() {
+async fn what_a_rate_limit_lets_through_still_meets_a_wider_filter() {
     let rig = start().await;
     let limited =
         Filter { action: Action::RateLimit { bps: 80_000 }, ..filter("10.0.0.7/32", &[Class::Ntp]) };
-    rig.install(1, &[filter("10.0.0.0/24", &[Class::Udp]), limited]).await;
+    rig.install(1, &[filter("10.0.0.0/24", &[Class::Dns]), limited.clone()]).await;
     let arrived = arriving("10.9.0.1:123", "10.0.0.7", 972, 60);
     assert!((1..60).contains(&arrived), "{arrived}");
+    rig.install(2, &[filter("10.0.0.0/24", &[Class::Udp]), limited]).await;
+    wait_ms(1000).await;
+    assert_eq!(arriving("10.9.0.1:123", "10.0.0.7", 972, 60), 0);
     assert!(!arrives("10.9.0.1:53", "10.0.0.7") && !arrives("10.9.0.1:123", "10.0.0.8"));
 }
 
@@ -144,6 +147,10 @@ async fn whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone
         "insert rule inet floodwall prerouting accept",
         "flush chain inet floodwall to_10.0.0.7/32",
         "add chain inet floodwall to_10.0.0.9/32; add rule inet floodwall to_10.0.0.9/32 drop",
+        "add chain inet floodwall a; add chain inet floodwall b; add rule inet floodwall b jump a",
+        "add chain inet floodwall prerouting { policy drop; }",
+        "flush chain inet floodwall prerouting; delete chain inet floodwall prerouting; add chain inet floodwall prerouting { type filter hook prerouting priority 10; }",
+        "add map inet floodwall theirs { type ipv4_addr : verdict; elements = { 10.0.0.8 : jump to_10.0.0.7/32 }; }",
     ] {
         shell(&format!("nft '{damage}'"));
         let sorted = |text: String| itertools::sorted(text.lines().map(String::from)).collect::<Vec<_>>();

@@ -9,8 +9,8 @@ use floodwall_fakes::{World, member};
 use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
-use floodwall_wire::edge::{EdgeReport, Orphan};
-use floodwall_wire::rules::{Dismissal, Provisional, ProvisionalFilter, Removal, RuleUpdate};
+use floodwall_wire::edge::{EdgeReport, Lacks, Orphan};
+use floodwall_wire::rules::{Advice, Dismissal, Provisional, ProvisionalFilter, Removal, RuleUpdate};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -203,10 +203,22 @@ impl Rig {
         self.handle.filters().iter().map(|held| held.filter.target.to_string()).collect()
     }
 
-    /// The version and the trouble that the enforcer last reported.
+    /// The last version that the enforcer reported with nothing lacking, and the trouble that it last reported.
     pub(crate) fn reported(&self) -> (Option<u64>, Option<String>) {
+        let reports = self.reports.lock().unwrap();
+        let whole = reports.iter().rfind(|report| report.lacks == Lacks::default());
+        (whole.and_then(|it| Some(it.installed.last()?.0)), reports.last().and_then(|it| it.trouble.clone()))
+    }
+
+    /// The version that the enforcer last reported, and what it lacked of that.
+    pub(crate) fn lacks(&self) -> (Option<u64>, Lacks) {
         let report = self.reports.lock().unwrap().last().cloned().unwrap_or_default();
-        (report.installed.last().map(|(version, _)| *version), report.trouble)
+        (report.installed.last().map(|(version, _)| *version), report.lacks)
+    }
+
+    /// The second controller vouches for a version, and names the large floods.
+    pub(crate) fn advise(&self, version: u64, large: &[&str]) {
+        self.tell(Message::Advice(Advice { version, large: large.iter().map(|it| net(it)).collect() }));
     }
 
     pub(crate) async fn install(&self, version: u64, filters: &[Filter]) {
@@ -227,7 +239,7 @@ fn spawn_controller(
                 Some(script) = scripts.recv() => script(&mut downlink),
                 event = downlink.next() => {
                     if let Event::Message(_, Message::Edge(report)) = event {
-                        reports.lock().unwrap().push(report);
+                        reports.lock().unwrap().push(*report);
                     }
                 }
             }

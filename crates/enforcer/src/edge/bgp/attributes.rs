@@ -65,6 +65,11 @@ pub(super) fn redirect(to: RouteTarget) -> Vec<u8> {
     attribute(OPTIONAL, EXTENDED_COMMUNITIES, &value)
 }
 
+/// Whether an attribute is the one that says what a FlowSpec route does.
+pub(super) fn is_action(attribute: &[u8]) -> bool {
+    attribute.get(1) == Some(&EXTENDED_COMMUNITIES)
+}
+
 fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {
     const LONG: u8 = 0x10;
     let header = match (value.len() as u16).to_be_bytes() {

@@ -1,36 +1,67 @@
 //! The order in which routes are announced and withdrawn.
 //!
 //! Routers act on each as it comes. A block must never stand without the routes that spare part of it, and a cover
-//! must come before the rules that it replaces go. But announcing everything first would pass the budget. So nested
-//! targets change together, one nest at a time, and the nests that free the most routes go first.
+//! should come before the rules that it replaces go. So nested targets change together, one nest at a time, and the nests
+//! that free the most routes go first. Whenever the next route would pass the budget, the next withdrawal comes before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use floodwall_policy as policy;
 
-use super::nlri::Key;
-use super::routes::Route;
+use super::nlri::{FLOWSPEC, Key};
+use super::routes::{Route, Routes};
 
 /// A route to announce, or `None` to withdraw it.
 pub(super) type Change = (Key, Option<Route>);
 
-/// Both lists have routes as they are or were announced. One from before this process started is unknown, and goes last.
-pub(super) fn in_order(announce: Vec<(Key, Route)>, withdraw: Vec<(Key, Option<Route>)>) -> Vec<Change> {
-    let known = announce.iter().map(|(_, route)| route).chain(withdraw.iter().flat_map(|(_, route)| route));
-    let nests = policy::outermost(known.map(|route| route.target));
+/// The changes that lead from `held` to `wanted`, and never past `budget` FlowSpec routes. Only routes that `may_go`
+/// are withdrawn, and new ones that then have no room are left out.
+pub(super) fn between(
+    held: &Routes,
+    wanted: &Routes,
+    budget: usize,
+    may_go: impl Fn(&Route) -> bool,
+) -> Vec<Change> {
+    let announce = wanted.iter().filter(|(key, route)| held.get(key) != Some(route));
+    let withdraw = held.iter().filter(|(key, route)| !wanted.contains_key(key) && may_go(route));
+    let mut steps = in_order(announce.collect(), withdraw.collect());
+
+    let mut count = held.keys().filter(|key| key.safi == FLOWSPEC).count();
+    let mut changes = Vec::new();
+    while let Some((key, route)) = steps.pop_front() {
+        match route {
+            _ if key.safi != FLOWSPEC => {}
+            None => count -= 1,
+            Some(_) if held.contains_key(&key) => {}
+            Some(_) if count < budget => count += 1,
+            Some(_) => {
+                let frees = |(key, route): &Change| key.safi == FLOWSPEC && route.is_none();
+                if let Some(withdrawal) = steps.iter().position(frees).and_then(|at| steps.remove(at)) {
+                    steps.push_front((key, route));
+                    steps.push_front(withdrawal);
+                }
+                continue;
+            }
+        }
+        changes.push((key, route));
+    }
+    changes
+}
+
+fn in_order(announce: Vec<(&Key, &Route)>, withdraw: Vec<(&Key, &Route)>) -> VecDeque<Change> {
+    let nests = policy::outermost(announce.iter().chain(&withdraw).map(|(_, route)| route.target));
     let nest_of = |route: &Route| nests.partition_point(|nest| *nest <= route.target);
 
     let (mut steps, mut growth) = (Vec::new(), BTreeMap::<usize, isize>::new());
     for (key, route) in announce {
-        *growth.entry(nest_of(&route)).or_default() += 1;
-        steps.push((Some(nest_of(&route)), if route.spares { 0 } else { 1 }, (key, Some(route))));
+        *growth.entry(nest_of(route)).or_default() += 1;
+        steps.push((nest_of(route), if route.spares { 0 } else { 1 }, (key.clone(), Some(route.clone()))));
     }
     for (key, route) in withdraw {
-        let nest = route.as_ref().map(nest_of);
-        nest.into_iter().for_each(|nest| *growth.entry(nest).or_default() -= 1);
-        steps.push((nest, if route.is_some_and(|route| route.spares) { 3 } else { 2 }, (key, None)));
+        *growth.entry(nest_of(route)).or_default() -= 1;
+        steps.push((nest_of(route), if route.spares { 3 } else { 2 }, (key.clone(), None)));
     }
-    steps.sort_by_key(|(nest, phase, _)| (nest.map_or(isize::MAX, |nest| growth[&nest]), *nest, *phase));
+    steps.sort_by_key(|(nest, phase, _)| (growth[nest], *nest, *phase));
     steps.into_iter().map(|(.., change)| change).collect()
 }
 
@@ -38,28 +69,30 @@ pub(super) fn in_order(announce: Vec<(Key, Route)>, withdraw: Vec<(Key, Option<R
 mod tests {
     use super::*;
 
+    /// A block for each target, and a route that spares each source from it.
+    fn routes(targets: &[&str], sources: &[&str]) -> Routes {
+        let each =
+            targets.iter().flat_map(|target| ["block"].iter().chain(sources).map(move |what| (what, target)));
+        each.map(|(what, target)| {
+            let route =
+                Route { attributes: Vec::new(), spares: *what != "block", target: target.parse().unwrap() };
+            (Key { afi: 1, safi: FLOWSPEC, nlri: format!("{what} {target}").into() }, route)
+        })
+        .collect()
+    }
+
+    fn said(held: &Routes, wanted: &Routes, budget: usize, prune: bool) -> Vec<String> {
+        let say = |(key, route): Change| {
+            format!("{}{}", if route.is_some() { '+' } else { '-' }, String::from_utf8(key.nlri).unwrap())
+        };
+        between(held, wanted, budget, |_| prune).into_iter().map(say).collect()
+    }
+
     #[test]
     fn room_is_freed_before_it_is_taken_and_nothing_is_unblocked_or_unspared_meanwhile() {
-        let routes = |targets: &[&str]| -> Vec<_> {
-            let both = targets.iter().flat_map(|target| [("block", *target), ("spare", *target)]);
-            both.map(|(what, target)| {
-                let route = Route {
-                    attributes: Vec::new(),
-                    spares: what == "spare",
-                    target: target.parse().unwrap(),
-                };
-                (Key { afi: 1, safi: 1, nlri: format!("{what} {target}").into() }, route)
-            })
-            .collect()
-        };
-        let withdraw =
-            routes(&["10.0.0.4/32", "10.0.0.5/32"]).into_iter().map(|(key, route)| (key, Some(route)));
-        let changes = in_order(routes(&["10.0.0.1/32", "10.0.0.4/31"]), withdraw.collect());
-        let said = changes.into_iter().map(|(key, route)| {
-            format!("{}{}", if route.is_some() { '+' } else { '-' }, String::from_utf8(key.nlri).unwrap())
-        });
+        let held = routes(&["10.0.0.4/32", "10.0.0.5/32"], &["spare"]);
         assert_eq!(
-            said.collect::<Vec<_>>(),
+            said(&held, &routes(&["10.0.0.1/32", "10.0.0.4/31"], &["spare"]), 6, true),
             [
                 "+spare 10.0.0.4/31",
                 "+block 10.0.0.4/31",
@@ -71,5 +104,20 @@ mod tests {
                 "+block 10.0.0.1/32",
             ]
         );
+    }
+
+    #[test]
+    fn routes_inside_one_wide_rule_are_exchanged_within_the_budget() {
+        let targets = ["10.0.0.0/16", "10.0.0.4/32"];
+        assert_eq!(
+            said(&routes(&targets, &["old"]), &routes(&targets, &["new"]), 4, true),
+            ["-old 10.0.0.0/16", "+new 10.0.0.0/16", "-old 10.0.0.4/32", "+new 10.0.0.4/32"]
+        );
+    }
+
+    #[test]
+    fn routes_that_may_not_go_yet_count_against_the_budget() {
+        let (held, wanted) = (routes(&["10.0.0.4/32"], &["spare"]), routes(&["10.0.0.5/32"], &["spare"]));
+        assert_eq!(said(&held, &wanted, 3, false), ["+spare 10.0.0.5/32"]);
     }
 }

@@ -16,7 +16,8 @@ use tonic_prost::ProstCodec;
 
 use super::attributes;
 use super::changes::Change;
-use super::nlri::Key;
+use super::nlri::{FLOWSPEC, Key};
+use super::routes::{Route, Routes};
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
@@ -44,7 +45,8 @@ pub(super) struct Gobgp {
 /// What the global table holds.
 #[derive(Default)]
 pub(super) struct Table {
-    pub(super) ours: BTreeSet<Key>,
+    /// Without their attributes.
+    pub(super) ours: Routes,
     /// Where the best route, which alone is advertised, is not ours.
     pub(super) others_best: BTreeSet<Key>,
 }
@@ -101,7 +103,11 @@ impl Gobgp {
             for path in response.destination.into_iter().flat_map(|destination| destination.paths) {
                 let key = Key { afi, safi, nlri: path.nlri_binary };
                 if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
-                    table.ours.insert(key);
+                    let spares =
+                        safi == FLOWSPEC && !path.pattrs_binary.iter().any(|it| attributes::is_action(it));
+                    let route =
+                        key.destination().map(|target| Route { attributes: Vec::new(), spares, target });
+                    table.ours.extend(route.map(|route| (key, route)));
                 } else if path.best {
                     table.others_best.insert(key);
                 }

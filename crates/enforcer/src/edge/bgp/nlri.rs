@@ -62,48 +62,61 @@ impl Key {
     pub(super) fn between(source: IpNet, destination: IpNet) -> Self {
         flowspec_key(destination, &flowspec_prefix(component::SOURCE, source))
     }
+
+    /// `None` for a route of a form that floodwall does not make.
+    pub(super) fn destination(&self) -> Option<IpNet> {
+        let (length, bytes) = match (self.safi, self.afi, &*self.nlri) {
+            (UNICAST, _, [length, bytes @ ..])
+            | (FLOWSPEC, 1, [_, component::DESTINATION, length, bytes @ ..])
+            | (FLOWSPEC, 2, [_, component::DESTINATION, length, 0, bytes @ ..]) => (*length, bytes),
+            _ => return None,
+        };
+        let (mut octets, size) = ([0; 16], usize::from(length.div_ceil(8)));
+        octets.get_mut(..size)?.copy_from_slice(bytes.get(..size)?);
+        let address = if self.afi == 1 { IpAddr::from(*octets.first_chunk::<4>()?) } else { octets.into() };
+        IpNet::new(address, length).ok()
+    }
 }
 
-/// The FlowSpec routes that together match these classes of traffic to a target.
-pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool) -> Vec<Key> {
+/// The FlowSpec routes that together match these classes of traffic to a target, each with the classes that it is for.
+pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool) -> Vec<(ClassSet, Key)> {
     use operator::{ALL_SET, AND, EQUAL, NOT};
     const SYN: u16 = 0x02;
     const ACK: u16 = 0x10;
     const LATER_FRAGMENT: u16 = 0x02;
 
     if classes == ClassSet::ALL {
-        return vec![Key::to(target)];
+        return vec![(classes, Key::to(target))];
     }
     let of = |protocol, rest: Vec<u8>| [terms(component::PROTOCOL, &[(EQUAL, protocol)]), rest].concat();
     let mut matches = Vec::new();
     for protocol in classes.whole_protocols() {
         let numbers =
             (0..=u8::MAX).filter(|number| Class::of(*number, 0, 0, false) == Class::Other).map(u16::from);
-        match protocol {
-            Protocol::Tcp => matches.push(of(6, Vec::new())),
-            Protocol::Udp => matches.push(of(17, Vec::new())),
-            Protocol::Icmp => matches.push(of(if target.addr().is_ipv4() { 1 } else { 58 }, Vec::new())),
-            Protocol::Gre => matches.push(of(47, Vec::new())),
-            Protocol::Esp => matches.push(of(50, Vec::new())),
-            Protocol::Other if single_protocols => {
-                matches.extend(numbers.map(|number| of(number, Vec::new())))
-            }
-            Protocol::Other => matches.push(terms(component::PROTOCOL, &ranges(numbers))),
-        }
+        let each = match protocol {
+            Protocol::Tcp => vec![of(6, Vec::new())],
+            Protocol::Udp => vec![of(17, Vec::new())],
+            Protocol::Icmp => vec![of(if target.addr().is_ipv4() { 1 } else { 58 }, Vec::new())],
+            Protocol::Gre => vec![of(47, Vec::new())],
+            Protocol::Esp => vec![of(50, Vec::new())],
+            Protocol::Other if single_protocols => numbers.map(|number| of(number, Vec::new())).collect(),
+            Protocol::Other => vec![terms(component::PROTOCOL, &ranges(numbers))],
+        };
+        matches.extend(each.into_iter().map(|rest| (protocol.classes(), rest)));
     }
     let signatures: ClassSet = classes.signatures().collect();
+    let by_port: ClassSet = signatures.iter().filter(|class| class.matched_port().is_some()).collect();
     let ports: Vec<_> =
-        signatures.iter().filter_map(Class::matched_port).sorted().map(|port| (EQUAL, port)).collect();
+        by_port.iter().filter_map(Class::matched_port).sorted().map(|port| (EQUAL, port)).collect();
     if !ports.is_empty() {
-        matches.push(of(17, terms(component::SOURCE_PORT, &ports)));
+        matches.push((by_port, of(17, terms(component::SOURCE_PORT, &ports))));
     }
-    if signatures.contains(Class::Syn) {
-        matches.push(of(6, terms(component::TCP_FLAGS, &[(ALL_SET, SYN), (AND | NOT | ALL_SET, ACK)])));
+    let syn = of(6, terms(component::TCP_FLAGS, &[(ALL_SET, SYN), (AND | NOT | ALL_SET, ACK)]));
+    let fragment = of(17, terms(component::FRAGMENT, &[(ALL_SET, LATER_FRAGMENT)]));
+    for (class, rest) in [(Class::Syn, syn), (Class::Fragment, fragment)] {
+        matches.extend(signatures.contains(class).then(|| ([class].into_iter().collect(), rest)));
     }
-    if signatures.contains(Class::Fragment) {
-        matches.push(of(17, terms(component::FRAGMENT, &[(ALL_SET, LATER_FRAGMENT)])));
-    }
-    matches.iter().map(|rest| flowspec_key(target, rest)).collect()
+    matches.iter().map(|(classes, rest)| (*classes, flowspec_key(target, rest))).collect()
 }
 
 /// The terms that match these rising numbers, as values and ranges.

@@ -3,18 +3,23 @@
 //! FlowSpec cannot say "except". But routers try the longer destination first, and for one destination a route with
 //! a source before one without, and the first match decides. So a route with no action spares a range or a trusted
 //! source. A blackhole (RFC 7999) has no such order, and is cut up around what it spares.
+//!
+//! The first match also hides every wider route. So where a route lets traffic through that another filter stops, that
+//! filter's routes are repeated at the narrower destination.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
-use floodwall_model::{Filter, Mitigation};
+use floodwall_model::{Action, ClassSet, Filter, Mitigation};
 use floodwall_policy as policy;
 use ipnet::IpNet;
 
 use super::attributes;
 use super::nlri::{self, Key};
 use crate::wanted::Filters;
+
+pub(super) type Routes = BTreeMap<Key, Route>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Route {
@@ -31,10 +36,12 @@ pub(super) fn routes(
     trusted: &[IpNet],
     settings: &Bgp,
     in_doubt: &BTreeSet<Key>,
-) -> BTreeMap<Key, Route> {
+) -> Routes {
     let mut routes = BTreeMap::new();
     if let Some(flowspec) = &settings.flowspec {
-        filters.values().for_each(|filter| add_flowspec(&mut routes, filter, trusted, flowspec, in_doubt));
+        for filter in adding_up(filters, flowspec) {
+            add_flowspec(&mut routes, &filter, trusted, flowspec, in_doubt);
+        }
     }
     let at = |step| filters.values().filter(move |filter| filter.step() == step);
     let mut blackholed = BTreeSet::new();
@@ -72,7 +79,12 @@ pub(super) fn essential(filter: &Filter, settings: &Bgp) -> Vec<Key> {
             let prefixes = settings.divert.iter().flat_map(|divert| covering(filter, divert));
             prefixes.map(Key::unicast).chain(settings.redirect().map(|_| Key::to(filter.target))).collect()
         }
-        _ => settings.flowspec.iter().flat_map(|flowspec| matching(filter, flowspec)).collect(),
+        _ => settings
+            .flowspec
+            .iter()
+            .flat_map(|flowspec| matching(filter, flowspec))
+            .map(|(_, key)| key)
+            .collect(),
     }
 }
 
@@ -82,8 +94,37 @@ pub(super) fn flowspec_count(filter: &Filter, trusted: &[IpNet], flowspec: &Flow
     matching(filter, flowspec).len() + spared(filter, trusted).count()
 }
 
+/// The filters, and their repetitions where another would hide them. Of two with a route in common, the later one wins.
+fn adding_up(filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
+    let around = |range: IpNet| {
+        let wider =
+            std::iter::successors(range.supernet(), IpNet::supernet).filter_map(|net| filters.get(&net));
+        wider.filter(move |wider| !wider.except.iter().any(|spared| spared.contains(&range)))
+    };
+    let repeated =
+        |wider: &Filter, target, classes| Filter { target, classes, except: Vec::new(), ..wider.clone() };
+    let is_redirected = |filter: &Filter| flowspec.redirect.is_some() && filter.step() == Mitigation::Divert;
+    let mut all = Vec::new();
+    for filter in filters.values() {
+        let mut own = Filter::clone(filter);
+        if filter.action != Action::Drop || is_redirected(filter) {
+            let opened = if is_redirected(filter) { ClassSet::ALL } else { filter.classes };
+            for wider in around(filter.target).filter(|it| it.action == Action::Drop && !is_redirected(it)) {
+                own.classes = own.classes.without(wider.classes);
+                all.push(repeated(wider, filter.target, opened & wider.classes));
+            }
+        }
+        all.push(own);
+        for spared in &filter.except {
+            all.extend(around(*spared).map(|wider| repeated(wider, *spared, wider.classes)));
+        }
+    }
+    all.sort_by_key(|filter| (!is_redirected(filter), filter.action == Action::Drop));
+    all
+}
+
 fn add_flowspec(
-    routes: &mut BTreeMap<Key, Route>,
+    routes: &mut Routes,
     filter: &Filter,
     trusted: &[IpNet],
     flowspec: &Flowspec,
@@ -102,21 +143,21 @@ fn add_flowspec(
     let redirect = flowspec.redirect.filter(|_| filter.step() == Mitigation::Divert);
     if redirect.is_none() || in_doubt.contains(&Key::to(filter.target)) {
         let blocking = route(Some(attributes::traffic_rate(filter.action)));
-        routes.extend(matching(filter, flowspec).into_iter().map(|key| (key, blocking.clone())));
+        routes.extend(matching(filter, flowspec).into_iter().map(|(_, key)| (key, blocking.clone())));
     }
     // A scrubber needs whole connections, so it gets all of the target's traffic.
     routes.extend(redirect.map(|to| (Key::to(filter.target), route(Some(attributes::redirect(to))))));
 }
 
-fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<Key> {
+pub(super) fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<(ClassSet, Key)> {
     nlri::matching(filter.target, filter.classes, flowspec.single_protocols)
 }
 
-/// The routes with no action that go with a filter.
+/// The routes with no action that go with a filter. Neighbouring ranges share one.
 fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
     let sources = trusted.iter().filter(|source| nlri::afi(**source) == nlri::afi(filter.target));
     let sources = sources.map(|source| Key::between(*source, filter.target));
-    filter.except.iter().copied().map(Key::to).chain(sources)
+    IpNet::aggregate(&filter.except).into_iter().map(Key::to).chain(sources)
 }
 
 /// The prefixes that divert a target. They leave out what it spares as far as their length allows.
