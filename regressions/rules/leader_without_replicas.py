@@ -62,6 +62,6 @@ with Grouped(settings={"budget": 2}) as cluster:
     ended = ended and time.time() - over_at
     listing = cluster.ask(follower, "/api/v1/rules")[1]["rules"]
     print("the leader was", leader, "and is", cluster.leader(), [cluster.ask(name, "/healthz")[0] for name in cluster.role("controller")])
-    print("at", follower, {rule["target"]: (rule["live"]["quiet_seconds"], rule["live"]["held"]) for rule in listing})
+    print("at", follower, {rule["target"]: (rule["live"]["quiet_seconds"], rule["live"]["held"]) for rule in listing if rule["live"]})
 finish(blocked is not None and blocked <= 10 and ended is not None and ended <= 80,
        f"the new flood was filtered {took(blocked, 40)}, with {alerts} alerts; the quiet rule ended {took(ended, 110)}")

@@ -361,7 +361,16 @@ impl Sheet<'_> {
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
         let Seen { classes: seen, in_second, .. } = seen;
-        self.readings.push(Reading { target, seen, in_second, allowance, missing_part, missing, detail });
+        self.readings.push(Reading {
+            target,
+            seen,
+            in_second,
+            usual: Vec::new(),
+            allowance,
+            missing_part,
+            missing,
+            detail,
+        });
     }
 
     /// What the records that the window lacks could have carried of one flood, and which lacks those are.

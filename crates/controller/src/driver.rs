@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
 use crate::publisher::{Publisher, Writes};
+use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
 use crate::{Base, Handle, PackedTexts, startup};
 
@@ -103,6 +104,7 @@ struct Driver {
     proposal_gap: Duration,
     propose_at: Instant,
     backlog: Backlog,
+    relay: Relay,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
     /// The lowest versions that every node would take, as of the last tick.
@@ -130,6 +132,7 @@ impl Driver {
             proposal_gap: Duration::ZERO,
             propose_at: Instant::default(),
             backlog: Backlog::default(),
+            relay: Relay::default(),
             seal_key: SealKey(downlink.env.rng.random()),
             floor: Floor::default(),
             in_touch_at: None,
@@ -212,6 +215,7 @@ impl Driver {
         let trouble = consensus.trouble().map(|trouble| trouble.to_string());
         env.monitor.set_ready(self.has_served && trouble.is_none());
         env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up, trouble });
+        plans.iter().for_each(|plans| self.relay.handle_tick(plans.newest(), &env.net));
         drop(plans);
         self.decide(Decider::handle_tick).is_some()
     }
@@ -251,32 +255,44 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: Event) {
-        let handle = &self.handle;
+        let (handle, net, now) = (&self.handle, &self.downlink.env.net, self.handle.0.clock.instant());
         handle.0.consensus.handle_event(&event);
         handle.0.listener.handle_event(&event);
         match event {
             Event::Up(peer) if peer.role == Role::Enforcer => {
+                let met = self.relay.handle_new_edge(&peer.name, net, now);
+                self.decide(|decider, context| decider.handle_edges_met(handle.name(), &met, context));
                 self.decide(Decider::handle_new_edge);
             }
             Event::Up(peer) if peer.role == Role::Controller => {
-                self.decide(Decider::handle_new_controller);
+                self.relay.handle_new_controller(&peer.name, net, now);
             }
             Event::Down(peer) if peer.role == Role::Controller => {
                 self.followed.take_if(|leader| *leader == peer.name);
-                self.decide(Decider::handle_lost_controller);
+                self.decide(|decider, context| decider.handle_lost_controller(&peer.name, context));
             }
             Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
             Event::Message(peer, Message::Answer(answer)) => {
                 handle.0.queries.handle_answer(&peer.name, answer.id, answer.reply);
             }
             Event::Message(peer, Message::Evidence(evidence)) => {
+                self.relay.handle_evidence(&peer.name, &evidence, net);
                 self.backlog.push(Work::Evidence(peer.name, evidence))
+            }
+            Event::Message(_, Message::PassedEvidence(replica, evidence)) => {
+                self.backlog.push(Work::Evidence(replica, evidence))
+            }
+            Event::Message(peer, Message::Unheard(replicas)) => {
+                self.relay.handle_unheard(peer.name, replicas)
+            }
+            Event::Message(peer, Message::EdgesMet(met)) => {
+                self.decide(|decider, context| decider.handle_edges_met(&peer.name, &met, context));
             }
             Event::Message(peer, Message::Edge(report)) => {
                 if self.stands_in_for(&report) {
-                    self.publisher.stand_in(handle.0.clock.instant());
+                    self.publisher.stand_in(now);
                 }
-                let net = &self.downlink.env.net;
+                self.relay.handle_report(&peer.name, now);
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }
@@ -285,7 +301,7 @@ impl Driver {
             Event::Message(peer, Message::FiltersSent(filters))
                 if self.followed.as_ref() == Some(&peer.name) =>
             {
-                self.publisher.handle_leader_sent(handle.0.clock.instant());
+                self.publisher.handle_leader_sent(now);
                 self.decide(|decider, context| decider.handle_sent_by_leader(filters, context.instant));
             }
             Event::Message(_, Message::PassedEdge(enforcer, report)) => {

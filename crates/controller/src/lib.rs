@@ -15,6 +15,7 @@ mod operating;
 mod pace;
 mod plans;
 mod publisher;
+mod relay;
 mod released;
 mod startup;
 mod state;

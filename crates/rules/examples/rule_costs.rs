@@ -131,6 +131,7 @@ fn decide(rules: usize, packets: u64, lag: usize) {
                     target: filter.target,
                     seen,
                     in_second: Vec::new(),
+                    usual: Vec::new(),
                     allowance: Some(Volume::ZERO),
                     missing_part: 0.0,
                     missing,

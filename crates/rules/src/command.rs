@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::policy::Forbidden;
-use crate::{Progress, SealKey, Unblocked};
+use crate::{Progress, SealKey, Shares, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 ///
@@ -31,7 +31,7 @@ pub enum Command {
     Withdraw(Withdrawal),
     /// Lets a suppressed target be blocked again.
     Unsuppress(IpNet),
-    /// While paused, floods raise alerts. Rules in force stay as they are, and end as usual.
+    /// While paused, floods raise alerts. Rules in force grow no wider or stronger, and end as usual.
     Pause(bool),
     /// How far the leader's hooks have got.
     Delivered(Progress),
@@ -60,6 +60,14 @@ pub enum Command {
     Abilities(Abilities),
     /// Sets the key that seals warrants, unless there is one.
     SealWith(SealKey),
+    /// As `Escalate`, to milder steps, which no pause holds.
+    StepDown(Vec<StepTo>),
+    /// What the edges have shown of these rules' floods, each named by its target, id and version.
+    Shared(Vec<(IpNet, RuleId, u64, Shares)>),
+    /// Has these operators' rules match only this much again, since the floods that widened them are over.
+    Narrow(Vec<(IpNet, RuleId, u64, ClassSet)>),
+    /// Ends these alerts, whose floods rules have come to block.
+    Answered(Vec<(IpNet, RuleId)>),
 }
 
 /// A rule, named by its target, id and version, and its next step.

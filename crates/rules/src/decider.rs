@@ -2,7 +2,7 @@
 //!
 //! Every controller runs a decider and feeds it everything, leader or not, so a new leader has the waiting
 //! crossings and the quiet counts at hand. A restarted controller starts its counts again, which can only hold a
-//! rule longer. How large each flood has been is replicated, since forgetting that could end a rule early.
+//! rule longer. How large each flood has been, and at which edges, is replicated, since forgetting that could end a rule early.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::IterMut;
@@ -14,20 +14,22 @@ use floodwall_model::{
     ClassSet, Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, Time, Volume,
 };
 use floodwall_wire::delta::Detail;
-use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::edge::{Counting, EdgeReport};
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::rules::{Dismissal, Provisional};
 use ipnet::IpNet;
 
+use crate::account::{Openings, Terms};
 use crate::edges::Edges;
 use crate::escalation::{self, Sizes};
 use crate::exposure::Exposure;
 use crate::flood::{self, Flood};
+use crate::ledger::HOLD_SECONDS;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally};
-use crate::silence::{Listener, SLACK};
-use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
+use crate::silence::Listener;
+use crate::{Ledger, Origin, Rule, Shares, Unblocked, budget, is_fresh, survey};
 
 /// How often quiet seconds are counted.
 const RECOUNT: Duration = Duration::from_millis(400);
@@ -65,12 +67,11 @@ pub struct Decider {
     pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) edges: Edges,
+    openings: Openings,
     pub(crate) hearings: BTreeMap<IpNet, Hearing>,
     /// The first second that this decider listened to, or the first since true time stepped.
     pub(crate) since: Epoch,
     anchor: Option<(Instant, Time)>,
-    /// When a connection to another controller last began.
-    regained_touch: Option<Epoch>,
     followed_version: u64,
     keep_filters_until: Option<Instant>,
     next_recount: Instant,
@@ -84,12 +85,17 @@ pub(crate) struct RuleTracker {
     id: RuleId,
     /// When this controller learned of the rule, or true time last stepped.
     pub(crate) known_since: Time,
-    lost_touch: Option<Epoch>,
+    /// The controllers that have been out of touch since they may have learned of the rule, and since when.
+    lost_touch: BTreeMap<NodeName, Epoch>,
+    /// Its step, as of the last count.
+    step: Mitigation,
     pub(crate) tally: Tally,
     exposure: Exposure,
     sizes: Sizes,
     /// The step that the rule should change to, and the size of its flood.
     pub(crate) due_step: Option<(Mitigation, Volume)>,
+    /// What the ledger should keep of its shares, and the version of the rule that they were judged for.
+    pub(crate) due_shares: Option<(u64, Shares)>,
     /// That of the heaviest second so far.
     pub(crate) detail: Detail,
     /// The latest crossing that the rule answers. It matters if the rule's end is already on its way.
@@ -139,13 +145,19 @@ impl Decider {
         let Some(edge) = self.edges.by_name.get_mut(enforcer) else { return };
         let drops = report.drops.as_ref().filter(|drops| !edge.has_reported(drops.epoch));
         edge.handle_report(report, context);
+        edge.handle_contact(context.now.epoch());
         let index = edge.index;
         let Some(drops) = drops.filter(|drops| drops.epoch <= context.now.epoch()) else { return };
+        self.openings.handle_report(drops.epoch, enforcer, edge.version().unwrap_or(0), report);
         edge.dropped_ahead.clear();
         let mut watches = self.watches.iter_mut().peekable();
         for dropped in &drops.filters {
             match seek(&mut watches, dropped.target) {
-                Some(watch) => watch.tally.handle_drops(index, drops.epoch, dropped),
+                Some(watch) => {
+                    let is_exported =
+                        report.counting == Counting::Exported && watch.step != Mitigation::Divert;
+                    watch.tally.handle_drops(index, drops.epoch, dropped, is_exported);
+                }
                 None => {
                     edge.dropped_ahead.insert(dropped.target, dropped.rate);
                     if let Some(flood) = self.pending.flood_mut(dropped.target) {
@@ -168,13 +180,21 @@ impl Decider {
     }
 
     /// The connection to another controller has ended.
-    pub fn handle_lost_controller(&mut self, context: Context<'_>) {
-        self.watches.values_mut().for_each(|watch| _ = watch.lost_touch.get_or_insert(context.now.epoch()));
+    pub fn handle_lost_controller(&mut self, controller: &NodeName, context: Context<'_>) {
+        for watch in self.watches.values_mut() {
+            watch.lost_touch.entry(controller.clone()).or_insert(context.now.epoch());
+        }
     }
 
-    /// A connection to another controller has begun. Until now, that one could pass on no edge's reports.
-    pub fn handle_new_controller(&mut self, context: Context<'_>) {
-        self.regained_touch = Some(context.now.epoch());
+    /// A controller, this one or another, was last in touch with these enforcers so long ago. It has named all others.
+    pub fn handle_edges_met(&mut self, by: &NodeName, met: &[(NodeName, Duration)], context: Context<'_>) {
+        self.edges.follow(context.plan);
+        for (enforcer, ago) in met {
+            if let Some(edge) = self.edges.by_name.get_mut(enforcer) {
+                edge.handle_contact(context.now.epoch().saturating_sub_unsigned(ago.as_secs()));
+            }
+        }
+        self.watches.values_mut().for_each(|watch| _ = watch.lost_touch.remove(by));
     }
 
     /// This controller has been out of touch with a majority for too long to know what became of its filters.
@@ -323,8 +343,10 @@ impl Decider {
 
     fn handle_reading(&mut self, source: &ReadingSource<'_>, reading: Reading, context: Context<'_>) {
         let Some(rule) = context.ledger.rule(reading.target) else { return };
+        let notes = context.ledger.notes(reading.target);
+        let terms = Terms::new(rule, notes.own, context.plan, self.edges.by_name.len());
         let watch = self.watch(rule, context);
-        watch.tally.handle_reading(source, &reading, rule, context.plan);
+        watch.tally.handle_reading(source, &reading, &terms, notes.peak(rule));
         watch.exposure.handle_reading(source.epoch, &reading, rule);
         watch.sizes.handle_reading(source.epoch, &reading, rule);
         let packets =
@@ -341,11 +363,13 @@ impl Decider {
             RuleTracker {
                 id: rule.id().clone(),
                 known_since: context.now,
-                lost_touch: self.regained_touch.filter(|at| *at >= rule.detected_at.epoch() - SLACK),
+                lost_touch: BTreeMap::new(),
+                step: rule.filter.step(),
                 tally,
                 exposure: Exposure::default(),
                 sizes: Sizes::default(),
                 due_step: None,
+                due_shares: None,
                 detail: Detail::default(),
                 last_crossing: None,
             }
@@ -374,7 +398,7 @@ impl Decider {
         if steady.is_none() {
             self.since = context.now.epoch();
             self.edges.forget_seconds();
-            self.regained_touch = self.regained_touch.map(|at| at.min(self.since));
+            self.openings = Openings::default();
             for watch in self.watches.values_mut() {
                 (watch.known_since, watch.exposure) = (context.now, Exposure::default());
                 watch.tally.start_over(self.since);
@@ -395,19 +419,31 @@ impl Decider {
         }
         let now = context.now.epoch();
         let silences = self.edges.silences(self.since.max(now - 2 * REVISABLE_SECONDS)..now);
+        let edges = self.edges.silences_from(now);
         for (watch, rule) in self.watches.values_mut().zip(context.ledger.rules()) {
-            let is_inherited = watch.is_inherited(self.since);
-            let (known_since, lost_touch) = (watch.known_since.epoch(), watch.lost_touch);
+            let notes = context.ledger.notes(rule.target());
             let listener = Listener {
                 rule,
-                known_since,
-                is_inherited,
-                lost_touch,
+                notes,
+                hold: rule.hold_seconds.or(notes.own.map(|_| HOLD_SECONDS)),
+                known_since: watch.known_since.epoch(),
+                is_inherited: watch.is_inherited(self.since),
+                since: self.since,
+                lost_touch: watch.lost_touch.values().copied().min(),
+                edges: edges.len(),
+                openings: &self.openings,
                 exposed_in: watch.exposure.exposed_in(),
                 now,
                 silences: &silences,
             };
-            watch.tally.recount(&listener, context.plan);
+            watch.step = rule.filter.step();
+            watch.tally.recount(
+                &listener,
+                &Terms::new(rule, notes.own, context.plan, edges.len()),
+                context.plan,
+            );
+            watch.due_shares =
+                survey::due(&listener, &watch.tally, &edges).map(|shares| (rule.version, shares));
             let customers = &context.plan.customers;
             watch.due_step =
                 customers.covering(rule.target()).filter(|_| !rule.is_lifted()).and_then(|row| {

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use floodwall_model::{Abilities, Action, Epoch, Escalation, Mitigation, Row, Threshold, Volume};
 use floodwall_wire::evidence::Reading;
 
+use crate::account::sum;
 use crate::quiet::{DUE_SECONDS, Tally};
 use crate::silence::Listener;
 use crate::{Origin, Rule};
@@ -55,8 +56,7 @@ pub(crate) struct Sizes(BTreeMap<Epoch, SizedSecond>);
 impl Sizes {
     pub(crate) fn handle_reading(&mut self, epoch: Epoch, reading: &Reading, rule: &Rule) {
         let second = self.0.entry(epoch).or_default();
-        let matched = reading.seen.iter().filter(|(class, _)| rule.filter.classes.contains(*class));
-        second.seen = second.seen.zip(matched.map(|(_, volume)| *volume).sum(), u64::max);
+        second.seen = second.seen.zip(sum(&reading.seen, rule.filter.classes), u64::max);
         let allowances = second.allowance.into_iter().chain(reading.allowance_for(rule.peak));
         second.allowance = allowances.min_by_key(|allowance| (allowance.packets, allowance.bytes));
         if self.0.len() > 2 * DOWN_SECONDS as usize {
@@ -78,7 +78,7 @@ impl Sizes {
         steps.divert.size().or(steps.blackhole.size())?;
         let size = |epoch: Epoch| {
             let seen = self.0.get(&epoch).map_or(Volume::ZERO, |second| second.seen);
-            seen.zip(tally.drops_in(epoch), u64::max)
+            tally.drops_in(epoch).least(seen, rule)
         };
         let recent: Vec<_> = (now - RECENT_SECONDS..now).map(size).collect();
         let lasting =
@@ -96,8 +96,9 @@ impl Sizes {
         let mut most = (due.end..now).map(size).fold(Volume::ZERO, |a, b| a.zip(b, u64::max));
         for (epoch, unheard) in due.clone().zip(listener.unheard(due, tally)) {
             let SizedSecond { seen, allowance } = *self.0.get(&epoch)?;
-            let dropped = tally.drops_in(epoch) + unheard.unwrap_or_default();
-            most = most.zip((seen + allowance?).zip(dropped, u64::max), u64::max);
+            let is_open = unheard.is_some() || listener.open_edge(epoch).is_some();
+            let (drops, unheard) = (tally.drops_in(epoch), unheard.unwrap_or_default());
+            most = most.zip(drops.most(seen + allowance?, unheard, is_open, rule, listener.edges), u64::max);
         }
         let down = steps.step_for(most.zip(most, |amount, _| amount.saturating_add(amount / 4)));
         (down.strength() < step.strength()).then_some((down, most))

@@ -6,10 +6,13 @@
 
 mod automatic;
 mod escalation;
+mod notes;
 mod operator;
 pub mod v030;
 
-pub(crate) use automatic::ALERTS;
+pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
+pub use notes::Shares;
+pub(crate) use notes::{NAMED, Notes, Unshown};
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -51,7 +54,7 @@ pub struct Ledger {
     /// The generation of a target that `past` does not know: no less than that of any forgotten one.
     forgotten_generation: u64,
     journal: Journal,
-    seal_key: Option<SealKey>,
+    tail: Box<notes::Tail>,
 }
 
 /// How a target's last rule ended.
@@ -81,11 +84,14 @@ impl Ledger {
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
             Command::FitV030(rules) => self.replay_fit(*rules, at, plan),
             Command::Escalate(_) if self.paused => {}
-            Command::Escalate(steps) => self.escalate(steps, at, plan),
+            Command::Escalate(steps) | Command::StepDown(steps) => self.escalate(steps, at, plan),
             Command::Abilities(abilities) => self.abilities = *abilities,
-            Command::SealWith(key) => _ = self.seal_key.get_or_insert(*key),
+            Command::SealWith(key) => _ = self.tail.seal_key.get_or_insert(*key),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
+            Command::Shared(rules) => self.shared(rules),
+            Command::Narrow(rules) => self.narrow(rules, at),
+            Command::Answered(alerts) => self.answered(alerts, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),
             Command::Replace(block) => return self.replace(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
@@ -179,6 +185,14 @@ impl Ledger {
         self.alerts.get(&target)
     }
 
+    /// The alerts inside a range.
+    pub(crate) fn alerts_in(&self, range: IpNet) -> impl Iterator<Item = &Arc<Rule>> {
+        self.alerts
+            .range(range..)
+            .take_while(move |(target, _)| range.contains(*target))
+            .map(|(_, alert)| alert)
+    }
+
     /// The rules and alerts that have ended, the latest first.
     pub fn history(&self) -> impl Iterator<Item = &Arc<Rule>> {
         self.journal.history.iter().rev()
@@ -206,7 +220,7 @@ impl Ledger {
 
     /// `None` until the first leader has chosen one.
     pub fn seal_key(&self) -> Option<&SealKey> {
-        self.seal_key.as_ref()
+        self.tail.seal_key.as_ref()
     }
 
     pub fn is_paused(&self) -> bool {
@@ -344,6 +358,7 @@ impl Ledger {
 
     fn end(&mut self, target: IpNet, at: Time, by: EndedBy) -> Option<Arc<Rule>> {
         let rule = self.rules.remove(&target)?;
+        self.tail.notes.remove(&target);
         self.version = version::after_restriction(self.version);
         let past = Past {
             generation: self.version,

@@ -5,6 +5,7 @@
 //! seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
 //! and the enforcers consult it again.
 
+mod account;
 mod budget;
 mod command;
 mod decider;
@@ -21,6 +22,7 @@ mod proposals;
 mod quiet;
 mod rule;
 mod silence;
+mod survey;
 mod verdict;
 mod view;
 mod warrant;
@@ -32,7 +34,7 @@ pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
 use floodwall_policy::{is_fresh, version};
 pub use journal::{Event, EventKind, Progress};
-pub use ledger::{Ledger, v030};
+pub use ledger::{Ledger, Shares, v030};
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};

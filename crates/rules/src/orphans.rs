@@ -8,6 +8,8 @@ use floodwall_wire::rules::Dismissal;
 
 use crate::flood::Flood;
 use crate::pending::is_crowded_out;
+use crate::quiet::DUE_SECONDS;
+use crate::silence::{BENEFIT_OF_DOUBT, SLACK};
 use crate::verdict::judge;
 use crate::warrant::Warrant;
 use crate::{Context, Decider, is_fresh};
@@ -45,22 +47,38 @@ impl Decider {
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
             let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
             let warrants = orphan.warrants.iter().filter_map(|it| Warrant::open(it, ledger.seal_key()?));
+            let now = context.instant;
+            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
+            hearing.last = now;
+            let is_heard_out = now - hearing.began >= HEARING;
             let mut flooded = vec![orphan.target];
             for warrant in warrants.filter(|it| it.target == orphan.target) {
                 flooded.push(warrant.evidence.target);
+                let is_blind = is_blind || (is_heard_out && self.may_be_dropped_unheard(&warrant, context));
                 self.adopt(warrant, orphan.has_dropped, is_blind, context);
             }
             let is_coming = (ledger.answering(orphan.target))
                 .is_some_and(|rule| rule.version > orphan.version)
                 || flooded.into_iter().any(|target| self.pending.will_block(target, context));
-            let now = context.instant;
-            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
-            hearing.last = now;
-            if !is_coming && now - hearing.began >= HEARING {
+            if !is_coming && is_heard_out {
                 dismissals.push(Dismissal { target: orphan.target, serial: orphan.serial });
             }
         }
         dismissals
+    }
+
+    /// Whether an edge that does not report may have got the warrant's filter, and may be dropping its flood.
+    fn may_be_dropped_unheard(&self, warrant: &Warrant, context: Context<'_>) -> bool {
+        let (now, sealed) = (context.now.epoch(), warrant.sealed_at.epoch());
+        let had_filter = warrant.evidence.detected_at.epoch() - SLACK..=sealed + DUE_SECONDS;
+        now - sealed < BENEFIT_OF_DOUBT
+            && self.edges.silences_from(now).iter().any(|silence| {
+                silence.last_report.is_none_or(|last| last < now - SLACK)
+                    && (silence
+                        .last_word
+                        .map_or(self.since > *had_filter.start(), |last| had_filter.contains(&last))
+                        || silence.edge.dropped_ahead.contains_key(&warrant.target))
+            })
     }
 
     /// An old proof alone starts no rule. If the filter has dropped something, or a controller still stands behind it, it

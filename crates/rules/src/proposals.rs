@@ -6,6 +6,7 @@ use floodwall_model::{Instant, Time};
 use floodwall_wire::delta::Detail;
 
 use crate::budget::{self, Allotment};
+use crate::ledger::HOLD_SECONDS;
 use crate::quiet::Look;
 use crate::{Command, Context, Decider, Decisions, Rule, StepTo};
 
@@ -26,11 +27,13 @@ impl Decider {
                 Self::installations,
                 Self::descriptions,
                 Self::peaks,
+                Self::shares,
                 Self::abilities,
-                Self::steps,
+                Self::narrowings,
+                Self::answered_alerts,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
-            commands.extend(self.endings(context));
+            commands.extend(self.steps(context).chain(self.endings(context)));
         }
         commands
     }
@@ -123,20 +126,50 @@ impl Decider {
         (abilities != ledger.abilities()).then_some(Command::Abilities(abilities))
     }
 
-    fn steps(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
-        let steps: Vec<_> = (ledger.rules())
-            .filter_map(|rule| {
-                let (step, size) = self.watch_of(rule)?.due_step?;
-                Some(StepTo {
-                    target: rule.target(),
-                    id: rule.id().clone(),
-                    version: rule.version,
-                    step,
-                    size,
-                })
-            })
-            .collect();
-        (!steps.is_empty() && !ledger.is_paused()).then_some(Command::Escalate(steps))
+    fn shares(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
+        let due = |rule: &Rule| {
+            let (version, shares) = self.watch_of(rule)?.due_shares.clone()?;
+            Some((rule.target(), rule.id().clone(), version, shares))
+        };
+        let rules: Vec<_> = ledger.rules().filter_map(|rule| due(rule)).collect();
+        (!rules.is_empty()).then_some(Command::Shared(rules))
+    }
+
+    /// Where an automatic rule would be lifted to look, an operator's is narrowed. A flood that goes on widens it again.
+    fn narrowings(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
+        let due = |rule: &Rule| {
+            let (own, tally) = (ledger.notes(rule.target()).own?, &self.watch_of(rule)?.tally);
+            let is_due =
+                tally.quiet_seconds >= HOLD_SECONDS || (tally.look == Some(Look::Due) && !ledger.is_paused());
+            is_due.then(|| (rule.target(), rule.id().clone(), rule.version, own))
+        };
+        let rules: Vec<_> = ledger.rules().filter_map(|rule| due(rule)).collect();
+        (!rules.is_empty()).then_some(Command::Narrow(rules))
+    }
+
+    fn answered_alerts(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
+        let inside = ledger.rules().flat_map(|rule| ledger.alerts_in(rule.target()));
+        let blocked = inside.filter(|alert| ledger.blocking(alert).is_some());
+        let alerts: Vec<_> = blocked.map(|alert| (alert.target(), alert.id().clone())).collect();
+        (!alerts.is_empty()).then_some(Command::Answered(alerts))
+    }
+
+    fn steps(&self, Context { ledger, .. }: Context<'_>) -> impl Iterator<Item = Command> {
+        let (mut up, mut down) = (Vec::new(), Vec::new());
+        for rule in ledger.rules() {
+            let Some((step, size)) = self.watch_of(rule).and_then(|watch| watch.due_step) else { continue };
+            let next =
+                StepTo { target: rule.target(), id: rule.id().clone(), version: rule.version, step, size };
+            if step.strength() < rule.filter.step().strength() {
+                down.push(next);
+            } else if !ledger.is_paused() {
+                up.push(next);
+            }
+        }
+        [(up, Command::Escalate as fn(_) -> _), (down, Command::StepDown)]
+            .into_iter()
+            .filter(|(steps, _)| !steps.is_empty())
+            .map(|(steps, command)| command(steps))
     }
 
     fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
@@ -147,7 +180,7 @@ impl Decider {
                 quiet.push(named());
                 continue;
             }
-            match self.watch_of(rule).and_then(|watch| watch.tally.look) {
+            match self.watch_of(rule).and_then(|watch| watch.tally.look).filter(|_| rule.is_automatic()) {
                 // During a pause, a lifted filter could not come back.
                 Some(Look::Due) if !rule.is_lifted() && !context.ledger.is_paused() => lift.push(named()),
                 Some(Look::Blind) if rule.is_lifted() => restore.push(named()),

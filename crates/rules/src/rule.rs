@@ -266,6 +266,10 @@ pub enum Change {
         to: Mitigation,
         size: Volume,
     },
+    /// An operator's rule no longer matches what floods had added to it.
+    Narrowed {
+        removed: ClassSet,
+    },
 }
 
 impl fmt::Display for Change {
@@ -274,10 +278,9 @@ impl fmt::Display for Change {
             Self::Detected => f.write_str("detected"),
             Self::Acknowledged => f.write_str("acknowledged"),
             Self::Installed => f.write_str("installed at every edge"),
-            Self::Widened { added } => {
-                let whole = added.whole_protocols().map(|protocol| protocol.to_string());
-                let signatures = added.signatures().map(|class| class.to_string());
-                write!(f, "widened to {}", whole.chain(signatures).collect::<Vec<_>>().join(", "))
+            Self::Widened { added } => write!(f, "widened to {}", names(*added)),
+            Self::Narrowed { removed } => {
+                write!(f, "no longer matches {}, which a flood had added", names(*removed))
             }
             Self::TakenOver { by } => write!(f, "taken over by {by}"),
             Self::Replanned => f.write_str("adjusted to a new configuration"),
@@ -295,6 +298,11 @@ impl fmt::Display for Change {
             }
         }
     }
+}
+
+fn names(classes: ClassSet) -> String {
+    let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
+    whole.chain(classes.signatures().map(|class| class.to_string())).collect::<Vec<_>>().join(", ")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

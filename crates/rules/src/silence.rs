@@ -3,6 +3,7 @@
 //! A silent edge counts for the most that it has dropped for the rule. That needs a report from a whole second
 //! in which it had the filter. Without one it counts for the whole flood, unless what passed it was exported:
 //! because it cannot have had the filter, or because the flood [stayed in sight](crate::exposure) once it had.
+//! The ledger [keeps](crate::survey) what the leader knows of all that, for controllers that restart and for covers.
 //!
 //! To a controller that is behind with their reports, all edges are silent, each from another second. Counting must
 //! stay cheap even then, or it would keep the controller behind. So each silence is valued once, and not second by
@@ -13,7 +14,9 @@ use std::ops::Range;
 use floodwall_model::{Epoch, NodeName, Time, Volume};
 
 use crate::Rule;
+use crate::account::Openings;
 use crate::edges::Silence;
+use crate::ledger::{Notes, Unshown};
 use crate::quiet::Tally;
 
 /// The seconds that news of a rule may take to reach an edge or a controller, and an edge to measure its share.
@@ -21,21 +24,31 @@ pub(crate) const SLACK: Epoch = 2;
 /// The seconds after its last report by which an edge that no controller hears has the filter, if it ever gets it.
 const LAST_ORDER: Epoch = SLACK + 1;
 /// For how long a silent edge whose share is unknown is taken to carry the whole flood.
-const BENEFIT_OF_DOUBT: Epoch = 600;
+pub(crate) const BENEFIT_OF_DOUBT: Epoch = 600;
+/// An edge may have had a wider filter this many seconds before its commit.
+const WIDENED_AHEAD: Epoch = 5;
 /// How many silent edges are named as the reason why a rule is held.
 const EDGES_NAMED: usize = 4;
 
 /// One rule, and how much of its life this controller has seen.
 pub(crate) struct Listener<'a> {
     pub(crate) rule: &'a Rule,
+    pub(crate) notes: &'a Notes,
+    /// How many quiet seconds end the rule, or what floods have added to it.
+    pub(crate) hold: Option<u32>,
     /// When the controller learned of the rule.
     pub(crate) known_since: Epoch,
     /// The rule is from before the controller started, or from before a step in true time.
     pub(crate) is_inherited: bool,
-    /// When it was first out of touch with another controller, from just before the flood's detection on.
+    /// When it began to listen.
+    pub(crate) since: Epoch,
+    /// Since when it has been out of touch with a controller that may know of the rule.
     pub(crate) lost_touch: Option<Epoch>,
     pub(crate) exposed_in: Option<Epoch>,
     pub(crate) now: Epoch,
+    /// How many edges there are.
+    pub(crate) edges: usize,
+    pub(crate) openings: &'a Openings,
     /// By their first seconds.
     pub(crate) silences: &'a [Silence<'a>],
 }
@@ -69,6 +82,14 @@ impl Listener<'_> {
         suspects.take(EDGES_NAMED).map(|silence| silence.name.clone()).collect()
     }
 
+    pub(crate) fn open_edge(&self, epoch: Epoch) -> Option<&NodeName> {
+        self.openings.open_edge(epoch, self.rule)
+    }
+
+    pub(crate) fn silent_edge(&self, epoch: Epoch) -> Option<&NodeName> {
+        self.silences_in(epoch..epoch + 1).next().map(|silence| silence.name)
+    }
+
     fn silences_in(&self, epochs: Range<Epoch>) -> impl Iterator<Item = &Silence<'_>> {
         let begun = self
             .silences
@@ -78,50 +99,78 @@ impl Listener<'_> {
     }
 
     fn worth(&self, silence: &Silence<'_>, tally: &Tally) -> Volume {
-        let share = tally.share(silence.edge.index);
-        if share.was_uncounted || self.is_share_unknown(silence) {
-            share.peak.zip(self.rule.measured(), u64::max)
+        let (shares, own) = (&self.notes.shares, tally.share(silence.edge.index));
+        let has_heard_all = !self.is_inherited && self.notes.replaced.is_none();
+        let kept = shares.named.get(silence.name).copied().or((!has_heard_all).then_some(shares.others));
+        let peak = own.peak.zip(kept.unwrap_or_default(), u64::max);
+        let is_in_doubt =
+            self.now - silence.last_word.unwrap_or(Epoch::MIN).max(self.known_since) < BENEFIT_OF_DOUBT;
+        if own.was_uncounted || (is_in_doubt && self.unshown(silence, tally) == Some(Unshown::Unknown)) {
+            peak.zip(self.notes.peak(self.rule), u64::max)
         } else {
-            share.peak
+            peak
         }
     }
 
-    fn is_share_unknown(
-        &self,
-        &Silence { edge, last_report, last_whole, next_report, .. }: &Silence<'_>,
-    ) -> bool {
-        let rule = self.rule;
+    /// `None` if the edge had shown its share when its silence began.
+    pub(crate) fn unshown(&self, silence: &Silence<'_>, tally: &Tally) -> Option<Unshown> {
+        let (&Silence { name, edge, last_word, last_whole, .. }, rule) = (silence, self.rule);
         let shows_share =
             |installed: Time| last_whole.is_some_and(|whole| installed.epoch() + SLACK <= whole);
-        if rule.installed_at.is_some_and(shows_share)
-            || self.now - last_report.unwrap_or(Epoch::MIN).max(self.known_since) >= BENEFIT_OF_DOUBT
+        if let Some((at, version)) = self.notes.widened
+            && last_word.is_some_and(|last| last >= at.epoch() - WIDENED_AHEAD)
+            && !(shows_share(at) && edge.version() >= Some(version))
         {
-            return false;
+            return Some(Unshown::Unknown);
         }
-        let installed = edge.installed_at(rule.first_version).into_iter().chain(rule.installed_at).min();
-        if installed.is_some_and(shows_share) {
-            return false;
+        let has_shown =
+            rule.installed_at.is_some_and(shows_share) || self.installed_at(silence).is_some_and(shows_share);
+        let has_shown =
+            has_shown && last_whole.is_some_and(|whole| !edge.has_lacked_since(rule.target(), whole - 1));
+        if !self.is_inherited {
+            return (!has_shown).then(|| self.doubt(silence));
         }
-        let installed = installed.map(Time::epoch);
+        match self.notes.shares.unshown.as_ref().map(|unshown| unshown.get(name)) {
+            Some(None) => None,
+            // This controller may have heard nothing but a lull.
+            None if has_shown && tally.was_loud => None,
+            Some(Some(_)) if has_shown => None,
+            Some(Some(Unshown::Absent)) if last_word.is_none() && self.lost_touch.is_none() => {
+                Some(Unshown::Absent)
+            }
+            _ => Some(Unshown::Unknown),
+        }
+    }
+
+    fn installed_at(&self, silence: &Silence<'_>) -> Option<Time> {
+        silence.edge.installed_at(self.rule.first_version).into_iter().chain(self.rule.installed_at).min()
+    }
+
+    /// How an edge stands that has not shown its share, by what this controller has heard since the rule began.
+    fn doubt(&self, silence: &Silence<'_>) -> Unshown {
+        let (&Silence { edge, last_word, next_report, .. }, rule) = (silence, self.rule);
+        let (installed, began) =
+            (self.installed_at(silence).map(Time::epoch), self.notes.began_at(rule).epoch());
         // A reading takes in the second before its own.
         let is_exposed_after = |at: Epoch| self.exposed_in.is_some_and(|exposed| at + SLACK <= exposed);
         if installed.is_some_and(is_exposed_after) {
-            return false;
+            return Unshown::Absent;
         }
         // An edge that comes back and only then installs the filter did not have it meanwhile.
         let is_known_to_have_had_it = installed.is_some_and(|at| at + 1 < next_report.unwrap_or(self.now));
-        let Some(last_report) = last_report else {
-            return is_known_to_have_had_it || (self.is_inherited && rule.installed_at.is_some());
-        };
-        // An edge may have had the filter from the moment of detection, however late the commit.
-        let was_gone_before = last_report < rule.detected_at.epoch() - SLACK
-            && !edge.dropped_ahead.contains_key(&rule.target());
         // Controllers pass on an edge's reports. One that is out of touch may have given it the filter unheard. And
         // one that learned of the rule late was cut off itself, so the silence may have been its own.
         let is_vouched_for = self.known_since <= rule.acknowledged_at.epoch() + SLACK
             && self.lost_touch.is_none_or(|at| next_report.is_some_and(|back| back < at - SLACK));
-        is_known_to_have_had_it
-            || !is_vouched_for
-            || !(was_gone_before || is_exposed_after(last_report + LAST_ORDER))
+        // An edge may have had the filter from the moment of detection, however late the commit.
+        let hides_nothing = match last_word {
+            None => self.since + SLACK <= began,
+            Some(last) => {
+                let was_gone_before =
+                    last < began - SLACK && !edge.dropped_ahead.contains_key(&rule.target());
+                is_vouched_for && (was_gone_before || is_exposed_after(last + LAST_ORDER))
+            }
+        };
+        if hides_nothing && !is_known_to_have_had_it { Unshown::Absent } else { Unshown::Unknown }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_model::{Epoch, Limit, NodeName, Time, Volume};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, Decider, Held, Rule, quiet};
+use crate::{Context, Decider, Held, Rule, account};
 
 /// A withdrawn rule is listed for no longer than this, even if an edge has yet to remove it.
 const WITHDRAWING_MS: i64 = 10_000;
@@ -91,7 +91,7 @@ impl Decider {
             rule: alert.clone(),
             state: State::Alert,
             installed_at: None,
-            limit: quiet::limits(alert, context.plan).first().map(|overall| overall.limit),
+            limit: account::limits(alert, context.plan).first().map(|overall| overall.limit),
             dropped: Volume::ZERO,
             quiet_seconds: self.quiet_seconds(alert, context.instant),
             held: None,
@@ -106,7 +106,10 @@ impl Decider {
     /// What all edges dropped for a rule in each recent second that had drops and that all have had time to report.
     pub fn drops(&self, rule: &Rule, context: Context<'_>) -> Vec<(Epoch, Volume)> {
         let seconds = self.watch_of(rule).into_iter().flat_map(|watch| &watch.tally.drops);
-        seconds.copied().filter(|(epoch, _)| *epoch < context.now.epoch() - 1).collect()
+        seconds
+            .map(|(epoch, counted)| (*epoch, counted.all))
+            .filter(|(epoch, _)| *epoch < context.now.epoch() - 1)
+            .collect()
     }
 
     /// The enforcers that are out of reach, each with the version of the rule set that it last reported.
@@ -169,7 +172,7 @@ impl Decider {
                 None => State::Pending,
             },
             installed_at,
-            limit: quiet::limits(rule, context.plan).first().map(|overall| overall.limit),
+            limit: account::limits(rule, context.plan).first().map(|overall| overall.limit),
             dropped: tally.map_or(Volume::ZERO, |tally| tally.dropped),
             quiet_seconds: self.quiet_seconds(rule, context.instant),
             held: match rule.hold_seconds {

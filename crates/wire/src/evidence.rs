@@ -24,6 +24,8 @@ pub struct Reading {
     pub seen: Vec<(Class, Volume)>,
     /// The same in the second itself. `seen` is of the busiest span that ends in it.
     pub in_second: Vec<(Class, Volume)>,
+    /// Its traffic in a second just before the flood, if this replica knows of one.
+    pub usual: Vec<(Class, Volume)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.
     pub allowance: Option<Volume>,
     /// The part of the flood that came through collectors which are now missing. A quick block hides a flood's

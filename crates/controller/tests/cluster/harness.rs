@@ -161,6 +161,7 @@ impl Cluster {
             target,
             seen,
             in_second: Vec::new(),
+            usual: Vec::new(),
             allowance: Some(Volume::ZERO),
             missing_part: 0.0,
             missing,

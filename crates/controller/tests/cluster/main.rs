@@ -3,5 +3,6 @@
 mod blocking;
 mod harness;
 mod plans;
+mod relaying;
 mod restoring;
 mod revisions;

@@ -10,7 +10,7 @@ use crate::{
     Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked, policy,
 };
 
-const HOLD_SECONDS: u32 = 60;
+pub(crate) const HOLD_SECONDS: u32 = 60;
 /// A flood that is back this soon after a withdrawal doubles the hold, up to the longest.
 const SOON_MS: i64 = 300_000;
 const LONGEST_HOLD_SECONDS: u32 = 480;
@@ -73,11 +73,11 @@ impl Ledger {
                 rule.hold_seconds = Some(*hold_seconds);
                 add_crossed(&mut rule.crossed, &floods.crossed);
                 self.start(rule);
-                self.take_on(floods, &filter.rule_id, at);
+                self.take_on(floods, filter.target, &filter.rule_id, at);
             }
             Decision::Widen { target, id, classes, floods } => {
                 self.widen(*target, *classes, floods, at);
-                self.take_on(floods, id, at);
+                self.take_on(floods, *target, id, at);
             }
             Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
         }
@@ -116,6 +116,7 @@ impl Ledger {
     fn widen(&mut self, target: IpNet, classes: ClassSet, floods: &Floods, at: Time) {
         let Some(rule) = self.rule(target) else { return };
         let added = classes.as_matched().without(rule.filter.classes);
+        let own = matches!(rule.origin, Origin::Operator { .. }).then_some(rule.filter.classes);
         let change =
             if added.is_empty() && !floods.is_cover { Change::Restored } else { Change::Widened { added } };
         self.change(target, at, change, |rule| {
@@ -125,16 +126,37 @@ impl Ledger {
                 rule.origin = Origin::Cover;
             }
         });
+        if !added.is_empty() {
+            let widened = Some((at, self.version));
+            let notes = self.notes_mut(target);
+            (notes.widened, notes.shares.unshown, notes.own) = (widened, None, notes.own.or(own));
+        }
     }
 
     /// Ends the rules and alerts for which rule `id` now stands. Edges see that and the rule's own change as one.
-    fn take_on(&mut self, floods: &Floods, id: &RuleId, at: Time) {
+    fn take_on(&mut self, floods: &Floods, cover: IpNet, id: &RuleId, at: Time) {
         for target in &floods.rules {
+            self.bequeath(*target, cover);
             self.end(*target, at, EndedBy::Replaced(id.clone()));
         }
         for target in &floods.alerts {
             self.end_alert(*target, at, EndedBy::Replaced(id.clone()));
         }
+    }
+
+    pub(super) fn answered(&mut self, alerts: &[(IpNet, RuleId)], at: Time) {
+        for (target, id) in alerts {
+            if let Some(rule) =
+                self.alert(*target).filter(|alert| alert.id() == id).and_then(|it| self.blocking(it))
+            {
+                self.end_alert(*target, at, EndedBy::Replaced(rule.id().clone()));
+            }
+        }
+    }
+
+    /// The rule that has come to match an alert's flood.
+    pub(crate) fn blocking(&self, alert: &Rule) -> Option<&Arc<Rule>> {
+        self.answering(alert.target()).filter(|rule| alert.filter.classes.without(rule.matched()).is_empty())
     }
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {

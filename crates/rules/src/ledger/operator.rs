@@ -49,6 +49,8 @@ impl Ledger {
             })
         });
         if let Some(rule) = taken_over {
+            let own = block.classes.as_matched();
+            self.notes_mut(permit.target).own = (own != rule.filter.classes).then_some(own);
             return Ok(rule);
         }
         if self.rules.len() >= plan.policy.budget as usize {

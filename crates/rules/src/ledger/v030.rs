@@ -63,7 +63,7 @@ impl From<StoredLedger> for Ledger {
             version: old.version,
             barrier: version::last_restriction(old.version),
             settled_at: Time::default(),
-            seal_key: None,
+            tail: Default::default(),
             installed_version: old.installed_version,
             paused: old.paused,
             abilities: Default::default(),

@@ -1,11 +1,8 @@
 //! Counting one rule's quiet seconds.
 //!
 //! A working block hides its own flood: many edges do not export what they drop. A dead collector or a dead
-//! enforcer hides it too. So a second is quiet only if an upper bound on its traffic is under every limit:
-//!
-//! ```text
-//! unmatched seen + max(matched seen, drops) + allowance for missing records
-//! ```
+//! enforcer hides it too. So a second is quiet only if the [upper bound](crate::account) on its traffic, with an
+//! allowance for missing records, is under every limit.
 //!
 //! The pieces come from three replicas and hundreds of edges, in any order, and may be revised. Each reading
 //! is reduced to the *room* that it leaves for drops. A second is quiet if the drops, with each silent edge
@@ -15,20 +12,21 @@
 //!
 //! An edge that can neither count nor export its drops stays blind for as long as the filter stands. Its seconds
 //! are never quiet, so they run a separate, much longer hold, after which the filter is lifted to look. The rule
-//! stays in force meanwhile: the first proof puts its filter back, and only quiet seconds end it.
+//! stays in force meanwhile: the first proof puts its filter back, and only quiet seconds end it. The same goes for
+//! drops that are over the limit of a class which they may or may not be of.
 
 mod recount;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
-use floodwall_model::{Action, ClassLimit, ClassSet, Epoch, Limit, Missing, NodeName, Plan, Volume};
+use floodwall_model::{ClassSet, Epoch, Missing, NodeName, Volume};
 use floodwall_wire::edge::Dropped;
 use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
-use crate::{Origin, Rule};
+use crate::account::{Counted, Rooms, Terms, sum};
 
 /// For how long a second's verdict can change. Flow records come up to two minutes late.
 pub(crate) const REVISABLE_SECONDS: Epoch = 140;
@@ -64,6 +62,11 @@ pub enum Held {
     Uncounted { edge: NodeName, seconds_left: u32 },
     /// A cover's traffic is over the limit of one of its floods, but may be the sum of its innocent addresses'.
     Neighbours { seconds_left: u32 },
+    /// What is seen and what is dropped are over the limit together. Traffic may be seen and not counted at this edge, or
+    /// else behind a rate limit.
+    Together(Option<NodeName>),
+    /// The drops are over the limit of one class of traffic, but may be of others.
+    OtherClass { seconds_left: u32 },
 }
 
 impl fmt::Display for Held {
@@ -86,6 +89,16 @@ impl fmt::Display for Held {
             Self::Neighbours { seconds_left } => write!(
                 f,
                 "the covered addresses' traffic could hide a flood on one of them; lifted to look in {} min",
+                seconds_left.div_ceil(60)
+            ),
+            Self::Together(edge) => {
+                f.write_str("the traffic seen and the drops are over the limit together, and may be different packets")?;
+                edge.iter()
+                    .try_for_each(|edge| write!(f, ", since {edge} does not count all that reaches it"))
+            }
+            Self::OtherClass { seconds_left } => write!(
+                f,
+                "the drops could hide a flood over the limit for one kind of traffic; lifted to look in {} min",
                 seconds_left.div_ceil(60)
             ),
             Self::Uncounted { edge, seconds_left } => write!(
@@ -115,15 +128,11 @@ pub(crate) struct EdgeShare {
 
 #[derive(Debug, Default)]
 struct TalliedSecond {
-    drops: Volume,
-    /// The most traffic that any replica saw and the rule would drop.
-    matched: Volume,
-    /// The room that each replica's latest reading leaves for drops, allowing for what it lacks.
-    rooms: Vec<(NodeName, Option<Volume>)>,
-    /// The largest of those.
-    room: Option<Volume>,
-    /// The least room that any reading left with no allowance. Drops that fill it are surely a flood.
-    bare_room: Option<Volume>,
+    drops: Counted,
+    /// What each replica's latest reading leaves for drops.
+    rooms: Vec<(NodeName, Option<Rooms>)>,
+    /// The least drops that are surely a flood beside any reading. `None` until there is one.
+    loud_drops: Option<Volume>,
 }
 
 /// One rule's recent seconds.
@@ -141,10 +150,12 @@ pub(crate) struct Tally {
     missing: (Arc<[Missing]>, Vec<u16>),
     /// The newest second in which an edge could not count its drops, and that edge.
     uncounted: Option<(Epoch, NodeName)>,
+    /// The newest of the forgotten seconds whose drops may have been over a class's limit.
+    unsure_at: Option<Epoch>,
+    /// This controller has itself seen the flood over a limit.
+    pub(crate) was_loud: bool,
     /// The most that all edges have dropped in a second, without their backlogs.
     pub(crate) peak_drops: Volume,
-    /// The backlogs in the drops of the last few seconds that had any.
-    backlogs: BTreeMap<Epoch, Volume>,
     /// By the edge's index.
     shares: Vec<EdgeShare>,
     /// What all edges have dropped.
@@ -152,7 +163,7 @@ pub(crate) struct Tally {
     /// The newest second with a reading, and the traffic seen in it.
     pub(crate) seen: (Epoch, Volume),
     /// The drops of the recent seconds that had any, oldest first. The newest is still being added up.
-    pub(crate) drops: VecDeque<(Epoch, Volume)>,
+    pub(crate) drops: VecDeque<(Epoch, Counted)>,
     pub(crate) quiet_seconds: u32,
     /// When this count learned that the filter is lifted.
     lifted_at: Option<Epoch>,
@@ -172,8 +183,8 @@ impl Tally {
 
     /// Forgets every second, because true time has stepped. The edges' shares still hold.
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
-        let Self { shares, dropped, peak_drops, .. } = std::mem::take(self);
-        *self = Self { shares, dropped, peak_drops, ..Self::default() };
+        let Self { shares, dropped, peak_drops, was_loud, .. } = std::mem::take(self);
+        *self = Self { shares, dropped, peak_drops, was_loud, ..Self::default() };
         self.handle_proof(epoch);
     }
 
@@ -183,58 +194,51 @@ impl Tally {
         self.restart_after(epoch);
     }
 
+    /// `peak` is the most that the flood is known to have been.
     pub(crate) fn handle_reading(
         &mut self,
         &ReadingSource { replica, epoch, ref missing }: &ReadingSource<'_>,
         reading: &Reading,
-        rule: &Rule,
-        plan: &Plan,
+        terms: &Terms<'_>,
+        peak: Volume,
     ) {
-        let seen = reading.seen.iter().map(|(_, volume)| *volume).sum();
         if epoch >= self.seen.0 {
-            self.seen = (epoch, seen);
+            self.seen = (epoch, sum(&reading.seen, ClassSet::ALL));
         }
-        let limits = limits(rule, plan);
-        let Some(bare_room) = room(rule, &limits, reading, Volume::ZERO) else {
+        let Some(loud_drops) = terms.loud_drops_beside(reading) else {
+            self.was_loud = true;
             return self.restart_after(epoch);
         };
-        let allowance = reading.allowance_for(self.peak_drops.zip(rule.peak, u64::max));
-        let room = allowance.and_then(|allowance| room(rule, &limits, reading, allowance));
+        let allowance = reading.allowance_for(self.peak_drops.zip(peak, u64::max));
+        let rooms = allowance.and_then(|allowance| terms.rooms(reading, allowance));
+        let lacks_something = rooms.is_none() || !reading.missing.is_empty();
         let Some(second) = self.second(epoch) else { return };
-        let matched = reading.seen.iter().filter(|(class, _)| rule.matched().contains(*class));
-        if rule.filter.action == Action::Drop {
-            second.matched = second.matched.zip(matched.map(|(_, volume)| *volume).sum(), u64::max);
-        }
         second.rooms.retain(|(other, _)| other != replica);
-        second.rooms.push((replica.clone(), room));
-        second.room =
-            second.rooms.iter().filter_map(|(_, room)| *room).max_by_key(|room| (room.packets, room.bytes));
-        second.bare_room = Some(second.bare_room.map_or(bare_room, |least| least.zip(bare_room, u64::min)));
-        if room.is_none() || !reading.missing.is_empty() {
+        second.rooms.push((replica.clone(), rooms));
+        second.loud_drops =
+            Some(second.loud_drops.map_or(loud_drops, |least| least.zip(loud_drops, u64::min)));
+        if lacks_something {
             self.missing.0 = missing.clone();
             self.missing.1.clone_from(&reading.missing);
         }
     }
 
-    pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped) {
+    pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped, is_exported: bool) {
         let share = self.share_mut(edge);
         (share.peak, share.total) = (share.peak.zip(dropped.rate, u64::max), share.total + dropped.added);
-        if dropped.backlog != Volume::ZERO {
-            self.backlogs.retain(|second, _| *second > epoch - SHOWN_SECONDS);
-            *self.backlogs.entry(epoch).or_default() += dropped.backlog;
-        }
         self.dropped += dropped.added;
         if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);
-            self.drops.push_back((epoch, Volume::ZERO));
         }
-        if let Some((_, sum)) = self.drops.iter_mut().rfind(|(second, _)| *second == epoch) {
-            *sum += dropped.rate;
-            let backlog = self.backlogs.get(&epoch).copied().unwrap_or_default();
-            self.peak_drops = self.peak_drops.zip(sum.zip(backlog, u64::saturating_sub), u64::max);
+        let place = self.drops.iter().rposition(|(second, _)| *second < epoch).map_or(0, |before| before + 1);
+        if self.drops.get(place).is_none_or(|(second, _)| *second != epoch) {
+            self.drops.insert(place, (epoch, Counted::default()));
         }
+        let (_, counted) = &mut self.drops[place];
+        counted.add(dropped, is_exported);
+        self.peak_drops = self.peak_drops.zip(counted.sure, u64::max);
         if let Some(second) = self.second(epoch) {
-            second.drops += dropped.rate;
+            second.drops.add(dropped, is_exported);
         }
     }
 
@@ -258,11 +262,11 @@ impl Tally {
 
     /// What the edges dropped in the newest second that all have had time to report.
     pub(crate) fn drop_rate(&self, now: Epoch) -> Volume {
-        self.drops_in(now - 2)
+        self.drops_in(now - 2).all
     }
 
-    pub(crate) fn drops_in(&self, second: Epoch) -> Volume {
-        self.drops.iter().rfind(|(epoch, _)| *epoch == second).map_or(Volume::ZERO, |(_, sum)| *sum)
+    pub(crate) fn drops_in(&self, second: Epoch) -> Counted {
+        self.drops.iter().rfind(|(epoch, _)| *epoch == second).map(|(_, sum)| *sum).unwrap_or_default()
     }
 
     pub(crate) fn was_uncounted_since(&self, second: Epoch) -> bool {
@@ -285,68 +289,4 @@ impl Tally {
         self.seconds.drain(..count as usize);
         self.banked_until = self.banked_until.max(epoch);
     }
-}
-
-impl TalliedSecond {
-    fn has_room(&self, unheard: Volume) -> bool {
-        self.room.is_some_and(|room| is_under(self.drops + unheard, room))
-    }
-
-    fn is_loud(&self, limit: Option<Limit>) -> bool {
-        self.bare_room.is_some_and(|room| !is_under(self.drops, room))
-            || limit.is_some_and(|limit| limit.load(self.drops) >= 1.0)
-    }
-}
-
-/// The limits that a rule's traffic must be under, the one on all of it first if there is one.
-///
-/// A cover has no limit of its own, and its innocent addresses must not hold it. So the traffic that it
-/// matches is held to the tightest limit that any of its floods crossed.
-pub(crate) fn limits(rule: &Rule, plan: &Plan) -> Vec<ClassLimit> {
-    let target = rule.target();
-    let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
-        return Vec::new();
-    };
-    let tightest_crossed = || rule.crossed.iter().map(|crossed| crossed.limit).reduce(Limit::tighter);
-    // A limit that nobody chose starts no rule, and so holds none unless there is no other.
-    let chosen = Some(row.chosen_limit(target)).filter(|chosen| *chosen != Limit::NONE);
-    if rule.origin == Origin::Cover {
-        let limit = chosen.into_iter().chain(tightest_crossed()).fold(Limit::NONE, Limit::tighter);
-        return vec![ClassLimit { classes: rule.matched(), limit }];
-    }
-    let crossed = rule.crossed.iter().find(|crossed| crossed.classes == ClassSet::ALL);
-    let limit = chosen.or(crossed.map(|crossed| crossed.limit));
-    let limit = limit.unwrap_or(if rule.crossed.is_empty() { row.limit(target) } else { Limit::NONE });
-    let is_host = target.prefix_len() == target.max_prefix_len();
-    let overall = ClassLimit { classes: ClassSet::ALL, limit };
-    [overall].into_iter().chain(row.limits.by_class.iter().copied().filter(|_| is_host)).collect()
-}
-
-/// The drops at which a second stops being quiet, or `None` if it is not quiet even without drops.
-fn room(rule: &Rule, limits: &[ClassLimit], reading: &Reading, allowance: Volume) -> Option<Volume> {
-    let matches = rule.matched();
-    let seen = |classes: ClassSet| -> Volume {
-        reading.seen.iter().filter(|(class, _)| classes.contains(*class)).map(|(_, volume)| *volume).sum()
-    };
-    let mut room = Volume { packets: u64::MAX, bytes: u64::MAX };
-    for ClassLimit { classes, limit } in limits.iter().copied() {
-        let capacity = Volume { packets: limit.pps, bytes: limit.bps.div_ceil(8) };
-        if !is_under(seen(classes) + allowance, capacity) {
-            return None;
-        }
-        // Edges do not count by class. Their drops weigh on a class's limit if they can be of no other
-        // class, or if that limit was crossed.
-        if matches.without(classes).is_empty()
-            || rule.crossed.iter().any(|crossed| crossed.classes == classes)
-        {
-            // A rate limit lets matched traffic through, so what is seen need not be what was dropped.
-            let passed = if rule.filter.action == Action::Drop { classes.without(matches) } else { classes };
-            room = room.zip(capacity.zip(seen(passed) + allowance, u64::saturating_sub), u64::min);
-        }
-    }
-    Some(room)
-}
-
-fn is_under(volume: Volume, bound: Volume) -> bool {
-    volume.packets < bound.packets && volume.bytes < bound.bytes
 }

@@ -2,7 +2,8 @@
 
 use floodwall_model::{Epoch, Plan, Volume};
 
-use super::{DUE_SECONDS, Held, Look, REVISABLE_SECONDS, Tally, limits};
+use super::{DUE_SECONDS, Held, Look, REVISABLE_SECONDS, TalliedSecond, Tally};
+use crate::account::{Terms, is_under};
 use crate::silence::Listener;
 use crate::{Origin, Rule};
 
@@ -11,14 +12,15 @@ const LONG_HOLD_FACTOR: u32 = 30;
 const LONGEST_HOLD_SECONDS: u32 = 4 * 3600;
 
 impl Tally {
-    pub(crate) fn recount(&mut self, listener: &Listener<'_>, plan: &Plan) {
-        let &Listener { rule, now, .. } = listener;
+    pub(crate) fn recount(&mut self, listener: &Listener<'_>, terms: &Terms<'_>, plan: &Plan) {
+        let &Listener { rule, now, hold, .. } = listener;
         if rule.is_lifted() != self.lifted_at.is_some() {
             self.lifted_at = rule.is_lifted().then_some(now);
             self.handle_proof(now);
         }
-        let limit = limits(rule, plan).first().map(|overall| overall.limit);
-        if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(limit)) {
+        let loud_drops = terms.loud_drops();
+        if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(loud_drops)) {
+            self.was_loud = true;
             self.restart_after(self.banked_until + loud as Epoch);
         }
         let oldest = now - REVISABLE_SECONDS;
@@ -26,39 +28,36 @@ impl Tally {
             self.restart_after(oldest);
         }
 
-        let hold = rule.hold_seconds.unwrap_or(u32::MAX);
-        let long_hold = long_hold(rule);
+        let (hold, long_hold) = hold.map_or((u32::MAX, u32::MAX), |hold| (hold, long_hold(hold, rule)));
+        let mut unsure_at = self.unsure_at;
         let counted_after = self.uncounted.as_ref().map_or(Epoch::MIN, |(epoch, _)| *epoch);
         // The seconds in a row without a sign of the flood, and how many of them are surely quiet.
         let mut run = (self.banked_until - self.floor) as u32;
-        let counted = |run: u32, last: Epoch| last.saturating_sub(counted_after).clamp(0, run.into()) as u32;
-        let mut quiet = counted(run, self.banked_until - 1);
+        let counted = |run: u32, last: Epoch, unsure_at: Option<Epoch>| {
+            last.saturating_sub(counted_after.max(unsure_at.unwrap_or(Epoch::MIN))).clamp(0, run.into())
+                as u32
+        };
+        let mut quiet = counted(run, self.banked_until - 1, unsure_at);
         let read =
-            self.seconds.iter().rposition(|second| second.bare_room.is_some()).map_or(0, |last| last + 1);
+            self.seconds.iter().rposition(|second| second.loud_drops.is_some()).map_or(0, |last| last + 1);
         let mut unheard =
             listener.unheard(self.banked_until..self.banked_until + read as Epoch, self).into_iter();
         let mut last_blind = None;
         for epoch in self.banked_until..now {
             let unheard = unheard.next().flatten();
             let second = self.seconds.get((epoch - self.banked_until) as usize);
-            let verdict = match second.filter(|second| second.bare_room.is_some()) {
-                None => Err(Held::NoReading),
-                Some(second) if !second.has_room(Volume::ZERO) => Err(Held::Missing(Vec::new())),
-                Some(second) => match unheard {
-                    None => Ok(()),
-                    Some(peak) if !second.has_room(peak) => Err(Held::SilentEdges(Vec::new())),
-                    // A silent edge may lack the filter, so what was seen need not be what any edge dropped.
-                    Some(peak) if !second.has_room(peak + second.matched) => Err(Held::Flood),
-                    Some(_) => Ok(()),
-                },
-            };
-            match verdict {
-                Ok(()) => (run, self.held) = (run + 1, None),
+            let is_open = listener.open_edge(epoch).is_some();
+            match second.map_or(Err(Held::NoReading), |second| second.verdict(unheard, is_open)) {
+                Ok(is_sure) => {
+                    (run, self.held) = (run + 1, None);
+                    unsure_at = if is_sure { unsure_at } else { Some(epoch) };
+                }
                 Err(_) if quiet >= hold || run >= long_hold || epoch > now - DUE_SECONDS => break,
                 Err(why) => (run, self.held, last_blind) = (0, Some(why), Some(epoch)),
             }
-            quiet = counted(run, epoch);
+            quiet = counted(run, epoch, unsure_at);
             if epoch < oldest {
+                self.unsure_at = unsure_at;
                 self.floor = epoch + 1 - Epoch::from(run);
                 self.forget_before(epoch + 1);
             }
@@ -68,6 +67,10 @@ impl Tally {
                 let (list, places) = &self.missing;
                 let named = places.iter().filter_map(|place| list.get(usize::from(*place)));
                 self.held = Some(Held::Missing(named.cloned().collect()));
+            }
+            (Some(Held::Together(None)), Some(epoch)) => {
+                let open = listener.open_edge(epoch).or_else(|| listener.silent_edge(epoch));
+                self.held = Some(Held::Together(open.cloned()));
             }
             (Some(Held::SilentEdges(_)), Some(epoch)) => {
                 self.held = Some(Held::SilentEdges(listener.names(epoch, self)))
@@ -79,9 +82,12 @@ impl Tally {
             // Late records can hold the count up for so long, and anything longer is a fault.
             let is_overdue = now - since > Epoch::from(hold) + REVISABLE_SECONDS;
             self.look = (is_overdue || self.held == Some(Held::NoReading)).then_some(Look::Blind);
-        } else if let Some((_, edge)) = self.uncounted.as_ref().filter(|_| run > 0 && quiet == 0) {
-            self.held =
-                Some(Held::Uncounted { edge: edge.clone(), seconds_left: long_hold.saturating_sub(run) });
+        } else if run > 0 && quiet == 0 {
+            let seconds_left = long_hold.saturating_sub(run);
+            self.held = Some(match self.uncounted.as_ref().filter(|(epoch, _)| Some(*epoch) >= unsure_at) {
+                Some((_, edge)) => Held::Uncounted { edge: edge.clone(), seconds_left },
+                None => Held::OtherClass { seconds_left },
+            });
         }
         if rule.origin == Origin::Cover && self.lifted_at.is_none() {
             self.hold_cover(rule, plan, now, long_hold);
@@ -96,7 +102,7 @@ impl Tally {
             self.proved_at = now;
         }
         let unproved = u32::try_from(now - self.proved_at).unwrap_or(0);
-        if self.held == Some(Held::Flood) && unproved > DUE_SECONDS as u32 {
+        if matches!(self.held, Some(Held::Flood | Held::Together(_))) && unproved > DUE_SECONDS as u32 {
             self.held = Some(Held::Neighbours { seconds_left: long_hold });
         }
         if let Some(Held::Neighbours { seconds_left }) = &mut self.held {
@@ -106,9 +112,36 @@ impl Tally {
     }
 }
 
-fn long_hold(rule: &Rule) -> u32 {
-    rule.hold_seconds.map_or(u32::MAX, |hold| {
-        (0..rule.lifting.times)
-            .fold(hold * LONG_HOLD_FACTOR, |seconds, _| LONGEST_HOLD_SECONDS.min(2 * seconds))
-    })
+impl TalliedSecond {
+    fn is_loud(&self, loud_drops: Volume) -> bool {
+        !is_under(self.drops.all, self.loud_drops.map_or(loud_drops, |least| least.zip(loud_drops, u64::min)))
+    }
+
+    /// Why it is not quiet, or else whether the drops are surely under each class's limit too. `unheard` is what silent
+    /// edges may have dropped, if there were any. The caller fills in the names.
+    fn verdict(&self, unheard: Option<Volume>, is_open: bool) -> Result<bool, Held> {
+        self.loud_drops.ok_or(Held::NoReading)?;
+        let each = self.rooms.iter().filter_map(|(_, rooms)| rooms.as_ref());
+        let best = each.max_by_key(|rooms| (rooms.whole.closed.packets, rooms.whole.closed.bytes));
+        let rooms = best.ok_or(Held::Missing(Vec::new()))?;
+        let (heard, all) = (self.drops.unexported, self.drops.unexported + unheard.unwrap_or_default());
+        // A silent edge may lack the filter, so what was seen need not be what any edge dropped.
+        let is_open = is_open || unheard.is_some();
+        if !rooms.whole.holds(heard, false) {
+            Err(if rooms.has_allowance { Held::Missing(Vec::new()) } else { Held::Together(None) })
+        } else if !rooms.whole.holds(all, false) {
+            Err(Held::SilentEdges(Vec::new()))
+        } else if !rooms.whole.holds(all, is_open) {
+            Err(Held::Together(None))
+        } else {
+            match rooms.by_class.as_ref().filter(|room| !room.holds(all, is_open)) {
+                Some(room) if room.holds(heard, is_open) => Err(Held::SilentEdges(Vec::new())),
+                exceeded => Ok(exceeded.is_none()),
+            }
+        }
+    }
+}
+
+fn long_hold(hold: u32, rule: &Rule) -> u32 {
+    (0..rule.lifting.times).fold(hold * LONG_HOLD_FACTOR, |seconds, _| LONGEST_HOLD_SECONDS.min(2 * seconds))
 }

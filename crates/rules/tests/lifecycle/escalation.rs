@@ -92,7 +92,7 @@ fn a_step_outlives_a_reload_a_takeover_a_pause_and_a_restart_but_not_the_custome
     rig.decider = Default::default();
     assert_eq!(step_after(&mut rig, 25, &seen(2)), Blackhole);
     rig.apply(Command::Pause(true)).unwrap();
-    assert_eq!(step_after(&mut rig, 60, &seen(2)), Blackhole);
+    assert_eq!(step_after(&mut rig, 60, &seen(200)), Blackhole);
 
     let escalation = Escalation { blackhole: Threshold::Never, ..STEPS };
     rig.replan(|plan| plan.customers = vec![Row { escalation, ..row("acme", "10.0.0.0/16") }].into());

@@ -1,5 +1,6 @@
 //! The life of rules on one controller, with time that the tests turn by hand.
 
+mod account;
 mod budget;
 mod escalation;
 mod operator;
@@ -8,4 +9,5 @@ mod quiet;
 mod released;
 mod replication;
 mod rig;
+mod shares;
 mod start;

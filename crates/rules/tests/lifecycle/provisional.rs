@@ -188,6 +188,7 @@ fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_re
 fn is_dismissed(rig: &mut Rig, orphan: &Orphan, dropped: u64) -> bool {
     assert!(!rig.present("edge-0", orphan, dropped), "the other edges have not been heard");
     rig.stall(2000);
+    rig.present("edge-1", &Orphan { target: net("10.0.9.9/32"), ..orphan.clone() }, 0);
     rig.present("edge-0", orphan, dropped)
 }
 

@@ -6,13 +6,13 @@ use floodwall_rules::{Decider, EndedBy, Held, State};
 use crate::rig::*;
 
 #[track_caller]
-fn assert_goes_on_time(rig: &mut Rig, second: &Second) {
+pub(crate) fn assert_goes_on_time(rig: &mut Rig, second: &Second) {
     let lasted = rig.lasts(second);
     assert!(matches!(lasted, Some(60..=64)), "lasted {lasted:?} s");
 }
 
 #[track_caller]
-fn assert_held(rig: &mut Rig, second: &Second) -> Held {
+pub(crate) fn assert_held(rig: &mut Rig, second: &Second) -> Held {
     assert_eq!(rig.lasts(second), None);
     rig.views()[0].held.clone().unwrap()
 }
@@ -188,7 +188,7 @@ fn what_passes_an_edge_that_is_down_adds_to_what_the_others_drop() {
     rig.pass(4, &Second::quiet().dropped([Some(0), None]));
     rig.flood(VICTIM, Class::Udp);
     let split = Second::seen(&[(Class::Udp, 700)]).dropped([Some(700), None]);
-    assert_eq!(assert_held(&mut rig, &split), Held::Flood);
+    assert_eq!(assert_held(&mut rig, &split), Held::Together(Some("edge-1".into())));
 }
 
 #[test]
@@ -198,7 +198,7 @@ fn what_passes_an_edge_that_is_down_adds_to_what_another_silent_edge_was_droppin
     rig.flood(VICTIM, Class::Udp);
     let passing = Second::seen(&[(Class::Udp, 400)]);
     rig.pass(5, &passing.clone().dropped([Some(800), None]));
-    assert_eq!(assert_held(&mut rig, &passing.dropped([None, None])), Held::Flood);
+    assert!(matches!(assert_held(&mut rig, &passing.dropped([None, None])), Held::Together(Some(_))));
     assert_goes_on_time(&mut rig, &Second::quiet().dropped([None, None]));
 }
 
@@ -209,7 +209,7 @@ fn an_edge_that_was_unheard_while_controllers_were_apart_is_not_taken_to_have_be
         let mut rig = Rig::new();
         rig.lose_a_controller();
         rig.pass(4, &without);
-        rig.regain_a_controller();
+        rig.regain_a_controller(Some(0));
         rig.pass(seconds_together, &without);
         rig.flood(VICTIM, Class::Udp);
         assert_eq!(rig.lasts(&without).is_none(), is_held, "{seconds_together}");
@@ -219,7 +219,7 @@ fn an_edge_that_was_unheard_while_controllers_were_apart_is_not_taken_to_have_be
 #[test]
 fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
     let mut rig = Rig::flooded();
-    rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
+    rig.pass(1, &Second::quiet());
     rig.decider = Decider::default();
     let without = Second::quiet().dropped([None, Some(0)]);
     assert_eq!(assert_held(&mut rig, &without), Held::SilentEdges(vec!["edge-0".into()]));
@@ -229,7 +229,7 @@ fn a_restarted_controller_gives_an_edge_that_it_never_heard_ten_minutes() {
 #[test]
 fn an_edge_that_was_heard_for_only_part_of_a_second_has_not_shown_its_share() {
     let (mut rig, without) = (Rig::flooded(), Second::quiet().dropped([None, Some(0)]));
-    rig.pass(5, &Second::quiet().dropped([Some(2000), Some(0)]));
+    rig.pass(1, &Second::quiet());
     rig.decider = Decider::default();
     rig.pass(3, &without);
     rig.pass(1, &Second::quiet().dropped([Some(400), Some(0)]));

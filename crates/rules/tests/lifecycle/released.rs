@@ -1,6 +1,6 @@
-//! What version 0.3.0 stored.
+//! What versions 0.3.0 and 0.4.0 stored.
 
-use floodwall_model::{Plan, Time};
+use floodwall_model::{Filter, Plan, Time};
 use floodwall_rules::v030::StoredLedger;
 use floodwall_rules::*;
 
@@ -26,4 +26,14 @@ fn its_snapshot_and_log_give_the_rules_alerts_history_and_events_that_they_gave_
             && has(|rule| rule.origin == Origin::Alert(Unblocked::Budget))
     );
     assert!(has(|rule| rule.lifting.times > 0) && has(|rule| rule.peak != rule.measured()));
+}
+
+#[test]
+fn the_ledgers_of_version_0_4_0_open_whole_with_and_without_a_key() {
+    let (keyless, keyed, filters): (Ledger, Ledger, Vec<Filter>) =
+        postcard::from_bytes(include_bytes!("stored/0.4.0.postcard")).unwrap();
+    assert_eq!(keyless, Ledger::default());
+    assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
+    assert!(filters.len() == 2 && keyed.filters().eq(filters));
+    assert_eq!((keyed.alerts().len(), keyed.history().count()), (1, 1));
 }

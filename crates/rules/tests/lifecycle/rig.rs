@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwall_model::*;
 use floodwall_rules::*;
 use floodwall_wire::delta::Detail;
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport, Orphan};
+use floodwall_wire::edge::{Counting, Dropped, Drops, EdgeReport, Orphan};
 use floodwall_wire::evidence::{Evidence, Reading};
 use ipnet::IpNet;
 
@@ -72,6 +72,9 @@ pub(crate) struct Second {
     pub(crate) abilities: Abilities,
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
+    pub(crate) counting: [Counting; 2],
+    /// The target's traffic before the flood.
+    pub(crate) usual: Vec<(Class, u64)>,
 }
 
 #[derive(Clone, Default)]
@@ -96,6 +99,8 @@ impl Second {
             room_for: None,
             abilities: Abilities::ALL,
             backlog: 0,
+            counting: Default::default(),
+            usual: Vec::new(),
         }
     }
 
@@ -351,6 +356,7 @@ impl Rig {
                 target: filter.target,
                 seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
                 in_second: Vec::new(),
+                usual: second.usual.iter().map(|(class, count)| (*class, packets(*count))).collect(),
                 allowance: Some(packets(told.allowance)),
                 missing_part: told.missing_part,
                 missing: Vec::from_iter((told.allowance > 0).then_some(0)),
@@ -365,11 +371,13 @@ impl Rig {
     }
 
     pub(crate) fn lose_a_controller(&mut self) {
-        self.decider.handle_lost_controller(context!(self));
+        self.decider.handle_lost_controller(&"other".into(), context!(self));
     }
 
-    pub(crate) fn regain_a_controller(&mut self) {
-        self.decider.handle_new_controller(context!(self));
+    /// It last met the second edge so many seconds ago.
+    pub(crate) fn regain_a_controller(&mut self, met_ago: Option<u64>) {
+        let met = Vec::from_iter(met_ago.map(|ago| ("edge-1".into(), std::time::Duration::from_secs(ago))));
+        self.decider.handle_edges_met(&"other".into(), &met, context!(self));
     }
 
     /// An edge says that it is dropping a target that has no rule.
@@ -386,6 +394,11 @@ impl Rig {
             &EdgeReport { drops, ..EdgeReport::default() },
             context!(self),
         );
+    }
+
+    /// An edge connects, and says nothing yet of what it holds.
+    pub(crate) fn greet(&mut self, edge: &str) {
+        self.decider.handle_edge(&edge.into(), &EdgeReport::default(), context!(self));
     }
 
     pub(crate) fn report_installation(&mut self, edge: &str) {
@@ -411,6 +424,7 @@ impl Rig {
             let report = EdgeReport {
                 installed: vec![(second.stuck_at.unwrap_or(self.ledger.version()), self.now)],
                 drops,
+                counting: second.counting[index],
                 room_for: second.room_for,
                 abilities: second.abilities,
                 ..EdgeReport::default()

@@ -1,0 +1,208 @@
+//! Each packet counts once, and each limit is judged by its own class of traffic.
+
+use floodwall_model::Mitigation::{Blackhole, Filter};
+use floodwall_model::{
+    Action, Class, ClassLimit, ClassSet, Crossing, Escalation, Limit, Protocol, Row, Threshold,
+};
+use floodwall_rules::{Block, Command};
+use floodwall_wire::edge::Counting;
+
+use crate::quiet::{assert_goes_on_time, assert_held};
+use crate::rig::*;
+
+fn set_row(rig: &mut Rig, edit: impl FnOnce(&mut Row)) {
+    let mut row = row("acme", "10.0.0.0/16");
+    edit(&mut row);
+    rig.replan(|plan| plan.customers = vec![row].into());
+}
+
+fn flooded(class: Class, edit: impl FnOnce(&mut Row)) -> Rig {
+    let mut rig = Rig::new();
+    set_row(&mut rig, edit);
+    rig.flood(VICTIM, class);
+    rig
+}
+
+fn second(class: Class, seen: u64, dropped: [u64; 2]) -> Second {
+    Second::seen(&[(class, seen)]).dropped(dropped.map(Some))
+}
+
+fn rate_limit(count: u64) -> Action {
+    Action::RateLimit { bps: 8 * packets(count).bytes }
+}
+
+fn blackhole_above(pps: u64) -> Escalation {
+    Escalation { blackhole: Threshold::Above(limit(pps)), ..Escalation::NONE }
+}
+
+const SYN_LIMIT: u64 = LIMIT / 4;
+
+fn syn_limit() -> ClassLimit {
+    ClassLimit { classes: Class::Syn.into(), limit: limit(SYN_LIMIT) }
+}
+
+#[test]
+fn what_one_edge_only_exports_adds_to_what_another_only_counts() {
+    for first in [Counting::Exported, Counting::Partial] {
+        let split = Second { counting: [first, Counting::Routers], ..second(Class::Udp, 900, [0, 900]) };
+        let held = assert_held(&mut Rig::flooded(), &split);
+        assert!(held.to_string().contains("edge-0"), "{held}");
+    }
+    let exported = Second { counting: [Counting::Exported; 2], ..second(Class::Udp, 900, [450, 450]) };
+    assert_goes_on_time(&mut Rig::flooded(), &exported);
+}
+
+#[test]
+fn what_passes_an_edge_that_reports_without_the_filter_adds_to_what_another_drops() {
+    let mut rig = Rig::new();
+    let stuck_at = Some(rig.ledger.version());
+    rig.flood(VICTIM, Class::Udp);
+    assert_held(&mut rig, &Second { stuck_at, ..second(Class::Udp, 900, [0, 900]) });
+}
+
+#[test]
+fn a_flood_that_is_split_between_two_kinds_of_edge_does_not_step_down() {
+    let mut rig = flooded(Class::Udp, |row| row.escalation = blackhole_above(10 * LIMIT));
+    rig.pass(7, &second(Class::Udp, 12 * LIMIT, [0, 0]));
+    let counting = [Counting::Exported, Counting::Routers];
+    rig.pass(100, &Second { counting, ..second(Class::Udp, 6 * LIMIT, [0, 6 * LIMIT]) });
+    assert_eq!(rig.rule(VICTIM).filter.step(), Blackhole);
+}
+
+#[test]
+fn innocent_traffic_that_a_blackhole_drops_counts_once() {
+    let mut rig = flooded(Class::Udp, |row| row.escalation = Escalation::BLACKHOLE);
+    assert_held(&mut rig, &second(Class::Tcp, 600, [1200, 0]));
+    assert_goes_on_time(&mut rig, &second(Class::Tcp, 600, [600, 0]));
+}
+
+#[test]
+fn no_more_passes_a_rate_limit_than_its_rate_at_each_device() {
+    let limited = || flooded(Class::Udp, |row| row.action = rate_limit(60));
+    assert_goes_on_time(&mut limited(), &second(Class::Udp, 600, [540, 0]));
+    // Ten routers behind one edge may each have passed as much.
+    assert_held(
+        &mut limited(),
+        &Second { counting: [Counting::Routers; 2], ..second(Class::Udp, 600, [540, 0]) },
+    );
+}
+
+#[test]
+fn a_rate_limited_flood_is_as_large_as_what_passes_and_what_is_dropped() {
+    for (seen, dropped, step) in [(8, 12, Blackhole), (20, 12, Blackhole), (12, 4, Filter), (14, 6, Filter)] {
+        let mut rig = flooded(Class::Udp, |row| {
+            (row.action, row.escalation) = (rate_limit(8 * LIMIT), blackhole_above(15 * LIMIT))
+        });
+        rig.pass(8, &second(Class::Udp, seen * LIMIT, [dropped * LIMIT, 0]));
+        assert_eq!(rig.rule(VICTIM).filter.step(), step, "{seen} seen and {dropped} dropped");
+    }
+}
+
+#[test]
+fn drops_that_may_belong_to_earlier_seconds_prove_no_size() {
+    let mut rig = flooded(Class::Udp, |row| row.escalation = blackhole_above(10 * LIMIT));
+    rig.pass(20, &Second { backlog: 3 * LIMIT, ..second(Class::Udp, 0, [11 * LIMIT, 0]) });
+    assert_eq!(rig.rule(VICTIM).filter.step(), Filter);
+}
+
+/// A SYN flood's rule, widened by a UDP flood.
+fn against_syn_and_udp() -> Rig {
+    let mut rig = Rig::new();
+    set_row(&mut rig, |row| row.limits.by_class = vec![syn_limit()]);
+    rig.hear(Crossing { limit: syn_limit(), ..rig.crossing(VICTIM, Class::Syn) });
+    rig.lead();
+    rig.flood(VICTIM, Class::Udp);
+    rig
+}
+
+#[test]
+fn drops_that_the_export_shows_to_be_udp_are_not_judged_by_the_syn_limit() {
+    assert_goes_on_time(&mut against_syn_and_udp(), &second(Class::Udp, 300, [300, 0]));
+    assert_held(&mut against_syn_and_udp(), &second(Class::Udp, 300, [300 + SYN_LIMIT, 0]));
+}
+
+#[test]
+fn hidden_drops_that_may_be_syns_hold_a_rule_until_it_is_lifted_to_look() {
+    let (mut rig, hidden) = (against_syn_and_udp(), second(Class::Udp, 0, [300, 0]));
+    let held = assert_held(&mut rig, &hidden);
+    assert!(held.to_string().ends_with("lifted to look in 21 min"), "{held}");
+    rig.pass(1190, &hidden);
+    assert!(rig.turns(VICTIM, &hidden).is_some());
+    assert_goes_on_time(&mut rig, &second(Class::Udp, 300, [0, 0]));
+}
+
+#[test]
+fn hidden_drops_beyond_the_usual_traffic_weigh_on_a_limit_that_no_crossing_named() {
+    let against_tcp = || flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
+    let hidden = second(Class::Tcp, 0, [3 * SYN_LIMIT, 0]);
+    assert_held(&mut against_tcp(), &hidden);
+    assert_goes_on_time(&mut against_tcp(), &Second { usual: vec![(Class::Tcp, 3 * SYN_LIMIT)], ..hidden });
+}
+
+#[test]
+fn missing_records_of_a_udp_flood_are_not_judged_by_the_syn_limit() {
+    let mut rig = flooded(Class::Udp, |row| row.limits.by_class = vec![syn_limit()]);
+    assert_goes_on_time(&mut rig, &Second::quiet().missing(2 * SYN_LIMIT));
+}
+
+#[test]
+fn a_limit_that_is_turned_off_or_raised_holds_neither_a_rule_nor_a_cover() {
+    for host in [Limit::NONE, limit(5 * LIMIT)] {
+        for targets in [&[VICTIM][..], &[VICTIM, "10.0.0.6/32"]] {
+            let mut rig = Rig::new();
+            rig.replan(|plan| plan.policy.budget = 1);
+            targets.iter().for_each(|target| rig.flood(target, Class::Udp));
+            let busy = second(Class::Udp, 2 * LIMIT, [2 * LIMIT, 0]);
+            rig.pass(10, &busy);
+            set_row(&mut rig, |row| row.limits.host = host);
+            assert!(matches!(rig.lasts(&busy), Some(..=64)), "{host:?} for {targets:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_holds_a_step_up_and_no_step_down() {
+    let mut rig = flooded(Class::Udp, |row| row.escalation = blackhole_above(10 * LIMIT));
+    rig.pass(7, &second(Class::Udp, 12 * LIMIT, [0, 0]));
+    rig.apply(Command::Pause(true)).unwrap();
+    for size in [2, 12] {
+        rig.pass(37, &second(Class::Udp, size * LIMIT, [0, 0]));
+        assert_eq!(rig.rule(VICTIM).filter.step(), Filter);
+    }
+}
+
+#[test]
+fn what_a_flood_added_to_an_operators_rule_goes_after_sixty_quiet_seconds() {
+    let icmp = Protocol::Icmp.classes();
+    let own =
+        Block { target: net(VICTIM), classes: icmp, action: None, by: "ann".into(), comment: String::new() };
+    for is_flood_first in [false, true] {
+        let mut rig = if is_flood_first { Rig::flooded() } else { Rig::new() };
+        rig.apply(Command::Block(own.clone())).unwrap();
+        rig.pass(100 * u32::from(!is_flood_first), &Second::quiet());
+        rig.flood(VICTIM, Class::Udp);
+        rig.pass(100, &second(Class::Udp, 0, [2 * LIMIT, 0]));
+        rig.restart();
+        let only_icmp = second(Class::Icmp, 5 * LIMIT, [5 * LIMIT, 0]);
+        rig.pass(60, &only_icmp);
+        assert_eq!(rig.rule(VICTIM).filter.classes, icmp | ClassSet::from(Class::Udp).as_matched());
+        rig.pass(5, &only_icmp);
+        assert_eq!(rig.rule(VICTIM).filter.classes, icmp);
+        assert_eq!(rig.lasts(&Second::quiet()), None);
+    }
+}
+
+#[test]
+fn a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert() {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.policy.budget = 1);
+    rig.apply(Command::Pause(true)).unwrap();
+    rig.flood("10.0.0.5/32", Class::Udp);
+    rig.flood("10.0.0.6/32", Class::Icmp);
+    rig.pass(11, &Second::quiet());
+    rig.apply(Command::Pause(false)).unwrap();
+    ["10.0.0.4/32", VICTIM].iter().for_each(|target| rig.flood(target, Class::Udp));
+    rig.pass(1, &Second::quiet());
+    assert_eq!(rig.targets(), ["10.0.0.4/30"]);
+    assert_eq!(rig.ledger.alerts().map(|alert| alert.target()).collect::<Vec<_>>(), [net("10.0.0.6/32")]);
+}
