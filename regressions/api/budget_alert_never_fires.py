@@ -40,7 +40,7 @@ def main():
               f"    file_sd_configs: [{{files: ['{cluster.root}/targets.json']}}]\n")
         with socket.socket() as probe:
             probe.bind(("127.0.0.1", 0))
-            address = "127.0.0.1:%d" % probe.getsockname()[1]
+            address = "127.0.0.1:%d" % probe.getsockname()[1]  # noqa: UP031
         cluster.processes["prometheus"] = subprocess.Popen(
             ["prometheus", f"--config.file={cluster.root}/prometheus.yml", f"--storage.tsdb.path={cluster.root}/tsdb",
              f"--web.listen-address={address}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -15,7 +15,7 @@ from counts_rig import CONTROL, NOW, Cluster, Router, broken, finish
 
 
 class LateRouter(Router):
-    late = []
+    late = []  # noqa: RUF012
 
     def send(self, flows):
         super().send(flows)
