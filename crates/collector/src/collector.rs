@@ -55,7 +55,7 @@ pub(crate) struct Collector {
 impl Collector {
     /// `since` is a moment from which the socket has been listening.
     pub(crate) fn new(plans: Plans, learned: Learned, incarnation: Incarnation, since: Moment) -> Self {
-        let settings = plans.newest().policy.exporters.clone();
+        let settings = plans.at(since.time.epoch()).policy.exporters.clone();
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit(&learned.roster);
         exporters.await_recollection();
@@ -63,7 +63,7 @@ impl Collector {
             forwarder: Forwarder::new(plans.clone(), incarnation, since.time),
             counting: Counting::new(plans.clone(), incarnation, exporters.first_window(), since.instant),
             attributions: Attributions::default(),
-            intake: Intake::new(exporters, plans.newest(), since),
+            intake: Intake::new(exporters, plans.clone(), since),
             plans,
             spare: Samples::default(),
             heavy_at: Instant(i64::MIN),
@@ -90,7 +90,7 @@ impl Collector {
 
     pub(crate) fn set_plans(&mut self, plans: Plans) {
         self.feed_lanes();
-        self.intake.set_plan(plans.newest());
+        self.intake.set_plans(plans.clone());
         self.counting.set_plans(plans.clone());
         self.forwarder.set_plans(plans.clone());
         self.plans = plans;

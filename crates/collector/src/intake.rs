@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use floodwall_exporters::{Exporters, Flows, Refusal};
-use floodwall_model::{Class, Instant, Plan, Time};
+use floodwall_model::{Class, Instant, Plans, Time};
 use floodwall_sketch::{Sample, Treatment};
 
 use crate::Received;
@@ -33,6 +33,9 @@ pub(crate) struct Intake {
     pub(crate) read_through: Instant,
     /// The socket's drop count, as far as it has been accounted for.
     drops: u32,
+    plans: Plans,
+    /// The times of arrival for which the settings in hand hold.
+    settled: Range<Time>,
 }
 
 /// Where the exporters' flows go.
@@ -93,17 +96,37 @@ impl Sink {
 
 impl Intake {
     /// `since` is a moment from which the socket has been listening.
-    pub(crate) fn new(exporters: Exporters, plan: &Plan, since: Moment) -> Self {
-        let (apart, trusted) = (Apart::new(since.instant), Trusted::new(&plan.policy.trusted));
+    pub(crate) fn new(exporters: Exporters, plans: Plans, since: Moment) -> Self {
+        let (apart, trusted) = (Apart::new(since.instant), Trusted::new(&[]));
         Self {
             exporters,
             sink: Sink { now: since, samples: Samples::default(), apart, trusted },
             read_through: since.instant,
             drops: 0,
+            plans,
+            settled: Range::default(),
         }
     }
 
-    pub(crate) fn set_plan(&mut self, plan: &Plan) {
+    pub(crate) fn set_plans(&mut self, plans: Plans) {
+        (self.plans, self.settled) = (plans, Range::default());
+    }
+
+    /// A plan's settings apply to what arrives from its first second on, which is when its limits do.
+    #[inline]
+    fn follow_plan(&mut self) {
+        let time = self.sink.now.time_at(self.read_through);
+        if !self.settled.contains(&time) {
+            self.settle(time);
+        }
+    }
+
+    #[cold]
+    fn settle(&mut self, time: Time) {
+        let starts = || self.plans.iter().map(|plan| Time::start_of(plan.from));
+        self.settled = starts().filter(|start| *start <= time).max().unwrap_or(Time(i64::MIN))
+            ..starts().filter(|start| *start > time).min().unwrap_or(Time(i64::MAX));
+        let plan = self.plans.at(time.epoch());
         self.exporters.set_settings(plan.policy.exporters.clone());
         self.sink.trusted = Trusted::new(&plan.policy.trusted);
     }
@@ -112,6 +135,7 @@ impl Intake {
         let Received { source, payload, arrived, drops } = datagram;
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
+        self.follow_plan();
         self.exporters
             .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.add(flows, arrived))
     }
@@ -136,6 +160,7 @@ impl Intake {
 
     /// Lets the exporters pass on what they have held back. Returns `read_through` in true time.
     pub(crate) fn handle_tick(&mut self) -> Time {
+        self.follow_plan();
         let (through, read_at) = (self.read_through, self.sink.now.time_at(self.read_through));
         self.exporters.handle_tick(through, read_at, &mut |flows: &Flows| self.sink.add(flows, through));
         read_at

@@ -116,6 +116,8 @@ impl Detector {
             }
         }
 
+        all.work += self.prove_coming_rows(target, row, found);
+
         let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
         let pause_ms = if self.is_behind { PAUSES_BEHIND * pause_ms } else { pause_ms };
         let is_warm = all.verdict.highest >= WARM_LOAD && all.work < DEAR;
@@ -142,21 +144,7 @@ impl Detector {
 
     pub(super) fn case<'a>(&'a self, target: IpNet, row: &'a Row, test: Test) -> Case<'a> {
         let track = self.tree.nodes[&target].track.as_ref().expect("only tracked targets are judged");
-        // What came under a higher limit is not judged by a lower one.
-        let was = self.plan_before.customers.covering(target).map(|id| self.plan_before.customers.row(id));
-        let is_lowered = was.is_some_and(|was| {
-            let (was, is) = (test.limits(was, target), test.limits(row, target));
-            is.iter().any(|is| {
-                !was.iter().any(|was| was.classes == is.classes && was.limit.tighter(is.limit) == was.limit)
-            })
-        });
-        // Nor is any second judged that was counted partly by other settings.
-        let (was, is) = (&self.plan_before.policy, &self.plan.policy);
-        let reach =
-            || if was.trusted == is.trusted && was.exporters == is.exporters { SECOND - 1 } else { 0 };
-        let floor =
-            if is_lowered { self.slice(Time::start_of(self.plan.from)) - reach() } else { Slice::MIN };
-        Case { target, row, test, track, floor: floor.max(self.slice(self.now) - HORIZON) }
+        Case { target, row, test, track, floor: self.floor(target, row, test) }
     }
 
     /// Sends a crossing if the traffic that is neither ruled nor proved already is a flood. Returns what is then left.

@@ -11,6 +11,7 @@ mod judge;
 mod log;
 mod merge;
 mod narrower;
+mod plans;
 mod proof;
 mod reading;
 mod repeat;
@@ -24,7 +25,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, Time, subnet_of};
+use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, RowId, Time, subnet_of};
 use floodwall_wire::alarm::{SLICE_MS, Watch};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
@@ -79,7 +80,8 @@ pub struct Detector {
     plans: Plans,
     /// The plan in force, under which everything is judged.
     plan: Arc<Plan>,
-    plan_before: Arc<Plan>,
+    /// Those before it within the horizon, the oldest first, each with the second at which it ended.
+    earlier_plans: Vec<(Arc<Plan>, Epoch)>,
     now: Time,
     collectors: Collectors,
     warmth: Warmth,
@@ -111,7 +113,7 @@ impl Detector {
             warmth: Warmth::default(),
             carriers: Carriers::default(),
             tree: Tree::new(&plan),
-            plan_before: plan.clone(),
+            earlier_plans: Vec::new(),
             plan,
             plans,
             now,
@@ -142,10 +144,6 @@ impl Detector {
         self.collectors.origin.plus_ms(i64::from(slice) * SLICE_MS)
     }
 
-    pub fn set_plans(&mut self, plans: Plans) {
-        self.plans = plans;
-    }
-
     /// Says which of its shard's replicas this is, from zero.
     pub fn set_place(&mut self, place: usize) {
         self.watchlist.place = place;
@@ -172,50 +170,6 @@ impl Detector {
         self.watchlist.clear();
         self.set_rules(&old.tree.rules);
         self.set_read(old.read);
-    }
-
-    /// Gives each log to the row that now owns it, and has every target judged by its new limits.
-    fn follow_plan(&mut self) {
-        let plan = self.plans.at(self.now.epoch()).clone();
-        self.plan_before = std::mem::replace(&mut self.plan, plan.clone());
-        self.tree.set_spared(&plan);
-        let (customers, mut strays) = (&plan.customers, Vec::<series::Piece>::new());
-        for prefix in self.tree.prefixes() {
-            let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
-            let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();
-            let is_same = inside(&plan) == inside(&self.plan_before);
-            let node = self.tree.nodes.get_mut(&prefix).expect("it is listed");
-            let is_host = prefix.prefix_len() == prefix.max_prefix_len();
-            if !(is_host && owner.is_some()
-                || is_same && owner.is_some_and(|(_, row)| row.prefix == node.row))
-            {
-                strays.extend(std::mem::take(&mut node.log).recent());
-            }
-            (node.row, node.has_wider) = (owner.map_or(node.row, |(_, row)| row.prefix), true);
-            let Some(track) = &mut node.track else { continue };
-            let Some(level) = owner.and_then(|(_, row)| level_of(row, prefix)) else {
-                node.track = None;
-                self.watchlist.remove(prefix);
-                continue;
-            };
-            // What was proved under the old plan is proved again under the new one, if it is still a flood.
-            track
-                .proved
-                .iter_mut()
-                .flatten()
-                .for_each(|proved| (proved.repeat_at, proved.repeats) = (self.now, 0));
-            track.level = level;
-            track.unjudged_from = Slice::MIN / 2;
-            self.agenda.add(prefix, track, self.now);
-        }
-        for piece in strays {
-            if let Some(id) = customers.owner(piece.host) {
-                let place = self.tree.place_around(piece.host, customers.row(id));
-                self.tree.nodes[place].log.push(piece);
-            }
-        }
-        self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
-        self.read.clone().into_iter().for_each(|target| self.watch_ruled(target));
     }
 
     /// Takes the whole committed rule set: each target, and what its rule matches.
@@ -345,6 +299,7 @@ impl Detector {
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
             self.tree.copies.age();
+            self.forget_old_plans();
             self.watchlist.keep(self.warmth.forget_old(self.now));
         }
         self.fold_logs();
@@ -393,7 +348,9 @@ impl Detector {
     /// nested row's, a second copy of a router's, or that of a range which is set aside.
     fn choose_totals(&mut self, target: IpNet) {
         let may = !self.has_dual_export
-            && self.plan.customers.inside(target).all(|row| row.prefix == target)
+            && [&self.plan, self.plans.newest()]
+                .iter()
+                .all(|plan| plan.customers.inside(target).all(|row| row.prefix == target))
             && inside(&self.tree.spared, target).next().is_none()
             && inside(&self.tree.rules, target).all(|(ruled, _)| ruled == ruled.addr().into());
         let is_plain = target == subnet_of(target.addr()) || target == target.addr().into();

@@ -7,6 +7,7 @@ mod network;
 mod pieces;
 mod protocols;
 mod reference;
+mod reloads;
 mod rig;
 mod routers;
 mod width;

@@ -1,5 +1,6 @@
 //! The collector as its replicas see it, through faults of the network, the disk and the process.
 
+mod reload;
 mod rig;
 
 use std::sync::Arc;

@@ -1,0 +1,142 @@
+//! What a change of plan means for the logs, for the traffic before it, and for the floods that go on across it.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, Time};
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use super::judge::Width;
+use super::proof::prove;
+use super::series::{Condensed, Piece, Slice};
+use super::track::Test;
+use super::{Detector, level_of};
+use crate::{HORIZON, SECOND};
+
+/// How often the rows that a coming plan makes inside a flooded target are judged.
+const COMING_MS: i64 = 500;
+
+impl Detector {
+    pub fn set_plans(&mut self, plans: Plans) {
+        self.plans = plans;
+        for prefix in self.tree.prefixes() {
+            if let Some(track) = self.tree.track(prefix).filter(|track| track.level != Level::Host) {
+                self.agenda.add(prefix, track, self.now);
+                self.choose_totals(prefix);
+            }
+        }
+    }
+
+    /// Gives each log to the row that now owns it, and has every target judged by its new limits.
+    pub(super) fn follow_plan(&mut self) {
+        let plan = self.plans.at(self.now.epoch()).clone();
+        let before = std::mem::replace(&mut self.plan, plan.clone());
+        self.earlier_plans.push((before.clone(), plan.from));
+        self.tree.set_spared(&plan);
+        let (customers, mut strays) = (&plan.customers, Vec::<Piece>::new());
+        for prefix in self.tree.prefixes() {
+            let owner = customers.covering(prefix).map(|id| (id, customers.row(id)));
+            let inside = |plan: &Plan| plan.customers.inside(prefix).map(|row| row.prefix).collect_vec();
+            let is_same = inside(&plan) == inside(&before);
+            let node = self.tree.nodes.get_mut(&prefix).expect("it is listed");
+            let is_host = prefix.prefix_len() == prefix.max_prefix_len();
+            if !(is_host && owner.is_some()
+                || is_same && owner.is_some_and(|(_, row)| row.prefix == node.row))
+            {
+                strays.extend(std::mem::take(&mut node.log).recent());
+            }
+            (node.row, node.has_wider) = (owner.map_or(node.row, |(_, row)| row.prefix), true);
+            let Some(track) = &mut node.track else { continue };
+            let Some(level) = owner.and_then(|(_, row)| level_of(row, prefix)) else {
+                node.track = None;
+                self.watchlist.remove(prefix);
+                continue;
+            };
+            // What was proved under the old plan is proved again under the new one, if it is still a flood.
+            track
+                .proved
+                .iter_mut()
+                .flatten()
+                .for_each(|proved| (proved.repeat_at, proved.repeats) = (self.now, 0));
+            track.level = level;
+            track.unjudged_from = Slice::MIN / 2;
+            self.agenda.add(prefix, track, self.now);
+        }
+        for piece in strays {
+            if let Some(id) = customers.owner(piece.host) {
+                let place = self.tree.place_around(piece.host, customers.row(id));
+                self.tree.nodes[place].log.push(piece);
+            }
+        }
+        self.tree.prefixes().into_iter().for_each(|prefix| self.choose_totals(prefix));
+        self.read.clone().into_iter().for_each(|target| self.watch_ruled(target));
+    }
+
+    pub(super) fn forget_old_plans(&mut self) {
+        let oldest = self.now.epoch() - i64::from(HORIZON / SECOND) - 1;
+        self.earlier_plans.retain(|(_, until)| *until >= oldest);
+    }
+
+    /// The first slice that is evidence. What came under a higher limit is not judged by a lower one.
+    pub(super) fn floor(&self, target: IpNet, row: &Row, test: Test) -> Slice {
+        let was_higher = |plan: &Plan| {
+            plan.customers.covering(target).is_some_and(|id| {
+                let was = test.limits(plan.customers.row(id), target);
+                test.limits(row, target).iter().any(|is| {
+                    !was.iter()
+                        .any(|was| was.classes == is.classes && was.limit.tighter(is.limit) == was.limit)
+                })
+            })
+        };
+        let lowered = self.earlier_plans.iter().rfind(|(plan, _)| was_higher(plan)).map(|(plan, until)| {
+            // A second that ends under the new limit is judged by it, unless its start was counted by other settings.
+            let (was, is) = (&plan.policy, &self.plan.policy);
+            let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;
+            self.slice(Time::start_of(*until)) - if is_alike { SECOND - 1 } else { 0 }
+        });
+        lowered.unwrap_or(Slice::MIN).max(self.slice(self.now) - HORIZON)
+    }
+
+    /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits. Returns the work done.
+    ///
+    /// A rule lets go of those rows when that plan is committed, which is seconds before it takes effect here. A flood
+    /// that both plans block must not get through meanwhile.
+    pub(super) fn prove_coming_rows(&mut self, target: IpNet, row: &Row, found: &mut Vec<Crossing>) -> usize {
+        let (coming, case) = (self.plans.newest(), self.case(target, row, Test::Chosen));
+        let is_new = |row: &Row| {
+            let was = self.plan.customers.covering(row.prefix).map(|id| self.plan.customers.row(id));
+            row.prefix != target
+                && target.contains(&row.prefix)
+                && was.is_some_and(|was| was.prefix != row.prefix)
+        };
+        let classes = case.track.covered(Test::Chosen);
+        if coming.version == self.plan.version
+            || classes.is_empty()
+            || !coming.customers.inside(target).any(is_new)
+        {
+            return 0;
+        }
+        let (pieces, mut by_row) =
+            (self.cleared(case, Width::Arrived).pieces, BTreeMap::<_, Condensed<()>>::new());
+        for piece in &pieces {
+            if let Some(id) =
+                coming.customers.owner(piece.host).filter(|id| is_new(coming.customers.row(*id)))
+            {
+                by_row.entry(id).or_default().add((), &piece.share);
+            }
+        }
+        for (id, shares) in by_row {
+            let (row, shares) =
+                (coming.customers.row(id), shares.into_shares().map(|((), it)| it).collect_vec());
+            let limits = Test::Chosen.limits(row, row.prefix);
+            if let Some(proof) = prove(&shares, case.floor, &limits, ClassSet::NONE).proof {
+                let (level, detected_at) = (level_of(row, row.prefix).unwrap_or(Level::Prefix), self.now);
+                let crossing = self.crossing(case, &shares, &proof, ClassSet::NONE, classes);
+                found.push(Crossing { target: row.prefix, level, detected_at, ..crossing });
+            }
+        }
+        let work = pieces.len();
+        self.agenda.add(target, self.tree.track(target).expect("it is tracked"), self.now.plus_ms(COMING_MS));
+        work
+    }
+}
