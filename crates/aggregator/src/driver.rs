@@ -26,7 +26,7 @@ const TICK: Duration = Duration::from_millis(100);
 const BEHIND: Duration = Duration::from_millis(500);
 /// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
 const DRAIN: Duration = Duration::from_millis(5);
-/// How long a replica that has caught up puts off being ready for what both siblings still hold for it. Where copying
+/// How long a replica that has caught up puts off being ready for the windows that both siblings still hold for it. Where copying
 /// is quick, ready then means that it has everything.
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
 /// Answers up to this long do not wait behind the longer ones.
@@ -76,9 +76,9 @@ pub async fn run(env: Env) {
         disk: env.disk.clone(),
         monitor: env.monitor.clone(),
     };
-    let (archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
+    let (mut archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
     let detect = async {
-        serve_minutes_until_synced(&mut uplink, &archive).await;
+        serve_minutes_until_synced(&mut uplink, &mut archive).await;
         let env = &uplink.env;
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
@@ -97,7 +97,7 @@ pub async fn run(env: Env) {
 }
 
 /// Windows need true time, and saved minutes do not. Deltas that come meanwhile are resent later.
-async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &Archive) {
+async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &mut Archive) {
     let mut ticker = uplink.env.clock.ticker(DETECT);
     while !uplink.env.clock.is_synced() {
         let input = tokio::select! {
@@ -113,9 +113,13 @@ async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &Archive) {
                 match request {
                     Request::Saving(start) => respond(archive.saving(start)),
                     Request::Minute(start, question) => {
-                        let plan = uplink.plans().at(start).clone();
-                        archive.minute(start, false, Inquiry { question, plan, respond: Box::new(respond) });
+                        archive.minute(start, false, Inquiry { question, respond: Box::new(respond) });
                     }
+                    Request::Holdings { from, to } => respond(archive.holdings(from..to)),
+                    Request::Series { subject, from, to } => {
+                        archive.series(subject, from..to, Box::new(respond))
+                    }
+                    Request::Peaks { from, to } => archive.peaks(from..to, Box::new(respond)),
                     _ => respond(Reply::Unavailable("the replica does not have true time yet".into())),
                 }
             }
@@ -196,7 +200,7 @@ impl Driver {
                 }));
             }
         }
-        self.archive.set_unsettled(self.replica.unsettled_minutes());
+        self.archive.set_outlook(self.replica.outlook(self.now()));
         let health = Health {
             caught_up: self.replica.is_caught_up(),
             uncopied_windows: self.replica.uncopied_windows(),
@@ -205,8 +209,7 @@ impl Driver {
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
         };
-        let has_all = health.uncopied_windows == 0 && health.archive.unfetched_minutes == 0;
-        let has_waited = has_all || self.now().instant - self.started >= COPY_PATIENCE;
+        let has_waited = health.uncopied_windows == 0 || self.now().instant - self.started >= COPY_PATIENCE;
         self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up && has_waited);
         self.uplink.env.monitor.set_detail(&health);
     }
@@ -264,11 +267,13 @@ impl Driver {
             },
             Request::Saving(start) => respond(self.archive.saving(start)),
             Request::Minute(start, question) => {
-                let plan = self.uplink.plans().at(start).clone();
-                self.drafts.handle_request(start, Inquiry { question, plan, respond: Box::new(respond) });
+                self.drafts.handle_request(start, Inquiry { question, respond: Box::new(respond) });
             }
-            Request::Series { subject, from, to } => self.archive.series(subject, from..to, respond),
-            Request::Peaks { from, to } => self.archive.peaks(from..to, respond),
+            Request::Holdings { from, to } => respond(self.archive.holdings(from..to)),
+            Request::Series { subject, from, to } => {
+                self.archive.series(subject, from..to, Box::new(respond))
+            }
+            Request::Peaks { from, to } => self.archive.peaks(from..to, Box::new(respond)),
         }
     }
 
@@ -299,9 +304,7 @@ impl Driver {
                 }
                 Output::Rested(minutes) => self.archive.handle_rested(minutes),
                 Output::Minute(draft) => self.archive.handle_draft(draft),
-                Output::Late { minute, collector, resent } => {
-                    self.archive.handle_late(minute, collector, resent)
-                }
+                Output::Late(late) => self.archive.handle_late(late),
             }
         }
     }

@@ -160,6 +160,11 @@ impl Siblings {
         self.remember_from
     }
 
+    /// Whether a sibling has run since this second, or has learned of it from those that have.
+    pub(crate) fn any_remembers(&self, epoch: Epoch) -> bool {
+        self.members.values().flatten().any(|sibling| sibling.remembers_from <= epoch)
+    }
+
     pub(crate) fn handle_down(&mut self, name: &NodeName) {
         self.fetching.retain(|_, (source, _)| source != name);
     }

@@ -17,6 +17,9 @@
 //! in a low round, and a disk restored afterwards could bring back a lone vote from a higher one.
 //!
 //! If no promise carries a vote, the proposer is free to choose, and takes the most complete candidate.
+//!
+//! Slow disks may stretch any step without limit, so no timer ever undoes one. A proposer asks again under the same
+//! ballot, its rivals wait while it does, and two votes under one ballot choose the minute whenever they are heard of.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,8 +36,12 @@ const TURN: Duration = Duration::from_millis(1500);
 const PARTIAL_WAIT: Duration = Duration::from_secs(4);
 /// How long a proposer that has enough promises waits for the last, which may bring a better candidate.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
-/// How long an attempt lasts at least. A refused one is tried again after a `TURN`.
+/// How long a proposer waits before it asks again. A refused one tries again after a `TURN`.
 const ATTEMPT: Duration = Duration::from_secs(3);
+/// The longest that a replica yields to one ballot of a rival, which may reach too few.
+const MOST_YIELDING: Duration = Duration::from_secs(30);
+/// The most ballots whose votes are counted.
+const MOST_TALLIES: usize = 4;
 
 /// This replica, as far as one minute is concerned.
 pub(crate) struct Voter {
@@ -52,18 +59,23 @@ pub(crate) enum Action {
     /// To every replica, this one included.
     Broadcast(Step),
     Send(NodeName, Step),
-    /// Sync this vote, and only then tell the proposer that it is accepted.
-    Sync {
-        vote: Vote,
-        proposer: NodeName,
-    },
+    /// Sync this vote, and only then tell every replica that it is accepted.
+    Sync(Vote),
     /// Two replicas have synced these bytes.
     Chosen(Bytes),
 }
 
-enum Attempt {
-    Preparing { ballot: Ballot, since: Instant, promises: BTreeMap<NodeName, Promise> },
-    Accepting { vote: Vote, accepted: BTreeSet<NodeName> },
+struct Attempt {
+    ballot: Ballot,
+    asked_at: Instant,
+    promises: BTreeMap<NodeName, Promise>,
+}
+
+/// What is known of the votes under one ballot.
+#[derive(Default)]
+struct Tally {
+    value: Option<Bytes>,
+    voters: BTreeSet<NodeName>,
 }
 
 #[derive(Default)]
@@ -71,7 +83,12 @@ pub(crate) struct Agreement {
     promised: Ballot,
     vote: Option<Vote>,
     candidate: Option<Candidate>,
+    /// Its own, while that is in its first phase.
     attempt: Option<Attempt>,
+    tallies: BTreeMap<Ballot, Tally>,
+    promised_at: Option<Instant>,
+    /// When it first had something to propose.
+    waiting_since: Option<Instant>,
     /// The restarted replicas that were known before the present attempt began.
     known_lives: BTreeSet<Life>,
     highest_round: u64,
@@ -114,47 +131,63 @@ impl Agreement {
         }
     }
 
+    /// Takes its own candidate back.
+    pub(crate) fn withdraw(&mut self) {
+        (self.candidate, self.attempt, self.waiting_since, self.next_attempt) = (None, None, None, None);
+    }
+
+    pub(crate) fn waiting_since(&self) -> Option<Instant> {
+        self.waiting_since
+    }
+
     /// Starts an attempt when one is due, and moves it on when it has waited long enough.
     pub(crate) fn poll(&mut self, me: &Voter, now: Instant, time: Time) -> Vec<Action> {
         let actions = self.propose(now);
         if !actions.is_empty() || self.likeliest().is_none() {
             return actions;
         }
+        self.waiting_since.get_or_insert(now);
         let wait = TURN * me.turn + if self.has_complete_candidate() { Duration::ZERO } else { PARTIAL_WAIT };
         if now < *self.next_attempt.get_or_insert(now + wait) {
             return Vec::new();
         }
-        self.highest_round = self.highest_round.max(self.promised.round).max(time.0.unsigned_abs()) + 1;
-        let ballot = Ballot { round: self.highest_round, proposer: me.life };
-        self.attempt = Some(Attempt::Preparing { ballot, since: now, promises: BTreeMap::new() });
-        self.next_attempt = Some(now + ATTEMPT + TURN * me.turn);
-        vec![Action::Broadcast(Step::Prepare(ballot))]
+        let attempt = self.attempt.get_or_insert_with(|| {
+            self.highest_round = self.highest_round.max(self.promised.round).max(time.0.unsigned_abs()) + 1;
+            let ballot = Ballot { round: self.highest_round, proposer: me.life };
+            Attempt { ballot, asked_at: now, promises: BTreeMap::new() }
+        });
+        attempt.asked_at = now;
+        self.next_attempt = Some(now + ATTEMPT);
+        vec![Action::Broadcast(Step::Prepare(attempt.ballot))]
     }
 
     pub(crate) fn handle(&mut self, from: &NodeName, step: Step, me: &Voter, now: Instant) -> Vec<Action> {
         if let Step::Promise(Promise { remembers: false, life, .. }) = step
             && life != me.life
             && self.known_lives.insert(life)
-            && matches!(self.attempt, Some(Attempt::Preparing { .. }))
+            && self.attempt.is_some()
         {
             (self.attempt, self.next_attempt) = (None, Some(now));
         }
         let complete = self.has_complete_candidate();
         match (step, &mut self.attempt) {
-            (Step::Prepare(ballot), _) => vec![Action::Send(from.clone(), self.promise(ballot, me))],
-            (Step::Accept { life, vote }, _) if life == me.life && vote.ballot == self.promised => {
-                self.vote = Some(vote.clone());
-                vec![Action::Sync { vote, proposer: from.clone() }]
+            (Step::Prepare(ballot), _) => vec![Action::Send(from.clone(), self.promise(ballot, me, now))],
+            (Step::Accept { life, vote }, _) => {
+                let mut actions = self.tally(vote.ballot, |tally| tally.value = Some(vote.value.clone()));
+                if life == me.life && vote.ballot == self.promised && actions.is_empty() {
+                    self.vote = Some(vote.clone());
+                    self.next_attempt = self.next_attempt.max(Some(now + ATTEMPT + TURN * me.turn));
+                    actions.push(Action::Sync(vote));
+                }
+                actions
             }
-            (Step::Promise(promise), Some(Attempt::Preparing { ballot, promises, .. }))
-                if promise.ballot == *ballot =>
-            {
+            (Step::Promise(promise), Some(Attempt { ballot, promises, .. })) if promise.ballot == *ballot => {
                 promises.insert(from.clone(), promise);
                 self.propose(now)
             }
             // A replica that still waits for windows has nothing better to offer than a complete minute.
             (Step::Refuse { ballot, promised }, _) if complete && promised <= ballot => Vec::new(),
-            (Step::Refuse { ballot: refused, promised }, Some(Attempt::Preparing { ballot, .. }))
+            (Step::Refuse { ballot: refused, promised }, Some(Attempt { ballot, .. }))
                 if refused == *ballot =>
             {
                 self.highest_round = self.highest_round.max(promised.round);
@@ -162,21 +195,32 @@ impl Agreement {
                 self.next_attempt = Some(now + TURN * (1 + me.turn));
                 Vec::new()
             }
-            (Step::Accepted(ballot), Some(Attempt::Accepting { vote, accepted }))
-                if ballot == vote.ballot =>
-            {
-                accepted.insert(from.clone());
-                Vec::from_iter((accepted.len() >= MAJORITY).then(|| Action::Chosen(vote.value.clone())))
-            }
+            (Step::Accepted(ballot), _) => self.tally(ballot, |tally| _ = tally.voters.insert(from.clone())),
             _ => Vec::new(),
         }
     }
 
-    fn promise(&mut self, ballot: Ballot, me: &Voter) -> Step {
+    fn tally(&mut self, ballot: Ballot, news: impl FnOnce(&mut Tally)) -> Vec<Action> {
+        let tally = self.tallies.entry(ballot).or_default();
+        news(tally);
+        let chosen = tally.value.clone().filter(|_| tally.voters.len() >= MAJORITY);
+        if self.tallies.len() > MOST_TALLIES {
+            self.tallies.pop_first();
+        }
+        Vec::from_iter(chosen.map(Action::Chosen))
+    }
+
+    fn promise(&mut self, ballot: Ballot, me: &Voter, now: Instant) -> Step {
         if ballot < self.promised || (me.unsettled && self.likeliest().is_none()) {
             return Step::Refuse { ballot, promised: self.promised };
         }
-        self.promised = ballot;
+        if std::mem::replace(&mut self.promised, ballot) != ballot {
+            self.promised_at = Some(now);
+        }
+        if ballot.proposer != me.life && self.promised_at.is_some_and(|at| now - at < MOST_YIELDING) {
+            self.attempt = None;
+            self.next_attempt = Some(now + ATTEMPT + TURN * (1 + me.turn));
+        }
         Step::Promise(Promise {
             ballot,
             life: me.life,
@@ -188,9 +232,9 @@ impl Agreement {
 
     /// Moves to the second phase, if the promises so far allow it.
     fn propose(&mut self, now: Instant) -> Vec<Action> {
-        let Some(Attempt::Preparing { ballot, since, promises }) = &self.attempt else { return Vec::new() };
+        let Some(Attempt { ballot, asked_at, promises }) = &self.attempt else { return Vec::new() };
         let vouching = promises.values().filter(|promise| promise.remembers).count();
-        if promises.len() < REPLICAS && (vouching < MAJORITY || now - *since < STRAGGLER_WAIT) {
+        if promises.len() < REPLICAS && (vouching < MAJORITY || now - *asked_at < STRAGGLER_WAIT) {
             return Vec::new();
         }
         let votes = promises.values().filter_map(|promise| promise.vote.as_ref());
@@ -206,7 +250,7 @@ impl Agreement {
             Action::Send(name.clone(), Step::Accept { life: promise.life, vote: vote.clone() })
         };
         let actions = promises.iter().map(accept).collect();
-        self.attempt = Some(Attempt::Accepting { vote, accepted: BTreeSet::new() });
+        (self.attempt, self.next_attempt) = (None, Some(now + ATTEMPT));
         actions
     }
 }

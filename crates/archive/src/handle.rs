@@ -6,42 +6,47 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Member, NodeName, Plan};
+use floodwall_model::{Epoch, Member, NodeName, Plan, Time};
 use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
 use floodwall_sketch::Question;
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
-use floodwall_wire::query::{MAX_MINUTES, Part, Reply, Saving, Subject};
+use floodwall_wire::query::{MAX_MINUTES, Part, Reply, Saving, Status, Subject, minutes_in};
 use prometheus_client::metrics::gauge::Gauge;
-use rangemap::RangeSet;
-use serde::Serialize;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::Error;
-use crate::keeper::{Input, Keeper, View};
+use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute};
+use crate::queries::Queries;
 use crate::store::{self, Contents, Store};
 use crate::sums::{Sums, WindowCounts};
+use crate::view::{Health, View};
 
 const TICK: Duration = Duration::from_millis(250);
-/// The least time between two attempts to open the database.
+/// The least time between two attempts to open the database for writing.
 const REOPEN: Duration = Duration::from_secs(2);
 /// The most inputs that wait for a slow disk. Siblings repeat themselves, so theirs are dropped at half of it.
 const QUEUE: usize = 1024;
-/// The most queries at work at once. More are refused, and go to another replica.
-const QUERIES: usize = 16;
 
-/// The archive's part of a health report.
-#[derive(Clone, Debug, Serialize)]
-pub struct Health {
-    /// Since it started, it has fetched the minutes that only one sibling has.
-    pub caught_up: bool,
-    pub saved_minutes: i64,
-    pub unsaved_minutes: i64,
-    /// Those that are being fetched from a sibling, or are next.
-    pub unfetched_minutes: i64,
-    /// Why the last write failed, until a minute is saved again.
-    pub failure: Option<String>,
+/// What a replica's windows mean for the minutes that are not saved yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    /// The minutes that still wait for a slow exporter. Nobody may save them as partial yet.
+    pub held_open: BTreeSet<Epoch>,
+    /// No draft will come of an earlier minute, even after a restart.
+    pub horizon: Epoch,
+}
+
+/// Records that came for a minute of which the replica does not have all the windows.
+#[derive(Debug)]
+pub struct Late {
+    pub minute: Epoch,
+    pub collector: NodeName,
+    /// When the newest of them was read.
+    pub read_at: Time,
+    /// They are so late that no sibling can have counted them just now.
+    pub is_past_keeping: bool,
 }
 
 /// Where the answer to a query goes.
@@ -50,13 +55,11 @@ pub type Respond = Box<dyn FnOnce(Reply) + Send>;
 /// A question about a minute.
 pub struct Inquiry {
     pub question: Question,
-    /// The plan under which the minute was most likely counted.
-    pub plan: Arc<Plan>,
     pub respond: Respond,
 }
 
-fn part_of(minute: &Minute, question: &Question, plan: &Plan) -> Result<Part, Error> {
-    Ok(minute.part(minute.summary()?.find(question, Some(plan))))
+fn part_of(minute: &Minute, question: &Question) -> Result<Part, Error> {
+    Ok(minute.part(minute.summary()?.find(question, None)))
 }
 
 /// A handle on a replica's archive. No method blocks.
@@ -64,9 +67,10 @@ pub struct Archive {
     me: Member,
     inputs: mpsc::Sender<Input>,
     view: watch::Receiver<View>,
-    unsettled: BTreeSet<Epoch>,
+    plan: Arc<Plan>,
+    outlook: Option<Outlook>,
     disk: Disk,
-    queries: Arc<Semaphore>,
+    queries: Queries,
     /// Has another holder while a draft is being added up.
     rendering: Arc<()>,
     /// The same, while windows are being added ahead.
@@ -83,45 +87,51 @@ pub struct Surroundings {
     pub monitor: Monitor,
 }
 
-fn unavailable(reason: &str) -> Reply {
+pub(crate) fn unavailable(reason: &str) -> Reply {
     Reply::Unavailable(reason.to_owned())
 }
 
 impl Archive {
     /// Returns the handle, and the future that does the work for as long as the handle lives.
-    pub fn start(life: Life, around: Surroundings, plan: &Plan) -> (Self, impl Future<Output = ()> + use<>) {
+    pub fn start(
+        life: Life,
+        around: Surroundings,
+        plan: &Arc<Plan>,
+    ) -> (Self, impl Future<Output = ()> + use<>) {
         let (inputs, inbox) = mpsc::channel(QUEUE);
         let (publish, view) = watch::channel(View::default());
-        let keeper = Keeper::new(around.me.name.clone(), life, around.clock.instant());
-        let archive = Self {
+        let keeper = Keeper::new(around.me.name.clone(), life, plan.clone(), around.clock.instant());
+        let queries = Queries::new(around.disk.clone(), view.clone(), inputs.downgrade());
+        let mut archive = Self {
             me: around.me.clone(),
             inputs,
             view,
-            unsettled: BTreeSet::new(),
+            plan: plan.clone(),
+            outlook: None,
             disk: around.disk.clone(),
-            queries: Arc::new(Semaphore::new(QUERIES)),
+            queries: queries.clone(),
             rendering: Arc::default(),
             working_ahead: Arc::default(),
             sums: keeper.sums.clone(),
         };
         archive.set_plan(plan);
-        (archive, keep(keeper, around, inbox, publish))
+        (archive, keep(keeper, around, inbox, publish, queries))
     }
 
     fn tell(&self, input: Input) -> bool {
         self.inputs.try_send(input).is_ok()
     }
 
-    pub fn set_plan(&self, plan: &Plan) {
+    pub fn set_plan(&mut self, plan: &Arc<Plan>) {
         let replicas = plan.members.iter().filter(|member| member.shard == self.me.shard);
         let replicas = replicas.map(|member| member.name.clone()).collect();
-        self.tell(Input::Plan { replicas, retention_days: plan.policy.retention_days });
+        self.tell(Input::Plan { replicas, plan: plan.clone() });
+        self.plan = plan.clone();
     }
 
-    /// Says for which minutes a draft is still to come. The archive lets nobody save those yet.
-    pub fn set_unsettled(&mut self, minutes: BTreeSet<Epoch>) {
-        if minutes != self.unsettled && self.tell(Input::Unsettled(minutes.clone())) {
-            self.unsettled = minutes;
+    pub fn set_outlook(&mut self, outlook: Outlook) {
+        if self.outlook.as_ref() != Some(&outlook) && self.tell(Input::Outlook(outlook.clone())) {
+            self.outlook = Some(outlook);
         }
     }
 
@@ -144,10 +154,9 @@ impl Archive {
         }
     }
 
-    /// Says that records came for a minute whose windows are gone.
-    pub fn handle_late(&self, minute: Epoch, collector: NodeName, resent: bool) {
+    pub fn handle_late(&self, late: Late) {
         if self.inputs.capacity() > QUEUE / 2 {
-            self.tell(Input::Late { minute, collector, resent });
+            self.tell(Input::Late(late));
         }
     }
 
@@ -158,7 +167,7 @@ impl Archive {
     }
 
     pub fn health(&self) -> Health {
-        health(&self.view.borrow())
+        self.view.borrow().health()
     }
 
     /// How far a minute is on its way to being saved.
@@ -170,7 +179,7 @@ impl Archive {
             unavailable("the replica has yet to fetch that minute")
         } else if view.voted.contains(&start) {
             Reply::Saving(Saving::Voted)
-        } else if view.caught_up {
+        } else if view.is_informed {
             Reply::Saving(Saving::NotBegun)
         } else {
             unavailable("the replica is catching up")
@@ -180,28 +189,25 @@ impl Archive {
     /// Answers for a minute, unless that must be done from its windows and the caller has it `in_windows`.
     /// Then the inquiry comes back.
     pub fn minute(&self, start: Epoch, in_windows: bool, inquiry: Inquiry) -> Option<Inquiry> {
-        let Inquiry { question, plan, respond } = inquiry;
-        let view = self.view.borrow().clone();
+        let Inquiry { question, respond } = inquiry;
+        let view = View { store: None, ..self.view.borrow().clone() };
         if start.rem_euclid(60) != 0 {
             respond(Reply::NotFound);
         } else if view.inventory.saved.contains(&start) {
-            let Some(store) = view.store else {
-                respond(unavailable("the replica's disk has failed"));
-                return None;
-            };
-            let (superseded, inputs) = (view.inventory.superseded.contains(&start), self.inputs.clone());
-            self.query(respond, move || {
-                let read = store.read(start).inspect_err(|_| drop(inputs.try_send(Input::Suspect(start))));
-                Ok(Reply::Part(Part { saved: true, superseded, ..part_of(&read?.1, &question, &plan)? }))
+            let superseded = view.inventory.superseded.contains(&start);
+            self.queries.read(respond, move |store, suspect| {
+                let (_, minute) = store.read(start).inspect_err(|_| suspect(start))?;
+                Ok(Reply::Part(Part { saved: true, superseded, ..part_of(&minute, &question)? }))
             });
         } else if view.saved_elsewhere.contains(&start) {
             respond(unavailable("the replica has yet to fetch that minute"));
         } else if let Some(value) = view.unsaved.get(&start).cloned() {
-            self.query(respond, move || {
-                part_of(&Minute::decode(start, &value)?, &question, &plan).map(Reply::Part)
+            self.queries.run(respond, move |respond| {
+                let part = Minute::decode(start, &value).and_then(|minute| part_of(&minute, &question));
+                respond(part.map_or_else(|error| Reply::Unavailable(error.to_string()), Reply::Part));
             });
         } else if in_windows {
-            return Some(Inquiry { question, plan, respond });
+            return Some(Inquiry { question, respond });
         } else if view.unsaved_elsewhere.contains(&start) || view.may_lack(start) {
             respond(unavailable("only another replica can have that minute"));
         } else {
@@ -215,8 +221,8 @@ impl Archive {
         let (rendering, sums) = (self.rendering.clone(), self.sums.clone());
         drop(self.disk.offload(move || {
             let (minute, summary) = (Minute::outline(&draft), draft.sum(&sums).summary());
-            for Inquiry { question, plan, respond } in inquiries {
-                respond(Reply::Part(minute.part(summary.find(&question, Some(&plan)))));
+            for Inquiry { question, respond } in inquiries {
+                respond(Reply::Part(minute.part(summary.find(&question, None))));
             }
             drop(rendering);
         }));
@@ -226,61 +232,53 @@ impl Archive {
         Arc::strong_count(&self.rendering) > 1
     }
 
-    pub fn series(
-        &self,
-        subject: Subject,
-        starts: Range<Epoch>,
-        respond: impl FnOnce(Reply) + Send + 'static,
-    ) {
-        self.scan(starts, respond, move |store, starts| store.series(&subject, starts).map(Reply::Series));
+    /// What it knows of the saving of each minute that starts in `epochs`.
+    pub fn holdings(&self, epochs: Range<Epoch>) -> Reply {
+        starts_in(epochs)
+            .map_or_else(unavailable, |starts| Reply::Holdings(self.view.borrow().holdings(starts)))
     }
 
-    pub fn peaks(&self, starts: Range<Epoch>, respond: impl FnOnce(Reply) + Send + 'static) {
-        self.scan(starts, respond, |store, starts| store.peaks(starts).map(Reply::Peaks));
+    /// A minute that later data has superseded is partial.
+    pub fn series(&self, subject: Subject, epochs: Range<Epoch>, respond: Respond) {
+        let superseded = self.view.borrow().inventory.superseded.clone();
+        self.scan(epochs, respond, move |store, starts, suspect| {
+            let mut points = store.series(&subject, starts, suspect)?;
+            for point in points.iter_mut().filter(|point| superseded.contains(&point.epoch)) {
+                point.status = Status::Partial;
+            }
+            Ok(Reply::Series(points))
+        });
     }
 
+    pub fn peaks(&self, epochs: Range<Epoch>, respond: Respond) {
+        let plan = self.plan.clone();
+        self.scan(epochs, respond, move |store, starts, suspect| {
+            Ok(Reply::Peaks(starts.into(), store.peaks(starts, &plan, suspect)?))
+        });
+    }
+
+    /// Reads the minutes that it has. The controller knows whether those are all.
     fn scan(
         &self,
-        starts: Range<Epoch>,
-        respond: impl FnOnce(Reply) + Send + 'static,
-        scan: impl FnOnce(&Store, Range<Epoch>) -> Result<Reply, Error> + Send + 'static,
+        epochs: Range<Epoch>,
+        respond: Respond,
+        scan: impl Fn(&Store, &[Epoch], store::Suspect<'_>) -> Result<Reply, Error> + Send + 'static,
     ) {
-        let view = self.view.borrow();
-        if starts.is_empty() || starts.end.saturating_sub(starts.start) > MAX_MINUTES * 60 {
-            return respond(unavailable("the range is empty or longer than a day"));
-        }
-        match view.store.clone() {
-            Some(store) if view.caught_up && !view.saved_elsewhere.overlaps(&starts) => {
-                self.query(respond, move || scan(&store, starts));
+        match starts_in(epochs) {
+            Ok(starts) => {
+                let saved = self.view.borrow().inventory.saved.clone();
+                let starts: Vec<_> = starts.filter(|start| saved.contains(start)).collect();
+                self.queries.read(respond, move |store, suspect| scan(store, &starts, suspect));
             }
-            _ => respond(unavailable("the replica has yet to fetch some of those minutes")),
+            Err(why) => respond(unavailable(why)),
         }
-    }
-
-    fn query(
-        &self,
-        respond: impl FnOnce(Reply) + Send + 'static,
-        work: impl FnOnce() -> Result<Reply, Error> + Send + 'static,
-    ) {
-        let Ok(permit) = self.queries.clone().try_acquire_owned() else {
-            return respond(unavailable("the replica is busy with other queries"));
-        };
-        drop(self.disk.offload(move || {
-            respond(work().unwrap_or_else(|error| Reply::Unavailable(error.to_string())));
-            drop(permit);
-        }));
     }
 }
 
-fn health(view: &View) -> Health {
-    let count = |minutes: &RangeSet<Epoch>| minutes.iter().map(|range| (range.end - range.start) / 60).sum();
-    Health {
-        caught_up: view.caught_up,
-        saved_minutes: count(&view.inventory.saved),
-        unfetched_minutes: if view.fetching { count(&view.saved_elsewhere) } else { 0 },
-        unsaved_minutes: view.unsaved.len() as i64,
-        failure: view.failure.clone(),
-    }
+fn starts_in(epochs: Range<Epoch>) -> Result<impl Iterator<Item = Epoch>, &'static str> {
+    let is_short = epochs.end.saturating_sub(epochs.start) <= MAX_MINUTES * 60;
+    let epochs = epochs.start..epochs.end.min(Epoch::MAX - 60);
+    if is_short { Ok(minutes_in(epochs)) } else { Err("the range is longer than a day") }
 }
 
 async fn reopen(disk: &Disk, corruption: Option<String>) -> Result<(Store, Contents), DiskError> {
@@ -290,11 +288,31 @@ async fn reopen(disk: &Disk, corruption: Option<String>) -> Result<(Store, Conte
     disk.load(store::NAME, store::FORMAT, Store::open).await
 }
 
+/// Opens the store for writing if it may try that, and failing that for reading.
+async fn open(keeper: &mut Keeper, disk: &Disk, may_write: bool) {
+    let corruption = keeper.take_corruption();
+    if may_write || corruption.is_some() {
+        match reopen(disk, corruption).await {
+            Ok((store, contents)) => return keeper.handle_opened(store, contents, true),
+            Err(error) => {
+                keeper.handle_failure(
+                    error.source().map_or(error.to_string(), |cause| format!("{error}: {cause}")),
+                );
+            }
+        }
+    }
+    match disk.peek(store::NAME, store::FORMAT, Store::open).await {
+        Ok((store, contents)) => keeper.handle_opened(store, contents, false),
+        Err(_) => keeper.handle_unreadable(),
+    }
+}
+
 async fn keep(
     mut keeper: Keeper,
     around: Surroundings,
     mut inbox: mpsc::Receiver<Input>,
     publish: watch::Sender<View>,
+    queries: Queries,
 ) {
     let Surroundings { net, clock, disk, monitor, .. } = around;
     let gauge = |name, help| {
@@ -305,7 +323,8 @@ async fn keep(
     let saved = gauge("archive_saved_minutes", "Saved minutes on this replica's disk");
     let unsaved = gauge("archive_unsaved_minutes", "Settled minutes that wait to be saved");
     let damaged = gauge("archive_damaged_minutes", "Saved minutes found damaged since the start");
-    let failing = gauge("archive_failing", "Whether the last write failed, as on a full disk");
+    let failing =
+        gauge("archive_failing", "Whether the last write failed, as on a full disk, or a minute is overdue");
     let mut ticker = clock.ticker(TICK);
     let started = clock.instant();
     let (mut next_open, mut is_dated) = (started, false);
@@ -315,16 +334,21 @@ async fn keep(
             keeper.date_start(clock.time_at(started));
             is_dated = !clock.is_doubtful();
         }
-        if keeper.needs_store() && clock.instant() >= next_open {
-            next_open = clock.instant() + REOPEN;
-            match reopen(&disk, keeper.take_corruption()).await {
-                Ok((store, contents)) => keeper.handle_opened(store, contents),
-                Err(error) => {
-                    keeper.handle_failure(
-                        error.source().map_or(error.to_string(), |cause| format!("{error}: {cause}")),
-                    );
-                }
+        let may_write = !keeper.is_writable() && clock.instant() >= next_open;
+        if may_write || (keeper.is_closed() && !publish.borrow().is_unreadable) {
+            // Closing a database writes to it, so its last handle is dropped where that may block.
+            keeper.close();
+            let old = publish.send_replace(keeper.view(clock.now()));
+            if old.store.is_some() {
+                disk.offload(move || drop(old)).await;
             }
+            queries.finish().await;
+            open(&mut keeper, &disk, may_write).await;
+            if may_write {
+                next_open = clock.instant() + REOPEN;
+            }
+            publish.send_replace(keeper.view(clock.now()));
+            queries.resume();
         }
         let mut batch = Vec::new();
         tokio::select! {
@@ -337,9 +361,9 @@ async fn keep(
         (keeper, view) = disk
             .offload(move || {
                 let flush = |keeper: &mut Keeper| {
-                    // Queries must know of a vote before a sibling does.
-                    early.send_modify(|view| view.voted.extend(keeper.voted()));
-                    while let Some((to, exchange)) = keeper.poll_send() {
+                    while let Some((to, exchange)) = keeper.poll_send(clock.instant()) {
+                        // Queries must know of a vote before a sibling does.
+                        early.send_modify(|view| view.voted.extend(keeper.voted()));
                         net.send_bulk(&to, &Frame::new(&Message::Minutes(exchange)));
                     }
                 };
@@ -353,15 +377,14 @@ async fn keep(
                 (keeper, view)
             })
             .await;
-        let health = health(&view);
+        let health = view.health();
         saved.set(health.saved_minutes);
         unsaved.set(health.unsaved_minutes);
         damaged.set(view.damaged as i64);
         failing.set(health.failure.is_some().into());
-        // Closing a failed database writes to it, so its last handle is dropped where that may block.
-        let old = publish.send_replace(view);
-        if keeper.needs_store() {
-            disk.offload(move || drop(old)).await;
+        if !keeper.is_closed() || view.is_unreadable {
+            publish.send_replace(view);
+            queries.resume();
         }
     }
 }

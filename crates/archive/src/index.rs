@@ -2,29 +2,47 @@
 //!
 //! A customer's month is 43,200 minutes. With this index each of them costs one small page, however many customers
 //! there are. A network's rows are neighbours, and are found under whatever name they had at the time.
+//!
+//! The database's keys have no checksum, and an entry that is not found means no traffic. So each page says which keys
+//! of which minute it stands for, and a sum is believed only if its pages cover all that was asked.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use floodwall_model::Count;
+use floodwall_model::{Count, Customers, Epoch};
+use floodwall_sketch::Summary;
 use floodwall_wire::query::Subject;
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal_extended, unseal_extended};
 
 /// A page of this many entries is under 2 kB.
 const PAGE_ENTRIES: usize = 64;
 /// The key of a minute's last page, which is greater than every entry's.
 pub(crate) const LAST_KEY: &[u8] = &[u8::MAX];
+/// In a customer's place, it marks a network in which no wider row had traffic.
+const NOBODY: &str = "";
 
 /// In the order of `Protocol::ALL`.
 pub(crate) type ByProtocol = [Count; 6];
 
 pub(crate) fn add(sum: ByProtocol, counts: ByProtocol) -> ByProtocol {
     std::array::from_fn(|protocol| sum[protocol] + counts[protocol])
+}
+
+/// A page's addition.
+#[derive(Serialize, Deserialize)]
+struct Place {
+    start: Epoch,
+    /// It holds every entry whose key is greater than `after`, up to `through`.
+    after: Vec<u8>,
+    through: Vec<u8>,
+    /// The keys of the rows on earlier pages that may hold a network on this one.
+    around: Vec<Vec<u8>>,
 }
 
 fn customer_key(customer: &str) -> Vec<u8> {
@@ -38,9 +56,19 @@ fn row_key(address: IpAddr, prefix_len: u8, customer: &str) -> Vec<u8> {
     }
 }
 
-/// The keys of the entries that one row adds to.
-pub(crate) fn keys_of_row(customer: &str, prefix: IpNet) -> [Vec<u8>; 2] {
-    [customer_key(customer), row_key(prefix.network(), prefix.prefix_len(), customer)]
+fn key_of(prefix: IpNet, customer: &str) -> Vec<u8> {
+    row_key(prefix.network(), prefix.prefix_len(), customer)
+}
+
+/// A row key's prefix, and whether it is a mark.
+fn row_of(key: &[u8]) -> Option<(IpNet, bool)> {
+    let (address, rest): (IpAddr, _) = match key.split_first()? {
+        (4, rest) => rest.split_first_chunk::<4>().map(|(octets, rest)| ((*octets).into(), rest))?,
+        (6, rest) => rest.split_first_chunk::<16>().map(|(octets, rest)| ((*octets).into(), rest))?,
+        _ => return None,
+    };
+    let (prefix_len, customer) = rest.split_first()?;
+    Some((IpNet::new(address, *prefix_len).ok()?, customer == NOBODY.as_bytes()))
 }
 
 /// The keys whose entries add up to a subject. The carrier's counts are in the minute's head.
@@ -49,31 +77,42 @@ pub(crate) fn keys_of(subject: &Subject) -> Option<RangeInclusive<Vec<u8>>> {
     Some(match subject {
         Subject::Carrier => return None,
         Subject::Customer(customer) => only(customer_key(customer)),
-        Subject::Row { customer, prefix } => only(row_key(prefix.network(), prefix.prefix_len(), customer)),
-        Subject::Network(network) => {
-            row_key(network.network(), network.prefix_len(), "")..=row_key(network.broadcast(), u8::MAX, "")
-        }
+        Subject::Row { customer, prefix } => only(key_of(*prefix, customer)),
+        Subject::Network(network) => key_of(*network, NOBODY)..=row_key(network.broadcast(), u8::MAX, NOBODY),
     })
 }
 
-/// A minute's pages, each under the greatest key that it can hold.
-pub(crate) fn pages<'a>(rows: impl Iterator<Item = (&'a str, IpNet, ByProtocol)>) -> Vec<(Vec<u8>, Bytes)> {
+/// A minute's pages, each under the greatest key that it can hold. The `customers` need not be those of the minute:
+/// they only say which networks are likely to be asked for.
+pub(crate) fn pages(start: Epoch, summary: &Summary, customers: &Customers) -> Vec<(Vec<u8>, Bytes)> {
     let mut entries = BTreeMap::<Vec<u8>, ByProtocol>::new();
-    for (customer, prefix, counts) in rows {
-        for key in keys_of_row(customer, prefix) {
+    for (customer, prefix, counts) in summary.rows().filter(|(.., counts)| *counts != ByProtocol::default()) {
+        for key in [customer_key(customer), key_of(prefix, customer)] {
             let sum = entries.entry(key).or_default();
             *sum = add(*sum, counts);
+        }
+        for nested in customers.inside(prefix).map(|row| row.prefix) {
+            if nested != prefix && summary.is_whole_rows(nested) {
+                entries.entry(key_of(nested, NOBODY)).or_default();
+            }
         }
     }
     let entries = Vec::from_iter(entries);
     let mut compressor = zstd::bulk::Compressor::new(1).expect("the level is valid");
-    let mut page = |entries: &[(Vec<u8>, ByProtocol)]| {
+    let mut place = Place { start, after: Vec::new(), through: Vec::new(), around: Vec::new() };
+    let mut page = |entries: &[(Vec<u8>, ByProtocol)], through: &[u8]| {
+        place.after = std::mem::replace(&mut place.through, through.into());
         let plain = postcard::to_stdvec(entries).expect("writing to memory cannot fail");
-        seal(&(plain.len(), Bytes::from(compressor.compress(&plain).expect("writing to memory cannot fail"))))
+        let packed = Bytes::from(compressor.compress(&plain).expect("writing to memory cannot fail"));
+        let page = seal_extended(&(plain.len(), packed), &place);
+        let last = row_of(through).map(|(prefix, _)| prefix.network());
+        place.around.extend(entries.iter().map(|(key, _)| key.clone()));
+        place.around.retain(|key| row_of(key).zip(last).is_some_and(|((row, _), last)| row.contains(&last)));
+        (through.to_vec(), page)
     };
     let (full, rest) = entries.as_chunks::<PAGE_ENTRIES>();
-    let mut pages: Vec<_> = full.iter().map(|full| (full[PAGE_ENTRIES - 1].0.clone(), page(full))).collect();
-    pages.push((LAST_KEY.into(), page(rest)));
+    let mut pages: Vec<_> = full.iter().map(|full| page(full, &full[PAGE_ENTRIES - 1].0)).collect();
+    pages.push(page(rest, LAST_KEY));
     pages
 }
 
@@ -82,13 +121,43 @@ pub(crate) fn pages<'a>(rows: impl Iterator<Item = (&'a str, IpNet, ByProtocol)>
 pub(crate) struct Reader(zstd::bulk::Decompressor<'static>);
 
 impl Reader {
-    /// The sum of a page's entries that are among `keys`.
-    pub(crate) fn sum(&mut self, page: &[u8], keys: &RangeInclusive<Vec<u8>>) -> Result<ByProtocol, Error> {
-        let (length, packed): (usize, Bytes) = unseal(page)?;
-        let plain = self.0.decompress(&packed, length).map_err(|_| Error::Damaged)?;
-        let entries: Vec<(&[u8], ByProtocol)> = postcard::from_bytes(&plain).map_err(|_| Error::Damaged)?;
-        let wanted =
-            entries.into_iter().filter(|(key, _)| (&keys.start()[..]..=&keys.end()[..]).contains(key));
-        Ok(wanted.map(|(_, counts)| counts).fold(ByProtocol::default(), add))
+    /// The sum of a minute's entries among `keys`, from its `pages` in order, starting with the first that can hold one.
+    /// `None` if the keys are those of a `network` of which a wider row has a part.
+    pub(crate) fn sum(
+        &mut self,
+        start: Epoch,
+        pages: impl Iterator<Item = Result<Bytes, Error>>,
+        keys: &RangeInclusive<Vec<u8>>,
+        network: Option<IpNet>,
+    ) -> Result<Option<ByProtocol>, Error> {
+        let (mut sum, mut covered) = (ByProtocol::default(), None);
+        // Of the wider rows and the marks that hold the network, the narrowest decides.
+        let mut narrowest = None;
+        for page in pages {
+            let ((length, packed), place): ((usize, Bytes), Place) = unseal_extended(&page?)?;
+            let follows = covered.map_or(place.after < *keys.start(), |covered| place.after == covered);
+            if place.start != start || !follows {
+                break;
+            }
+            let plain = self.0.decompress(&packed, length).map_err(|_| Error::Damaged)?;
+            let entries: Vec<(&[u8], ByProtocol)> =
+                postcard::from_bytes(&plain).map_err(|_| Error::Damaged)?;
+            let wanted =
+                entries.iter().filter(|(key, _)| (&keys.start()[..]..=&keys.end()[..]).contains(key));
+            sum = wanted.map(|(_, counts)| *counts).fold(sum, add);
+            if let Some(network) = network {
+                let all = place.around.iter().map(Vec::as_slice).chain(entries.iter().map(|(key, _)| *key));
+                let holding = all.filter_map(row_of).filter(|(prefix, is_mark)| {
+                    prefix.contains(&network) && (*is_mark || *prefix != network)
+                });
+                narrowest =
+                    narrowest.max(holding.map(|(prefix, is_mark)| (prefix.prefix_len(), !is_mark)).max());
+            }
+            if place.through >= *keys.end() {
+                return Ok(narrowest.is_none_or(|(_, is_row)| !is_row).then_some(sum));
+            }
+            covered = Some(place.through);
+        }
+        Err(Error::Damaged)
     }
 }

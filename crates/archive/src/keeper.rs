@@ -2,74 +2,47 @@
 //!
 //! Its methods block on the disk. It has no sockets or clock.
 
+mod upkeep;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Plan, Time};
 use floodwall_wire::minutes::{Exchange, Inventory, Life, Step};
 use rangemap::RangeSet;
 
+use self::upkeep::SCRUB_INTERVAL;
 use crate::Error;
 use crate::agreement::{Action, Agreement, Voter};
+use crate::handle::{Late, Outlook};
 use crate::minute::{Draft, Minute, span};
 use crate::repair::{Repair, expiry, lacking};
 use crate::store::{Contents, Store};
 use crate::sums::Sums;
+use crate::view::View;
 
-const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
-/// One saved minute is read back and checked this often: a month of them in five days.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a starting replica that has one sibling's inventory waits for the other's.
 const START_WAIT: Duration = Duration::from_secs(2);
 /// The most minutes that wait in memory to be saved. Beyond it the oldest is given up.
 const MAX_UNSAVED: usize = 120;
-/// The most epochs' worth of minutes deleted in one transaction.
-const MAX_DELETION: Epoch = 3600;
+/// A minute that has waited this long to be saved raises the alert.
+const OVERDUE: Duration = Duration::from_secs(30);
+/// A record that was read this long after a minute was added up is surely not in it, though clocks differ a little.
+const SURELY_LATER_MS: i64 = 1000;
 
 pub(crate) enum Input {
     Sibling(NodeName, Exchange),
     Draft(Draft),
-    /// The minutes for which a draft is still to come.
-    Unsettled(BTreeSet<Epoch>),
-    Late {
-        minute: Epoch,
-        collector: NodeName,
-        resent: bool,
-    },
+    Outlook(Outlook),
+    Late(Late),
     Plan {
         replicas: Vec<NodeName>,
-        retention_days: u32,
+        plan: Arc<Plan>,
     },
-    /// A query could not read this minute.
+    /// A query has found something wrong with this minute.
     Suspect(Epoch),
-}
-
-/// What queries need to know, as of the keeper's last step.
-#[derive(Clone, Default)]
-pub(crate) struct View {
-    pub(crate) store: Option<Store>,
-    pub(crate) inventory: Inventory,
-    pub(crate) unsaved: BTreeMap<Epoch, Bytes>,
-    /// Those of them that it has voted on, which a sibling may therefore know to be saved.
-    pub(crate) voted: BTreeSet<Epoch>,
-    /// Minutes that a sibling has saved and this replica lacks.
-    pub(crate) saved_elsewhere: RangeSet<Epoch>,
-    /// Minutes that a sibling has yet to save.
-    pub(crate) unsaved_elsewhere: RangeSet<Epoch>,
-    /// Before this, a sibling that has not been heard may hold minutes of which this replica knows nothing.
-    pub(crate) unknown_before: Option<Epoch>,
-    pub(crate) caught_up: bool,
-    pub(crate) fetching: bool,
-    pub(crate) failure: Option<String>,
-    pub(crate) damaged: u64,
-}
-
-impl View {
-    /// Whether the minute could exist although neither this replica nor an inventory has it.
-    pub(crate) fn may_lack(&self, start: Epoch) -> bool {
-        !self.caught_up || self.store.is_none() || self.unknown_before.is_some_and(|end| start < end)
-    }
 }
 
 pub(crate) struct Keeper {
@@ -80,48 +53,70 @@ pub(crate) struct Keeper {
     started_at: Option<Time>,
     /// Sorted, this one included.
     replicas: Vec<NodeName>,
-    retention_days: u32,
+    plan: Arc<Plan>,
     /// `None` until it is opened, and again after a failure.
     store: Option<Store>,
+    is_writable: bool,
+    is_unreadable: bool,
+    /// Its disk, even if it is an old copy, has lost no minute from before this.
+    reliable_before: Epoch,
     inventory: Inventory,
     agreements: BTreeMap<Epoch, Agreement>,
-    unsettled: BTreeSet<Epoch>,
+    outlook: Option<Outlook>,
+    /// Saved minutes whose index is to be made again.
+    unindexed: RangeSet<Epoch>,
+    /// Those that have been found damaged since the store was opened.
+    struck: BTreeSet<Epoch>,
     pub(crate) sums: Sums,
     /// Minutes of which it has lost a record while it ran.
     forgotten: RangeSet<Epoch>,
     repair: Repair,
     next_inventory: Instant,
     next_scrub: (Instant, Epoch),
+    next_hour: Epoch,
+    is_informed: bool,
     caught_up: bool,
+    is_overdue: bool,
     failure: Option<String>,
     corruption: Option<String>,
     damaged: u64,
     outbox: VecDeque<(NodeName, Exchange)>,
+    /// What it has told itself. That waits for the outbox, so that no sibling waits for this replica's disk.
+    own: VecDeque<Exchange>,
 }
 
 impl Keeper {
-    pub(crate) fn new(me: NodeName, life: Life, now: Instant) -> Self {
+    pub(crate) fn new(me: NodeName, life: Life, plan: Arc<Plan>, now: Instant) -> Self {
         Self {
             me,
             life,
             started: now,
             started_at: None,
             replicas: Vec::new(),
-            retention_days: u32::MAX,
+            plan,
             store: None,
+            is_writable: false,
+            is_unreadable: false,
+            reliable_before: Epoch::MIN,
             inventory: Inventory::default(),
             agreements: BTreeMap::new(),
-            unsettled: BTreeSet::new(),
+            outlook: None,
+            unindexed: RangeSet::new(),
+            struck: BTreeSet::new(),
             sums: Sums::default(),
             forgotten: RangeSet::new(),
             repair: Repair::default(),
             next_inventory: now,
             next_scrub: (now + SCRUB_INTERVAL, Epoch::MIN),
+            next_hour: Epoch::MIN,
+            is_informed: false,
             caught_up: false,
+            is_overdue: false,
             failure: None,
             corruption: None,
             damaged: 0,
             outbox: VecDeque::new(),
+            own: VecDeque::new(),
         }
     }
 
@@ -130,20 +125,43 @@ impl Keeper {
         self.started_at = Some(at);
     }
 
-    pub(crate) fn needs_store(&self) -> bool {
+    pub(crate) fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
         self.store.is_none()
     }
 
-    pub(crate) fn handle_opened(&mut self, store: Store, contents: Contents) {
+    pub(crate) fn close(&mut self) {
+        (self.store, self.is_writable) = (None, false);
+    }
+
+    pub(crate) fn handle_opened(&mut self, store: Store, contents: Contents, is_writable: bool) {
         // The file may have been lost or replaced while it was closed.
-        self.forgotten
-            .extend(lacking(&contents.inventory.saved, &self.inventory.saved, Epoch::MIN).map(span));
-        self.inventory = contents.inventory;
+        let lost: Vec<_> = lacking(&contents.inventory.saved, &self.inventory.saved, Epoch::MIN).collect();
+        self.caught_up &= !contents.inventory.is_new;
+        self.forgotten.extend(lost.into_iter().map(span));
+        if contents.inventory.is_new {
+            self.reliable_before = Epoch::MIN;
+        } else if let Some((oldest, newest)) =
+            contents.inventory.saved.first().zip(contents.inventory.saved.last())
+        {
+            // Minutes are not saved in order, but none waits for longer than so many newer ones.
+            self.reliable_before = oldest.start.max(newest.end - 60 * MAX_UNSAVED as Epoch);
+        }
+        self.struck.clear();
+        (self.inventory, self.unindexed) = (contents.inventory, contents.unindexed);
         for (start, vote) in contents.votes {
             self.agreements.entry(start).or_insert_with(|| Agreement::resume(vote));
         }
         self.agreements.retain(|start, _| !self.inventory.saved.contains(start));
-        self.store = Some(store);
+        (self.store, self.is_writable, self.is_unreadable) = (Some(store), is_writable, false);
+    }
+
+    /// The store could not even be opened for reading.
+    pub(crate) fn handle_unreadable(&mut self) {
+        self.is_unreadable = true;
     }
 
     /// The database refuses all work after a failure until it is opened again.
@@ -152,11 +170,11 @@ impl Keeper {
             tracing::error!(%failure, "cannot save minutes; detection goes on");
         }
         self.failure = Some(failure);
-        self.store = None;
+        self.close();
     }
 
     pub(crate) fn fail(&mut self, error: &Error) {
-        self.corruption = matches!(error, Error::Disk(redb::Error::Corrupted(_))).then(|| error.to_string());
+        self.corruption = error.is_corruption().then(|| error.to_string());
         self.handle_failure(error.to_string());
     }
 
@@ -165,7 +183,12 @@ impl Keeper {
         self.corruption.take()
     }
 
-    pub(crate) fn poll_send(&mut self) -> Option<(NodeName, Exchange)> {
+    /// Call it after each input and each tick, until there is nothing more. It may block on the disk.
+    pub(crate) fn poll_send(&mut self, now: Instant) -> Option<(NodeName, Exchange)> {
+        while self.outbox.is_empty() {
+            let exchange = self.own.pop_front()?;
+            self.handle_exchange(self.me.clone(), exchange, now);
+        }
         self.outbox.pop_front()
     }
 
@@ -176,23 +199,27 @@ impl Keeper {
             }
             Input::Sibling(..) => {}
             Input::Draft(draft) => self.handle_draft(&draft),
-            Input::Unsettled(minutes) => self.unsettled = minutes,
-            Input::Late { minute, collector, resent } => {
-                let lacked = |saved: &Minute| saved.missing.iter().any(|missing| *missing.name == *collector);
-                if !self.inventory.superseded.contains(&minute)
-                    && self.read(minute, Store::read).is_some_and(|(_, saved)| !resent || lacked(&saved))
-                {
-                    self.supersede(vec![minute]);
-                }
-            }
-            Input::Plan { mut replicas, retention_days } => {
+            Input::Outlook(outlook) => self.outlook = Some(outlook),
+            Input::Late(late) => self.handle_late(&late),
+            Input::Plan { mut replicas, plan } => {
                 replicas.sort();
                 self.repair.retain_siblings(&replicas);
-                (self.replicas, self.retention_days) = (replicas, retention_days);
+                (self.replicas, self.plan) = (replicas, plan);
             }
-            Input::Suspect(start) => {
-                self.read(start, Store::verify);
-            }
+            Input::Suspect(start) => self.verify(start),
+        }
+    }
+
+    fn handle_late(&mut self, &Late { minute, ref collector, read_at, is_past_keeping }: &Late) {
+        let lacks_it = |saved: Minute| {
+            let made_at = saved.notes.map_or(Time::start_of(minute + 120), |notes| notes.made_at);
+            read_at.ms_since(made_at) > SURELY_LATER_MS
+                || (is_past_keeping && saved.missing.iter().any(|missing| *missing.name == **collector))
+        };
+        if !self.inventory.superseded.contains(&minute)
+            && self.read(minute, Store::read).is_some_and(|(_, saved)| lacks_it(saved))
+        {
+            self.supersede(vec![minute]);
         }
     }
 
@@ -200,7 +227,7 @@ impl Keeper {
         if !self.inventory.saved.contains(&draft.start) {
             let candidate = Minute::render(draft, &self.sums).into_candidate();
             self.agreements.entry(draft.start).or_default().offer(candidate);
-        } else if self.read(draft.start, Store::merit).is_some_and(|saved| saved < draft.merit()) {
+        } else if self.read(draft.start, Store::read).is_some_and(|(_, saved)| saved.merit < draft.merit()) {
             self.supersede(vec![draft.start]);
         }
     }
@@ -213,11 +240,11 @@ impl Keeper {
                 }
             }
             // Without its store a replica may not know of a vote, or of the minute being saved.
-            Exchange::Agree(..) if self.store.is_none() => {}
+            Exchange::Agree(_, Step::Prepare(_) | Step::Accept { .. }) if !self.is_writable => {}
             Exchange::Agree(start, step) => {
                 let voter = self.voter(start);
                 let actions = self.agreements.entry(start).or_default().handle(&from, step, &voter, now);
-                self.act(start, actions, now);
+                self.act(start, actions);
             }
             Exchange::Saved(start, value) => self.save(start, &value),
             Exchange::Inventory(inventory) => self.repair.handle_inventory(from, inventory, now),
@@ -231,36 +258,29 @@ impl Keeper {
             turn: self.replicas.iter().take_while(|name| **name != self.me).count() as u32,
             remembers: self.started_at.is_some_and(|at| at.epoch() < start + 60)
                 && !self.forgotten.contains(&start),
-            unsettled: self.unsettled.contains(&start),
+            unsettled: self.outlook.as_ref().is_some_and(|outlook| outlook.held_open.contains(&start)),
         }
     }
 
-    fn act(&mut self, start: Epoch, actions: Vec<Action>, now: Instant) {
-        let mut steps = Vec::new();
+    fn act(&mut self, start: Epoch, actions: Vec<Action>) {
         for action in actions {
             match action {
-                Action::Broadcast(step) => {
-                    steps.extend(self.replicas.iter().map(|to| (to.clone(), step.clone())))
-                }
-                Action::Send(to, step) => steps.push((to, step)),
-                Action::Sync { vote, proposer } => {
+                Action::Broadcast(step) => self.tell_all(Exchange::Agree(start, step)),
+                Action::Send(to, step) if to == self.me => self.own.push_back(Exchange::Agree(start, step)),
+                Action::Send(to, step) => self.outbox.push_back((to, Exchange::Agree(start, step))),
+                Action::Sync(vote) => {
                     if self.write(|store| store.vote(start, &vote)) {
-                        steps.push((proposer, Step::Accepted(vote.ballot)));
+                        self.tell_all(Exchange::Agree(start, Step::Accepted(vote.ballot)));
                     }
                 }
-                Action::Chosen(value) => {
-                    self.tell_siblings(&Exchange::Saved(start, value.clone()));
-                    self.save(start, &value);
-                }
+                Action::Chosen(value) => self.tell_all(Exchange::Saved(start, value)),
             }
         }
-        for (to, step) in steps {
-            if to == self.me {
-                self.handle_exchange(to, Exchange::Agree(start, step), now);
-            } else {
-                self.outbox.push_back((to, Exchange::Agree(start, step)));
-            }
-        }
+    }
+
+    fn tell_all(&mut self, exchange: Exchange) {
+        self.tell_siblings(&exchange);
+        self.own.push_back(exchange);
     }
 
     fn tell_siblings(&mut self, exchange: &Exchange) {
@@ -275,7 +295,8 @@ impl Keeper {
     }
 
     fn save(&mut self, start: Epoch, value: &[u8]) {
-        if self.inventory.saved.contains(&start) || !self.write(|store| store.save(start, value)) {
+        let plan = self.plan.clone();
+        if self.inventory.saved.contains(&start) || !self.write(|store| store.save(start, value, &plan)) {
             return;
         }
         self.inventory.saved.insert(span(start));
@@ -285,7 +306,7 @@ impl Keeper {
             tracing::info!("saving minutes again");
         }
         let own = self.agreements.remove(&start).and_then(|agreement| Some(agreement.candidate()?.merit));
-        if own.is_some_and(|own| self.read(start, Store::merit).is_some_and(|saved| saved < own)) {
+        if own.is_some_and(|own| self.read(start, Store::read).is_some_and(|(_, saved)| saved.merit < own)) {
             self.supersede(vec![start]);
         }
     }
@@ -299,7 +320,7 @@ impl Keeper {
 
     /// Returns whether the change is synced.
     fn write(&mut self, change: impl FnOnce(&Store) -> Result<(), Error>) -> bool {
-        match self.store.as_ref().map(change) {
+        match self.store.as_ref().filter(|_| self.is_writable).map(change) {
             Some(Ok(())) => return true,
             Some(Err(error @ Error::Disk(_))) => self.fail(&error),
             Some(Err(error @ Error::Damaged)) => {
@@ -316,6 +337,9 @@ impl Keeper {
         match read(store, start) {
             Ok(value) => return Some(value),
             Err(error @ Error::Disk(_)) => self.fail(&error),
+            Err(Error::Damaged) if !self.struck.insert(start) && self.is_writable => {
+                self.fail(&redb::Error::Corrupted(format!("it has lost minute {start} twice")).into());
+            }
             Err(Error::Damaged) => {
                 tracing::error!(
                     minute = start,
@@ -337,59 +361,64 @@ impl Keeper {
             tracing::error!(minute = start, "giving up a minute that could not be saved");
             self.forgotten.insert(span(start));
         }
-        if self.store.is_some() && self.started_at.is_some() {
+        // After a step back, the minutes that are now to come will be counted again.
+        self.started_at = self.started_at.map(|at| at.min(time));
+        self.agreements.range_mut(time.epoch()..).for_each(|(_, agreement)| agreement.withdraw());
+        if self.is_writable && self.started_at.is_some() {
             for start in self.agreements.keys().copied().collect::<Vec<_>>() {
                 let voter = self.voter(start);
                 let actions =
                     self.agreements.get_mut(&start).map(|agreement| agreement.poll(&voter, now, time));
-                self.act(start, actions.unwrap_or_default(), now);
+                self.act(start, actions.unwrap_or_default());
             }
+        }
+        if self.store.is_some() && self.started_at.is_some() {
             self.maintain(now, time);
         }
-        let heard = self.repair.inventories().count();
-        let heard_enough =
-            heard + 1 >= self.replicas.len() || (heard > 0 && now - self.started >= START_WAIT);
-        // Until it is dated it fetches nothing, so that having nothing to fetch says nothing.
-        if heard_enough && !self.caught_up && self.started_at.is_some() {
-            let floor = expiry(&self.inventory.saved, self.retention_days, time);
-            let is_safe =
-                self.repair.is_idle() || self.repair.both_have_the_rest(&self.inventory.saved, floor, now);
-            self.caught_up = self.failure.is_some() || (self.store.is_some() && is_safe);
+        self.is_overdue =
+            self.agreements.values().filter_map(Agreement::waiting_since).any(|since| now - since >= OVERDUE);
+        let has_waited = self.repair.inventories().next().is_some() && now - self.started >= START_WAIT;
+        self.is_informed |= self.started_at.is_some() && (self.has_heard_all() || has_waited);
+        if self.is_informed && !self.caught_up && self.has_everything(time) {
+            self.caught_up = !self.inventory.is_new || self.write(Store::mark_filled);
+            self.inventory.is_new &= !self.caught_up;
         }
     }
 
-    fn maintain(&mut self, now: Instant, time: Time) {
-        let floor = expiry(&self.inventory.saved, self.retention_days, time);
-        let fetches = self.repair.poll_fetches(&self.inventory.saved, floor, now);
-        self.outbox.extend(fetches.into_iter().map(|(from, start)| (from, Exchange::Fetch(start))));
-        if now < self.next_inventory {
-            return;
-        }
-        self.next_inventory = now + INVENTORY_INTERVAL;
-        self.inventory.unsaved = self.unsaved().map(|(start, _)| span(start)).collect();
-        self.tell_siblings(&Exchange::Inventory(self.inventory.clone()));
-        let theirs = self.repair.inventories();
-        self.supersede(
-            theirs
-                .flat_map(|theirs| lacking(&self.inventory.superseded, &theirs.superseded, floor))
-                .collect(),
-        );
-        if let Some(oldest) =
-            self.inventory.saved.first().map(|range| range.start).filter(|oldest| *oldest < floor)
-        {
-            let end = floor.min(oldest + MAX_DELETION);
-            if self.write(|store| store.delete_before(end)) {
-                self.inventory.saved.remove(Epoch::MIN..end);
-                self.inventory.superseded.remove(Epoch::MIN..end);
-            }
-        }
-        if now >= self.next_scrub.0 {
-            let from = self.next_scrub.1;
-            let next =
-                self.inventory.saved.overlapping(from..Epoch::MAX).next().map(|range| range.start.max(from));
-            self.next_scrub = (now + SCRUB_INTERVAL, next.map_or(Epoch::MIN, |start| start + 60));
-            next.and_then(|start| self.read(start, Store::verify));
-        }
+    fn has_heard_all(&self) -> bool {
+        self.repair.inventories().count() + 1 >= self.replicas.len()
+    }
+
+    /// A saved minute is on two replicas, so one sibling's word will do unless one of the two disks is new. A new disk also
+    /// waits for the minutes that were being saved, on which the one before it may have voted.
+    fn has_everything(&self, time: Time) -> bool {
+        let (is_new, floor, mut theirs) =
+            (self.inventory.is_new, self.floor(time), self.repair.inventories());
+        let has_heard_enough = self.has_heard_all() || (!is_new && theirs.any(|theirs| !theirs.is_new));
+        let is_earlier =
+            |minutes: &std::ops::Range<Epoch>| Some(Time::start_of(minutes.start + 60)) <= self.started_at;
+        self.store.is_some()
+            && has_heard_enough
+            && self.elsewhere(|theirs| &theirs.saved, floor).is_empty()
+            && self.superseded_elsewhere(floor).next().is_none()
+            && !(is_new && self.elsewhere(|theirs| &theirs.unsaved, floor).first().is_some_and(is_earlier))
+    }
+
+    /// The epoch before which minutes are deleted.
+    fn floor(&self, time: Time) -> Epoch {
+        expiry(&self.inventory.saved, self.plan.policy.retention_days, time)
+    }
+
+    /// The minutes from `floor` on that are in this set of a sibling's, and not saved here.
+    fn elsewhere(&self, set: fn(&Inventory) -> &RangeSet<Epoch>, floor: Epoch) -> RangeSet<Epoch> {
+        let ranges = self.repair.inventories().flat_map(|theirs| set(theirs).iter());
+        let gaps = ranges.flat_map(|range| self.inventory.saved.gaps(range));
+        gaps.map(|gap| gap.start.max(floor)..gap.end).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    fn open_from(&self) -> Option<Epoch> {
+        let horizon = self.outlook.as_ref()?.horizon;
+        Some(self.unsaved().next().map_or(horizon, |(start, _)| start.min(horizon)))
     }
 
     fn unsaved(&self) -> impl Iterator<Item = (Epoch, &Bytes)> {
@@ -401,27 +430,22 @@ impl Keeper {
     }
 
     pub(crate) fn view(&self, time: Time) -> View {
-        let union = |set: fn(&Inventory) -> &RangeSet<Epoch>| -> RangeSet<Epoch> {
-            let ranges = self.repair.inventories().flat_map(|theirs| set(theirs).iter());
-            ranges.flat_map(|range| self.inventory.saved.gaps(range)).collect()
-        };
-        let mut saved_elsewhere = union(|theirs| &theirs.saved);
-        let floor = expiry(&self.inventory.saved, self.retention_days, time);
-        if floor > Epoch::MIN {
-            saved_elsewhere.remove(Epoch::MIN..floor);
-        }
-        let all_heard = self.repair.inventories().count() + 1 >= self.replicas.len();
+        let theirs = self.repair.inventories().map(|theirs| theirs.open_from);
+        let started = self.started_at.map_or(Epoch::MAX, Time::epoch);
+        let overdue = || self.is_overdue.then(|| "a minute has waited over 30 s to be saved".to_owned());
         View {
             store: self.store.clone(),
+            is_unreadable: self.is_unreadable,
             inventory: self.inventory.clone(),
             unsaved: self.unsaved().map(|(start, value)| (start, value.clone())).collect(),
             voted: self.voted().collect(),
-            saved_elsewhere,
-            unsaved_elsewhere: union(|theirs| &theirs.unsaved),
-            unknown_before: (!all_heard).then(|| self.started_at.map_or(Epoch::MAX, Time::epoch)),
+            saved_elsewhere: self.elsewhere(|theirs| &theirs.saved, self.floor(time)),
+            unsaved_elsewhere: self.elsewhere(|theirs| &theirs.unsaved, Epoch::MIN),
+            unknown: if self.has_heard_all() { 0..0 } else { self.reliable_before..started },
+            closed_before: theirs.fold(self.open_from(), Option::min).filter(|_| self.has_heard_all()),
+            is_informed: self.is_informed,
             caught_up: self.caught_up,
-            fetching: !self.repair.is_idle(),
-            failure: self.failure.clone(),
+            failure: self.failure.clone().or_else(overdue),
             damaged: self.damaged,
         }
     }

@@ -8,17 +8,21 @@ mod handle;
 mod index;
 mod keeper;
 mod minute;
+mod peaks;
+mod queries;
 mod repair;
 mod sealed;
 mod store;
 mod sums;
 #[cfg(test)]
 mod tests;
+mod view;
 
-pub use handle::{Archive, Health, Inquiry, Respond, Surroundings};
+pub use handle::{Archive, Inquiry, Late, Outlook, Respond, Surroundings};
 pub use minute::Draft;
 pub use repair::expiry;
 pub use sums::WindowCounts;
+pub use view::Health;
 
 /// Why the archive cannot do something.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +32,18 @@ enum Error {
     Disk(#[from] redb::Error),
     #[error("a record fails its checksum or has an unknown format")]
     Damaged,
+}
+
+impl Error {
+    /// Whether the file itself is bad. A disk that is full or failing may recover.
+    fn is_corruption(&self) -> bool {
+        use std::io::ErrorKind::{InvalidData, UnexpectedEof};
+        match self {
+            Self::Disk(redb::Error::Io(error)) => matches!(error.kind(), InvalidData | UnexpectedEof),
+            Self::Disk(redb::Error::PreviousIo) | Self::Damaged => false,
+            Self::Disk(_) => true,
+        }
+    }
 }
 
 /// Reads a stored minute whose checksum is right, which a fuzzer would never hit on by itself.

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, Missing, ShardId};
+use floodwall_model::{Count, Epoch, Missing, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
-use floodwall_wire::query::{Backing, Part, Peak, Standing, Status};
+use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status};
 use floodwall_wire::routing::Routing;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,10 @@ const COMPRESSION: i32 = 3;
 #[derive(Clone, Debug)]
 pub struct Draft {
     pub start: Epoch,
+    /// What the collectors read after this is not in it.
+    pub made_at: Time,
+    /// How many shards the cluster had, for a minute with no seconds.
+    pub shards: ShardId,
     /// Some of its windows are open, or still to come.
     pub open: bool,
     pub seconds: Vec<(Standing, WindowCounts)>,
@@ -43,6 +47,15 @@ pub(crate) struct Minute {
     /// Stored as the record's addition.
     #[serde(skip)]
     pub(crate) routing: Routing,
+    /// Stored after that, though not by releases 0.3.0 and 0.4.0.
+    #[serde(skip)]
+    pub(crate) notes: Option<Notes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Notes {
+    pub(crate) made_at: Time,
+    pub(crate) pieces: Vec<Piece>,
 }
 
 /// The epochs of the minute that starts at `start`.
@@ -72,7 +85,9 @@ impl Draft {
 impl Minute {
     pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
         let sum = draft.sum(sums);
-        Self { peaks: sum.peaks(), ..Self::outline(draft).with_summary(&sum.summary()) }
+        let Peaks { rows: peaks, pieces } = sum.peaks(draft.start);
+        let notes = Some(Notes { made_at: draft.made_at, pieces });
+        Self { peaks, notes, ..Self::outline(draft).with_summary(&sum.summary()) }
     }
 
     pub(crate) fn with_summary(self, summary: &Summary) -> Self {
@@ -99,22 +114,28 @@ impl Minute {
             status,
             missing: missing.into_iter().cloned().collect(),
             revised: seconds().any(|part| part.revised),
-            shards: seconds().map(|part| part.shards).max().unwrap_or_default(),
+            shards: seconds().map(|part| part.shards).max().unwrap_or(draft.shards),
             merit,
             peaks: Vec::new(),
             summary: Bytes::new(),
             routing,
+            notes: None,
         }
     }
 
     pub(crate) fn into_candidate(self) -> Candidate {
-        Candidate { merit: self.merit, value: seal_extended(&self, &self.routing), routing: self.routing }
+        Candidate {
+            merit: self.merit,
+            value: seal_extended(&self, &(&self.routing, &self.notes)),
+            routing: self.routing,
+        }
     }
 
     /// Checks that `value` is whole, and is the minute that starts at `start`.
     pub(crate) fn decode(start: Epoch, value: &[u8]) -> Result<Self, Error> {
-        let (minute, routing): (Self, _) = unseal_extended(value)?;
-        if minute.start == start { Ok(Self { routing, ..minute }) } else { Err(Error::Damaged) }
+        let without_notes = |_| unseal_extended(value).map(|(minute, routing)| (minute, (routing, None)));
+        let (minute, (routing, notes)): (Self, _) = unseal_extended(value).or_else(without_notes)?;
+        if minute.start == start { Ok(Self { routing, notes, ..minute }) } else { Err(Error::Damaged) }
     }
 
     pub(crate) fn summary(&self) -> Result<Summary, Error> {

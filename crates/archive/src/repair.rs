@@ -15,7 +15,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FETCHES: usize = 8;
 
 /// The minutes of a range of whole minutes, newest first.
-fn starts(range: Range<Epoch>) -> impl Iterator<Item = Epoch> {
+pub(crate) fn starts(range: Range<Epoch>) -> impl Iterator<Item = Epoch> {
     (range.start.div_euclid(60)..range.end.div_euclid(60)).rev().map(|minute| minute * 60)
 }
 
@@ -66,19 +66,9 @@ impl Repair {
         self.inventories.values().map(|(inventory, _)| inventory)
     }
 
-    pub(crate) fn is_idle(&self) -> bool {
-        self.fetching.is_empty()
-    }
-
     fn live(&self, now: Instant) -> impl Iterator<Item = (&NodeName, &Inventory)> {
         let live = self.inventories.iter().filter(move |(_, (_, heard_at))| now - *heard_at < SILENCE);
         live.map(|(name, (inventory, _))| (name, inventory))
-    }
-
-    /// Whether each minute that is still to be fetched is on two replicas meanwhile.
-    pub(crate) fn both_have_the_rest(&self, saved: &RangeSet<Epoch>, floor: Epoch, now: Instant) -> bool {
-        let mut lacks = self.live(now).map(|(_, theirs)| lacking(saved, &theirs.saved, floor));
-        lacks.next().zip(lacks.next()).is_some_and(|(first, second)| first.eq(second))
     }
 
     /// The minutes to ask for now, and whom to ask.

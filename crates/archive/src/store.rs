@@ -4,28 +4,36 @@
 //! decoding hundreds of megabytes, so each replica also derives a small head and an [`index`] for each minute.
 //! A series reads one head and usually one page of the index for each minute. Peaks are kept for each hour too,
 //! so that only the ends of a range need whole minutes.
+//!
+//! Keys have no checksum, so every value names its minute. What is derived can be made again from the minutes, which is
+//! also how the indexes of releases 0.3.0 and 0.4.0 are replaced.
 
+mod reading;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, ShardId};
+use floodwall_model::{Count, Epoch, Plan, ShardId};
+use floodwall_node::guarded;
 use floodwall_wire::minutes::{Inventory, Merit, Vote};
-use floodwall_wire::query::{Peak, Point, Status, Subject};
-use ipnet::IpNet;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction};
+use floodwall_wire::query::{Peaks, Status};
+use floodwall_wire::routing::Routing;
+use rangemap::RangeSet;
+use redb::{
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction,
+};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::index::{self, ByProtocol, add};
 use crate::minute::{Minute, span};
+use crate::peaks::Highest;
 use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
-use crate::sums::raise_peak;
+
+pub(crate) use self::reading::Suspect;
 
 pub(crate) const NAME: &str = floodwall_node::ARCHIVE;
 pub(crate) const FORMAT: u32 = 1;
@@ -35,14 +43,17 @@ const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
 const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
 const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
 const PAGES: TableDefinition<(Epoch, &[u8]), &[u8]> = TableDefinition::new("pages");
-/// The index of the minutes that version 0.3.0 saved: their rows, dealt into buckets by customer.
+/// The index of the minutes that version 0.3.0 saved. It is only ever deleted from.
 const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
 const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly_peaks");
+/// Exists from the making of a database until it has been filled from both siblings.
+const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
 
-const HOUR: Epoch = 3600;
-const BUCKETS: u64 = 64;
+pub(crate) const HOUR: Epoch = 3600;
+/// The version of the index, which earlier releases did not write.
+const INDEX: u8 = 1;
 
-/// Its record's addition is the minute's routing.
+/// Its record's addition is the minute's routing, and [`INDEX`].
 #[derive(Serialize, Deserialize)]
 struct Head {
     start: Epoch,
@@ -52,79 +63,158 @@ struct Head {
     merit: Merit,
 }
 
-type Bucket = Vec<(String, IpNet, [Count; 6])>;
-
-fn bucket_of(customer: &str) -> u8 {
-    (xxh3_64(customer.as_bytes()) % BUCKETS) as u8
+/// The peaks of some of an hour's minutes. It is its record's addition, which earlier releases did not write.
+#[derive(Default, Serialize, Deserialize)]
+struct Hour {
+    minutes: BTreeSet<Epoch>,
+    peaks: Peaks,
 }
 
-fn hour_of(epoch: Epoch) -> Epoch {
+impl Hour {
+    fn encode(&self) -> Bytes {
+        seal_extended(&0u8, self)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        unseal_extended(bytes).ok().and_then(|(rows, hour): (u8, _)| (rows == 0).then_some(hour))
+    }
+}
+
+/// A minute's head and pages.
+struct Derived {
+    start: Epoch,
+    head: Bytes,
+    pages: Vec<(Vec<u8>, Bytes)>,
+}
+
+impl Derived {
+    fn from(start: Epoch, minute: &Minute, plan: &Plan) -> Result<Self, Error> {
+        let (Minute { status, shards, merit, .. }, summary) = (minute, minute.summary()?);
+        let by_protocol = summary.rows().map(|(.., counts)| counts).fold(ByProtocol::default(), add);
+        let head = Head { start, status: *status, shards: *shards, by_protocol, merit: *merit };
+        let head = seal_extended(&head, &(&minute.routing, INDEX));
+        Ok(Self { start, head, pages: index::pages(start, &summary, &plan.customers) })
+    }
+
+    /// It takes the place of whatever the minute had.
+    fn write(&self, transaction: &WriteTransaction) -> Result<(), Error> {
+        let start = self.start;
+        transaction.open_table(HEADS)?.insert(start, &*self.head)?;
+        transaction.open_table(ROWS)?.retain_in((start, 0)..=(start, u8::MAX), |_, _| false)?;
+        let mut table = transaction.open_table(PAGES)?;
+        table.retain_in((start, &[][..])..=(start, index::LAST_KEY), |_, _| false)?;
+        for (key, page) in &self.pages {
+            table.insert((start, &key[..]), &page[..])?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn hour_of(epoch: Epoch) -> Epoch {
     epoch.saturating_sub(epoch.rem_euclid(HOUR))
 }
 
 /// What a store held when it was opened.
+#[derive(Default)]
 pub(crate) struct Contents {
     pub(crate) inventory: Inventory,
     pub(crate) votes: Vec<(Epoch, Vote)>,
+    /// The saved minutes that have an earlier release's index.
+    pub(crate) unindexed: RangeSet<Epoch>,
 }
 
 #[derive(Clone)]
-pub(crate) struct Store(Arc<Database>);
+pub(crate) struct Store(Arc<Closing>);
+
+/// Closing a database writes to it, and so can come upon damage too.
+struct Closing(Option<Arc<Database>>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        _ = guarded(|| Ok::<_, redb::Error>(self.0.take().map(drop)));
+    }
+}
 
 impl Store {
     pub(crate) fn open(database: Arc<Database>) -> Result<(Self, Contents), redb::Error> {
-        let store = Self(database);
         // A table that is not as this format defines it has had its name or its type damaged.
         let damage = |error| match error {
             TableError::Storage(error) => redb::Error::from(error),
             error => redb::Error::Corrupted(error.to_string()),
         };
-        if matches!(store.0.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_))) {
-            let transaction = store.0.begin_write()?;
+        if matches!(database.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_))) {
+            let transaction = database.begin_write()?;
             for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
                 transaction.open_table(table).map_err(damage)?;
             }
             transaction.open_table(SUPERSEDED).map_err(damage)?;
             transaction.open_table(ROWS).map_err(damage)?;
+            transaction.open_table(PAGES).map_err(damage)?;
+            transaction.open_table(NEW).map_err(damage)?;
             transaction.commit()?;
         }
-        if matches!(store.0.begin_read()?.open_table(PAGES), Err(TableError::TableDoesNotExist(_))) {
-            let transaction = store.0.begin_write()?;
+        if matches!(database.begin_read()?.open_table(PAGES), Err(TableError::TableDoesNotExist(_))) {
+            let mut transaction = database.begin_write()?;
+            transaction.set_quick_repair(true);
             transaction.open_table(PAGES).map_err(damage)?;
             transaction.commit()?;
         }
-        let transaction = store.0.begin_read()?;
+        let transaction = database.begin_read()?;
         transaction.open_table(PAGES).map_err(damage)?;
         for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
             transaction.open_table(table).map_err(damage)?;
         }
         transaction.open_table(ROWS).map_err(damage)?;
-        let mut contents = Contents { inventory: Inventory::default(), votes: Vec::new() };
+        let mut contents = Contents::default();
+        contents.inventory.is_new = match transaction.open_table(NEW) {
+            Err(TableError::TableDoesNotExist(_)) => false,
+            table => table.map(|_| true).map_err(damage)?,
+        };
         for entry in transaction.open_table(HEADS)?.iter()? {
-            // Keys have no checksum. A minute that is not listed here is fetched again.
+            // A minute that is not listed here is fetched again.
             let (start, head) = entry?;
             if unseal::<Head>(head.value()).is_ok_and(|head| head.start == start.value()) {
                 contents.inventory.saved.insert(span(start.value()));
+                if !matches!(unseal_extended::<Head, (Routing, u8)>(head.value()), Ok((_, (_, INDEX)))) {
+                    contents.unindexed.insert(span(start.value()));
+                }
             }
         }
         for entry in transaction.open_table(SUPERSEDED).map_err(damage)?.iter()? {
-            contents.inventory.superseded.insert(span(entry?.0.value()));
+            // No flipped bit leaves a multiple of 60. A mark that is lost comes back from a sibling.
+            let start = entry?.0.value();
+            contents.inventory.superseded.extend((start % 60 == 0).then(|| span(start)));
         }
         for entry in transaction.open_table(VOTES)?.iter()? {
             // A damaged vote is a forgotten one, which agreement allows for.
-            let (start, vote) = entry?;
-            contents.votes.extend(unseal(vote.value()).ok().map(|vote| (start.value(), vote)));
+            let (start, vote) = entry.map(|(start, vote)| (start.value(), unseal::<Vote>(vote.value())))?;
+            let vote = vote.ok().filter(|vote| Minute::decode(start, &vote.value).is_ok());
+            contents.votes.extend(vote.map(|vote| (start, vote)));
         }
-        Ok((store, contents))
+        Ok((Self(Arc::new(Closing(Some(database)))), contents))
+    }
+
+    fn database(&self) -> &Database {
+        self.0.0.as_ref().expect("it is taken only as it is dropped")
+    }
+
+    fn view<T>(&self, look: impl FnOnce(&ReadTransaction) -> Result<T, Error>) -> Result<T, Error> {
+        guarded(|| look(&self.database().begin_read()?))
     }
 
     /// Returns once the change is synced.
     fn write(&self, change: impl FnOnce(&WriteTransaction) -> Result<(), Error>) -> Result<(), Error> {
-        let mut transaction = self.0.begin_write()?;
-        // Otherwise a restart after a crash walks a month of minutes.
-        transaction.set_quick_repair(true);
-        change(&transaction)?;
-        Ok(transaction.commit()?)
+        guarded(|| {
+            let mut transaction = self.database().begin_write()?;
+            // Otherwise a restart after a crash walks a month of minutes.
+            transaction.set_quick_repair(true);
+            change(&transaction)?;
+            Ok(transaction.commit()?)
+        })
+    }
+
+    pub(crate) fn mark_filled(&self) -> Result<(), Error> {
+        self.write(|transaction| Ok(transaction.delete_table(NEW).map(drop)?))
     }
 
     pub(crate) fn vote(&self, start: Epoch, vote: &Vote) -> Result<(), Error> {
@@ -135,26 +225,37 @@ impl Store {
     }
 
     /// Stores the agreed bytes of a minute, and indexes them.
-    pub(crate) fn save(&self, start: Epoch, value: &[u8]) -> Result<(), Error> {
+    pub(crate) fn save(&self, start: Epoch, value: &[u8], plan: &Plan) -> Result<(), Error> {
         let minute = Minute::decode(start, value)?;
-        let Minute { status, shards, merit, .. } = minute;
-        let summary = minute.summary()?;
-        let rows = Vec::from_iter(summary.rows());
-        let by_protocol = rows.iter().map(|(.., counts)| *counts).fold(ByProtocol::default(), add);
-        let (head, pages) =
-            (Head { start, status, shards, by_protocol, merit }, index::pages(rows.into_iter()));
+        let derived = Derived::from(start, &minute, plan)?;
         self.write(|transaction| {
             transaction.open_table(MINUTES)?.insert(start, value)?;
             transaction.open_table(VOTES)?.remove(start)?;
-            transaction.open_table(HEADS)?.insert(start, &*seal_extended(&head, &minute.routing))?;
-            raise_hour(transaction, hour_of(start), &minute.peaks)?;
+            let mut hours = transaction.open_table(HOURLY_PEAKS)?;
+            let held = hours.get(hour_of(start))?.and_then(|held| Hour::decode(held.value()));
+            let (Hour { mut minutes, peaks }, mut highest) = (held.unwrap_or_default(), Highest::default());
             // A minute is saved again when its first copy has proved damaged.
-            transaction.open_table(ROWS)?.retain_in((start, 0)..=(start, u8::MAX), |_, _| false)?;
-            let mut table = transaction.open_table(PAGES)?;
-            table.retain_in((start, &[][..])..=(start, index::LAST_KEY), |_, _| false)?;
-            for (key, page) in &pages {
-                table.insert((start, &key[..]), &page[..])?;
+            if minutes.insert(start) {
+                highest.extend(peaks);
+                highest.add_minute(start, minute, plan);
+                hours.insert(hour_of(start), &*Hour { minutes, peaks: highest.into_peaks() }.encode())?;
             }
+            derived.write(transaction)
+        })
+    }
+
+    /// Makes some minutes' heads and pages again.
+    pub(crate) fn reindex(&self, minutes: &[(Epoch, Minute)], plan: &Plan) -> Result<(), Error> {
+        let derived = minutes.iter().map(|(start, minute)| Derived::from(*start, minute, plan));
+        let derived = derived.collect::<Result<Vec<_>, _>>()?;
+        self.write(|transaction| derived.iter().try_for_each(|derived| derived.write(transaction)))
+    }
+
+    /// Replaces an hour's record with the peaks of these minutes of it.
+    pub(crate) fn set_hour(&self, starts: &[Epoch], peaks: Peaks) -> Result<(), Error> {
+        let hour = Hour { minutes: starts.iter().copied().collect(), peaks }.encode();
+        self.write(|transaction| {
+            transaction.open_table(HOURLY_PEAKS)?.insert(hour_of(starts[0]), &*hour)?;
             Ok(())
         })
     }
@@ -183,154 +284,15 @@ impl Store {
 
     /// The agreed bytes of a minute that the inventory lists, and what they say.
     pub(crate) fn read(&self, start: Epoch) -> Result<(Bytes, Minute), Error> {
-        let table = self.0.begin_read()?.open_table(MINUTES)?;
-        let value = Bytes::copy_from_slice(table.get(start)?.ok_or(Error::Damaged)?.value());
-        let minute = Minute::decode(start, &value)?;
-        Ok((value, minute))
-    }
-
-    /// Checks every record of a minute.
-    pub(crate) fn verify(&self, start: Epoch) -> Result<(), Error> {
-        self.read(start)?;
-        self.merit(start)?;
-        if let Some(hour) = self.0.begin_read()?.open_table(HOURLY_PEAKS)?.get(hour_of(start))? {
-            unseal::<Vec<Peak>>(hour.value())?;
-        }
-        for entry in self.0.begin_read()?.open_table(ROWS)?.range((start, 0)..(start + 1, 0))? {
-            unseal::<Bucket>(entry?.1.value())?;
-        }
-        for entry in
-            self.0.begin_read()?.open_table(PAGES)?.range((start, &[][..])..=(start, index::LAST_KEY))?
-        {
-            unseal::<(usize, Bytes)>(entry?.1.value())?;
-        }
-        // This fails if the minute has no index at all.
-        self.series(&Subject::Customer(String::new()), span(start)).map(drop)
-    }
-
-    pub(crate) fn merit(&self, start: Epoch) -> Result<Merit, Error> {
-        let table = self.0.begin_read()?.open_table(HEADS)?;
-        Ok(unseal::<Head>(table.get(start)?.ok_or(Error::Damaged)?.value())?.merit)
-    }
-
-    pub(crate) fn series(&self, subject: &Subject, starts: Range<Epoch>) -> Result<Vec<Point>, Error> {
-        let transaction = self.0.begin_read()?;
-        let (pages, buckets) = (transaction.open_table(PAGES)?, transaction.open_table(ROWS)?);
-        let (keys, mut reader) = (index::keys_of(subject), index::Reader::default());
-        let mut points = Vec::new();
-        for entry in transaction.open_table(HEADS)?.range(starts)? {
-            let (key, head) = entry?;
-            let (Head { start, status, shards, by_protocol, .. }, routing) = unseal_extended(head.value())?;
-            // Under a damaged key, it would stand beside the copy that was fetched in its place.
-            if key.value() != start {
-                continue;
-            }
-            let mut point = Point { epoch: start, status, shards, routing, by_protocol };
-            if let Some(keys) = &keys {
-                point.by_protocol = match sum_of_pages(&pages, &mut reader, start, keys)? {
-                    Some(sum) => sum,
-                    None if by_protocol == ByProtocol::default() => by_protocol,
-                    None => sum_of_buckets(&buckets, start, subject, keys)?,
-                };
-            }
-            points.push(point);
-        }
-        Ok(points)
-    }
-
-    pub(crate) fn peaks(&self, starts: Range<Epoch>) -> Result<Vec<Peak>, Error> {
-        let transaction = self.0.begin_read()?;
-        let (hours, minutes) = (transaction.open_table(HOURLY_PEAKS)?, transaction.open_table(MINUTES)?);
-        let mut peaks = BTreeMap::new();
-        let mut from = starts.start;
-        while from < starts.end {
-            let to = starts.end.min(hour_of(from).saturating_add(HOUR));
-            match hours.get(from)? {
-                Some(hour) if to - from == HOUR => {
-                    unseal::<Vec<Peak>>(hour.value())?
-                        .into_iter()
-                        .for_each(|peak| raise_peak(&mut peaks, peak));
-                }
-                _ => raise_by_minutes(&mut peaks, &minutes, from..to)?,
-            }
-            from = to;
-        }
-        Ok(peaks.into_values().collect())
+        self.view(|transaction| minute_in(transaction, start))
     }
 }
 
-/// `None` if the minute has no pages.
-fn sum_of_pages(
-    pages: &impl ReadableTable<(Epoch, &'static [u8]), &'static [u8]>,
-    reader: &mut index::Reader,
-    start: Epoch,
-    keys: &RangeInclusive<Vec<u8>>,
-) -> Result<Option<ByProtocol>, Error> {
-    let mut sum = None;
-    for entry in pages.range((start, &keys.start()[..])..=(start, index::LAST_KEY))? {
-        let (key, page) = entry?;
-        sum = Some(add(sum.unwrap_or_default(), reader.sum(page.value(), keys)?));
-        if key.value().1 >= &keys.end()[..] {
-            break;
-        }
-    }
-    Ok(sum)
-}
-
-/// The same for a minute that version 0.3.0 saved. One that had traffic and has no bucket has lost its index.
-fn sum_of_buckets(
-    buckets: &impl ReadableTable<(Epoch, u8), &'static [u8]>,
-    start: Epoch,
-    subject: &Subject,
-    keys: &RangeInclusive<Vec<u8>>,
-) -> Result<ByProtocol, Error> {
-    buckets.range((start, 0)..=(start, u8::MAX))?.next().ok_or(Error::Damaged)??;
-    let (first, last) = match subject {
-        Subject::Customer(customer) | Subject::Row { customer, .. } => {
-            (bucket_of(customer), bucket_of(customer))
-        }
-        Subject::Carrier | Subject::Network(_) => (0, u8::MAX),
-    };
-    let mut sum = ByProtocol::default();
-    for entry in buckets.range((start, first)..=(start, last))? {
-        for (customer, prefix, counts) in unseal::<Bucket>(entry?.1.value())? {
-            if index::keys_of_row(&customer, prefix).iter().any(|key| keys.contains(key)) {
-                sum = add(sum, counts);
-            }
-        }
-    }
-    Ok(sum)
-}
-
-fn raise_by_minutes(
-    peaks: &mut BTreeMap<IpNet, Peak>,
-    minutes: &impl ReadableTable<Epoch, &'static [u8]>,
-    starts: Range<Epoch>,
-) -> Result<(), Error> {
-    for entry in minutes.range(starts)? {
-        let (start, value) = entry?;
-        Minute::decode(start.value(), value.value())?
-            .peaks
-            .into_iter()
-            .for_each(|peak| raise_peak(peaks, peak));
-    }
-    Ok(())
-}
-
-/// Raises an hour's peaks by those of one of its minutes. A damaged hour is made again from its minutes.
-fn raise_hour(transaction: &WriteTransaction, hour: Epoch, minute: &[Peak]) -> Result<(), Error> {
-    let mut hours = transaction.open_table(HOURLY_PEAKS)?;
-    let held = hours.remove(hour)?.and_then(|held| unseal::<Vec<Peak>>(held.value()).ok());
-    let mut peaks = BTreeMap::new();
-    match held {
-        Some(held) => held.into_iter().chain(minute.to_vec()).for_each(|peak| raise_peak(&mut peaks, peak)),
-        None => match raise_by_minutes(&mut peaks, &transaction.open_table(MINUTES)?, hour..hour + HOUR) {
-            Err(Error::Damaged) => return Ok(()),
-            result => result?,
-        },
-    }
-    hours.insert(hour, &*seal(&peaks.into_values().collect::<Vec<_>>()))?;
-    Ok(())
+fn minute_in(transaction: &ReadTransaction, start: Epoch) -> Result<(Bytes, Minute), Error> {
+    let value =
+        Bytes::copy_from_slice(transaction.open_table(MINUTES)?.get(start)?.ok_or(Error::Damaged)?.value());
+    let minute = Minute::decode(start, &value)?;
+    Ok((value, minute))
 }
 
 /// The database has an error type for each kind of call, and `?` converts only one step.

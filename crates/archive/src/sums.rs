@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_model::{Count, Epoch};
+use floodwall_model::{Count, Epoch, Plan};
 use floodwall_sketch::{Peaks, Snapshot, Summary};
-use floodwall_wire::query::Peak;
-use ipnet::IpNet;
+use floodwall_wire::query::{self, Peak, Piece};
+
+use crate::peaks::Highest;
 
 /// The most minutes that have a sum. Beyond it the oldest loses its own.
 const MAX_MINUTES: usize = 3;
@@ -45,7 +46,7 @@ pub(crate) struct Sum {
     /// Sums of earlier windows, and the last few windows themselves.
     parts: Vec<Snapshot>,
     /// By the version of their plan.
-    peaks: BTreeMap<u64, Peaks>,
+    peaks: BTreeMap<u64, (Arc<Plan>, Peaks)>,
 }
 
 impl Sum {
@@ -59,7 +60,8 @@ impl Sum {
             if let Some(plan) = second.counts.plan() {
                 self.peaks
                     .entry(plan.version)
-                    .or_insert_with(|| Peaks::new(plan.clone()))
+                    .or_insert_with(|| (plan.clone(), Peaks::new(plan.clone())))
+                    .1
                     .add(second.counts.sum());
             }
             self.added.push(second.identity());
@@ -74,17 +76,19 @@ impl Sum {
         Snapshot::minute(&self.parts)
     }
 
-    /// In order of row.
-    pub(crate) fn peaks(&self) -> Vec<Peak> {
-        let mut peaks = BTreeMap::new();
-        for (row, peak) in self.peaks.values().flat_map(Peaks::iter) {
-            let [host, subnet, prefix] = [peak.host, peak.subnet, peak.prefix].map(Count::volume);
-            raise_peak(
-                &mut peaks,
-                Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix },
-            );
+    pub(crate) fn peaks(&self, start: Epoch) -> query::Peaks {
+        let mut highest = Highest::default();
+        for (plan, peaks) in self.peaks.values() {
+            let mut rows = Vec::from_iter(peaks.iter().map(|(row, peak)| {
+                let [host, subnet, prefix] = [peak.host, peak.subnet, peak.prefix].map(Count::volume);
+                Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix }
+            }));
+            rows.sort_by_key(|peak| peak.row);
+            let cut = rows.iter().filter(|peak| plan.is_cut(peak.row));
+            let pieces = cut.map(|peak| Piece::of(peak, start, plan.version)).collect();
+            highest.extend(query::Peaks { rows, pieces });
         }
-        peaks.into_values().collect()
+        highest.into_peaks()
     }
 }
 
@@ -125,21 +129,9 @@ impl Sums {
     }
 }
 
-/// Raises a row's entry to `peak`, unit by unit.
-pub(crate) fn raise_peak(peaks: &mut BTreeMap<IpNet, Peak>, peak: Peak) {
-    match peaks.get_mut(&peak.row).filter(|held| held.customer == peak.customer) {
-        Some(held) => {
-            held.host = peak.host.zip(held.host, u64::max);
-            held.subnet = peak.subnet.zip(held.subnet, u64::max);
-            held.prefix = peak.prefix.zip(held.prefix, u64::max);
-        }
-        None => drop(peaks.insert(peak.row, peak)),
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Action, Class, Limits, Plan, Plans, Policy, Row, Time};
+    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, Time};
     use floodwall_sketch::{Sample, Sketcher, Treatment};
 
     use super::*;
@@ -181,7 +173,7 @@ mod tests {
     /// The total, and the busiest second.
     fn packets(sums: &Sums, seconds: &[WindowCounts]) -> (u64, u64) {
         let sum = sums.of(0, seconds.iter());
-        (sum.summary().total().packets, sum.peaks()[0].prefix.packets)
+        (sum.summary().total().packets, sum.peaks(0).rows[0].prefix.packets)
     }
 
     #[test]

@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, NodeName, Time, Volume};
+use floodwall_model::{Count, Epoch, Instant, NodeName, Plan, Policy, Time, Volume};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::minutes::{Ballot, Exchange, Inventory, Step};
-use floodwall_wire::query::{Backing, Peak, Standing, Status, Subject};
+use floodwall_wire::query::{Backing, Peak, Standing, Status, Subject, minutes_in};
 use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
@@ -16,6 +16,11 @@ use crate::store::Store;
 use crate::sums::{Sums, WindowCounts};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
+
+pub(crate) fn plan(retention_days: u32) -> Arc<Plan> {
+    let (customers, policy) = (Vec::new().into(), Policy { retention_days, ..Policy::default() });
+    Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy }.into()
+}
 
 fn value(start: Epoch) -> bytes::Bytes {
     minute(start).into_candidate().value
@@ -39,7 +44,14 @@ fn minute(start: Epoch) -> Minute {
         counts: Snapshot::default(),
     };
     Minute::render(
-        &Draft { start, open: false, seconds: vec![(second, counts)], absent: None },
+        &Draft {
+            start,
+            made_at: Time(0),
+            shards: 1,
+            open: false,
+            seconds: vec![(second, counts)],
+            absent: None,
+        },
         &Sums::default(),
     )
 }
@@ -51,16 +63,22 @@ fn keeper(folder: &Path, name: &str, time: Time) -> Keeper {
 }
 
 fn undated_keeper(folder: &Path, name: &str) -> Keeper {
-    let mut keeper = Keeper::new(name.into(), 0, Instant(0));
+    let mut keeper = Keeper::new(name.into(), 0, plan(1), Instant(0));
     let (store, contents) =
         Store::open(Arc::new(redb::Database::create(folder.join(name)).unwrap())).unwrap();
-    keeper.handle_opened(store, contents);
-    keeper.handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), retention_days: 1 }, Instant(0));
+    keeper.handle_opened(store, contents, true);
+    keeper.handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), plan: plan(1) }, Instant(0));
     keeper
 }
 
 fn give(keeper: &mut Keeper, start: Epoch, value: bytes::Bytes) {
     keeper.handle(Input::Sibling("c".into(), Exchange::Saved(start, value)), Instant(0));
+}
+
+fn peaks(keeper: &Keeper, epochs: std::ops::Range<Epoch>) -> Vec<Peak> {
+    let view = keeper.view(Time(0));
+    let starts: Vec<_> = minutes_in(epochs).filter(|start| view.inventory.saved.contains(start)).collect();
+    view.store.unwrap().peaks(&starts, &plan(1), &mut drop).unwrap().rows
 }
 
 /// Runs `a` and `b`, with `c` down.
@@ -69,7 +87,7 @@ fn run(keepers: &mut [Keeper; 2], seconds: u64, time: Time) {
         let now = Instant(0) + Duration::from_secs(second);
         for (from, to) in [(0, 1), (1, 0)] {
             keepers[from].handle_tick(now, time);
-            while let Some((name, exchange)) = keepers[from].poll_send() {
+            while let Some((name, exchange)) = keepers[from].poll_send(now) {
                 if *name == *NAMES[to] {
                     keepers[to].handle(Input::Sibling(NAMES[from].into(), exchange), now);
                 }
@@ -107,22 +125,22 @@ fn bytes_that_are_damaged_or_of_another_minute_are_not_saved() {
 fn expired_minutes_are_deleted_from_disk_and_not_fetched_back() {
     let (folder, end) = (tempfile::tempdir().unwrap(), 86_400 + 180);
     let time = Time::start_of(end + 5);
-    // Only the oldest minutes are really written, since a day of them would take a day's worth of syncs.
     let mut keepers = ["a", "b"].map(|name| {
         let mut keeper = keeper(folder.path(), name, time);
-        (0..5).for_each(|minute| give(&mut keeper, minute * 60, value(minute * 60)));
-        let view = keeper.view(time);
-        let mut inventory = view.inventory;
-        inventory.saved.insert(300..end);
-        keeper.handle_opened(view.store.unwrap(), crate::store::Contents { inventory, votes: Vec::new() });
+        // A day of minutes would take a day's worth of syncs on a real file.
+        let database = redb::Database::builder().create_with_backend(redb::backends::InMemoryBackend::new());
+        let (store, contents) = Store::open(database.unwrap().into()).unwrap();
+        keeper.handle_opened(store, contents, true);
+        minutes_in(0..end).for_each(|start| give(&mut keeper, start, value(start)));
         keeper
     });
-    keepers[1]
-        .handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), retention_days: 2 }, Instant(0));
+    keepers[1].handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), plan: plan(2) }, Instant(0));
     run(&mut keepers, 5, time);
     let on_disk = |keeper: &Keeper| -> Vec<Epoch> {
-        let points = keeper.view(time).store.unwrap().series(&Subject::Carrier, 0..end).unwrap();
-        points.iter().map(|point| point.epoch).collect()
+        let store = keeper.view(time).store.unwrap();
+        minutes_in(0..300)
+            .filter(|start| store.read(*start).is_ok() || store.verify_index(*start).is_ok())
+            .collect()
     };
     assert_eq!(on_disk(&keepers[0]), [180, 240]);
     assert_eq!(on_disk(&keepers[1]), [0, 60, 120, 180, 240]);
@@ -139,9 +157,8 @@ fn peaks_cover_exactly_the_minutes_asked_for_whether_or_not_they_fill_an_hour() 
         minute.peaks.push(Peak { customer: "acme".into(), row, host: most, subnet: most, prefix: most });
         give(&mut keeper, start, minute.into_candidate().value);
     }
-    let store = keeper.view(time).store.unwrap();
     for (starts, most) in [(3600..7200, 5), (3600..5400, 2), (5460..7200, 3), (3600..7260, 7), (1..9000, 9)] {
-        assert_eq!(store.peaks(starts).unwrap()[0].host.packets, most);
+        assert_eq!(peaks(&keeper, starts)[0].host.packets, most);
     }
 }
 
@@ -152,7 +169,7 @@ fn a_replica_vouches_for_a_minute_only_once_it_knows_that_it_started_before_its_
     let vouches = |keeper: &mut Keeper, round| {
         let prepare = Exchange::Agree(600, Step::Prepare(Ballot { round, proposer: 1 }));
         keeper.handle(Input::Sibling("b".into(), prepare), Instant(0));
-        match keeper.poll_send() {
+        match keeper.poll_send(Instant(0)) {
             Some((_, Exchange::Agree(_, Step::Promise(promise)))) => promise.remembers,
             other => panic!("{other:?}"),
         }
@@ -172,7 +189,7 @@ fn a_saved_minute_and_its_point_say_how_it_was_routed() {
     let store = keeper.view(time).store.unwrap();
     assert_ne!(minute(60).routing, Routing::default());
     assert_eq!(store.read(60).unwrap().1.routing, minute(60).routing);
-    assert_eq!(store.series(&Subject::Carrier, 0..120).unwrap()[0].routing, minute(60).routing);
+    assert_eq!(store.series(&Subject::Carrier, &[60], &mut drop).unwrap()[0].routing, minute(60).routing);
 }
 
 /// Flips a bit `offset` bytes into each place in `a`'s file that holds `bytes`.
@@ -196,7 +213,7 @@ fn a_minute_under_a_damaged_key_is_fetched_again_and_not_listed_twice() {
     run(&mut keepers, 5, time);
     let view = keepers[0].view(time);
     assert_eq!(Vec::from_iter(view.inventory.saved), [span(start)]);
-    assert_eq!(view.store.unwrap().series(&Subject::Carrier, start..start + 60).unwrap().len(), 1);
+    assert_eq!(view.store.unwrap().series(&Subject::Carrier, &[start], &mut drop).unwrap().len(), 1);
 }
 
 #[test]
@@ -215,12 +232,12 @@ fn a_file_that_proves_corrupt_in_use_is_given_up_and_one_on_a_full_disk_is_not()
     for (error, given_up) in [(redb::Error::Corrupted("a system table".into()), true), (full, false)] {
         let mut keeper = keeper(folder.path(), "a", Time(0));
         keeper.fail(&error.into());
-        assert_eq!((keeper.needs_store(), keeper.take_corruption().is_some()), (true, given_up));
+        assert_eq!((keeper.is_closed(), keeper.take_corruption().is_some()), (true, given_up));
     }
 }
 
 #[test]
-fn an_empty_replica_has_caught_up_only_once_what_it_lacks_is_on_both_siblings() {
+fn an_empty_replica_has_caught_up_only_once_it_has_all_that_either_sibling_has() {
     let (folder, time) = (tempfile::tempdir().unwrap(), Time::start_of(600));
     let mut keeper = undated_keeper(folder.path(), "a");
     let is_caught_up = |keeper: &mut Keeper, ends: [Epoch; 2]| {
@@ -234,5 +251,25 @@ fn an_empty_replica_has_caught_up_only_once_what_it_lacks_is_on_both_siblings() 
     assert!(!is_caught_up(&mut keeper, [60, 120]), "before it has true time");
     keeper.date_start(time);
     assert!(!is_caught_up(&mut keeper, [60, 120]));
-    assert!(is_caught_up(&mut keeper, [120, 120]));
+    assert!(!is_caught_up(&mut keeper, [120, 120]));
+    give(&mut keeper, 0, value(0));
+    assert!(!is_caught_up(&mut keeper, [60, 120]));
+    give(&mut keeper, 60, value(60));
+    assert!(is_caught_up(&mut keeper, [60, 120]));
+}
+
+#[test]
+fn an_hours_peaks_keep_each_name_of_a_row_in_whatever_order_its_minutes_came() {
+    for order in [[0, 1], [1, 0]] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut keeper = keeper(folder.path(), "a", Time::start_of(9000));
+        for (start, customer, packets) in order.map(|at| [(3600, "acme", 1), (3660, "acme-corp", 50)][at]) {
+            let (mut minute, most) = (minute(start), Volume { packets, bytes: 0 });
+            let (customer, row) = (customer.into(), "10.0.0.0/8".parse().unwrap());
+            minute.peaks.push(Peak { customer, row, host: most, subnet: most, prefix: most });
+            give(&mut keeper, start, minute.into_candidate().value);
+        }
+        let found: Vec<_> = peaks(&keeper, 3600..7200).iter().map(|peak| peak.host.packets).collect();
+        assert_eq!(found, [1, 50]);
+    }
 }

@@ -107,6 +107,12 @@ impl Storage for Mount {
         })
     }
 
+    fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
+        let content = self.drive.lock().unwrap().synced.0.get(name).cloned();
+        let content = content.ok_or(io::Error::from(io::ErrorKind::NotFound))?.into();
+        Ok(Box::new(File { mount: self.clone(), name: name.to_owned(), content }))
+    }
+
     fn set_aside(&self, name: &str) -> io::Result<()> {
         self.drive.lock().unwrap().synced.0.remove(name);
         Ok(())

@@ -102,7 +102,19 @@ enum Command {
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// A broken invariant ends the process, whatever thread it is on. Only a damaged database's panic is caught.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !floodwall_node::is_guarded() {
+            std::process::abort();
+        }
+    }));
+}
+
 fn main() -> ExitCode {
+    abort_on_panic();
     let outcome = match Cli::parse().command {
         Command::Demo(args) => demo::run(args),
         Command::Init(args) => init::run(args),

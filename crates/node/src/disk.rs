@@ -1,11 +1,15 @@
 //! A node's databases, and the place where blocking work runs.
 
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
-use redb::{Builder, Database, DatabaseError, ReadableDatabase, TableDefinition, TableError};
+use redb::{Builder, Database, DatabaseError, ReadableDatabase, StorageBackend, TableDefinition, TableError};
 use tokio::sync::oneshot;
+
+use crate::scratch::Scratch;
 
 /// The one table that every database has beside its owner's.
 const FORMAT: TableDefinition<(), u32> = TableDefinition::new("format");
@@ -24,6 +28,8 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub trait Storage: Send + Sync {
     /// Opens a database, or creates it. Blocks.
     fn create(&self, name: &str, builder: &Builder) -> Result<Database, DatabaseError>;
+    /// A database's file, which will only be read. Blocks.
+    fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
     /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
@@ -53,6 +59,23 @@ impl DiskError {
     }
 }
 
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Does some work on a database. redb trusts the pages that it reads, so a panic in it is taken for damage.
+pub fn guarded<T, E: From<redb::Error>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    let was_guarded = IS_GUARDED.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_GUARDED.set(was_guarded);
+    outcome.unwrap_or_else(|_| Err(redb::Error::Corrupted("a page cannot be read".into()).into()))
+}
+
+/// Whether a panic on this thread would be caught by [`guarded`].
+pub fn is_guarded() -> bool {
+    IS_GUARDED.get()
+}
+
 /// A handle on a node's disk.
 #[derive(Clone)]
 pub struct Disk(Arc<dyn Storage>);
@@ -78,7 +101,7 @@ impl Disk {
     ) -> Result<T, DiskError> {
         let load = || async {
             let database = self.open(name, format).await?;
-            self.offload(move || read(database)).await.map_err(|source| failed(name, source))
+            self.offload(move || guarded(|| read(database))).await.map_err(|source| failed(name, source))
         };
         match load().await {
             Err(error) if error.is_damage() => {
@@ -87,6 +110,24 @@ impl Disk {
             }
             loaded => loaded,
         }
+    }
+
+    /// Reads a database that cannot be written to, as on a full disk. What is written to it is not kept.
+    pub async fn peek<T: Send + 'static>(
+        &self,
+        name: &str,
+        format: u32,
+        read: fn(Arc<Database>) -> Result<T, redb::Error>,
+    ) -> Result<T, DiskError> {
+        let (storage, name) = (self.0.clone(), name.to_owned());
+        self.offload(move || {
+            let database = open_with(&name, format, |builder| {
+                let file = Scratch::over(storage.peek(&name)?).map_err(redb::StorageError::from)?;
+                builder.create_with_backend(file)
+            })?;
+            guarded(|| read(database)).map_err(|source| failed(&name, source))
+        })
+        .await
     }
 
     /// Gives up a database that has proved damaged, so that it is empty when it is next opened.
@@ -160,14 +201,22 @@ fn failed(name: &str, source: redb::Error) -> DiskError {
 }
 
 fn open(storage: &dyn Storage, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
-    match open_stamped(storage, name, format).map_err(|source| failed(name, source))? {
+    open_with(name, format, |builder| storage.create(name, builder))
+}
+
+fn open_with(
+    name: &str,
+    format: u32,
+    create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
+) -> Result<Arc<Database>, DiskError> {
+    let open = || stamp(create(Database::builder().set_cache_size(CACHE_BYTES))?, format);
+    match guarded(open).map_err(|source| failed(name, source))? {
         (database, found) if found == format => Ok(Arc::new(database)),
         (_, found) => Err(DiskError::Format { name: name.to_owned(), found, expected: format }),
     }
 }
 
-fn open_stamped(storage: &dyn Storage, name: &str, format: u32) -> Result<(Database, u32), redb::Error> {
-    let database = storage.create(name, Database::builder().set_cache_size(CACHE_BYTES))?;
+fn stamp(mut database: Database, format: u32) -> Result<(Database, u32), redb::Error> {
     let found = match database.begin_read()?.open_table(FORMAT) {
         Ok(table) => redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value()),
         Err(TableError::TableDoesNotExist(_)) => None,
@@ -179,6 +228,9 @@ fn open_stamped(storage: &dyn Storage, name: &str, format: u32) -> Result<(Datab
         let transaction = database.begin_write()?;
         transaction.open_table(FORMAT)?.insert((), format)?;
         transaction.commit()?;
+    } else if found != Some(format) {
+        // It may be a flipped bit, and not another version.
+        database.check_integrity()?;
     }
     Ok((database, found.unwrap_or(format)))
 }

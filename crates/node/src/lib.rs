@@ -13,6 +13,7 @@ mod net;
 mod plans;
 mod reporter;
 mod rules;
+mod scratch;
 mod time;
 mod uplink;
 
@@ -20,7 +21,7 @@ use floodwall_model::Member;
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase};
+pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer};

@@ -7,7 +7,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use redb::{Builder, Database, DatabaseError};
+use redb::backends::FileBackend;
+use redb::{Builder, Database, DatabaseError, StorageBackend};
 
 use super::StartError;
 use floodwall_node::ARCHIVE;
@@ -54,16 +55,17 @@ thread_local! {
 fn suspect_on_panic(folder: PathBuf) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
         if let Some(database) = OPENING.take() {
             eprintln!("{} is damaged; setting it aside", database.display());
             _ = set_aside(&database);
-            return;
+        } else {
+            let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+            for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb"))
+            {
+                _ = File::create(database.with_extension("suspect"));
+            }
         }
-        let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        for database in files.filter(|file| file.extension().is_some_and(|extension| extension == "redb")) {
-            _ = File::create(database.with_extension("suspect"));
-        }
+        report(panic);
     }));
 }
 
@@ -114,8 +116,16 @@ impl Storage for Folder {
         Ok(database)
     }
 
+    fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
+        Ok(Box::new(FileBackend::new(File::open(self.path.join(format!("{name}.redb")))?)))
+    }
+
     fn set_aside(&self, name: &str) -> std::io::Result<()> {
-        set_aside(&self.path.join(format!("{name}.redb")))
+        match set_aside(&self.path.join(format!("{name}.redb"))) {
+            // One that panicked as it was opened is out of the way already.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     fn run(&self, job: Job) {
@@ -195,5 +205,27 @@ mod tests {
         };
         assert!((0..sound.len()).filter(|at| sound[*at] != 0).any(panics_with_a_flip));
         assert!(folder.create("rotten", &Builder::new()).is_ok() && path.with_extension("damaged").exists());
+    }
+
+    #[tokio::test]
+    async fn a_database_with_a_zeroed_page_is_loaded_at_the_first_try() {
+        if !is_alone() {
+            return;
+        }
+        let place = tempfile::tempdir().unwrap();
+        let disk =
+            floodwall_node::Disk::new(std::sync::Arc::new(Folder::lock(place.path().into()).await.unwrap()));
+        let path = place.path().join("rotten.redb");
+        drop(disk.open("rotten", 1).await.unwrap());
+        let sound = std::fs::read(&path).unwrap();
+        for at in (0..sound.len()).step_by(4096).filter(|at| sound[*at] != 0) {
+            let mut file = sound.clone();
+            file[at..at + 4096].fill(0);
+            std::fs::write(&path, file).unwrap();
+            // A job that has panicked never answers.
+            let loaded =
+                tokio::time::timeout(Duration::from_secs(60), disk.load("rotten", 1, |_| Ok(()))).await;
+            loaded.expect("no panic").unwrap();
+        }
     }
 }

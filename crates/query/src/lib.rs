@@ -7,6 +7,7 @@
 //! "Complete" and "saved" are final on every controller once one has said so. `standing` has the argument.
 //! Nothing is kept from one question to the next.
 
+mod history;
 mod parts;
 mod period;
 mod reader;
@@ -33,6 +34,10 @@ pub enum Error {
 }
 
 impl Error {
+    fn unknown_shard(shard: usize) -> Self {
+        Self::Unavailable(format!("this controller has yet to learn of shard {shard}"))
+    }
+
     fn catching_up() -> Self {
         Self::Unavailable("this controller is catching up".into())
     }

@@ -1,6 +1,8 @@
 //! Decides which shards a period needs, and asks them.
 
-use floodwall_model::{Epoch, Time};
+use std::ops::Range;
+
+use floodwall_model::{Epoch, ShardId, Time};
 use floodwall_sketch::{Answer, By, Question};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::future::{join_all, try_join_all};
@@ -97,23 +99,41 @@ impl<A: Aggregators> Reader<A> {
             for_shards.targets.extend(&divided);
             parts = self.parts(period, &for_shards).await?;
         }
-        Ok(parts.add_up(period, question, &divided, self.now()))
+        let is_saved = self.is_saved(period, &parts).await?;
+        Ok(parts.add_up(period, question, &divided, is_saved, self.now()))
+    }
+
+    /// Whether each shard has saved its part, or has lost it for good.
+    async fn is_saved(&self, period: Period, parts: &Parts) -> Result<bool, Error> {
+        let (start, mut is_saved) = (period.epoch(), parts.0.iter().flatten().all(|part| part.saved));
+        for (shard, _) in (0..).zip(&parts.0).filter(|(_, part)| part.is_none()) {
+            is_saved = is_saved
+                && !self.replicas.may_have_expired(start)?
+                && self
+                    .replicas
+                    .account(shard, &(start..start + 60))
+                    .await
+                    .is_ok_and(|it| it.is_never_saved(start));
+        }
+        Ok(is_saved)
     }
 
     async fn parts(&self, period: Period, question: &Question) -> Result<Parts, Error> {
-        let shards = 0..self.replicas.plans()?.at(period.end().epoch() - 1).shards;
-        let mut parts = join_all(shards.map(|shard| self.replicas.part(shard, period, question))).await;
+        let plans = self.replicas.plans()?;
+        let ask = |shards: Range<ShardId>| {
+            join_all(shards.map(|shard| self.replicas.part(shard, period, question)))
+        };
+        let mut parts = ask(0..plans.at(period.end().epoch() - 1).shards).await;
         // Shards added since then have no part in it, whatever they say. A plan that is committed late can add
         // one to a minute that has been shown as saved, so what the first shard saved has the last word.
         let said = || parts.iter().flatten().flatten().map(|part| part.shards);
         let is_settled = matches!(parts.first(), Some(Ok(Some(first))) if first.saved);
         if let Some(shards) = if is_settled { said().next() } else { said().max() } {
-            if usize::from(shards) > parts.len() {
-                return Err(Error::Unavailable(format!(
-                    "this controller has yet to learn of shard {}",
-                    parts.len()
-                )));
+            if shards > plans.newest().shards {
+                return Err(Error::unknown_shard(plans.newest().shards.into()));
             }
+            // After a restore, the controllers' plan of that time may not be the one that was in force.
+            parts.extend(ask(parts.len() as ShardId..shards).await);
             parts.truncate(shards.into());
         }
         let parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;

@@ -22,9 +22,10 @@ use floodwall_wire::query::{Backing, Reply, Request, Saving, Standing, Status};
 
 use crate::{Aggregators, AnswerOrigin, Approach, Error, Merit, Period, Replicas};
 
-/// With a replica away, a minute's standing is in doubt between the two votes and the word that it is saved.
-const SAVING_LOOKS: u32 = 4;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// With a replica away, a minute's standing is in doubt between the two votes and the word that it is saved. That is a sync or
+/// two, so the question waits.
+pub(crate) const SAVING_LOOKS: u32 = 50;
+pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// What one replica says. It has no standing for a window that it has yet to copy.
 struct Word {

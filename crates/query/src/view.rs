@@ -58,6 +58,7 @@ impl Parts {
         period: Period,
         question: &Question,
         divided: &[(IpNet, Option<Protocol>)],
+        is_final: bool,
         now: Time,
     ) -> View {
         let any = |flag: fn(&Part) -> bool| self.0.iter().flatten().any(flag);
@@ -68,8 +69,7 @@ impl Parts {
             status: if status == Status::Complete && period.is_young(now) { Status::Open } else { status },
             missing: self.missing(),
             revised: any(|part| part.revised),
-            saved: !period.is_young(now)
-                && self.0.iter().all(|part| part.as_ref().is_some_and(|part| part.saved)),
+            saved: !period.is_young(now) && is_final,
             superseded: any(|part| part.superseded),
             answer: Answer::add_up(question, divided, &self.findings()),
         }

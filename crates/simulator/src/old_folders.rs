@@ -21,7 +21,7 @@ use floodwall_model::{
 };
 use floodwall_node::Uplink;
 use floodwall_rules::{Block, Command, Withdrawal};
-use floodwall_wire::query::Status;
+use floodwall_wire::query::{Status, Subject};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
@@ -174,6 +174,11 @@ async fn assert_opens_whole(folders: Folders) {
         let found = (view.status, view.saved, view.answer.total, view.answer.counts[0].unwrap().upper);
         assert_eq!(found, (status, saved, count, count), "{period:?} lacks {:?}", view.missing);
     }
+    let (acme, epochs) = (Subject::Customer("acme".into()), START + 60..START + 120);
+    let series = traffic.minutes(&acme, epochs.clone(), 1).await.unwrap();
+    assert_eq!(series[&epochs.start].1.into_iter().sum::<Count>(), minute);
+    let peaks = traffic.peaks(START - 3600..START + 120).await.unwrap();
+    assert_eq!(peaks[0].prefix, SECOND.volume());
 }
 
 fn keep(folders: &Folders, version: &Path) {

@@ -33,7 +33,7 @@ pub use summary::{
 };
 
 /// The promised error is one part in this many of a window's total. Three stages share it.
-const BOUND: u64 = 1000;
+pub const BOUND: u64 = 1000;
 /// The collectors' share, 0.06%.
 const COLLECTOR_BOUND: u64 = 1667;
 /// The share that an aggregator spends as it adds sketches up, 0.02%.

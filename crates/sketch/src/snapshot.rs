@@ -96,7 +96,7 @@ impl Snapshot {
         for part in Self::sums(parts) {
             let (plan, sum) = (part.plan().expect("a sum has a plan"), part.sum().clone());
             let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
-            minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None));
+            minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None).with_idle_rows(plan));
         }
         minute
     }

@@ -66,6 +66,7 @@ pub enum Step {
         life: Life,
         vote: Vote,
     },
+    /// The sender has synced its vote. Every replica is told.
     Accepted(Ballot),
 }
 
@@ -86,4 +87,8 @@ pub struct Inventory {
     pub superseded: RangeSet<Epoch>,
     /// Minutes for which it has a vote or a candidate, and that it does not know to be saved.
     pub unsaved: RangeSet<Epoch>,
+    /// It will propose no minute before this one. `None` until it knows.
+    pub open_from: Option<Epoch>,
+    /// Its disk has yet to be filled from both siblings.
+    pub is_new: bool,
 }

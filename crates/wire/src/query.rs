@@ -1,14 +1,22 @@
 //! From a controller to a replica, and back. The controller adds the shards' answers up.
 
+use std::ops::Range;
+
 use floodwall_model::{Count, Epoch, Missing, ShardId, Volume};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::routing::Routing;
 
-/// The most minutes that one `Series` or `Peaks` request may span.
+/// The most minutes that one `Holdings`, `Series` or `Peaks` request may span.
 pub const MAX_MINUTES: i64 = 1440;
+
+/// The minutes that start in `epochs`, oldest first.
+pub fn minutes_in(epochs: Range<Epoch>) -> impl Iterator<Item = Epoch> {
+    (epochs.start.saturating_add(59).div_euclid(60).saturating_mul(60)..epochs.end).step_by(60)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
@@ -27,8 +35,13 @@ pub enum Request {
     Window(Epoch, Question),
     /// How far a minute is on its way to being saved.
     Saving(Epoch),
+    /// The same for each minute that starts in `from..to`.
+    Holdings {
+        from: Epoch,
+        to: Epoch,
+    },
     Minute(Epoch, Question),
-    /// A subject's traffic in each saved minute that starts in `from..to`.
+    /// A subject's traffic in each of the replica's saved minutes that starts in `from..to`.
     Series {
         subject: Subject,
         from: Epoch,
@@ -51,7 +64,7 @@ pub enum Subject {
         customer: String,
         prefix: IpNet,
     },
-    /// Every row inside a network, under whatever name it had.
+    /// A network's addresses, in whatever rows they were.
     Network(IpNet),
 }
 
@@ -66,10 +79,12 @@ pub enum Reply {
     Latest(Epoch),
     Standing(Standing),
     Saving(Saving),
+    Holdings(Holdings),
     Part(Part),
     /// Oldest first. A minute that is not saved has no point.
     Series(Vec<Point>),
-    Peaks(Vec<Peak>),
+    /// The minutes that they are of, oldest first, and the peaks.
+    Peaks(Vec<Epoch>, Peaks),
     /// It no longer exists, or never did.
     NotFound,
     /// The window is past its time. Replicas do not forget it at the same moment, so another may still have it.
@@ -110,6 +125,17 @@ pub enum Saving {
     /// It has synced a vote, so a sibling may know that the minute is saved.
     Voted,
     Saved,
+}
+
+/// What a replica knows of the saving of some minutes. One that it cannot speak for is in no set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// Here, or on a sibling.
+    pub saved: RangeSet<Epoch>,
+    pub voted: RangeSet<Epoch>,
+    pub not_begun: RangeSet<Epoch>,
+    /// All three replicas have said that they do not have it, and that its time is past.
+    pub never: RangeSet<Epoch>,
 }
 
 /// What a replica knows of the others' copies of a window. It can know this without having all of the window itself.
@@ -188,4 +214,37 @@ pub struct Peak {
     pub host: Volume,
     pub subnet: Volume,
     pub prefix: Volume,
+}
+
+impl Peak {
+    /// Takes in another peak of the same row, unit by unit.
+    pub fn raise(&mut self, other: &Self) {
+        self.host = self.host.zip(other.host, u64::max);
+        self.subnet = self.subnet.zip(other.subnet, u64::max);
+        self.prefix = self.prefix.zip(other.prefix, u64::max);
+    }
+}
+
+/// One shard's peaks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peaks {
+    pub rows: Vec<Peak>,
+    pub pieces: Vec<Piece>,
+}
+
+/// The most that one second of a minute has brought to a shard's part of a row that was cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub customer: String,
+    pub row: IpNet,
+    pub minute: Epoch,
+    /// Tells the plans of one minute apart, and means nothing beyond it.
+    pub plan: u64,
+    pub peak: Volume,
+}
+
+impl Piece {
+    pub fn of(peak: &Peak, minute: Epoch, plan: u64) -> Self {
+        Self { customer: peak.customer.clone(), row: peak.row, minute, plan, peak: peak.prefix }
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, NodeName, Time};
+use floodwall_model::{Count, Epoch, NodeName, Time};
 use floodwall_sketch::{Sketch, Snapshot};
 use floodwall_wire::delta::Delta;
 
@@ -38,6 +38,9 @@ impl Replica {
             return;
         }
         self.metrics.deltas.inc();
+        if now.instant - now.instant_of(read_at) > SILENCE {
+            self.resent_at = now.instant;
+        }
         self.metrics.delta_bytes.inc_by(delta.all_sketches().map(Sketch::size).sum::<usize>() as u64);
         if !self.arbiter.handle_folded(stream.0, from, &delta.exports.folded, now.instant) {
             self.metrics.blocks_refused.inc_by(delta.sketches.drain(..).len() as u64);
@@ -84,9 +87,14 @@ impl Replica {
         }
         if epochs.start < room.start {
             self.metrics.blocks_too_old.inc();
-            let resent = now.instant - now.instant_of(read_at) > SILENCE;
-            let gone = minute_of(epochs.start)..epochs.end.min(room.start).min(epochs.start + LONGEST_RATE);
-            self.late.extend(gone.step_by(60).map(|minute| (minute, delivered.stream.0, resent)));
+        }
+        // Of the windows from before its start, it may have less than went into their saved minute.
+        let end = epochs.end.min(room.start.max(self.started.time.epoch())).min(epochs.start + LONGEST_RATE);
+        if epochs.start < end && delivered.sketch.total != Count::ZERO {
+            for minute in (minute_of(epochs.start)..end).step_by(60) {
+                let newest = self.late.entry((minute, delivered.stream.0)).or_insert(read_at);
+                *newest = read_at.max(*newest);
+            }
         }
         self.metrics.records.inc_by(delivered.sketch.total.records);
         self.metrics.windows_revised.inc_by(self.windows.add(&Arc::new(delivered), now));

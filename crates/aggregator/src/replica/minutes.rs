@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use floodwall_archive::{Draft, WindowCounts};
+use floodwall_archive::{Draft, Outlook, WindowCounts};
 use floodwall_model::{Epoch, Missing, MissingKind, Time};
 use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
-use crate::window::Window;
+use crate::streams::Unclosed;
+use crate::window::{Lack, Window};
+use crate::windows::first_horizon;
 use crate::{Now, minute_of};
 
 /// The least time between two drafts of one minute.
@@ -17,6 +19,8 @@ const REDRAFT: Duration = Duration::from_secs(2);
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
 /// A minute's first draft waits no longer than this after its end, as its windows are forgotten a minute later.
 const LONGEST_WAIT_SECONDS: Epoch = 60;
+/// A minute is taken for lost only after this long with no resend, since one may bring it back.
+const RESENDS_OVER: Duration = Duration::from_secs(10);
 const FEW_WAITING_BYTES: usize = 8 << 20;
 
 impl Replica {
@@ -40,8 +44,8 @@ impl Replica {
     }
 
     pub(crate) fn draft(&mut self, start: Epoch, now: Now) -> Draft {
-        let mut draft =
-            Draft { start, open: !self.has_settled(start, now), seconds: Vec::new(), absent: None };
+        let (open, shards) = (!self.has_settled(start, now), self.plans.at(start + 59).shards);
+        let mut draft = Draft { start, made_at: now.time, shards, open, seconds: Vec::new(), absent: None };
         for epoch in start..start + 60 {
             match self.windows.ledgers.get(&epoch).map(|window| self.describe(epoch, window, window.status)) {
                 Some(standing) => draft.seconds.push((standing, self.second_of(epoch, now))),
@@ -88,9 +92,39 @@ impl Replica {
     }
 
     /// The minutes of which this replica holds windows, and which it has not yet handed to the archive.
-    pub fn unsettled_minutes(&self) -> BTreeSet<Epoch> {
+    fn unsettled_minutes(&self) -> BTreeSet<Epoch> {
         let minutes = self.minutes_held();
         minutes.filter(|start| self.has_copied(*start) && !self.drafted.contains_key(start)).collect()
+    }
+
+    /// A sibling's partial minute waits only for slow exporters, and not for this replica to find the time.
+    pub fn outlook(&self, now: Now) -> Outlook {
+        let is_held = |window: &Window| {
+            let waits = |lack: &Lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting));
+            window.status == Status::Open && window.lacks.iter().any(waits)
+        };
+        let mut held_open = self.unsettled_minutes();
+        held_open.retain(|start| {
+            self.windows.ledgers.range(*start..start + 60).any(|(_, window)| is_held(window))
+        });
+        Outlook { held_open, horizon: self.windows.horizon().min(first_horizon(now)) }
+    }
+
+    /// The recent minutes that a collector has closed, and whose windows went as all the replicas restarted. They are saved
+    /// empty and partial, so that the other shards' parts need not wait.
+    fn minutes_lost(&self, now: Now) -> impl Iterator<Item = Epoch> {
+        let is_lost = move |start: &Epoch| {
+            let (last, plan) = (start + 59, self.plans.at(start + 59));
+            let is_closed = |id: &_| self.streams.why_unclosed(*id, last, now.instant) == Unclosed::Lost;
+            now.instant - self.resent_at >= RESENDS_OVER
+                && (plan.from <= last && self.shard < plan.shards)
+                && !self.siblings.any_remembers(last)
+                && self.windows.has_room_for(last, now)
+                && self.windows.ledgers.range(*start..=last).next().is_none()
+                && self.collectors[&plan.version].iter().any(is_closed)
+        };
+        let from = self.windows.horizon().max(first_horizon(now));
+        (from..minute_of(self.started.time.epoch())).step_by(60).filter(is_lost)
     }
 
     fn minutes_held(&self) -> impl Iterator<Item = Epoch> {
@@ -115,7 +149,7 @@ impl Replica {
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
     pub(super) fn draft_minutes(&mut self, now: Now) {
-        for start in self.minutes_held().collect::<Vec<_>>() {
+        for start in self.minutes_held().chain(self.minutes_lost(now)).collect::<Vec<_>>() {
             let version =
                 self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.version).sum();
             let due = self

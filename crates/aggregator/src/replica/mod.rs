@@ -7,12 +7,12 @@ mod minutes;
 mod queries;
 mod tick;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwall_alarm::Detector;
-use floodwall_archive::{Draft, WindowCounts};
-use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId};
+use floodwall_archive::{Draft, Late, WindowCounts};
+use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
 use floodwall_wire::delta::Ack;
@@ -47,13 +47,8 @@ pub enum Output {
     Rested(Vec<(Epoch, Vec<WindowCounts>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.
     Minute(Draft),
-    /// For the archive: records came for a minute whose windows are gone. `resent` if they are not new, so
-    /// that the other replicas may have had them in time.
-    Late {
-        minute: Epoch,
-        collector: NodeName,
-        resent: bool,
-    },
+    /// For the archive.
+    Late(Late),
 }
 
 /// One replica of one shard.
@@ -82,7 +77,10 @@ pub struct Replica {
     summed_at: Instant,
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
-    late: BTreeSet<(Epoch, CollectorId, bool)>,
+    /// For each minute and collector, when the newest of its late records was read.
+    late: BTreeMap<(Epoch, CollectorId), Time>,
+    /// When a delta last came that was not new.
+    resent_at: Instant,
     started: Now,
     ticked: Now,
     attentive_from: Instant,
@@ -112,7 +110,8 @@ impl Replica {
             behind_at: None,
             summed_at: now.instant,
             drafted: BTreeMap::new(),
-            late: BTreeSet::new(),
+            late: BTreeMap::new(),
+            resent_at: now.instant,
             started: now,
             ticked: now,
             attentive_from: now.instant + SILENCE,

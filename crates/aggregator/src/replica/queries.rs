@@ -7,9 +7,10 @@ use floodwall_sketch::Snapshot;
 use floodwall_wire::query::{Backing, Reply, Standing, Status};
 
 use super::Replica;
-use crate::Now;
 use crate::streams::Unclosed;
 use crate::window::{Lack, Window};
+use crate::windows::is_past_keeping;
+use crate::{Now, minute_of};
 
 /// A second is the latest once every running collector has sketched it, or one was heard in it and it ended this long ago.
 const STRAGGLERS_MS: i64 = 900;
@@ -83,6 +84,8 @@ impl Replica {
             Reply::NotFound
         } else if self.siblings.any_holds(epoch, now.instant) {
             Reply::Elsewhere(self.siblings.backing(epoch))
+        } else if is_past_keeping(minute_of(epoch) + 59, now) {
+            Reply::Expired
         } else if unheard_may_hold {
             unavailable("only another replica can have that window")
         } else {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwall_archive::Late;
 use floodwall_model::Epoch;
 use floodwall_wire::query::Status;
 
@@ -9,7 +10,7 @@ use super::{Output, Replica};
 use crate::Now;
 use crate::readings::Sources;
 use crate::window::Circumstances;
-use crate::windows::Windows;
+use crate::windows::{Windows, is_past_keeping};
 
 /// The time between acknowledgements, and between beats. A window that becomes complete brings both forward.
 const BEAT: Duration = Duration::from_millis(200);
@@ -58,6 +59,11 @@ impl Replica {
             self.drafted.clear();
             self.index_members();
         }
+        // The seconds that a step back brings round again are this life's too.
+        self.started.time = self.started.time.min(now.time);
+        let elapsed_ms = (now.instant - self.ticked.instant).as_millis() as i64;
+        self.windows
+            .skip(self.ticked.time.plus_ms(elapsed_ms).epoch()..now.time.plus_ms(-elapsed_ms).epoch(), now);
         self.open_windows(now);
     }
 
@@ -122,9 +128,10 @@ impl Replica {
         self.streams.forget_before(self.windows.horizon(), now.instant);
         self.readings.forget_gone(&self.windows);
         self.drafted = self.drafted.split_off(&self.windows.horizon());
-        for (minute, collector, resent) in std::mem::take(&mut self.late) {
-            let collector = self.streams.name(collector).clone();
-            self.outputs.push_back(Output::Late { minute, collector, resent });
+        for ((minute, collector), read_at) in std::mem::take(&mut self.late) {
+            let (collector, is_past_keeping) =
+                (self.streams.name(collector).clone(), is_past_keeping(minute + 59, now));
+            self.outputs.push_back(Output::Late(Late { minute, collector, read_at, is_past_keeping }));
         }
     }
 }

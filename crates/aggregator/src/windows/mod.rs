@@ -12,6 +12,7 @@ use floodwall_sketch::Snapshot;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
 use floodwall_wire::routing::Routing;
+use rangemap::RangeSet;
 
 use crate::counts::{Batches, Counts, Delivered};
 use crate::routes::Routes;
@@ -21,6 +22,8 @@ use crate::{Now, minute_of};
 
 /// How long a window stays after its end.
 const KEEP: Duration = Duration::from_secs(125);
+/// A replica that has just started takes counts that are this old, since collectors hold theirs for five minutes.
+const RESENT_WITHIN: Duration = Duration::from_secs(305);
 /// How long it stays after its last change, which is how a slow exporter's windows outlive `KEEP`.
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
 /// The longest that a window stays, even if it is still open. Cisco's default active timeout is 30 minutes.
@@ -43,6 +46,18 @@ pub(crate) struct Windows {
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
     horizon: Epoch,
+    /// The minutes that a step of true time has skipped whole. They never existed, whatever the collectors close.
+    skipped: RangeSet<Epoch>,
+}
+
+/// Whether a window that nothing holds open is gone by now.
+pub(crate) fn is_past_keeping(epoch: Epoch, now: Now) -> bool {
+    epoch < now.time.epoch() - KEEP.as_secs() as Epoch
+}
+
+/// The horizon of a replica that starts now.
+pub(crate) fn first_horizon(now: Now) -> Epoch {
+    minute_of(now.time.epoch() - RESENT_WITHIN.as_secs() as Epoch)
 }
 
 impl Windows {
@@ -52,7 +67,8 @@ impl Windows {
             routes: Routes::new(plans),
             batches: Batches::default(),
             ledgers: BTreeMap::new(),
-            horizon: minute_of(now.time.epoch() - KEEP.as_secs() as Epoch),
+            horizon: first_horizon(now),
+            skipped: RangeSet::new(),
         }
     }
 
@@ -94,6 +110,17 @@ impl Windows {
         self.horizon = self.horizon.min(minute_of(epoch));
     }
 
+    /// Notes the seconds, if any, that true time has stepped over since the last call.
+    pub(crate) fn skip(&mut self, seconds: Range<Epoch>, now: Now) {
+        let minutes = minute_of(seconds.start) + 60..minute_of(seconds.end);
+        if !minutes.is_empty() {
+            self.ledgers.retain(|epoch, _| !minutes.contains(epoch));
+            self.skipped.insert(minutes);
+        }
+        self.skipped.remove(minute_of(now.time.epoch())..Epoch::MAX);
+        self.skipped.remove(Epoch::MIN..self.horizon);
+    }
+
     /// The windows that may be made now.
     pub(crate) fn room(&self, now: Now) -> RangeInclusive<Epoch> {
         self.horizon.max(now.time.epoch() - KEEP_AT_MOST.as_secs() as Epoch)
@@ -102,7 +129,8 @@ impl Windows {
 
     /// Whether this replica holds the window or could.
     pub(crate) fn has_room_for(&self, epoch: Epoch, now: Now) -> bool {
-        self.room(now).contains(&epoch) || self.ledgers.contains_key(&epoch)
+        (self.room(now).contains(&epoch) && !self.skipped.contains(&epoch))
+            || self.ledgers.contains_key(&epoch)
     }
 
     /// Those of `epochs` that this replica may hold.

@@ -65,16 +65,13 @@ async fn beside_a_dead_sibling_a_replica_is_ready_only_with_every_window() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wiped_replica_is_ready_before_it_has_every_minute_and_wiping_each_in_turn_loses_none() {
+async fn a_wiped_replica_is_ready_only_with_every_minute_and_wiping_each_in_turn_loses_none() {
     let mut shard = slow_shard(50).await;
     let start = shard.epoch() / 60 * 60 - 49 * 60;
     for replica in REPLICAS {
         shard.world.restore_disk(replica, DiskImage::default());
-        let took = restart_until_ready(&mut shard, replica).await;
-        if replica == "a" {
-            assert!(took < 6.0, "{took}");
-            assert!(matches!(shard.ask("a", minute_of(start)).await, Reply::Unavailable(_)));
-        }
+        restart_until_ready(&mut shard, replica).await;
+        assert!(shard.part(replica, minute_of(start)).await.saved);
     }
     shard.run(30.0).await;
     let part = shard.part("c", minute_of(start)).await;

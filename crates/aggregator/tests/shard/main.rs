@@ -5,6 +5,7 @@ mod crowd;
 mod dual;
 mod evidence;
 mod harness;
+mod keeping;
 mod minutes;
 mod overload;
 mod routing;

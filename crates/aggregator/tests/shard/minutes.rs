@@ -76,8 +76,8 @@ async fn series_and_peaks_come_from_the_saved_minutes() {
             points.iter().map(|point| point.by_protocol[Protocol::Udp as usize].packets).collect();
         assert_eq!(udp, expected);
     }
-    let Reply::Peaks(peaks) = shard.ask("b", Peaks { from, to: from + 600 }).await else { panic!() };
-    assert_eq!((peaks[0].host.packets, peaks[0].prefix.packets), (1000, 1000 + BACKGROUND));
+    let Reply::Peaks(_, peaks) = shard.ask("b", Peaks { from, to: from + 600 }).await else { panic!() };
+    assert_eq!((peaks.rows[0].host.packets, peaks.rows[0].prefix.packets), (1000, 1000 + BACKGROUND));
 }
 
 #[tokio::test(start_paused = true)]

@@ -169,7 +169,7 @@ pub(super) struct PeaksQuery {
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Peaks {
-    /// A row that moved from one shard to another is here twice.
+    /// A row that changed its customer's name is here under each.
     pub peaks: Vec<Peak>,
 }
 

@@ -59,8 +59,8 @@ impl Shard {
                 }
                 Action::Send(to, step) if place(&to) == at => self.deliver((at, at, step)),
                 Action::Send(to, step) => self.flying.push((at, place(&to), step)),
-                Action::Sync { vote, proposer } => {
-                    let accepted = Action::Send(proposer, Step::Accepted(vote.ballot));
+                Action::Sync(vote) => {
+                    let accepted = Action::Broadcast(Step::Accepted(vote.ballot));
                     self.nodes[at].disks.push(Some(vote));
                     self.act(at, vec![accepted]);
                 }

@@ -1,12 +1,14 @@
-//! Series from the index, and from the buckets of version 0.3.0.
+//! Series from the index, and from minutes whose index is old or damaged.
 
-use floodwall_model::Class;
+use floodwall_model::{Action, Class, Limits, Row, Time};
 use floodwall_sketch::{Cell, Line, Snapshot, Summary};
-use floodwall_wire::query::{Backing, Standing};
+use floodwall_wire::query::{Backing, Standing, Subject};
+use ipnet::IpNet;
 
 use super::*;
 use crate::minute::Draft;
 use crate::sums::WindowCounts;
+use crate::tests::plan;
 
 type Rows = Vec<(String, IpNet, u64)>;
 
@@ -31,28 +33,27 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         total,
     };
     let seconds = vec![(standing, WindowCounts { epoch: start, version: 0, total, at_rest: true, counts })];
-    Minute::outline(&Draft { start, open: false, seconds, absent: None })
+    Minute::outline(&Draft { start, made_at: Time(0), shards: 1, open: false, seconds, absent: None })
         .with_summary(&summary)
         .into_candidate()
         .value
 }
 
-/// Leaves a minute as version 0.3.0 would have saved it.
+/// Leaves a minute with no index that this version reads, as earlier ones saved it.
 fn make_old(store: &Store, start: Epoch) {
-    let mut buckets = BTreeMap::<u8, Bucket>::new();
-    for (customer, prefix, counts) in store.read(start).unwrap().1.summary().unwrap().rows() {
-        buckets.entry(bucket_of(customer)).or_default().push((customer.to_owned(), prefix, counts));
-    }
-    let written = store.write(|transaction| {
-        transaction
-            .open_table(PAGES)?
-            .retain_in((start, &[][..])..=(start, index::LAST_KEY), |_, _| false)?;
-        for (number, bucket) in &buckets {
-            transaction.open_table(ROWS)?.insert((start, *number), &*seal(bucket))?;
-        }
-        Ok(())
-    });
-    written.unwrap();
+    let pages = (start, &[][..])..=(start, index::LAST_KEY);
+    store.write(|transaction| Ok(transaction.open_table(PAGES)?.retain_in(pages, |_, _| false)?)).unwrap();
+}
+
+/// The UDP packets in the minute, and whether it was found suspect.
+fn packets(store: &Store, subject: &Subject, start: Epoch) -> (u64, bool) {
+    let mut is_suspect = false;
+    let points = store.series(subject, &[start], &mut |_| is_suspect = true).unwrap();
+    (points[0].by_protocol[1].packets, is_suspect)
+}
+
+fn many_rows() -> Rows {
+    (0..200).map(|n| (format!("c{n}"), format!("10.0.{n}.0/24").parse().unwrap(), 1 + n)).collect()
 }
 
 #[test]
@@ -68,15 +69,14 @@ fn every_subject_adds_up_to_its_rows_across_pages_and_in_minutes_of_either_versi
         row("c1", "10.1.0.128/25", 13),
     ]);
     for start in [0, 60] {
-        store.save(start, &value(start, &rows)).unwrap();
+        store.save(start, &value(start, &rows), &plan(1)).unwrap();
     }
     make_old(&store, 0);
 
     let check = |subject: Subject, is_part: &dyn Fn(&str, IpNet) -> bool| {
         let parts = rows.iter().filter(|(customer, prefix, _)| is_part(customer, *prefix));
         let expected: u64 = parts.map(|(.., packets)| packets).sum();
-        let points = store.series(&subject, 0..120).unwrap();
-        let found: Vec<_> = points.iter().map(|point| point.by_protocol[1].packets).collect();
+        let found = [0, 60].map(|start| packets(&store, &subject, start).0);
         assert_eq!(found, [expected; 2], "{subject:?}");
     };
     let absent = [
@@ -94,11 +94,67 @@ fn every_subject_adds_up_to_its_rows_across_pages_and_in_minutes_of_either_versi
 }
 
 #[test]
-fn a_minute_that_has_lost_its_index_is_damaged_and_not_empty() {
+fn no_flipped_bit_in_a_pages_key_changes_a_series() {
+    let (folder, start, rows) = (tempfile::tempdir().unwrap(), 1_800_000_000, many_rows());
+    let path = folder.path().join("minutes");
+    let open = || Store::open(Database::create(&path).unwrap().into()).unwrap().0;
+    open().save(start, &value(start, &rows), &plan(1)).unwrap();
+    let (sound, mut suspects) = (std::fs::read(&path).unwrap(), 0);
+    let places =
+        (0..sound.len()).filter(|at| sound[*at..].starts_with(&[&start.to_le_bytes()[..], b"\0c"].concat()));
+    for (at, bit) in
+        places.flat_map(|at| [0, 7, 8, 9, 10].map(|offset| [1, 64].map(|bit| (at + offset, bit)))).flatten()
+    {
+        let mut file = sound.clone();
+        file[at] ^= bit;
+        std::fs::write(&path, file).unwrap();
+        let store = open();
+        for (customer, _, expected) in rows.iter().step_by(7) {
+            let (found, is_suspect) = packets(&store, &Subject::Customer(customer.clone()), start);
+            assert_eq!(found, *expected, "{customer} after a flip at {at}");
+            suspects += usize::from(is_suspect);
+        }
+    }
+    assert!(suspects > 0);
+}
+
+#[test]
+fn a_minute_that_has_lost_its_index_is_read_whole_until_that_is_made_again() {
     let folder = tempfile::tempdir().unwrap();
     let (store, _) = Store::open(Database::create(folder.path().join("minutes")).unwrap().into()).unwrap();
-    store.save(0, &value(0, &vec![("acme".into(), "10.0.0.0/24".parse().unwrap(), 5)])).unwrap();
-    store.write(|transaction| Ok(transaction.open_table(PAGES)?.retain(|_, _| false)?)).unwrap();
-    assert!(matches!(store.series(&Subject::Customer("acme".into()), 0..60), Err(Error::Damaged)));
-    assert!(matches!(store.verify(0), Err(Error::Damaged)));
+    store.save(0, &value(0, &many_rows()), &plan(1)).unwrap();
+    make_old(&store, 0);
+    assert_eq!(packets(&store, &Subject::Customer("c4".into()), 0), (5, true));
+    assert!(matches!(store.verify_index(0), Err(Error::Damaged)));
+    store.reindex(&[(0, store.read(0).unwrap().1)], &plan(1)).unwrap();
+    assert_eq!(packets(&store, &Subject::Customer("c4".into()), 0), (5, false));
+    store.verify_index(0).unwrap();
+}
+
+#[test]
+fn the_index_answers_for_a_nested_row_and_not_for_a_part_of_a_wider_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(Database::create(folder.path().join("minutes")).unwrap().into()).unwrap();
+    // The wide row's traffic is in its first subnet, and the nested rows fill several pages after it.
+    let mut rows = many_rows().split_off(1);
+    rows.push(("wide".into(), "10.0.0.0/16".parse().unwrap(), 7000));
+    let row = |(customer, prefix, _): &(String, IpNet, u64)| Row {
+        customer: customer.clone(),
+        prefix: *prefix,
+        limits: Limits::NONE,
+        action: Action::Drop,
+        alert_only: false,
+        escalation: Default::default(),
+    };
+    let plan = Plan { customers: rows.iter().map(row).collect::<Vec<_>>().into(), ..Plan::clone(&plan(1)) };
+    store.save(0, &value(0, &rows), &plan).unwrap();
+    let networks =
+        [("10.0.190.0/24", 191), ("10.0.0.0/23", 7002), ("10.0.198.0/23", 399), ("10.0.250.0/24", 0)];
+    let subject = |network: &str| Subject::Network(network.parse().unwrap());
+    for (network, expected) in networks {
+        assert_eq!(packets(&store, &subject(network), 0), (expected, false), "{network}");
+    }
+    store.write(|transaction| Ok(transaction.open_table(MINUTES)?.remove(0).map(drop)?)).unwrap();
+    let is_indexed = networks.map(|(network, _)| store.series(&subject(network), &[0], &mut drop).is_ok());
+    assert_eq!(is_indexed, [true, false, false, false]);
 }

@@ -54,12 +54,18 @@ impl Summary {
         rows.into_iter().map(|((prefix, customer), counts)| (customer, prefix, counts))
     }
 
+    /// Whether all that a network received is in rows that lie inside it.
+    pub fn is_whole_rows(&self, network: IpNet) -> bool {
+        let mut parts = Search { summary: self, plan: None }.overlapping(network);
+        parts.all(|(cell, _)| network.contains(&cell.prefix()) || cell.lines.is_empty())
+    }
+
     fn has_spray(&self) -> bool {
         self.cells.iter().any(Cell::is_spray)
     }
 
     /// The cells that are wider than `target` and hold it, the narrowest first.
-    fn around(&self, target: IpNet) -> impl Iterator<Item = &Cell> {
+    pub(super) fn around(&self, target: IpNet) -> impl Iterator<Item = &Cell> {
         // Only a row of over 65,536 subnets has a spray's cell, so most lengths need no search.
         let subnet_len = subnet_of(target.addr()).prefix_len();
         let mut end = self.cells.partition_point(|cell| cell.subnet < target);
@@ -168,10 +174,11 @@ impl<'a> Search<'a> {
         let owner =
             customers.map(|customers| customers.covering(target).map(|row| customers.row(row).prefix));
         // Under one plan the narrowest cell that holds the target owns all of it that narrower ones do not.
-        let mut owned = version.is_some() && inside.peek().is_some_and(|cell| cell.subnet == target);
+        let mut narrowest = inside.peek().filter(|cell| cell.subnet == target).map(|cell| cell.prefix());
         let around = self.summary.around(target).filter(move |cell| {
-            let counts = !owned || cell.is_spray();
-            owned = version.is_some();
+            let counts =
+                version.is_none() || narrowest.is_none_or(|row| cell.is_spray() && cell.prefix() == row);
+            narrowest.get_or_insert(cell.prefix());
             counts && owner.is_none_or(|owner| owner == Some(cell.prefix()))
         });
         inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))

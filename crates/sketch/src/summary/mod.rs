@@ -61,6 +61,20 @@ impl Summary {
         Self { plan: Some(plan.version), total, cells }
     }
 
+    /// Adds an empty cell for each row that has none here, and whose addresses a wider cell would otherwise seem to
+    /// hold. The summary can then be read without its plan.
+    pub(crate) fn with_idle_rows(mut self, plan: &Plan) -> Self {
+        let idle = plan.customers.rows().iter().filter(|row| {
+            self.cells.binary_search_by_key(&row.prefix, |cell| cell.subnet).is_err()
+                && self.around(row.prefix).next().is_some()
+        });
+        let idle: Vec<_> =
+            idle.map(|row| Cell::new(row.customer.as_str().into(), row.prefix, row.prefix)).collect();
+        self.cells.extend(idle);
+        merge_equals(&mut self.cells);
+        self
+    }
+
     /// Adds the summary of other seconds.
     pub fn add(&mut self, part: Self) {
         if part.cells.is_empty() {

@@ -1,0 +1,103 @@
+//! Keeps the store like its siblings', and sound: fetches, deletes by age, checks, and makes indexes again.
+
+use std::time::Duration;
+
+use floodwall_model::{Epoch, Instant, Time};
+use floodwall_wire::minutes::Exchange;
+
+use super::Keeper;
+use crate::Error;
+use crate::minute::span;
+use crate::repair::{lacking, starts};
+use crate::store::{HOUR, Store, hour_of};
+
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
+/// One saved minute is read back and checked this often: a month of them in five days.
+pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// The most epochs' worth of minutes deleted in one transaction.
+const MAX_DELETION: Epoch = 3600;
+/// The most minutes whose index is made again in one transaction.
+const MAX_REINDEXED: usize = 16;
+
+impl Keeper {
+    pub(super) fn maintain(&mut self, now: Instant, time: Time) {
+        let floor = self.floor(time);
+        if self.is_writable {
+            let fetches = self.repair.poll_fetches(&self.inventory.saved, floor, now);
+            self.outbox.extend(fetches.into_iter().map(|(from, start)| (from, Exchange::Fetch(start))));
+            self.reindex();
+        }
+        if now < self.next_inventory {
+            return;
+        }
+        self.next_inventory = now + INVENTORY_INTERVAL;
+        self.inventory.unsaved = self.unsaved().map(|(start, _)| span(start)).collect();
+        self.inventory.open_from = self.open_from();
+        self.tell_siblings(&Exchange::Inventory(self.inventory.clone()));
+        self.supersede(self.superseded_elsewhere(floor).collect());
+        if let Some(oldest) =
+            self.inventory.saved.first().map(|range| range.start).filter(|oldest| *oldest < floor)
+        {
+            let end = floor.min(oldest + MAX_DELETION);
+            if self.write(|store| store.delete_before(end)) {
+                self.inventory.saved.remove(Epoch::MIN..end);
+                self.inventory.superseded.remove(Epoch::MIN..end);
+            }
+        }
+        self.check_an_hour();
+        if now >= self.next_scrub.0 {
+            let next = self.saved_from(self.next_scrub.1);
+            self.next_scrub = (now + SCRUB_INTERVAL, next.map_or(Epoch::MIN, |start| start + 60));
+            next.into_iter().for_each(|start| self.verify(start));
+        }
+    }
+
+    pub(super) fn superseded_elsewhere(&self, floor: Epoch) -> impl Iterator<Item = Epoch> {
+        let theirs = self.repair.inventories();
+        theirs.flat_map(move |theirs| lacking(&self.inventory.superseded, &theirs.superseded, floor))
+    }
+
+    fn saved_from(&self, from: Epoch) -> Option<Epoch> {
+        self.inventory.saved.overlapping(from..Epoch::MAX).next().map(|range| range.start.max(from))
+    }
+
+    /// Checks every record of a minute.
+    pub(super) fn verify(&mut self, start: Epoch) {
+        let is_indexed = |store: &Store, start| match store.read(start).and(Ok(store.verify_index(start)))? {
+            Err(Error::Damaged) => Ok(false),
+            result => result.map(|()| true),
+        };
+        if !self.unindexed.contains(&start) && self.read(start, is_indexed) == Some(false) {
+            tracing::error!(minute = start, "a saved minute's index is damaged; making it again");
+            self.damaged += 1;
+            self.unindexed.insert(span(start));
+        }
+    }
+
+    fn reindex(&mut self) {
+        let due: Vec<_> = self.unindexed.iter().rev().cloned().flat_map(starts).take(MAX_REINDEXED).collect();
+        let read = |start: &Epoch| self.read(*start, Store::read).map(|(_, minute)| (*start, minute));
+        let (minutes, plan): (Vec<_>, _) = (due.iter().filter_map(read).collect(), self.plan.clone());
+        if minutes.is_empty() || self.write(|store| store.reindex(&minutes, &plan)) || self.is_writable {
+            due.into_iter().for_each(|start| self.unindexed.remove(span(start)));
+        }
+    }
+
+    /// Makes the next hour's peaks again, unless its record is of just the minutes that are saved.
+    fn check_an_hour(&mut self) {
+        let hour = self.saved_from(self.next_hour).map(hour_of);
+        self.next_hour = hour.map_or(Epoch::MIN, |hour| hour + HOUR);
+        let Some(hour) = hour.filter(|_| self.is_writable) else { return };
+        let saved: Vec<_> =
+            (hour..hour + HOUR).step_by(60).filter(|start| self.inventory.saved.contains(start)).collect();
+        let (plan, mut suspect) = (self.plan.clone(), None);
+        let remade = self.read(saved[0], |store, _| match store.hour(&saved)? {
+            Some(_) => Ok(None),
+            None => Ok(store.peaks(&saved, &plan, &mut |start| suspect = Some(start)).ok()),
+        });
+        suspect.into_iter().for_each(|start| self.verify(start));
+        if let Some(peaks) = remade.flatten() {
+            self.write(|store| store.set_hour(&saved, peaks));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The busiest seconds of some minutes.
+//!
+//! A row that is cut into pieces has its traffic on several shards at once, and a shard knows only its own part. Those
+//! parts' peaks are kept for each minute and plan, so that the controller adds up only those that can be of one second.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Epoch, Plan};
+use floodwall_wire::query::{Peak, Peaks, Piece};
+use ipnet::IpNet;
+
+use crate::minute::Minute;
+
+/// The order in which peaks are taken in makes no difference.
+#[derive(Default)]
+pub(crate) struct Highest {
+    rows: BTreeMap<(IpNet, String), Peak>,
+    pieces: Vec<Piece>,
+}
+
+impl Highest {
+    pub(crate) fn raise(&mut self, peak: Peak) {
+        self.rows
+            .entry((peak.row, peak.customer.clone()))
+            .and_modify(|held| held.raise(&peak))
+            .or_insert(peak);
+    }
+
+    pub(crate) fn extend(&mut self, Peaks { rows, pieces }: Peaks) {
+        rows.into_iter().for_each(|peak| self.raise(peak));
+        self.pieces.extend(pieces);
+    }
+
+    /// Releases 0.3.0 and 0.4.0 did not note which rows were cut, so for their minutes the `plan` says.
+    pub(crate) fn add_minute(&mut self, start: Epoch, minute: Minute, plan: &Plan) {
+        let pieces = minute.notes.map(|notes| notes.pieces).unwrap_or_else(|| {
+            let cut = minute.peaks.iter().filter(|peak| plan.is_cut(peak.row));
+            cut.map(|peak| Piece::of(peak, start, 0)).collect()
+        });
+        self.extend(Peaks { rows: minute.peaks, pieces });
+    }
+
+    /// In order of row.
+    pub(crate) fn into_peaks(self) -> Peaks {
+        Peaks { rows: self.rows.into_values().collect(), pieces: self.pieces }
+    }
+}

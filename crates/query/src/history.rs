@@ -1,0 +1,199 @@
+//! Questions over many saved minutes, which the replicas answer without sending the minutes.
+//!
+//! They take two steps, as a minute does. The replicas say which minutes are saved, until each one is accounted for.
+//! Then a replica that has all of those is asked the question. So an answer has every saved minute, or there is none.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use floodwall_model::{Count, Epoch, ShardId, Volume};
+use floodwall_wire::query::{Holdings, Peak, Peaks, Point, Reply, Request, Status, Subject, minutes_in};
+use futures_util::future::try_join_all;
+
+use crate::standing::{BETWEEN_LOOKS, SAVING_LOOKS};
+use crate::{Aggregators, Approach, Error, Merit, Period, Reader, Replicas};
+
+const PATIENCE: Duration = Duration::from_millis(300);
+
+/// What some of a shard's replicas have said of their minutes.
+#[derive(Default)]
+pub(crate) struct Account(Vec<Holdings>);
+
+impl Account {
+    fn is_saved(&self, start: Epoch) -> bool {
+        self.0.iter().any(|word| word.saved.contains(&start))
+    }
+
+    pub(crate) fn is_never_saved(&self, start: Epoch) -> bool {
+        !self.is_saved(start) && self.0.iter().any(|word| word.never.contains(&start))
+    }
+
+    fn is_being_saved(&self, start: Epoch) -> bool {
+        self.0.iter().any(|word| word.voted.contains(&start))
+    }
+
+    /// Unsaved takes the word of two replicas that have not voted, or of all three.
+    fn is_known(&self, start: Epoch) -> bool {
+        let count = |has: fn(&Holdings, Epoch) -> bool| self.0.iter().filter(|word| has(word, start)).count();
+        let not_begun = count(|word, start| word.not_begun.contains(&start));
+        let voted = count(|word, start| word.voted.contains(&start));
+        self.is_saved(start) || self.is_never_saved(start) || not_begun >= 2 || not_begun + voted >= 3
+    }
+}
+
+impl<A: Aggregators> Replicas<A> {
+    /// An account of every minute that starts in `epochs` and that a controller may have called saved.
+    pub(crate) async fn account(&self, shard: ShardId, epochs: &Range<Epoch>) -> Result<Account, Error> {
+        let (now, has_true_time) = (self.aggregators.now(), self.aggregators.has_true_time());
+        let is_too_new =
+            |start| has_true_time && (start > now.epoch() || Period::Minute(start).is_young_everywhere(now));
+        let doubtful = |account: &Account| {
+            minutes_in(epochs.clone()).find(|start| !is_too_new(*start) && !account.is_known(*start))
+        };
+        let (request, mut looks) = (Request::Holdings { from: epochs.start, to: epochs.end }, 0);
+        loop {
+            let account = Mutex::new(Account::default());
+            let judge = |reply| {
+                let (Reply::Holdings(word), mut account) = (reply, account.lock().unwrap()) else {
+                    return None;
+                };
+                account.0.push(word);
+                Some((if doubtful(&account).is_none() { Merit::Enough } else { Merit::Doubtful }, ()))
+            };
+            _ = self.ask(shard, &request, Approach::AllAtOnce, judge).await;
+            let account = account.into_inner().unwrap();
+            looks += 1;
+            match doubtful(&account) {
+                None => return Ok(account),
+                Some(start) if account.is_being_saved(start) && looks < SAVING_LOOKS => {
+                    tokio::time::sleep(BETWEEN_LOOKS).await;
+                }
+                Some(start) => {
+                    let why = format!("a replica that is out of reach may have saved minute {start}");
+                    return Err(Error::Unavailable(format!("shard {shard} cannot answer ({why})")));
+                }
+            }
+        }
+    }
+
+    /// Each shard's account, and its answer unless it has no minute. `answer` also says which minutes a reply is of.
+    async fn over_minutes<T>(
+        &self,
+        epochs: &Range<Epoch>,
+        request: &Request,
+        answer: impl Fn(Reply) -> Option<(Vec<Epoch>, T)> + Copy,
+    ) -> Result<Vec<(Account, Option<T>)>, Error> {
+        let of_shard = |shard| async move {
+            let account = self.account(shard, epochs).await?;
+            let saved: Vec<_> = minutes_in(epochs.clone()).filter(|start| account.is_saved(*start)).collect();
+            if saved.is_empty() {
+                return Ok((account, None));
+            }
+            let judge = |reply| {
+                let (minutes, answer) = answer(reply)?;
+                saved
+                    .iter()
+                    .all(|start| minutes.binary_search(start).is_ok())
+                    .then_some((Merit::Enough, answer))
+            };
+            let best =
+                self.ask(shard, request, Approach::OneFirst { patience: PATIENCE, replica: None }, judge);
+            let lost =
+                || Error::Unavailable(format!("shard {shard} cannot answer (it denies its saved minutes)"));
+            let (answer, _) = best.await?.ok_or_else(lost)?;
+            Ok((account, Some(answer)))
+        };
+        try_join_all((0..self.plans()?.newest().shards).map(of_shard)).await
+    }
+
+    /// Whether a shard that has no part in a minute may have deleted it for its age, a moment before the others.
+    pub(crate) fn may_have_expired(&self, start: Epoch) -> Result<bool, Error> {
+        let retention = 86_400 * Epoch::from(self.plans()?.newest().policy.retention_days);
+        Ok(start < self.aggregators.now().epoch() - retention)
+    }
+}
+
+impl<A: Aggregators> Reader<A> {
+    /// The saved minutes that start in `epochs`: each one's status, and its count for each of `Protocol::ALL`.
+    pub async fn series(
+        &self,
+        subject: &Subject,
+        epochs: Range<Epoch>,
+    ) -> Result<Vec<(Epoch, (Status, [Count; 6]))>, Error> {
+        let request = Request::Series { subject: subject.clone(), from: epochs.start, to: epochs.end };
+        let answer = |reply| match reply {
+            Reply::Series(points) => Some((points.iter().map(|point| point.epoch).collect(), points)),
+            _ => None,
+        };
+        let shards = self.replicas.over_minutes(&epochs, &request, answer).await?;
+        let mut minutes = Vec::new();
+        for start in minutes_in(epochs) {
+            let mut parts: Vec<_> =
+                shards.iter().map(|(_, points)| point_at(points.as_deref()?, start)).collect();
+            // As for a single minute, the first shard has the last word on how many there were.
+            let said = parts.iter().flatten().map(|part| part.shards);
+            let Some(then) = parts[0].map(|first| first.shards).or(said.max()).map(usize::from) else {
+                continue;
+            };
+            if then > parts.len() {
+                return Err(Error::unknown_shard(parts.len()));
+            }
+            parts.truncate(then);
+            let may_have_expired = self.replicas.may_have_expired(start)?;
+            let is_final = |(part, (account, _)): (&Option<_>, &(Account, _))| {
+                part.is_some() || (account.is_never_saved(start) && !may_have_expired)
+            };
+            if parts.iter().zip(&shards).all(is_final) {
+                minutes.push((start, sum(&parts)));
+            }
+        }
+        Ok(minutes)
+    }
+
+    /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
+    pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
+        let request = Request::Peaks { from: epochs.start, to: epochs.end };
+        let answer =
+            |reply| if let Reply::Peaks(minutes, peaks) = reply { Some((minutes, peaks)) } else { None };
+        let shards = self.replicas.over_minutes(&epochs, &request, answer).await?;
+        Ok(join(shards.into_iter().filter_map(|(_, peaks)| peaks)))
+    }
+}
+
+fn point_at(points: &[Point], start: Epoch) -> Option<&Point> {
+    points.binary_search_by_key(&start, |point| point.epoch).ok().map(|at| &points[at])
+}
+
+fn sum(parts: &[Option<&Point>]) -> (Status, [Count; 6]) {
+    let held = || parts.iter().flatten();
+    let counted: Vec<_> =
+        held().filter(|part| !part.routing.is_outdated_among(held().map(|part| &part.routing))).collect();
+    let left_out = (counted.len() < parts.len()).then_some(Status::Partial);
+    let counts = std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
+    (Status::of_whole(counted.iter().map(|part| part.status).chain(left_out)), counts)
+}
+
+/// The pieces of a row add up within one minute and one plan. That is an upper end, as their seconds may differ.
+fn join(shards: impl Iterator<Item = Peaks>) -> Vec<Peak> {
+    let (mut rows, mut together) = (BTreeMap::<_, Peak>::new(), BTreeMap::<_, Volume>::new());
+    for shard in shards {
+        for peak in shard.rows {
+            rows.entry((peak.row, peak.customer.clone()))
+                .and_modify(|held| held.raise(&peak))
+                .or_insert(peak);
+        }
+        for piece in shard.pieces {
+            *together.entry(((piece.row, piece.customer), piece.minute, piece.plan)).or_default() +=
+                piece.peak;
+        }
+    }
+    for ((row, ..), sum) in together {
+        rows.entry(row).and_modify(|peak| peak.prefix = peak.prefix.zip(sum, u64::max));
+    }
+    rows.into_values().collect()
+}
