@@ -15,7 +15,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::{EntryPayload, Membership, Raft, ServerState};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::database::{Change, Contents};
 use crate::link::{Packet, Request, Response};
@@ -30,6 +30,8 @@ use crate::{Charter, Consensus, Leadership, Machine, witness};
 const SERVED_AT_ONCE: usize = 1024;
 const SERVE_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(50);
+/// A starting member waits this long for its witnesses, even if it has heard from every controller.
+const WITNESSES_ANSWER_WITHIN: Duration = Duration::from_millis(600);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer log is compacted.
 const LOG_BYTES: usize = 16 << 20;
@@ -112,11 +114,14 @@ impl<M: Machine> Consensus<M> {
             answers: FuturesUnordered::new(),
         };
         let mut complain_at = inquiry.began + COMPLAIN_EVERY;
+        let witnesses_due = inquiry.began + WITNESSES_ANSWER_WITHIN;
         let admission = loop {
-            if let Some(admission) = inquiry.rejoin.poll_admission() {
-                break admission;
+            match inquiry.rejoin.poll_admission() {
+                Some(admission) if admission.source == AdmissionSource::Witnesses => break admission,
+                Some(admission) if Instant::now() >= witnesses_due => break admission,
+                Some(_) => drop(timeout_at(witnesses_due, self.inquire(&mut inquiry)).await),
+                None => self.inquire(&mut inquiry).await,
             }
-            self.inquire(&mut inquiry).await;
             if Instant::now() >= complain_at {
                 complain_at = Instant::now() + COMPLAIN_EVERY;
                 tracing::warn!(

@@ -29,6 +29,9 @@
 //!    is its own floor. Replicas hold marks in memory only, so they have no old copy to be fooled by: one
 //!    that restarted says that it does not know, and is not counted, until it is given a current mark.
 //!
+//! The third is the best. A member must have its floor witnessed, and one that dies before its log has reached a floor
+//! from the others passes for an old copy in its next life.
+//!
 //! # Assumptions
 //!
 //! Fewer than half of the controllers have forgotten something and not yet caught up, at any one time;
@@ -111,14 +114,16 @@ impl Rejoin {
     }
 
     pub(crate) fn poll_admission(&self) -> Option<Admission> {
-        let source = if self.unheard().is_empty() {
-            AdmissionSource::Everyone
-        } else if self.forgot_nothing() {
+        let source = if self.forgot_nothing() {
             AdmissionSource::Witnesses
+        } else if self.unheard().is_empty() {
+            AdmissionSource::Everyone
         } else {
             self.account(self.leader.as_ref()?).map(|_| AdmissionSource::Leader)?
         };
-        let mut floor = self.own.mark;
+        // After a restore the witnesses hold marks of an abandoned history. A later ballot covers them.
+        let ballots = self.testimonies.values().map(|mark| mark.ballot);
+        let mut floor = Mark { ballot: ballots.fold(self.own.mark.ballot, Ord::max), ..self.own.mark };
         let mut noted = self.own.noted.clone();
         for (_, account) in self.heard().filter(|_| source != AdmissionSource::Witnesses) {
             floor = floor.join(account.mark);

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use floodwall_consensus::{Trouble, Unavailable};
-use floodwall_fakes::DiskImage;
+use floodwall_fakes::{Conditions, DiskImage};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, WITNESSES};
@@ -224,4 +224,57 @@ async fn log_that_is_deleted_to_make_room_on_a_full_disk_is_written_again_whole(
     cluster.kill(other);
     cluster.start(full).await;
     assert_eq!(cluster.read_soon(full).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_dies_before_it_has_caught_up_is_still_vouched_for() {
+    for life_ms in (0..1200).step_by(30) {
+        let mut cluster = Cluster::running(3).await;
+        cluster
+            .world
+            .set_conditions(Conditions { delay: Duration::from_millis(10), ..Conditions::default() });
+        let [leader, _, lagging] = cluster.roles().await;
+        cluster.push(leader, 1).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill(lagging);
+        cluster.push(leader, 2).await.unwrap();
+        // The controllers answer before the witnesses do.
+        WITNESSES.into_iter().for_each(|name| cluster.world.isolate(name));
+        cluster.start(lagging).await;
+        cluster.world.set_disk_latency(lagging, Duration::from_millis(30));
+        sleep(Duration::from_millis(150)).await;
+        cluster.world.heal();
+        sleep(Duration::from_millis(life_ms)).await;
+        [lagging, leader].into_iter().for_each(|name| cluster.kill(name));
+        cluster.start(lagging).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.read(lagging).await.ok(), Some(vec![1, 2]), "after a life of {life_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_that_ran_through_a_restore_vouch_for_the_restored_members() {
+    for has_backup in [true, false] {
+        let mut cluster = Cluster::running(3).await;
+        let backup = if has_backup { cluster.world.disk_image("a") } else { DiskImage::default() };
+        for number in 0..5 {
+            let leader = cluster.leader().await;
+            cluster.push(leader, number).await.unwrap();
+            cluster.kill(leader);
+            sleep(Duration::from_secs(3)).await;
+            cluster.start(leader).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+        ["a", "b", "c"].into_iter().for_each(|name| cluster.kill(name));
+        for (name, image) in [("a", backup), ("b", DiskImage::default()), ("c", DiskImage::default())] {
+            cluster.start_from(name, image).await;
+        }
+        let [leader, restarted, _] = cluster.roles().await;
+        cluster.push(leader, 7).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        cluster.kill(leader);
+        cluster.start(restarted).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.read(restarted).await.ok(), Some(vec![7]), "with a backup: {has_backup}");
+    }
 }
