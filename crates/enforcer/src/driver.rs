@@ -9,6 +9,7 @@ use floodwall_model::{Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks};
+use floodwall_wire::link::FromController;
 use floodwall_wire::rules::RuleUpdate;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
@@ -26,11 +27,9 @@ const REPORT_GAP: Duration = Duration::from_millis(250);
 const REPORT_GAP_PER_EDGE: Duration = Duration::from_micros(2500);
 /// A new set is saved once it has stood this long, so that the rush to install it is over.
 const SAVE_DELAY: Duration = Duration::from_millis(200);
-/// In a longer rush it is saved this often, and never more often. Saving writes the whole set, so a large one waits
-/// longer. The controllers have every rule, and this copy only serves an enforcer that restarts out of their reach.
+/// In a longer rush it is saved this often, and once more when the enforcer stops. The controllers have every rule,
+/// and this copy only serves an enforcer that restarts out of their reach.
 const SAVE_GAP: Duration = Duration::from_secs(1);
-const SAVE_GAP_PER_FILTER: Duration = Duration::from_millis(10);
-const LONGEST_SAVE_GAP: Duration = Duration::from_secs(10);
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
@@ -157,6 +156,13 @@ impl Driver {
                 self.report(clock.instant(), clock.now());
             }
             Input::Message(peer, Message::Rules(update)) => self.handle_rules(&peer.name, update),
+            Input::Message(_, Message::FromController(FromController::Farewell(_)))
+                if self.wanted.version() != Some(0) =>
+            {
+                tracing::warn!("this enforcer has been retired, and clears its edge");
+                self.wanted.handle_retirement();
+                self.is_saved = false;
+            }
             Input::Down(peer) => self.wanted.handle_down(&peer.name),
             Input::Rules(_) | Input::Message(..) => {}
         }
@@ -225,19 +231,21 @@ impl Driver {
         let Some(version) = self.wanted.version().filter(|_| !self.is_saved && self.saving.is_none()) else {
             return;
         };
-        let gap =
-            (SAVE_GAP_PER_FILTER * self.wanted.committed().len() as u32).clamp(SAVE_GAP, LONGEST_SAVE_GAP);
-        let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + gap);
-        if instant < *self.save_at.insert(settled.max(self.saved_at + gap)) {
+        let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + SAVE_GAP);
+        if instant < *self.save_at.insert(settled.max(self.saved_at + SAVE_GAP)) {
             return;
         }
+        self.saving = Some(self.store.save(self.to_save(version)));
+        (self.is_saved, self.save_at, self.saved_at) = (true, None, instant);
+        self.unsaved_at = None;
+    }
+
+    fn to_save(&self, version: u64) -> Saved {
         let installed = self.handle.installed();
         let filters = self.wanted.committed().map(|filter| {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
-        self.saving = Some(self.store.save(Saved { version, filters: filters.collect() }));
-        (self.is_saved, self.save_at, self.saved_at) = (true, None, instant);
-        self.unsaved_at = None;
+        Saved { version, filters: filters.collect() }
     }
 
     fn handle_saved(&mut self, result: Result<(), DiskError>) {

@@ -122,6 +122,15 @@ impl Wanted {
         self.keep_budget();
     }
 
+    /// Nothing is kept either, or a restart out of the controllers' reach would bring it back.
+    pub(crate) fn handle_retirement(&mut self) {
+        self.authority = Authority::Current;
+        self.provisional.by_target.clear();
+        let targets: Vec<_> = self.filters.keys().chain(self.committed.keys()).copied().collect();
+        self.apply(RuleUpdate::default());
+        targets.into_iter().for_each(|target| self.refresh(target));
+    }
+
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
         self.feed.handle_down(controller);
     }

@@ -13,21 +13,23 @@ use axum::routing::get;
 use axum::serve::Listener;
 use axum::{BoxError, Json, Router};
 use floodwall_model::Privilege;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Monitor;
+pub use crate::net::{Lobby, Proof};
 use floodwall_keys::{CertError, Credentials, token_digest};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that takes longer to send its next request's head is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// More than this wait in the kernel, so HTTP clients cannot use up the descriptors that peers need.
+/// No more are kept open, so HTTP clients cannot use up the descriptors that peers need.
 const MAX_CONNECTIONS: usize = 2048;
 /// What each connection may buffer, and so the longest request head.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -56,30 +58,46 @@ pub async fn serve(
         .merge(routes);
     let tcp = TcpListener::bind(address).await.map_err(|source| ServeError::Listen { address, source })?;
     let tls = (!address.ip().is_loopback()).then(|| credentials.https_server()).transpose()?;
-    tokio::spawn(accept(tcp, tls.map(|config| Arc::new(config).into()), app));
+    tokio::spawn(accept(tcp, tls.map(|config| Arc::new(config).into()), app, MAX_CONNECTIONS));
     Ok(())
 }
 
-async fn accept(mut listener: TcpListener, tls: Option<TlsAcceptor>, app: Router) {
-    let connections = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = connections.clone().acquire_owned().await {
+async fn accept(mut listener: TcpListener, tls: Option<TlsAcceptor>, app: Router, places: usize) {
+    let mut connections = Lobby::new(places);
+    loop {
         let (tcp, from) = Listener::accept(&mut listener).await;
         let (tls, app) = (tls.clone(), app.clone());
-        tokio::spawn(async move {
-            if let Err(error) = converse(tcp, tls, app).await {
+        let serve = move |proof| async move {
+            if let Err(error) = converse(tcp, tls, app, proof).await {
                 tracing::debug!(%from, %error, "an HTTP connection failed");
             }
-            drop(permit);
-        });
+        };
+        connections.admit(serve).await;
     }
 }
 
-async fn converse(tcp: TcpStream, tls: Option<TlsAcceptor>, app: Router) -> Result<(), BoxError> {
+async fn converse(
+    tcp: TcpStream,
+    tls: Option<TlsAcceptor>,
+    app: Router,
+    proof: Proof,
+) -> Result<(), BoxError> {
     tcp.set_nodelay(true)?;
     socket2::SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    let service = TowerToHyperService::new(app);
+    let app = TowerToHyperService::new(app);
+    let service = service_fn(|request: Request<Incoming>| {
+        let (needs_token, answer, proof) =
+            (request.uri().path().starts_with("/api/"), app.call(request), &proof);
+        async move {
+            answer.await.inspect(|answer| {
+                if needs_token && answer.status().is_success() {
+                    proof.give();
+                }
+            })
+        }
+    });
     match tls {
         None => http.serve_connection(TokioIo::new(tcp), service).await?,
         Some(tls) => {
@@ -175,6 +193,24 @@ mod tests {
     use floodwall_keys::Authority;
 
     #[tokio::test]
+    async fn idle_connections_keep_no_operator_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(accept(listener, None, Router::new().route("/", get(async || "hello")), 8));
+        let mut streams = Vec::new();
+        for _ in 0..12 {
+            streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        let (operator, mut response) = (streams.last_mut().unwrap(), String::new());
+        operator.write_all(b"GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").await.unwrap();
+        tokio::time::timeout(IDLE_TIMEOUT / 2, operator.read_to_string(&mut response))
+            .await
+            .unwrap()
+            .unwrap();
+        assert!(response.ends_with("hello"), "{response}");
+    }
+
+    #[tokio::test]
     async fn https_is_valid_for_the_node_s_host_and_a_silent_client_holds_up_no_other() {
         let authority = Authority::generate().unwrap();
         let credentials = authority
@@ -183,7 +219,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let tls = Arc::new(credentials.https_server().unwrap()).into();
-        tokio::spawn(accept(listener, Some(tls), Router::new().route("/", get(async || "hello"))));
+        tokio::spawn(accept(listener, Some(tls), Router::new().route("/", get(async || "hello")), 8));
 
         let _silent = TcpStream::connect(address).await.unwrap();
         let connector = TlsConnector::from(Arc::new(credentials.peer_client().unwrap()));

@@ -245,6 +245,20 @@ impl Uplink {
                 self.poll_plans();
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(bytes),
+            // A controller with an older plan has yet to learn that this node was added.
+            FromController::Farewell(plan) => {
+                if self
+                    .plans
+                    .clone()
+                    .or_else(|| self.fetcher.cached())
+                    .is_some_and(|it| it.newest().version < plan)
+                {
+                    self.ready.push_back(Input::Message(
+                        from.clone(),
+                        Message::FromController(FromController::Farewell(plan)),
+                    ));
+                }
+            }
         }
     }
 

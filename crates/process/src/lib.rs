@@ -2,6 +2,7 @@
 
 mod admitted;
 mod folder;
+mod names;
 mod oscillator;
 mod tls;
 mod usage;

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::rustls::CommonState;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -15,12 +14,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use floodwall_keys::{CertError, Credentials};
 use floodwall_node::Peer;
+use floodwall_node::http::Lobby;
 use floodwall_node::seam::{Dial, Dialling, Mesh, Verified};
+
+use crate::names::Names;
 
 /// The kernel would wait a second before it resent a lost SYN, and then longer each time.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// While this many handshakes are under way, new connections wait in the kernel's backlog.
 const MAX_HANDSHAKES: usize = 1024;
 const BACKLOG: u32 = 4096;
 /// The kernel holds no more unsent bytes than this, so an urgent message waits behind little bulk.
@@ -33,23 +34,40 @@ fn protocol() -> Vec<u8> {
     format!("floodwall/{}", floodwall_wire::VERSION).into_bytes()
 }
 
-pub(crate) struct Dialler(TlsConnector);
+pub(crate) struct Dialler {
+    tls: TlsConnector,
+    names: Names,
+}
 
 impl Dialler {
     pub(crate) fn new(credentials: &Credentials) -> Result<Self, CertError> {
         let mut config = credentials.peer_client()?;
         config.alpn_protocols = vec![protocol()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { tls: Arc::new(config).into(), names: Names::default() })
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        let mut failure = io::ErrorKind::AddrNotAvailable.into();
+        for address in self.names.resolve(address).await? {
+            match timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+                .await
+                .unwrap_or_else(|late| Err(late.into()))
+            {
+                Ok(tcp) => return Ok(tcp),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 }
 
 impl Dial for Dialler {
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a> {
         Box::pin(async move {
-            let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+            let tcp = self.connect(address).await?;
             let name =
                 ServerName::try_from(floodwall_keys::SERVER_NAME).expect("the server name is a DNS name");
-            let stream = self.0.connect(name, tune(tcp)?).await?;
+            let stream = self.tls.connect(name, tune(tcp)?).await?;
             let (found, key_generation) = identify(stream.get_ref().1)?;
             if found != *peer {
                 return Err(invalid(format!("the {} {} answers there", found.role, found.name)));
@@ -74,17 +92,17 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Hands every connection that proves who it is to the mesh.
 pub(crate) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mesh: Arc<Mesh>) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+    let mut handshakes = Lobby::new(MAX_HANDSHAKES);
+    loop {
         // axum's accept waits and tries again when the process is out of file descriptors.
         let (tcp, from) = axum::serve::Listener::accept(&mut listener).await;
         let (acceptor, mesh) = (acceptor.clone(), mesh.clone());
-        tokio::spawn(async move {
+        let serve = move |_| async move {
             if let Err(error) = handshake(tcp, &acceptor, &mesh).await {
                 tracing::debug!(%from, %error, "a handshake failed");
             }
-            drop(permit);
-        });
+        };
+        handshakes.admit(serve).await;
     }
 }
 

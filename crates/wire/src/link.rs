@@ -24,6 +24,8 @@ pub enum FromController {
     Offer(Vec<PlanId>),
     /// A plan in postcard form, compressed. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
+    /// The plan of this version lacks the enforcer. The transport gives this in place of a connection.
+    Farewell(u64),
 }
 
 /// Times are microseconds.

@@ -130,6 +130,15 @@ impl Rig {
 
     pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Policy)) {
         edit(&mut self.plan.policy);
+        self.publish_plan();
+    }
+
+    pub(crate) fn retire(&mut self) {
+        self.plan.members.retain(|member| &*member.name != ENFORCER);
+        self.publish_plan();
+    }
+
+    fn publish_plan(&mut self) {
         self.plan.version += 1;
         for controller in &self.controllers {
             let plans = Plans::new(Arc::new(self.plan.clone()));

@@ -319,3 +319,19 @@ async fn provisional_filters_that_the_leader_had_no_place_for_leave_the_last_ten
     wait_ms(100).await;
     assert_eq!((rig.targets().len(), &*rig.targets()[8]), (9, "10.0.3.0/32"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_enforcer_that_was_away_while_it_was_retired_clears_its_edge_for_good() {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(2000).await;
+    rig.world.isolate(ENFORCER);
+    rig.retire();
+    wait_ms(60_000).await;
+    assert_eq!(rig.targets(), [A]);
+    rig.world.heal();
+    wait_ms(10_000).await;
+    assert_eq!(rig.targets(), [""; 0]);
+    rig.restart(|world| world.isolate(ENFORCER)).await;
+    wait_ms(10_000).await;
+    assert_eq!(rig.targets(), [""; 0]);
+}

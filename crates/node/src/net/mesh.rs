@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use floodwall_model::{Member, NodeName, Role};
+use floodwall_wire::Message;
+use floodwall_wire::link::FromController;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -27,6 +30,9 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_m
 /// The pause after reaching a node that would not have the connection. Each such attempt costs a handshake.
 const RETRY_REFUSED: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Greets an enforcer that is no member, and is followed by the version of the plan that says so. One that was away
+/// while it was retired would otherwise keep its filters for good.
+const FAREWELL: [u8; KEEPALIVE.len()] = [u8::MAX; _];
 
 /// A stream, and the generation of the key with which its other end proved who it is.
 pub struct Verified {
@@ -81,6 +87,8 @@ pub struct Mesh {
     links: RwLock<BTreeMap<NodeName, Arc<Link>>>,
     /// As of the last plan. `None` before the first.
     pub admitted: watch::Sender<Option<Admitted>>,
+    /// That plan's version, or zero.
+    plan: AtomicU64,
     /// `None` once stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -114,6 +122,7 @@ impl Mesh {
             unlisted: Mutex::new(controllers),
             links: RwLock::default(),
             admitted: watch::Sender::default(),
+            plan: AtomicU64::new(0),
             tasks: Some(JoinSet::new()).into(),
         });
         mesh.admit(mesh.configured.iter());
@@ -131,9 +140,16 @@ impl Mesh {
         let links = self.links.read().unwrap();
         let expected =
             |member: &Member| is_holder(member, peer.role, stream.key_generation) && dials(member, &self.me);
-        match links.get(&peer.name).filter(|link| link.member.borrow().as_ref().is_some_and(expected)) {
-            Some(link) => drop(link.accepted.try_send(stream)),
-            None => drop(self.metrics.refused.inc()),
+        let link = links.get(&peer.name).filter(|link| link.member.borrow().is_some());
+        if let Some(link) = link.filter(|link| link.member.borrow().as_ref().is_some_and(expected)) {
+            return drop(link.accepted.try_send(stream));
+        }
+        self.metrics.refused.inc();
+        let plan = self.plan.load(Ordering::Acquire);
+        if link.is_none() && (peer.role, self.me.role) == (Role::Enforcer, Role::Controller) && plan > 0 {
+            let (mut stream, farewell) = (stream.stream, [&FAREWELL[..], &plan.to_be_bytes()].concat());
+            let say = async move { stream.write_all(&farewell).await.and(stream.shutdown().await) };
+            tokio::spawn(self.dial.host(Box::pin(async { drop(timeout(DIAL_TIMEOUT, say).await) })));
         }
     }
 
@@ -164,10 +180,11 @@ impl Mesh {
             .collect()
     }
 
-    pub(super) fn set_members(self: &Arc<Self>, members: &[Member]) {
+    pub(super) fn set_members(self: &Arc<Self>, members: &[Member], plan: u64) {
         let mut unlisted = self.unlisted.lock().unwrap();
         unlisted.retain(|controller| members.iter().all(|member| member.name != controller.name));
         self.admit(members.iter().chain(&*unlisted));
+        self.plan.store(plan, Ordering::Release);
         let links = self.links.read().unwrap();
         let admitted = links
             .iter()
@@ -306,12 +323,18 @@ impl Mesh {
         if verified.key_generation < member.key_generation {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its key has been replaced"));
         }
-        match verified.stream.read_exact(&mut KEEPALIVE.clone()).await {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(io::Error::new(
-                io::ErrorKind::PermissionDenied,
-                "it does not count this node as a member, or this node's key has been replaced",
-            )),
-            greeting => greeting.map(|_| verified),
+        let mut greeting = KEEPALIVE;
+        match verified.stream.read_exact(&mut greeting).await {
+            Ok(_) if greeting == KEEPALIVE => return Ok(verified),
+            Ok(_) if greeting == FAREWELL && member.role == Role::Controller => {
+                let farewell =
+                    Message::FromController(FromController::Farewell(verified.stream.read_u64().await?));
+                let _ = self.inbox.events.send(Event::Message(member.into(), farewell)).await;
+            }
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+            _ => {}
         }
+        let why = "it does not count this node as a member, or this node's key has been replaced";
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
     }
 }

@@ -6,6 +6,7 @@
 
 mod connection;
 mod framing;
+mod lobby;
 mod mesh;
 mod metrics;
 mod outbox;
@@ -17,6 +18,7 @@ use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
 use tokio::sync::mpsc;
 
+pub use lobby::{Lobby, Proof};
 pub use mesh::{Admitted, Dial, Dialling, Mesh, Task, Verified};
 
 /// The other end of a connection, as its certificate names it.
@@ -124,8 +126,8 @@ impl Net {
         self.0.connected(role)
     }
 
-    pub(crate) fn set_members(&self, members: &[Member]) {
-        self.0.set_members(members);
+    pub(crate) fn set_members(&self, members: &[Member], plan: u64) {
+        self.0.set_members(members, plan);
     }
 }
 

@@ -47,7 +47,7 @@ impl Membership {
         if std::mem::replace(&mut self.versions, versions) != versions {
             let members = plans.iter().filter(|plan| plan.version >= oldest).flat_map(|plan| &plan.members);
             let by_name: BTreeMap<_, _> = members.map(|member| (&member.name, member)).collect();
-            net.set_members(&by_name.into_values().cloned().collect::<Vec<Member>>());
+            net.set_members(&by_name.into_values().cloned().collect::<Vec<Member>>(), plans.newest().version);
         }
     }
 }
