@@ -331,7 +331,7 @@ impl Driver {
                         net.send(&enforcer, &Message::Dismissals(dismissals));
                     }
                     if speaks && report.wants_advice && !context.is_tentative && is_current() {
-                        net.send(&enforcer, &Message::Advice(floodwall_rules::advice(context.ledger)));
+                        net.send(&enforcer, &Message::Advice(decider.advice(context)));
                     }
                 }
             });

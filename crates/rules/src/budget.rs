@@ -12,7 +12,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use floodwall_model::{ClassLimit, ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
+use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
 use floodwall_wire::rules::Advice;
 use ipnet::IpNet;
 
@@ -21,7 +21,7 @@ pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
 use crate::rule::add_crossed;
-use crate::{Context, Decision, Floods, Ledger, Rule};
+use crate::{Context, Decider, Decision, Floods, Ledger, Rule};
 
 #[derive(Debug, Default)]
 pub(crate) struct Allotment {
@@ -155,16 +155,19 @@ fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>]) -> usize {
     cover.except.len().saturating_sub(spared.sum())
 }
 
-/// The answer to an edge that asks for advice.
-pub fn advice(ledger: &Ledger) -> Advice {
-    let is_large = |rule: &Rule| {
-        let has_been_large = |crossed: &ClassLimit| crossed.limit.load(rule.peak) >= LARGE;
-        !rule.is_automatic()
-            || rule.evidence.as_ref().is_some_and(flood::is_large)
-            || rule.crossed.iter().any(has_been_large)
-    };
-    let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
-    Advice { version: ledger.version(), large: large.collect() }
+impl Decider {
+    /// The answer to an edge that asks for advice.
+    pub fn advice(&self, Context { ledger, .. }: Context<'_>) -> Advice {
+        // A flood is proved as it passes its limit, so only later crossings and drops show how large it is.
+        let is_large = |rule: &Rule| {
+            let latest = self.watch_of(rule).and_then(|watch| watch.last_crossing.as_ref());
+            !rule.is_automatic()
+                || rule.evidence.iter().chain(latest).any(flood::is_large)
+                || rule.crossed.iter().any(|crossed| crossed.limit.load(rule.peak) >= LARGE)
+        };
+        let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
+        Advice { version: ledger.version(), large: large.collect() }
+    }
 }
 
 /// Puts the automatic rules and `floods` under the smallest covers that leave no more than `places` rules in all.

@@ -198,11 +198,6 @@ impl Edges {
         }
     }
 
-    /// Whether it has seen a plan. Until then, having no edges means nothing.
-    pub(crate) fn is_known(&self) -> bool {
-        self.plan_version.is_some()
-    }
-
     /// How many rules the fullest edge has room for, if one in reach is full.
     pub(crate) fn room_for(&self, now: Instant) -> Option<u32> {
         self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.room_for).min()
@@ -230,14 +225,15 @@ impl Edges {
         in_reach.filter_map(|edge| edge.dropped_ahead.get(&target).copied()).sum()
     }
 
-    /// The version that every edge has. With no edges, that is any version.
+    /// The version that every edge has. With no edges, that is none.
     pub(crate) fn common_version(&self) -> u64 {
-        self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(u64::MAX)
+        self.by_name.values().map(|edge| edge.version().unwrap_or(0)).min().unwrap_or(0)
     }
 
     /// When the last edge had a rule in effect, if all have.
     pub(crate) fn installed_at(&self, rule: &Rule) -> Option<Time> {
-        self.by_name.values().try_fold(Time::default(), |last, edge| Some(last.max(edge.has_since(rule)?)))
+        let each: Option<Vec<_>> = self.by_name.values().map(|edge| edge.has_since(rule)).collect();
+        each?.into_iter().max()
     }
 
     /// When the first edge had `version`, as far as is known.

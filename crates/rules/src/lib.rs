@@ -27,7 +27,6 @@ mod verdict;
 mod view;
 mod warrant;
 
-pub use budget::advice;
 pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
 pub use flood::PROPOSE_WITHIN;

@@ -153,16 +153,14 @@ impl Decider {
             Arc::make_mut(&mut rule).redate(at);
         }
         let rule = &rule;
-        let installed_at = rule.installed_at.or_else(|| {
-            Some(self.edges.installed_at(rule).filter(|_| self.edges.is_known())?.max(rule.acknowledged_at))
-        });
+        let installed_at =
+            rule.installed_at.or_else(|| Some(self.edges.installed_at(rule)?.max(rule.acknowledged_at)));
         // The ledger speaks for the edges that this controller has not heard, if they were members when it was written.
         let was_everywhere =
             rule.installed_at.is_some() && rule.version <= context.ledger.installed_version();
         let each = || self.edges.by_name.values().map(|edge| edge.has(rule));
         let having = each().filter(|has| *has == Some(true)).count();
-        let is_everywhere =
-            (self.edges.is_known() || was_everywhere) && each().all(|has| has.unwrap_or(was_everywhere));
+        let is_everywhere = (having > 0 || was_everywhere) && each().all(|has| has.unwrap_or(was_everywhere));
         let tally = self.watch_of(rule).map(|watch| &watch.tally);
         RuleView {
             rule: rule.clone(),

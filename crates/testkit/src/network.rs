@@ -51,6 +51,11 @@ pub fn shell(script: &str) -> String {
 pub struct Daemon(Child);
 
 impl Daemon {
+    /// Sends a signal, such as `STOP`, to all of its processes.
+    pub fn signal(&self, name: &str) {
+        killpg(Pid::from_raw(self.0.id() as i32), format!("SIG{name}").parse::<Signal>().unwrap()).unwrap();
+    }
+
     #[track_caller]
     pub fn start(command: &str) -> Self {
         let mut shell = Command::new("sh");
@@ -62,7 +67,7 @@ impl Daemon {
 
 impl Drop for Daemon {
     fn drop(&mut self) {
-        killpg(Pid::from_raw(self.0.id() as i32), Signal::SIGKILL).unwrap();
+        self.signal("KILL");
         self.0.wait().unwrap();
     }
 }

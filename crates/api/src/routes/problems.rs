@@ -106,6 +106,9 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
             _ => spare.extend(faults),
         }
     }
+    if with_role(Role::Enforcer).next().is_none() {
+        add(vec!["the cluster has no enforcer".into()], "no edge blocks any flood", false);
+    }
     add(
         not_serving(with_role(Role::Enforcer)),
         "no filter is added or removed at those edges, and what they drop is unknown",

@@ -330,6 +330,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn many_rules_need_no_sets() {
+        let filter = Filter {
+            rule_id: "r1".into(),
+            target: "10.0.0.7/32".parse().unwrap(),
+            classes: Protocol::Icmp.classes() | Protocol::Other.classes(),
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Default::default(),
+        };
+        let rules = filter_rules(&filter, "name");
+        assert!(rules.len() == 3 && rules.iter().all(|rule| !rule.contains('{')), "{rules:?}");
+    }
+
+    #[test]
     fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
         let (mut edge, name) = (Nftables::default(), name_of("10.0.0.7/32".parse().unwrap()));
         let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {

@@ -148,3 +148,24 @@ async fn neighbouring_spared_ranges_share_a_route() {
     rig.install(1, &[Filter { except, ..filter("10.0.4.0/24", &[]) }]).await;
     expect(&speakers, &[("flow4 { dst 10.0.4.0/24; }", DISCARD), ("flow4 { dst 10.0.4.0/28; }", "")]).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_route_whose_update_timed_out_is_announced_again() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(FLOWSPEC).await;
+    let signal = |name| speakers.gobgp.as_ref().unwrap().signal(name);
+    // Whether the pause falls on an update or on a listing is chance.
+    for version in [1, 4] {
+        rig.install(version, &[filter(V4, &[])]).await;
+        signal("STOP");
+        rig.commit(version + 1, &[Filter { action: Action::RateLimit { bps: 8000 }, ..filter(V4, &[]) }]);
+        until(Lacks::All, || rig.lacks().1).await;
+        rig.commit(version + 2, &[filter(V4, &[])]);
+        wait_ms(100).await;
+        signal("CONT");
+        until((Some(version + 2), None), || rig.reported()).await;
+        wait_ms(1500).await;
+        expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+    }
+}

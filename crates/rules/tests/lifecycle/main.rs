@@ -2,6 +2,7 @@
 
 mod account;
 mod budget;
+mod edges;
 mod escalation;
 mod operator;
 mod provisional;

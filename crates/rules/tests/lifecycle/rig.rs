@@ -401,9 +401,17 @@ impl Rig {
         self.decider.handle_edge(&edge.into(), &EdgeReport::default(), context!(self));
     }
 
+    pub(crate) fn advice(&self) -> Vec<IpNet> {
+        self.decider.advice(context!(self)).large
+    }
+
     pub(crate) fn report_installation(&mut self, edge: &str) {
-        let report =
-            EdgeReport { installed: vec![(self.ledger.version(), self.now)], ..EdgeReport::default() };
+        self.report(edge, EdgeReport::default());
+    }
+
+    /// An edge says this of the newest version.
+    pub(crate) fn report(&mut self, edge: &str, report: EdgeReport) {
+        let report = EdgeReport { installed: vec![(self.ledger.version(), self.now)], ..report };
         self.decider.handle_edge(&edge.into(), &report, context!(self));
     }
 

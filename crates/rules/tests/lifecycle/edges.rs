@@ -1,0 +1,89 @@
+//! What the controllers make of edges that lack filters, or are short of routes.
+
+use floodwall_model::{Class, Crossing, Member};
+use floodwall_rules::*;
+use floodwall_wire::edge::{EdgeReport, Lacks};
+
+use crate::rig::*;
+
+const OTHER: &str = "10.0.9.1/32";
+
+fn lacking(targets: &[&str]) -> EdgeReport {
+    EdgeReport {
+        lacks: Lacks::Only(targets.iter().map(|target| net(target)).collect()),
+        ..EdgeReport::default()
+    }
+}
+
+fn states(rig: &Rig) -> Vec<State> {
+    rig.views().iter().map(|view| view.state).collect()
+}
+
+#[test]
+fn a_rule_is_installed_only_while_every_edge_has_it_whatever_becomes_of_other_rules() {
+    let mut rig = Rig::flooded();
+    rig.flood(OTHER, Class::Udp);
+    rig.report_installation("edge-0");
+    rig.report("edge-1", lacking(&[VICTIM]));
+    assert_eq!(states(&rig), [State::Pending, State::Installed]);
+    rig.pass(2, &Second::quiet());
+    assert_eq!(states(&rig), [State::Installed; 2]);
+
+    rig.report("edge-1", lacking(&[OTHER]));
+    assert_eq!(states(&rig), [State::Installed, State::Pending]);
+    let at_edges: Vec<_> = rig.edge_views(&rig.rule(OTHER)).iter().map(|edge| edge.state).collect();
+    assert_eq!(at_edges, [EdgeState::Installed, EdgeState::Pending]);
+    rig.report("edge-1", EdgeReport { lacks: Lacks::All, ..EdgeReport::default() });
+    assert_eq!(states(&rig), [State::Pending; 2]);
+}
+
+#[test]
+fn a_rule_is_pending_again_until_an_added_edge_has_it() {
+    let mut rig = Rig::flooded();
+    rig.pass(2, &Second::quiet());
+    rig.replan(|plan| plan.members.push(Member { name: "edge-2".into(), ..plan.members[0].clone() }));
+    rig.pass(2, &Second::quiet());
+    assert_eq!(states(&rig), [State::Pending]);
+    rig.report_installation("edge-2");
+    assert_eq!(states(&rig), [State::Installed]);
+}
+
+#[test]
+fn a_flood_waits_with_an_alert_if_the_only_cover_spares_more_than_an_edge_has_routes_for() {
+    for (free_routes, targets) in
+        [(0, ["10.0.1.1/32", "10.0.3.1/32"]), (1, ["10.0.0.0/22", "2001:db8::7/128"])]
+    {
+        let mut rig = Rig::new();
+        rig.replan(|plan| plan.policy.budget = 2);
+        rig.flood("10.0.1.1/32", Class::Ntp);
+        rig.flood("10.0.3.1/32", Class::Ntp);
+        rig.report("edge-0", EdgeReport { free_routes: Some(free_routes), ..EdgeReport::default() });
+        rig.flood("2001:db8::7/128", Class::Ntp);
+        assert_eq!(rig.targets(), targets);
+        assert_eq!(
+            rig.unblocked("2001:db8::7/128"),
+            (free_routes == 0).then_some(Origin::Alert(Unblocked::Budget))
+        );
+    }
+}
+
+#[test]
+fn edges_are_advised_of_operators_rules_and_of_floods_that_have_grown_large() {
+    let mut rig = Rig::flooded();
+    rig.apply(block(OTHER)).unwrap();
+    assert_eq!(rig.advice(), [net(OTHER)]);
+    let grown = vec![(Class::Udp, packets(10 * LIMIT))];
+    rig.hear(Crossing { traffic: grown, ..rig.crossing(VICTIM, Class::Udp) });
+    assert_eq!(rig.advice(), [net(VICTIM), net(OTHER)]);
+}
+
+#[test]
+fn with_no_edge_no_rule_is_installed() {
+    let mut rig = Rig::flooded();
+    rig.pass(2, &Second::quiet());
+    rig.replan(|plan| plan.members.clear());
+    rig.flood(OTHER, Class::Udp);
+    rig.pass(2, &Second::quiet());
+    assert_eq!(states(&rig), [State::Pending; 2]);
+    assert_eq!(rig.rule(OTHER).installed_at, None);
+}
