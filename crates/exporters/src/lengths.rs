@@ -15,6 +15,8 @@ use crate::span::{Ms, SECOND};
 const LEAST_ADVANCE: Ms = SECOND;
 /// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once.
 const REMEMBERED: Ms = SECOND * 9 / 10;
+/// A cache that is scanned every second can find a flow this long after a timeout of one second.
+const LATEST_SCAN: Ms = 2 * SECOND;
 /// 1 MiB in all.
 const BUCKETS: usize = 1 << 14;
 /// A flow's claim to its place halves this often.
@@ -88,7 +90,7 @@ impl FlowEnds {
             let reported = flow
                 .map(|flow| self.buckets[flow as usize % BUCKETS].note(flow, record.packets, length, now));
             let rest = length - reported.unwrap_or(0);
-            let kept = timeout.filter(|timeout| rest > 2 * timeout).unwrap_or(rest);
+            let kept = timeout.filter(|timeout| rest > timeout + LATEST_SCAN.max(*timeout)).unwrap_or(rest);
             match &mut record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => *start_ms = end_ms.wrapping_sub(kept as u32),
                 FlowTimes::Unix { start_ms, end_ms } => *start_ms = *end_ms - kept,

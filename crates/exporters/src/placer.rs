@@ -2,7 +2,7 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Record};
 
-use crate::clock::{BELIEVABLE, Fence, Scale, Stamp};
+use crate::clock::{BELIEVABLE, Ceiling, Fence, Scale, Stamp};
 use crate::span::{Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
@@ -93,9 +93,9 @@ pub(crate) struct Placer {
     pub(crate) fine_stamps: bool,
 }
 
-pub(crate) struct Placed<'a> {
+pub(crate) struct Placed {
     pub(crate) span: Span,
-    pub(crate) fence: &'a Fence,
+    pub(crate) fence: Fence,
     /// It has no believable time, and has been put at its datagram's.
     pub(crate) is_untimed: bool,
     /// Its time was a good one until a step or a correction of the clock. It is no evidence.
@@ -112,6 +112,15 @@ impl Placer {
     #[inline]
     pub(crate) fn hidden(&self) -> Option<Ms> {
         self.other.and_then(|other| other.hidden).max(self.main.hidden)
+    }
+
+    /// A flow that far outlasts any step that may be hiding shows its own rate, and needs no ceiling. This is how much of
+    /// its start may lie over an earlier record.
+    #[inline(always)]
+    pub(crate) fn overlap(&self, flow: Span) -> Option<Ms> {
+        self.hidden()?;
+        let step = self.other.map_or(0, |other| other.step).max(self.main.step);
+        (flow.to - flow.from >= (step * 10 / 3).max(Ceiling::LONGEST_FLOW)).then_some(step)
     }
 
     /// Whether the header was written before a step back, and has been overtaken.
@@ -138,7 +147,7 @@ impl Placer {
     }
 
     /// Places any record.
-    pub(crate) fn place(&self, times: FlowTimes) -> Placed<'_> {
+    pub(crate) fn place(&self, times: FlowTimes) -> Placed {
         let (kind, flow) = self.dating.read(times);
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
@@ -159,7 +168,7 @@ impl Placer {
         } else {
             Span { from, to }
         };
-        Placed { span, fence, is_untimed: false, is_astray: false }
+        Placed { span, fence: *fence, is_untimed: false, is_astray: false }
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
@@ -174,8 +183,8 @@ impl Placer {
     }
 
     #[inline(always)]
-    fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed<'_> {
+    fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed {
         let to = self.datagram_time();
-        Placed { span: Span { from: to - length.max(0), to }, fence: &self.main.fence, is_untimed, is_astray }
+        Placed { span: Span { from: to - length.max(0), to }, fence: self.main.fence, is_untimed, is_astray }
     }
 }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use floodwall_flow::{Datagram, FlowTimes, Header};
 
-use crate::clock::{Arrival, Clock, Stamp};
+use crate::clock::{Arrival, Clock, STEADY, Slews, Stamp};
 use crate::placer::{Dating, Kind, Placer, TOLERANCE};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -114,14 +114,23 @@ impl Timeline {
         self.most(Clock::is_waiting)
     }
 
-    /// By how much the later datagrams of a burst may yet correct the estimate.
+    /// Whether the later datagrams of a burst may yet correct what is known of its clocks.
     #[inline]
-    pub(crate) fn coarseness(&self) -> Ms {
-        if self.has_stamps() { self.most(Clock::coarseness) } else { 0 }
+    pub(crate) fn awaits_burst(&self) -> bool {
+        self.has_stamps() && self.most(|clock| clock.coarseness() > STEADY || clock.may_drain())
     }
 
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
         self.most(|clock| clock.doubted_since().map(Reverse)).map(|Reverse(since)| since)
+    }
+
+    pub(crate) fn slews(&self) -> &Slews {
+        self.main.clock.slews()
+    }
+
+    /// See [`Clock::has_jumped`].
+    pub(crate) fn has_jumped(&self) -> bool {
+        self.most(Clock::has_jumped)
     }
 
     /// Whether no disturbance is going on.

@@ -5,7 +5,7 @@
 //! The rest is counted, but is no evidence. A flood is let through once it has outlasted the stretch, so a wrong
 //! suspicion costs only that long. The rule assumes that a router's other traffic does not fall as its clock steps.
 
-use crate::span::{LONG_AGO, Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Leaves room under 1.33 for an offset's slew, seconds that begin inside a bin, and flows that a step has shortened.
 const PACE: f32 = 1.11;
@@ -14,7 +14,7 @@ const FEW: f32 = 45.0;
 const BIN: Ms = 50;
 const BINS_IN_A_SECOND: i64 = SECOND / BIN;
 /// Flows that end further behind the latest than these reach are no evidence while a step may be hiding.
-const BINS: i64 = 256;
+const BINS: i64 = 512;
 /// A step that is spread over a longer stretch than this crowds no second of it by a third.
 const LONGEST_STRETCH: Ms = 4 * SECOND;
 
@@ -37,10 +37,16 @@ impl Default for Ceiling {
 }
 
 impl Ceiling {
+    /// The end of a longer flow says little of when its packets passed.
+    pub(crate) const LONGEST_FLOW: Ms = 1_200;
+
     /// Notes packets, and returns whether they may be evidence. A step back may have crowded a stretch of `hidden`.
     #[inline(always)]
-    pub(crate) fn admit(&mut self, end: Ms, packets: f32, hidden: Option<Ms>) -> bool {
-        let bin = end.div_euclid(BIN);
+    pub(crate) fn admit(&mut self, flow: Span, packets: f32, hidden: Option<Ms>) -> bool {
+        if flow.to - flow.from > Self::LONGEST_FLOW + SECOND {
+            return hidden.is_none();
+        }
+        let bin = flow.to.div_euclid(BIN);
         if bin > self.latest {
             self.advance(bin);
         } else if bin <= self.latest - BINS {

@@ -79,14 +79,13 @@ impl Disturbance {
         let off = front.deviation.abs();
         if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off, front.rate()) > 2 * LUCK {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
-            self.worst = off;
+            self.worst = front.deviation.max(0);
         }
     }
 
     /// The longest stretch of stamps that a step back may have crowded, unless the step would be harmless.
     #[inline]
     pub(super) fn hidden(&self, front: &Front, offset: Offset, arrived: Ms) -> Option<Ms> {
-        self.ends?;
         if arrived <= self.shaken_until {
             return Some(front.reach().max(if self.is_unfenced { SECOND } else { 0 }))
                 .filter(|reach| *reach > STEADY);

@@ -5,6 +5,7 @@
 //! there is counted, but is no evidence. The fence need not know whether the clock stepped or a delay ended.
 
 use super::scale::Offset;
+use super::slews::Slews;
 use super::{EXACT, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND};
 
@@ -50,6 +51,7 @@ pub(super) struct Placement {
     pub(super) fence: Fence,
     /// The latest moment at which a record has been placed.
     pub(super) filled: Ms,
+    pub(super) slews: Slews,
     slewed_at: Ms,
     closed_at: Ms,
     /// How far it had left to go at the start of this second and of the last, and when this one began.
@@ -66,6 +68,7 @@ impl Placement {
             offset,
             fence: Fence::NONE,
             filled: LONG_AGO,
+            slews: Slews::NONE,
             slewed_at: now,
             closed_at: LONG_AGO,
             left: ([0; 2], now),
@@ -96,6 +99,11 @@ impl Placement {
         let slew = if fall < 0 { SLEW } else { slew };
         let most = if is_jump { fall.abs() } else { (now - self.slewed_at).max(0) / slew };
         self.offset = self.offset + -fall.clamp(-most, most);
+        if is_jump {
+            self.slews = Slews::NONE;
+        } else if fall.min(most) > 0 && slew == COARSE_SLEW {
+            self.slews.note(fall.min(most), now);
+        }
         self.slewed_at =
             if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };
         let ([last, left], began) = self.left;

@@ -6,7 +6,7 @@
 
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
-use super::front::{Front, LUCK, MEMORY, SURE, THIN};
+use super::front::{Front, LUCK, MEMORY, SURE, Suspicion, THIN};
 use super::steps::FOLLOWED_IN;
 use super::{Arrival, Beat, Clock, EXACT, HARMLESS, Offset, PATH, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -59,6 +59,10 @@ impl Clock {
         self.steps.note_late(late, since - self.grain() - STEADY, now);
         let stood = if self.dial.whole_seconds { 0 } else { beat.pause.min(self.usual_pause) - beat.advance };
         self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
+        // A tick that is late with no pause is most likely a step. A cache's repeated stamps come later, and in no order.
+        if self.dial.whole_seconds && self.is_cache() && late > HARMLESS && !self.steps.is_explained(late) {
+            self.placement.raise(since, 0);
+        }
         // A header that stood still has all but proved a step. Samples have no ends that the ceiling could go by.
         let has_samples = self.front.is_none() && self.placement.filled > LONG_AGO;
         if stood > if has_samples { HARMLESS } else { 2 * HARMLESS } {
@@ -90,6 +94,10 @@ impl Clock {
         };
         let rise = rise.clamp(0, late + STEADY);
         self.estimate.raise(rise, now);
+        if self.is_cache() {
+            // The flows whose stamps repeat may still be in the cache.
+            self.placement.raise(now - rise, 0);
+        }
         self.front.iter_mut().for_each(|front| front.follow(late));
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
@@ -109,23 +117,35 @@ impl Clock {
         let is_luck = |front: &Front| {
             late > 2 * HARMLESS && front.surprise(self.steps.stood.get(), front.rate()) < LUCK
         };
+        if self.dial.whole_seconds && self.is_cache() {
+            return could_hide && !self.steps.is_explained(late);
+        }
         let has_stood = self.steps.is_sudden(late) && !(self.dial.whole_seconds && front.is_none_or(is_luck));
-        let has_receded =
-            |front: &Front| front.receded.at > since - 2 * SECOND && late <= 2 * front.receded.by + STEADY;
+        let has_receded = |front: &Front| {
+            front.is_ordered()
+                && front.receded.at > since - 2 * SECOND
+                && late <= 2 * front.receded.by + STEADY
+        };
         (could_hide && has_stood) || front.is_some_and(has_receded)
     }
 
     /// Goes by the front where whole seconds could hide a step. A fine header shows any step by itself.
     pub(super) fn watch_front(&mut self, now: Ms) {
         let has_whole_seconds = self.grain() > 0;
-        let front = self.front.as_mut().filter(|_| has_whole_seconds);
+        let front = self.front.as_mut().filter(|front| has_whole_seconds && front.is_ordered());
         self.steps.stood.observe(front.as_ref().map_or(0, |front| front.standing), now);
         let Some(front) = front else { return };
         self.disturbance.observe_front(front, now);
         // A router that turns its flows' times into times of day as they leave moves them back by the step.
         let doubted = front.suspicion.map(|wait| wait.since - HARMLESS - front.standing.min(SECOND));
         let is_heard = now - self.dial.newest_arrived <= SECOND;
-        if let Some(wait) = front.handle_time(now, is_heard) {
+        let is_late = self.estimate.late_since.is_some();
+        let wait = front.handle_time(now, is_heard);
+        // The flows that left soonest have ceased, and the others come as they did.
+        let has_ceased = |wait: &Suspicion| is_heard && !is_late && 2 * wait.aged < wait.late - HARMLESS;
+        if wait.as_ref().is_some_and(has_ceased) {
+            front.order.note_cache(now);
+        } else if let Some(wait) = wait {
             let surprise = front.surprise(wait.late, wait.records);
             // Otherwise it is late only for want of traffic.
             if surprise >= LUCK || !is_heard || self.estimate.late_since.is_some() {
@@ -165,7 +185,10 @@ impl Clock {
         let tolerated = match blur {
             // A step that hid in a delay shows only as a small fall at the delay's end.
             0 if risen > STEADY || (is_doubted && self.steps.was_late(now)) => EXACT,
-            _ if self.front.as_ref().is_some_and(|front| front.leapt_at >= now) => {
+            // A cache's front leaps whenever a flow leaves early.
+            _ if 2 * lag < 3 * self.usual_pause
+                && self.front.as_ref().is_some_and(|front| front.leapt_at >= now) =>
+            {
                 STEADY + blur.min(SECOND / 2)
             }
             _ => STEADY + blur,
@@ -177,6 +200,7 @@ impl Clock {
         if !is_unfenced {
             self.placement.fence_off(fall.size);
         }
+        self.front.iter_mut().for_each(|front| front.order.note_step(now));
         self.disturbance.shake(now, lag, is_unfenced);
         if fall.sudden > blur.max(EXACT) {
             let sent = if is_undoing {

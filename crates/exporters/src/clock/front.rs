@@ -3,7 +3,9 @@
 //! A step back makes the front late by its length, and makes flows end that far behind the front. Each of the two is
 //! therefore a bound on any step that the headers hide. The front also stands still while records keep coming, which a
 //! delay does not cause. It does that by chance too, or when a flood ends, so the stream waits to see whether it returns.
+//! None of this holds for a cache, whose flows keep no [`Order`].
 
+use super::order::Order;
 use super::scale::{Offset, Stamp};
 use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
@@ -28,10 +30,14 @@ const ROUND: Ms = 2 * SECOND;
 /// A step is decided on within this time.
 pub(super) const MEMORY: Ms = 5 * SECOND;
 
+/// No step that whole seconds hide leaves a flow further behind the front than this.
+const WIDEST: Ms = 2_200;
+
 /// What the believable ends of one datagram's flows say.
 #[derive(Clone, Copy)]
 pub(super) struct Ends {
     latest: Stamp,
+    earliest: Stamp,
     /// The furthest that one ended behind the front, and ahead of it.
     behind: Ms,
     leap: Ms,
@@ -50,16 +56,18 @@ impl Ends {
     ) -> Self {
         let (mut latest, mut behind, mut leap, mut records, mut any_unbelievable) =
             (LONG_AGO, 0, 0, 0, false);
+        let mut earliest = believable.to;
         let mut front = front.map_or(LONG_AGO, |front| front.stamp - header);
         for end in ends {
             if (believable.from..believable.to).contains(&end) {
                 (behind, leap) = (behind.max(front - end), leap.max(end - front));
                 (front, latest, records) = (front.max(end), latest.max(end), records + 1);
+                earliest = earliest.min(end);
             } else {
                 any_unbelievable = true;
             }
         }
-        Self { latest: header + latest, behind, leap: leap.min(SECOND), records, any_unbelievable }
+        Self { latest: header + latest, earliest: header + earliest, behind, leap, records, any_unbelievable }
     }
 
     pub(super) fn latest(&self) -> Option<Stamp> {
@@ -79,6 +87,8 @@ pub(super) struct Suspicion {
     pub(super) records: Ms,
     /// The least that it has been late by in that second.
     pub(super) late: Ms,
+    /// By how much the oldest flows have been older than before it stood still.
+    pub(super) aged: Ms,
 }
 
 /// When a flow last ended much further behind the front than is usual.
@@ -86,6 +96,15 @@ pub(super) struct Suspicion {
 pub(super) struct Recession {
     pub(super) at: Ms,
     pub(super) by: Ms,
+}
+
+/// A flow that has ended `behind` the front, where `most` is usual, under a header that had kept its time or not.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fallen {
+    behind: Ms,
+    most: Ms,
+    through: Stamp,
+    is_on_time: bool,
 }
 
 pub(super) struct Front {
@@ -114,10 +133,12 @@ pub(super) struct Front {
     round: (Ms, Ms),
     usual_disorder: Option<RecentMax>,
     pub(super) receded: Recession,
-    /// A flow has ended so far behind that the stamps up to this one may have been used twice, by a step of at least this length.
-    pub(super) repeated: Option<(Stamp, Ms)>,
+    fallen: Option<Fallen>,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
+    pub(super) order: Order,
+    /// Its distance from arrival after the last burst, unless the stream has stalled since.
+    rested: Option<Offset>,
     pub(super) suspicion: Option<Suspicion>,
 }
 
@@ -140,17 +161,23 @@ impl Front {
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
-            repeated: None,
+            fallen: None,
             receded: Recession { at: LONG_AGO, by: 0 },
             nearest: [Offset::between(stamp, arrived); 2],
+            order: Order::new(Offset::between(stamp, arrived), arrived),
+            rested: None,
             suspicion: None,
         }
     }
 
-    /// Takes the ends of a datagram's flows, of which there are some, and its stream's usual pause.
-    pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms) {
-        let (Ends { latest, behind, leap, records, .. }, before) = (ends, self.stamp);
+    /// Takes the ends of a datagram's flows, of which there are some, and its stream's usual pause. Its header is so
+    /// `late`, unless the offset has only just jumped.
+    pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms, late: Option<Ms>) {
+        let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
+        if pause > 0 {
+            self.end_burst(pause <= usual_pause + STEADY);
+        }
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };
         self.gap.observe(gap.min(SECOND), arrived);
         let expected = pause.min(usual_pause.max(self.gap.get()));
@@ -161,14 +188,22 @@ impl Front {
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
         self.records += records;
         (self.stamp, self.arrived) = (before + advance, arrived);
-        if leap > SECOND / 2 && leap * self.rate() > SURE * SECOND {
+        if leap > SECOND / 2 && leap.min(SECOND) * self.rate() > SURE * SECOND {
             self.leapt_at = arrived;
         }
         self.observe_deviation(if pause > EXACT { usual_pause - pause } else { 0 }, usual_pause);
-        self.observe_disorder(behind, arrived);
+        if let Some(late) = late {
+            self.observe_order(ends, late, usual_pause);
+        }
+        self.observe_disorder(behind, late == Some(0), arrived);
+        if !self.is_ordered() {
+            (self.suspicion, self.standing, self.deviation) = (None, 0, 0);
+        }
         let distance = self.distance();
         self.nearest[0] = self.nearest[0].min(distance);
+        let aged = self.order.aged(Offset::between(earliest, arrived));
         if let Some(suspicion) = &mut self.suspicion {
+            suspicion.aged = suspicion.aged.max(aged);
             if arrived - suspicion.since > PATIENCE - SECOND {
                 suspicion.records += records;
                 suspicion.late = suspicion.late.min(distance - suspicion.usual);
@@ -191,15 +226,43 @@ impl Front {
         self.deviation = if is_soon { -SECOND } else { self.distance() - self.usual_distance() };
     }
 
-    fn observe_disorder(&mut self, behind: Ms, now: Ms) {
-        self.disorder.observe(behind, now);
-        let most = self.usual_disorder.as_ref().map_or(Ms::MAX, |usual| usual.get() * 3 / 2 + CREDIT);
-        if behind > most && self.rate() > 0 {
-            self.receded = Recession { at: now, by: self.disorder.get() };
+    /// What a burst shows is known only once all of it has come.
+    fn end_burst(&mut self, is_next_on_time: bool) {
+        self.rested = is_next_on_time.then(|| self.distance());
+        if !self.is_behind() {
+            self.order.learn(self.arrived);
         }
-        // Few flows show less disorder than there is.
-        if behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND } {
-            self.repeated = Some((self.stamp, behind - most));
+    }
+
+    /// Looks for the marks of a cache: flows far apart, or one that leaves early while the others stay as old as ever.
+    fn observe_order(&mut self, Ends { earliest, behind, leap, .. }: Ends, late: Ms, usual_pause: Ms) {
+        let pause = usual_pause.min(SECOND);
+        let before =
+            self.rested.filter(|rested| late == 0 && *rested - self.usual_distance() <= SECOND + STEADY);
+        let early = (leap.min(MEMORY) - pause)
+            .max(before.unwrap_or(self.usual_distance()).max(self.usual_distance()) - self.distance());
+        self.order.note_gain(if self.rate() > 0 { early } else { 0 }, self.arrived);
+        let oldest = Offset::between(earliest, self.arrived);
+        let is_no_luck = |gain| behind > self.most_disorder() || self.surprise(gain, self.rate()) > 2 * LUCK;
+        if behind > WIDEST + pause + late
+            || self.order.lone_gain(oldest, late, self.arrived).is_some_and(is_no_luck)
+        {
+            self.order.note_cache(self.arrived);
+        }
+        if late == 0 {
+            self.order.observe(oldest);
+        }
+    }
+
+    fn most_disorder(&self) -> Ms {
+        self.usual_disorder.as_ref().map_or(Ms::MAX, |usual| usual.get() * 3 / 2 + CREDIT)
+    }
+
+    fn observe_disorder(&mut self, behind: Ms, is_on_time: bool, now: Ms) {
+        self.disorder.observe(behind, now);
+        let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
+        if behind > most {
+            self.fallen = self.fallen.max(Some(Fallen { behind, most, through: self.stamp, is_on_time }));
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
@@ -208,6 +271,28 @@ impl Front {
             self.rates = [std::mem::take(&mut self.records) * SECOND / (now - self.round.0), self.rates[0]];
             (self.round, self.nearest) = ((now, 0), [self.distance(), self.nearest[0]]);
         }
+    }
+
+    /// Judges the flows that have fallen far behind. If a step back is all but sure, returns the last stamp that it has
+    /// used twice, and its least length.
+    pub(super) fn take_recession(&mut self) -> Option<(Stamp, Ms)> {
+        let Fallen { behind, most, through, is_on_time } =
+            self.fallen.take().filter(|_| self.is_ordered())?;
+        // A step back leaves the front late, unless the delay has changed too.
+        if is_on_time && self.distance() - self.usual_distance() <= CREDIT {
+            return None;
+        }
+        if self.rate() > 0 {
+            self.receded = Recession { at: self.arrived, by: self.disorder.get() };
+        }
+        // Few flows show less disorder than there is.
+        let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
+        is_sure.then_some((through, behind - most))
+    }
+
+    /// See [`Order`].
+    pub(super) fn is_ordered(&self) -> bool {
+        self.order.is_kept(self.arrived)
     }
 
     /// The longest stretch of stamps that a step back can lately have crowded.
@@ -232,6 +317,7 @@ impl Front {
     /// A step back has been followed, and explains that much of its distance.
     pub(super) fn follow(&mut self, back: Ms) {
         (self.nearest, self.suspicion, self.standing) = (self.nearest.map(|nearest| nearest + back), None, 0);
+        self.order.follow(back);
     }
 
     /// Its flows in a second, before any rise of the last second or two.
@@ -260,12 +346,16 @@ impl Front {
                 through: self.stamp + self.standing,
                 records: 0,
                 late: MEMORY,
+                aged: 0,
             });
         }
         if now - self.arrived < HARMLESS && self.suspicion.is_none_or(|suspicion| suspicion.since == now) {
             self.usual_standing.observe(self.standing, now);
         }
         let patience = PATIENCE + if is_heard { 0 } else { GRACE };
-        self.suspicion.take_if(|suspicion| now - suspicion.since >= patience).inspect(|_| self.standing = 0)
+        let wait = self.suspicion.take_if(|suspicion| now - suspicion.since >= patience)?;
+        self.standing = 0;
+        self.order.follow(0);
+        Some(wait)
     }
 }

@@ -15,7 +15,7 @@
 //! Neither rule needs to tell a step from a delay. That guess, in [`follow`], decides only when the offset rises, and so
 //! which windows [`steps`] makes partial.
 //!
-//! This design is frozen. A new way to fool it begins a disturbance sooner, and does not get another estimator.
+//! The front is asked only while flows leave in [`order`]. A cache's steps are those that its headers show.
 
 mod ceiling;
 mod dial;
@@ -24,7 +24,9 @@ mod estimate;
 mod fence;
 mod follow;
 mod front;
+mod order;
 mod scale;
+mod slews;
 mod steps;
 
 pub(crate) use self::ceiling::Ceiling;
@@ -33,8 +35,9 @@ use self::disturbance::Disturbance;
 use self::estimate::Estimate;
 pub(crate) use self::fence::Fence;
 use self::fence::Placement;
-use self::front::{Ends, Front, MEMORY};
+use self::front::{Ends, Front, MEMORY, SURE};
 pub(crate) use self::scale::{Offset, Stamp};
+pub(crate) use self::slews::Slews;
 use self::steps::{AFTERMATH, Steps};
 use crate::sequence::Order;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -87,6 +90,8 @@ pub(crate) struct Scale {
     pub(crate) fence: Fence,
     /// The longest stretch of stamps that a step back may have crowded, unless it would be harmless.
     pub(crate) hidden: Option<Ms>,
+    /// The longest such step.
+    pub(crate) step: Ms,
     /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
 }
@@ -190,6 +195,16 @@ impl Clock {
         self.dial.whole_seconds && self.front.as_ref().is_some_and(Front::is_behind)
     }
 
+    /// Whether its flows leave in no order, so that only its headers can show a step.
+    fn is_cache(&self) -> bool {
+        self.front.as_ref().is_some_and(|front| !front.is_ordered())
+    }
+
+    /// Whether the rest of a backlog may yet show that late headers hide no step.
+    pub(crate) fn may_drain(&self) -> bool {
+        self.estimate.late_since.is_some()
+    }
+
     /// Whether a header is so far from the last that records which wait must be placed before it is observed.
     pub(crate) fn jumps(&self, header: Stamp, arrival: Arrival) -> bool {
         let fall = self.estimate.offset - Offset::between(header, arrival.at);
@@ -255,7 +270,9 @@ impl Clock {
             if self.estimate.late_since.is_some() { usual.min(self.usual_pause) } else { usual };
         let unusual = pause - self.usual_pause;
         self.steps.note_pause(unusual, now);
-        if unusual > HARMLESS {
+        // A thin stream often has nothing to send.
+        let were_due = self.front.as_ref().is_none_or(|front| pause * front.rate() > SURE * SECOND);
+        if unusual > HARMLESS && were_due {
             // A backlog that takes longer than this to drain is too slow to hide anything.
             self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
             self.steps.doubt(now - pause, now, if self.dial.whole_seconds { AFTERMATH } else { 0 });
@@ -274,19 +291,44 @@ impl Clock {
             self.starting_until = Some(now + FIRST_WAIT);
         }
         let front = self.front.get_or_insert_with(|| Front::new(latest, now));
-        front.observe(ends, now, self.usual_pause);
-        if front.receded.at == now && front.receded.by > 2 * HARMLESS {
-            self.disturbance.extend(now + SECOND, now + MEMORY);
-        }
-        // A step back makes the header as late. Without that, the flow was only held for long.
-        let is_step = |(_, step): &(Stamp, Ms)| now > self.disturbance.shaken_until && *step <= late + SECOND;
-        if let Some((through, _)) = front.repeated.take().filter(is_step) {
-            self.placement.raise(self.placement.offset.moment_of(through), front.receded.by);
+        let is_shaken = now <= self.disturbance.shaken_until;
+        let proved_late = if late < SECOND && self.estimate.late_since.is_none() { 0 } else { late };
+        front.observe(ends, now, self.usual_pause, (!is_shaken).then_some(proved_late));
+        // Only the end of a timer's burst shows where the front has got to, and its records wait for that.
+        if self.coarseness() <= STEADY {
+            self.judge_recession();
         }
         Some(latest)
     }
 
+    /// How long after its reading the newest header arrived.
+    fn lateness(&self) -> Ms {
+        self.dial.newest_arrived - self.estimate.offset.moment_of(self.dial.newest)
+    }
+
+    fn judge_recession(&mut self) {
+        let late = self.lateness();
+        let Some(front) = &mut self.front else { return };
+        let (now, before, repeated) = (self.dial.newest_arrived, front.receded.at, front.take_recession());
+        // A fine header shows any step by itself.
+        if !self.dial.whole_seconds && late < STEADY && !self.disturbance.is_on() {
+            return;
+        }
+        if front.receded.at > before && front.receded.by > 2 * HARMLESS {
+            self.disturbance.extend(now + SECOND, now + MEMORY);
+        }
+        // A step back makes the header as late. Without that, the flow was only held for long.
+        let is_step = |(_, step): &(Stamp, Ms)| now > self.disturbance.shaken_until && *step <= late + SECOND;
+        if let Some((through, _)) = repeated.filter(is_step) {
+            // Every datagram shows the same step again, until the front moves.
+            let through = self.placement.offset.moment_of(through);
+            let is_news = through > self.placement.fence.through;
+            self.placement.raise(through, if is_news { front.receded.by } else { 0 });
+        }
+    }
+
     pub(crate) fn handle_time(&mut self, now: Ms) {
+        self.judge_recession();
         self.starting_until.take_if(|until| now >= *until);
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());
         self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
@@ -296,6 +338,30 @@ impl Clock {
     /// The offset by which records would best be placed.
     fn target(&self) -> Offset {
         self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH)
+    }
+
+    /// The longest step back that the headers leave room for.
+    #[inline]
+    fn longest_step(&self, arrived: Ms) -> Ms {
+        let late = self.estimate.late_since.map_or(self.coarseness(), |_| self.lateness());
+        late.max(if arrived <= self.disturbance.shaken_until || self.is_waiting() { SECOND } else { 0 })
+    }
+
+    /// See [`Scale::hidden`]. Flows in no order say nothing of it, and nor do any while fine headers keep their time.
+    #[inline]
+    fn hidden(&self, front: &Front, arrived: Ms) -> Option<Ms> {
+        if !self.disturbance.is_on() {
+            return None;
+        }
+        let is_shaken = arrived <= self.disturbance.shaken_until;
+        if !front.is_ordered() {
+            // Flows that are stamped as they leave spread a step over all their disorder.
+            let spread = if self.steps.is_explained(self.steps.latest) { 0 } else { front.reach() };
+            return (is_shaken || self.estimate.late_since.is_some())
+                .then(|| spread.max(self.longest_step(arrived)));
+        }
+        let may_hide = self.dial.whole_seconds || is_shaken || self.steps.was_late(arrived);
+        self.disturbance.hidden(front, self.estimate.offset, arrived).filter(|_| may_hide)
     }
 
     /// Prepares to place a datagram's records.
@@ -316,9 +382,19 @@ impl Clock {
             header: offset.moment_of(header),
             lateness: *offset - target,
             fence: *fence,
-            hidden: front.and_then(|front| self.disturbance.hidden(front, self.estimate.offset, arrived)),
+            hidden: front.and_then(|front| self.hidden(front, arrived)),
+            step: self.longest_step(arrived),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }
+    }
+
+    pub(crate) fn slews(&self) -> &Slews {
+        &self.placement.slews
+    }
+
+    /// Whether a step may have lengthened a flow that leaves now.
+    pub(crate) fn has_jumped(&self) -> bool {
+        self.placement.fence.stands() || self.placement.offset - self.estimate.offset > SECOND
     }
 
     /// Records have been placed up to this moment.

@@ -82,7 +82,12 @@ impl Steps {
     /// Whether a lateness began as a step does. A delay begins with a pause, or grows by degrees.
     pub(super) fn is_sudden(&self, late: Ms) -> bool {
         let least = ((late - CREDIT) / 2).max(late * 3 / 4 - STEADY);
-        2 * self.paused < late && self.stood.get() >= least
+        !self.is_explained(late) && self.stood.get() >= least
+    }
+
+    /// Whether pauses in the arrivals account for a lateness.
+    pub(super) fn is_explained(&self, late: Ms) -> bool {
+        2 * self.paused >= late
     }
 
     pub(super) fn spoil(&mut self, span: Span) {

@@ -201,7 +201,7 @@ impl Exporter {
         let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
         let undone = (unknown_sets > 0 || sifted.unrated > 0).then(|| datagram.records.clone());
         let part = 1.0 / stream.pace.per_second().datagrams;
-        let reversed = cx.outlet.flow_ends.correct(datagram, stream.active_timeout(cx.router), arrived);
+        let reversed = cx.outlet.flow_ends.correct(datagram, stream.longest_flow(cx.router), arrived);
         // Records read by an outdated template are mostly impossible, and the others are possible only by chance.
         if stream.sequence.may_lack_template()
             && 2 * (sifted.impossible + reversed) >= datagram.flow_records as usize
@@ -312,7 +312,7 @@ impl Exporter {
         unfinished.records = std::mem::replace(&mut datagram.records, news);
         let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
         let reversed =
-            outlet.flow_ends.correct(datagram, stream.active_timeout(&self.router), unfinished.arrived);
+            outlet.flow_ends.correct(datagram, stream.longest_flow(&self.router), unfinished.arrived);
         let has_new_sets = unknown_sets < unfinished.unknown_sets;
         // It may have held options that an earlier one is waiting for.
         self.learned |= has_new_sets && datagram.options_records > 0;

@@ -7,7 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::Time;
 
 use super::Context;
-use crate::clock::Ceiling;
+use crate::clock::{Ceiling, STEADY, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::placer::{Placed, Placer};
 use crate::span::{LONG_AGO, Ms, Span};
@@ -18,6 +18,7 @@ pub(super) struct Batch<'a> {
     pub(super) datagram: &'a Datagram,
     pub(super) sending: Sending,
     pub(super) placer: &'a Placer,
+    pub(super) slews: &'a Slews,
     pub(super) is_evidence: bool,
     pub(super) stall: Option<&'a mut Stall>,
     /// How old the traffic in a datagram can be.
@@ -83,8 +84,10 @@ impl Batch<'_> {
                 }
             };
             counted += count;
-            if let Some(span) = placer.place_usual(record.times).filter(|_| is_usual) {
-                let is_evidence = is_evidence && self.ceiling.admit(span.to, packets(records), hidden);
+            let usual =
+                placer.place_usual(record.times).filter(|span| is_usual && placer.overlap(*span).is_none());
+            if let Some(span) = usual.map(|span| self.slews.undo(span)) {
+                let is_evidence = is_evidence && self.ceiling.admit(span, packets(records), hidden);
                 extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
                 extent.add(span);
             } else {
@@ -108,6 +111,9 @@ impl Batch<'_> {
         let (record, count, shift) =
             (&flows.records[0], flows.records.len() as u64, cx.outlet.windows.shift());
         let mut placed = self.placer.place(record.times);
+        if !placed.is_untimed {
+            placed.span = self.slews.undo(placed.span);
+        }
         let stamped = placed.span;
         if let Some(stall) = &mut self.stall {
             let judged = stall.judge(record.dst);
@@ -127,8 +133,11 @@ impl Batch<'_> {
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
         let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
         if beyond > 0.0 && !placed.is_astray {
-            let packets = packets(flows.records) * beyond.min(1.0);
-            flows.is_evidence &= self.ceiling.admit(stamped.to, packets, self.placer.hidden());
+            let (packets, hidden) = (packets(flows.records) * beyond.min(1.0), self.placer.hidden());
+            let overlap = self.placer.overlap(stamped);
+            let through = overlap.filter(|overlap| *overlap > STEADY).map(|overlap| stamped.from + overlap);
+            placed.fence.through = placed.fence.through.max(through.unwrap_or(LONG_AGO));
+            flows.is_evidence &= overlap.is_some() || self.ceiling.admit(stamped, packets, hidden);
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);
@@ -147,7 +156,7 @@ impl Batch<'_> {
     fn divide<F: FnMut(&Flows<'_>)>(
         &mut self,
         flows: &Flows<'_>,
-        placed: &Placed<'_>,
+        placed: &Placed,
         cx: &mut Context<'_, '_, F>,
     ) -> u64 {
         let &Placed { span, fence, is_astray, .. } = placed;

@@ -6,7 +6,7 @@ use floodwall_model::Time;
 use super::batch::{Batch, Extent, packets};
 use super::{Context, Stream};
 use crate::backlog::Turn;
-use crate::clock::{EXACT, STEADY};
+use crate::clock::EXACT;
 use crate::gaps::Reason;
 use crate::stall::Late;
 
@@ -31,7 +31,7 @@ impl Stream {
     where
         F: FnMut(&Flows<'_>),
     {
-        let must_wait = self.is_unsure(Some(datagram)) || self.timeline.coarseness() > STEADY;
+        let must_wait = self.is_unsure(Some(datagram)) || self.timeline.awaits_burst();
         if must_wait && *cx.outlet.held_records >= MAX_HELD_RECORDS && !self.waiting.is_empty() {
             // Holding afresh would copy every record, only to let it go again as soon.
             self.unheld_until = arrived + SECOND;
@@ -122,8 +122,19 @@ impl Stream {
             latest: Time(sent.to + shift),
         };
         let (marks, steps, ceiling) = (&mut self.marks, &mut self.steps, &mut self.ceiling);
-        let batch =
-            Batch { datagram, sending, placer: &placer, is_evidence, stall, lag, marks, steps, ceiling };
+        let slews = self.timeline.slews();
+        let batch = Batch {
+            datagram,
+            sending,
+            placer: &placer,
+            slews,
+            is_evidence,
+            stall,
+            lag,
+            marks,
+            steps,
+            ceiling,
+        };
         let Extent { oldest, latest_end, late } = batch.emit(cx);
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
         let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;

@@ -19,6 +19,13 @@ impl Stream {
         self.lags.active_timeout(router)
     }
 
+    /// What a flow that claims far more than the active timeout is cut to. If a step has lengthened it, it may really
+    /// have lasted until the scan after its timeout.
+    pub(crate) fn longest_flow(&self, router: &Router) -> Option<Ms> {
+        self.active_timeout(router)
+            .map(|timeout| timeout + if self.timeline.has_jumped() { SECOND } else { 0 })
+    }
+
     /// How long after traffic passes its record may be sent.
     pub(crate) fn lag(&self, router: &Router) -> Ms {
         self.lags.longest(router)

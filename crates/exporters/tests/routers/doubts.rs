@@ -25,7 +25,7 @@ fn the_long_records_of_a_probe_that_starts_behind_count_once_and_whole_and_are_e
     for (number, (arrived, start, end, packets)) in (0..).zip(NFPROBE) {
         let [unix_ms, start, end] = [arrived, start, end].map(|time| START + origin + time);
         let head = Head { sequence: number, unix_ms, packets: Some(packets), ..rig.router().head };
-        let item = Item { number, start, end, input: 1, egress: false, host: 0 };
+        let item = Item { number, start, end, input: 1, egress: false, host: 0, packets: 1 };
         let source = rig.run_to(origin + arrived).router().source;
         rig.inject(source, encode(Format::Ipfix, &head, &[item]));
     }

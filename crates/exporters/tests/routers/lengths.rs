@@ -10,7 +10,15 @@ fn export(rig: &mut Rig, start: i64, end: i64) -> &Counted {
     let now = rig.now;
     let router = rig.router();
     let clock = if router.format == Format::Ipfix { router.wall } else { router.uptime };
-    let item = Item { number: 0, start: clock + start, end: clock + end, input: 9, egress: false, host: 0 };
+    let item = Item {
+        number: 0,
+        start: clock + start,
+        end: clock + end,
+        input: 9,
+        egress: false,
+        host: 0,
+        packets: 1,
+    };
     let head = Head { unix_ms: router.wall + now, uptime_ms: (router.uptime + now) as u32, ..router.head };
     let (source, payload) = (router.source, encode(router.format, &head, &[item]));
     router.head.sequence += 1;

@@ -99,7 +99,15 @@ fn a_flow_may_end_just_after_its_header_but_one_a_week_ahead_falls_back_on_the_t
         let mut rig = Rig::with(Format::NetflowV9, |_| ());
         let router = rig.run_to(8_000).router();
         let now = router.uptime + 8_000;
-        let item = Item { number: 0, start: now + ahead, end: now + ahead, input: 1, egress: false, host: 0 };
+        let item = Item {
+            number: 0,
+            start: now + ahead,
+            end: now + ahead,
+            input: 1,
+            egress: false,
+            host: 0,
+            packets: 1,
+        };
         let (source, payload) =
             (router.source, encode(router.format, &Head { uptime_ms: now as u32, ..router.head }, &[item]));
         rig.inject(source, payload);
@@ -141,7 +149,7 @@ proptest! {
         let mut rig = Rig::new([]);
         for (pause, sequence, [unix_ms, uptime, start, end], template) in datagrams {
             let head = Head { sequence, unix_ms, uptime_ms: uptime as u32, rate: 10, template, ..Head::default() };
-            let item = Item { number: 0, start, end, input: 1, egress: false, host: 0 };
+            let item = Item { number: 0, start, end, input: 1, egress: false, host: 0, packets: 1 };
             rig.inject("127.0.0.2:9".parse().unwrap(), encode(FORMATS[format], &head, &[item]));
             rig.run_to(rig.now + pause);
         }
@@ -212,7 +220,7 @@ fn a_record_among_impossible_ones_is_no_evidence_while_a_new_template_may_have_b
         let mut rig = Rig::with(Format::NetflowV9, |_| ());
         let router = rig.run_to(8_000).router();
         let now = router.uptime + 8_000;
-        let item = |start| Item { number: 0, start, end: now, input: 1, egress: false, host: 0 };
+        let item = |start| Item { number: 0, start, end: now, input: 1, egress: false, host: 0, packets: 1 };
         let head = Head {
             uptime_ms: now as u32,
             unix_ms: router.wall + 8_000,

@@ -19,7 +19,7 @@ pub(crate) struct Head {
     pub(crate) samples: Option<(u32, u32)>,
     /// Start and end elements, with their width, in place of the format's usual ones.
     pub(crate) times: Option<(u64, u64, u64)>,
-    /// v9 and IPFIX: the packets in each record, if not one.
+    /// v9 and IPFIX: the packets in each record, in place of its own.
     pub(crate) packets: Option<u64>,
     /// v9 and IPFIX: the bytes in each packet, if not 100.
     pub(crate) size: Option<u64>,
@@ -27,7 +27,7 @@ pub(crate) struct Head {
     pub(crate) victim: u64,
 }
 
-/// One packet of 100 bytes. Its number is carried as its source address.
+/// Packets of 100 bytes. Its number is carried as its source address.
 #[derive(Clone, Copy)]
 pub(crate) struct Item {
     pub(crate) number: u32,
@@ -38,6 +38,8 @@ pub(crate) struct Item {
     pub(crate) egress: bool,
     /// Added to the destination.
     pub(crate) host: u64,
+    /// One, for sFlow.
+    pub(crate) packets: u64,
 }
 
 pub(crate) const VICTIM: u64 = 0xc612_0007;
@@ -80,7 +82,8 @@ fn v5(head: &Head, items: &[Item]) -> Bytes {
     out.each(2, &[head.domain.into(), head.rate.into()]);
     for item in items {
         out.each(4, &[item.number.into(), VICTIM + item.host, 0]).each(2, &[item.input.into(), 2]);
-        out.each(4, &[1, 100, item.start as u64, item.end as u64]).each(2, &[4000, 80]);
+        out.each(4, &[item.packets, 100 * item.packets, item.start as u64, item.end as u64])
+            .each(2, &[4000, 80]);
         out.put(&[(0, 2), (17, 1), (0, 1), (0, 8)]);
     }
     out
@@ -104,7 +107,7 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
     }
     let mut data = Bytes::default();
     for item in items {
-        let packets = head.packets.unwrap_or(1);
+        let packets = head.packets.unwrap_or(item.packets);
         data.put(&[
             (item.number.into(), 4),
             (VICTIM + item.host, 4),

@@ -1,0 +1,108 @@
+//! What is blocked, and what windows say, behind flow caches. `MIXES=FIRST..END` runs other seeds than the usual ones.
+
+use floodwall_flow::Format;
+
+use crate::cache::{Cache, Export};
+use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::mix::Dice;
+use crate::mixes::for_each_seed;
+
+/// The first records of every cache have come by then, and its router has warmed up.
+const WARM: i64 = 22_000;
+
+/// Twice a limit, from a random moment. Returns the run, the limit's worth and a description.
+fn flood(cache: &Cache, dice: &mut Dice, from: i64, length: i64) -> (Export, f64, String) {
+    let worth = dice.pick(&[20, 200]);
+    let end = from + length.min(cache.active) + 2 * cache.reach() + 15_000;
+    let export = cache.run(dice, end, |now| if (from..from + length).contains(&now) { 2 * worth } else { 0 });
+    (export, worth as f64, format!("from {from} for {length}, worth {worth}: {cache:?}"))
+}
+
+/// Checks that the block comes within `allowed` of the records that prove the flood.
+fn check_blocked(export: &Export, worth: f64, allowed: i64) -> Result<(), String> {
+    let due = blocked_at(export.of_victim(), worth).expect("the flood beats chance") + allowed;
+    match blocked_at(evidence(&export.rig), worth) {
+        Some(at) if at <= due => Ok(()),
+        at => Err(format!("blocked at {at:?}, due at {due}")),
+    }
+}
+
+#[test]
+fn a_flood_through_a_steady_cache_is_blocked_in_time() {
+    for_each_seed(0..150, |dice| {
+        let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
+        let (length, allowed) = dice.pick(&[(2_000, 3_000), (100_000, 1_050)]);
+        let (export, worth, what) = flood(&cache, dice, from, length);
+        check_blocked(&export, worth, allowed).map_err(|why| format!("{why}: {what}"))
+    });
+}
+
+#[test]
+fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_are_complete() {
+    for_each_seed(0..150, |dice| {
+        let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
+        let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
+        let check = || {
+            let exact = if cache.format == Format::Ipfix { 1_000 } else { 50 };
+            for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
+                let record = truth[flow.number].0;
+                let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
+                if !flow.is_evidence || flow.packets != record.packets || off > exact {
+                    return Err(format!("{}..{} was doubted, or is {off} off", record.start, record.end));
+                }
+            }
+            for window in WARM / 1_000..(rig.now - cache.reach()) / 1_000 - 6 {
+                match rig.verdicts.get(&window).map(Vec::as_slice) {
+                    Some([.., (_, gaps)]) if gaps.is_empty() => {}
+                    verdicts => return Err(format!("window {window} is {verdicts:?}")),
+                }
+            }
+            Ok(())
+        };
+        check().map_err(|why| format!("{why}: {what}"))
+    });
+}
+
+#[test]
+fn under_nine_tenths_of_a_limit_is_never_blocked_behind_a_steady_cache() {
+    for_each_seed(0..100, |dice| {
+        let cache = Cache::draw(dice);
+        let export = cache.run(dice, WARM + 2 * cache.reach() + 20_000, |_| 200);
+        let at = crossed_at(evidence(&export.rig), 200.0 / 0.899);
+        at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
+    });
+}
+
+#[test]
+fn three_quarters_of_a_limit_is_never_blocked_behind_a_cache_whose_clock_steps() {
+    for_each_seed(0..200, |dice| {
+        let by =
+            dice.pick(&[-1, -1, 1]) * dice.pick(&[300, 1_000, 3_000, 3_600_000]) * dice.roll(60..100) / 100;
+        let cache = Cache { step: (WARM + dice.roll(0..20_000), by), ..Cache::draw(dice) };
+        // A whole-second header that is sent once a second need not show a step of under a second at all.
+        let cache = Cache {
+            scan: if cache.format == Format::Ipfix && by.abs() < 1_000 {
+                cache.scan.min(100)
+            } else {
+                cache.scan
+            },
+            ..cache
+        };
+        let export = cache.run(dice, cache.step.0 + 2 * cache.reach() + 10_000, |_| 200);
+        let at = crossed_at(evidence(&export.rig), 200.0 / 0.75);
+        at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
+    });
+}
+
+#[test]
+fn a_queue_on_the_path_delays_a_caches_lasting_flood_by_no_more_than_its_length() {
+    for_each_seed(0..100, |dice| {
+        let (mut cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
+        let (length, first_record) = (dice.pick(&[300, 1_000, 3_000]), from + cache.active);
+        let held_from = first_record - dice.roll(0..length + 1_000);
+        cache.queue = held_from..held_from + length;
+        let (export, worth, what) = flood(&cache, dice, from, 200_000);
+        // A disturbance lasts until a datagram shows its end.
+        check_blocked(&export, worth, 1_000 + length + cache.scan).map_err(|why| format!("{why}: {what}"))
+    });
+}
