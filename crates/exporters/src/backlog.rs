@@ -3,16 +3,15 @@
 //! A pause that is longer than usual begins a [`Stall`]. One that only the arrivals show begins a [`Suspicion`].
 
 use crate::clock::STEADY;
+use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::stall::{LEAST, LONGEST, Late, Pause, Stall};
+use crate::stall::{LEAST, LONGEST, LULL, Late, Pause, Stall};
 use crate::suspicion::Suspicion;
 use crate::usual::{Rate, Usual};
 
 /// A pause that is less than this longer than usual cannot lift three quarters of a limit over it.
 const HARMLESS: Ms = 130;
-/// A shorter pause is a steady agent's, whatever follows it.
-const LULL: Ms = 90;
-/// A pause counts only if this many samples were due in it.
+/// A pause counts only if this many samples were due in it, beyond the usual pause.
 const LEAST_DEBT: f32 = 10.0;
 /// A clock that steps, or a delay that ends, can hide this much of a silence.
 const LONGEST_HIDDEN: Ms = 5 * SECOND;
@@ -33,6 +32,8 @@ pub(crate) struct Turn {
     /// The sequence numbers that it uses.
     pub(crate) numbers: u32,
     pub(crate) records: usize,
+    /// The sampling rate of its first sample, or zero.
+    pub(crate) rate: u32,
 }
 
 /// What a datagram has shown, and what is to be done with its samples.
@@ -48,6 +49,8 @@ pub(crate) struct Backlog {
     pause: Usual,
     records: Rate,
     numbers: Rate,
+    /// The sparsest sampling rate that it has lately used.
+    sparsest: RecentMax,
     /// When silences began to recur, and the end of the last one. After [`LONGEST`] they are the stream's habit.
     stalling: Span,
     /// Whether the last datagram that moved the stamps counted towards the rates.
@@ -67,6 +70,7 @@ impl Backlog {
             pause: Usual::new(now),
             records: Rate::default(),
             numbers: Rate::default(),
+            sparsest: RecentMax::new(LONGEST, now),
             stalling: Span::at(LONG_AGO),
             is_learning: true,
             expected_since: None,
@@ -119,6 +123,7 @@ impl Backlog {
             let stall = stalls.find(|stall| stall.covers(turn.at)).map(Box::as_mut);
             return Judge { late: None, is_evidence: true, stall };
         }
+        self.follow_traffic(&turn);
         let mut pause = self.measure(&last, &turn);
         let is_evidence = self.suspect(&turn, pause);
 
@@ -145,6 +150,21 @@ impl Backlog {
         Judge { late, is_evidence, stall: self.stall.as_deref_mut().filter(|stall| stall.rations()) }
     }
 
+    /// Samples that have become fewer, with the traffic or with its sampling, are not owed.
+    fn follow_traffic(&mut self, turn: &Turn) {
+        let (before, rate) = (self.sparsest.get(), Ms::from(turn.rate));
+        self.sparsest.observe(rate, turn.arrived);
+        if (1..rate).contains(&before) && self.stall.is_none() {
+            self.records.scale(before as f32 / rate as f32);
+            self.pause.reset((self.pause.get() * rate / before).min(self.pause.get().max(BUSY.1)));
+        }
+        if let Some((rate, pause)) = self.stall.as_ref().and_then(|stall| stall.new_habits(turn.at)) {
+            self.records.scale(rate / self.records.get().max(rate).max(f32::MIN_POSITIVE));
+            self.pause.reset(pause);
+            self.stall = None;
+        }
+    }
+
     fn measure(&self, last: &Turn, turn: &Turn) -> Pause {
         let (waited, stamped) = (turn.arrived - last.arrived, turn.reading - last.reading);
         let longest = if (-STEADY..LONGEST_HIDDEN).contains(&(stamped - waited)) {
@@ -164,7 +184,7 @@ impl Backlog {
         let (rate, usual) = self.habits();
         let is_silence = |length: Ms, least: f32| {
             length - lost > usual + HARMLESS.max(usual / 4)
-                && (self.silent_since().is_some() || rate * (length - lost) as f32 >= least)
+                && (self.silent_since().is_some() || rate * (length - lost - usual) as f32 >= least)
         };
         let is_own_silence = is_silence(length + if stamped > waited { hidden } else { 0 }, LEAST_DEBT);
         Pause {

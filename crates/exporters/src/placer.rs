@@ -88,6 +88,8 @@ pub(crate) struct Placer {
     pub(crate) arrived: Ms,
     /// The main clock's reading, if it is finer than a second.
     pub(crate) reading: Option<Stamp>,
+    /// How much later than their datagram the records with no times are placed.
+    pub(crate) later: Ms,
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
     pub(crate) fine_stamps: bool,
@@ -105,7 +107,7 @@ pub(crate) struct Placed {
 impl Placer {
     /// The time of records that have none but their datagram's.
     pub(crate) fn datagram_time(&self) -> Ms {
-        if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
+        self.later + if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
     /// See [`Scale::hidden`].

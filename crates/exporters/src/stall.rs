@@ -9,6 +9,7 @@
 //! - It **falls** by a quarter of the time that passes. A drain that is slower cannot lift 0.75 times a limit over it.
 //! - It is **dropped** when the agent shows that it has nothing left. It has kept to its usual pace for a second, or it
 //!   has made up what it owed and now sends far more slowly than it has shown that it can.
+//! - It is **no stall** if its pauses recur, or it stays thin, with no backlog. The traffic has fallen, or comes in that way.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -35,6 +36,10 @@ const TOLERATED: Ms = 140;
 const SHORT: Ms = 200;
 /// The pace of a stream with few samples is judged over this long at most.
 const LONGEST_LOOK: Ms = 4 * SECOND;
+/// A shorter pause is a steady agent's, whatever follows it.
+pub(crate) const LULL: Ms = 90;
+/// A backlog shows within this time of its silence, even if other traffic dips.
+const SHOWN_IN: Ms = 400;
 /// No agent holds samples for longer.
 pub(crate) const LONGEST: Ms = 30 * SECOND;
 
@@ -76,6 +81,8 @@ pub(crate) struct Stall {
     lag: f32,
     short: f32,
     sent: f32,
+    /// The agent's own time since the first pause began.
+    passed: f32,
     /// The length of the first pause, the shortfall against the rate of a [`THIN`] stream, and when it had first made up for its last silence.
     lull: f32,
     thin: f32,
@@ -101,6 +108,10 @@ pub(crate) struct Stall {
     late: Option<Span>,
     /// Samples may be over [`SHORT`] late.
     pub(crate) is_long: bool,
+    /// Windows have waited for the last silence, so samples may be spread over it.
+    may_spread: bool,
+    /// How many pauses of at least a [`LULL`] there have been, the longest, and when the last one ended.
+    pauses: (u32, Ms, Ms),
 }
 
 impl Stall {
@@ -112,6 +123,7 @@ impl Stall {
             lag: 0.0,
             short: 0.0,
             sent: 0.0,
+            passed: 0.0,
             lull: 0.0,
             thin: 0.0,
             made_up_at: None,
@@ -128,6 +140,8 @@ impl Stall {
             began,
             late: None,
             is_long: false,
+            may_spread: false,
+            pauses: (0, 0, began),
         }
     }
 
@@ -146,7 +160,17 @@ impl Stall {
         let is_fast = newest.next().zip(newest.next()).is_none_or(|(last, before)| {
             last.sent - before.sent > FAST * (last.sending - before.sending) as f32
         });
-        self.ration.as_mut()?.admit(destination, &self.moment, self.is_long && self.has_surplus && is_fast)
+        self.ration.as_mut()?.admit(destination, &self.moment, self.may_spread && self.has_surplus && is_fast)
+    }
+
+    /// The stream's rate and longest pause, if by `now` they have turned out to be its new habits.
+    pub(crate) fn new_habits(&self, now: Ms) -> Option<(f32, Ms)> {
+        let (count, longest, last) = self.pauses;
+        let has_recurred = count >= if longest <= SHORT { 2 } else { 3 } && longest <= SECOND + STEADY;
+        let since = self.passed - self.lull;
+        let has_thinned = longest <= SHOWN_IN && since >= 2.0 * SHOWN_IN as f32 && 2.0 * self.sent < since;
+        ((has_recurred || has_thinned) && now - last >= LULL && !self.has_surplus && since >= SHOWN_IN as f32)
+            .then(|| (self.sent * self.usual / self.passed, longest))
     }
 
     /// Takes the pause before a datagram, and returns whether the backlog is over.
@@ -154,6 +178,7 @@ impl Stall {
         let (length, now) = (pause.placed.to - pause.placed.from, pause.placed.to);
         let passed = pause.passed;
         let is_over = passed > 0 && !pause.may_be_silence && self.has_nothing_left();
+        self.passed += passed as f32;
         self.short = (self.short + (passed - pause.lost) as f32).min(LONGEST as f32);
         self.lag = if pause.may_be_silence || self.moment.elapsed == 0.0 {
             (self.lag + (length + pause.hidden) as f32).min(LONGEST as f32)
@@ -179,9 +204,14 @@ impl Stall {
             self.late.get_or_insert(Span::at(now - excess + TOLERATED)).to = now;
         }
         self.is_long |= excess > SHORT;
+        self.may_spread |= self.is_long && (pause.is_silence || now - self.began <= SECOND);
+        if passed - pause.lost >= LULL {
+            self.pauses = (self.pauses.0 + 1, self.pauses.1.max(passed), now);
+        }
         if pause.is_silence || self.is_long {
             self.ration.get_or_insert_with(|| Box::new(Ration::new(self.usual_pause)));
         }
+        self.surplus = (self.surplus - USUAL * passed as f32).max(0.0);
         if pause.is_silence {
             let silence = Span { from: (pause.placed.from + 1).max(now - LONGEST), to: now };
             self.ration.iter_mut().for_each(|ration| ration.spread_over(silence));
@@ -190,7 +220,6 @@ impl Stall {
             self.looks = [Look { sent: self.sent, at: now, sending: 0 }].into();
         } else if passed > 0 {
             self.moment.room += length as f32;
-            self.surplus = (self.surplus - USUAL * passed as f32).max(0.0);
             // A lull would make a drain seem slower than it is.
             let is_lull = passed <= self.usual_pause + SHORT;
             // An agent that falters again has not shown that its burst was its last.
@@ -211,7 +240,7 @@ impl Stall {
         if self.is_made_up() {
             self.made_up_at.get_or_insert(self.moment.now);
         }
-        self.has_surplus |= self.surplus > (self.usual_pause + STEADY / 2) as f32;
+        self.has_surplus |= self.surplus > ((self.usual_pause + STEADY / 2) as f32).max(THIN / self.usual);
         if let Some(last) = self.looks.back_mut() {
             last.sent = self.sent;
             self.at_once += if last.sending < 20 { arrived } else { 0.0 };

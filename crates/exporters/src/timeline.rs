@@ -270,6 +270,7 @@ impl Timeline {
             sent,
             arrived,
             reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
+            later: 0,
             unknown_span: timeout.unwrap_or(0),
             fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }

@@ -1,24 +1,30 @@
 //! Keeps a one-second span from holding one turn too many of an agent that sends on a timer.
 //!
-//! Its samples all have their datagram's time. With four turns a second, a correction of a millisecond can move a
-//! fifth into the same span, which is a quarter more traffic. That turn is counted, but is no evidence.
+//! Its samples all have their datagram's time. With four turns a second, a correction or a jitter of a millisecond can
+//! move a fifth into the same span, which is a quarter more traffic. That turn is placed a little later, in the next span.
+//! If that is too far to move it, it is counted where it is, but is no evidence.
 
 use std::collections::VecDeque;
 
 use floodwall_model::Time;
 use floodwall_wire::alarm::SLICE_MS;
 
-use crate::clock::Stamp;
+use crate::clock::{EXACT, STEADY, Stamp};
 use crate::span::{Ms, SECOND};
 
 /// One more turn of this length cannot lift 0.9 times a limit over it.
 const SHORT: Ms = 100;
+/// The datagrams of one turn leave within this time.
+const BURST: Ms = 20;
 /// The slices in one of the detector's spans.
 const SLICES: i64 = SECOND / SLICE_MS;
 
 struct Turn {
     stamp: Stamp,
-    slice: i64,
+    /// The time since the datagram before, which its samples were taken in.
+    length: Ms,
+    /// Where its last datagram was placed.
+    placed: Time,
     is_evidence: bool,
 }
 
@@ -29,21 +35,48 @@ pub(crate) struct Turns {
     newest: Option<Stamp>,
 }
 
+fn slice(time: Time) -> i64 {
+    time.0.div_euclid(SLICE_MS)
+}
+
 impl Turns {
-    /// Takes a datagram's stamp and place, and returns whether its samples are evidence.
-    pub(crate) fn admit(&mut self, stamp: Stamp, placed: Time) -> bool {
-        if self.newest.replace(stamp).is_none_or(|last| stamp - last < SHORT) {
-            return self.long.back().is_none_or(|turn| turn.stamp != stamp || turn.is_evidence);
+    /// Takes a datagram's stamp and place. If its samples are evidence, returns how much later they must be placed.
+    pub(crate) fn admit(&mut self, stamp: Stamp, placed: Time) -> Option<Ms> {
+        if self.newest.is_some_and(|newest| (1..SECOND).contains(&(newest - stamp))) {
+            // It was overtaken.
+            return Some(0);
         }
-        let slice = placed.0.div_euclid(SLICE_MS);
-        self.long.retain(|turn| (0..SLICES).contains(&(slice - turn.slice)));
+        let length = self.newest.replace(stamp).map_or(0, |last| stamp - last);
+        if length < SHORT {
+            let Some(turn) = self.long.back_mut().filter(|turn| (0..BURST).contains(&(stamp - turn.stamp)))
+            else {
+                return Some(0);
+            };
+            turn.placed = turn.placed.max(placed);
+            return turn.is_evidence.then_some((turn.placed.0 - placed.0).min(EXACT));
+        }
+        self.long.retain(|turn| (0..SLICES).contains(&(slice(placed) - slice(turn.placed))));
         if self.long.len() as i64 == SLICES {
             self.long.pop_front();
         }
-        let is_crowded = self.long.front().is_some_and(|first| stamp - first.stamp >= SECOND);
-        let is_evidence = !is_crowded || self.long.iter().any(|turn| !turn.is_evidence);
-        self.long.push_back(Turn { stamp, slice, is_evidence });
-        is_evidence
+        let is_one_too_many = |first: &&Turn| {
+            stamp - first.stamp >= SECOND - STEADY
+                && stamp - first.stamp + first.length > SECOND + SHORT + SHORT / 10
+        };
+        let crowded = self
+            .long
+            .front()
+            .filter(is_one_too_many)
+            .filter(|_| self.long.iter().all(|turn| turn.is_evidence));
+        let later = crowded.map_or(0, |first| (slice(first.placed) + SLICES) * SLICE_MS - placed.0);
+        let later = Some(later).filter(|later| *later < EXACT);
+        self.long.push_back(Turn {
+            stamp,
+            length,
+            placed: placed.plus_ms(later.unwrap_or(0)),
+            is_evidence: later.is_some(),
+        });
+        later
     }
 }
 
@@ -57,7 +90,7 @@ mod tests {
             let mut turns = Turns::default();
             let evidence = (0..16).map(|turn| turn * 250).filter_map(|stamp| {
                 let placed = stamp + phase - i64::from(stamp >= 2_000);
-                turns.admit(Stamp(stamp), Time(placed)).then_some(placed / SLICE_MS)
+                turns.admit(Stamp(stamp), Time(placed)).map(|later| (placed + later) / SLICE_MS)
             });
             let slices: Vec<_> = evidence.collect();
             assert!(slices.len() >= 15, "phase {phase}: {slices:?}");

@@ -21,6 +21,11 @@ impl Usual {
         Self { rounds: [0; ROUNDS], known: 0, round: 0, round_began: now, median: 0 }
     }
 
+    /// Begins afresh, as if every second so far had had this value.
+    pub(crate) fn reset(&mut self, value: Ms) {
+        (self.rounds, self.known, self.median) = ([value; ROUNDS], ROUNDS, value);
+    }
+
     pub(crate) fn observe(&mut self, value: Ms, now: Ms) {
         self.round = self.round.max(value);
         if now - self.round_began >= SECOND {
@@ -49,6 +54,11 @@ impl Rate {
     pub(crate) fn observe(&mut self, count: usize, elapsed: Ms) {
         let kept = RATE_MEMORY / (RATE_MEMORY + elapsed as f32);
         (self.count, self.time) = (self.count * kept + count as f32, self.time * kept + elapsed as f32);
+    }
+
+    /// Makes it as if so many times as many had come.
+    pub(crate) fn scale(&mut self, factor: f32) {
+        self.count *= factor;
     }
 
     /// Zero until it has been watched for a fifth of a second.

@@ -6,7 +6,7 @@ use floodwall_model::Time;
 use super::batch::{Batch, Extent, packets};
 use super::{Context, Stream};
 use crate::backlog::Turn;
-use crate::clock::EXACT;
+use crate::clock::{EXACT, Stamp};
 use crate::gaps::Reason;
 use crate::stall::Late;
 
@@ -88,7 +88,7 @@ impl Stream {
     {
         let (timeout, lag, shift) =
             (self.active_timeout(cx.router), self.lags.unsent(cx.router), cx.outlet.windows.shift());
-        let placer = self.timeline.placer(datagram, arrived, timeout, lag);
+        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag);
         self.note_step(arrived, cx.counters);
         let (mut stall, mut is_evidence, sent) = (None, true, placer.sent);
         if !self.timeline.has_stamps() {
@@ -96,10 +96,11 @@ impl Stream {
                 (placer.datagram_time(), datagram.header.sequence, datagram.sequence_step().unwrap_or(0));
             let (reading, records) =
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
-            let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records });
-            stall = judge.stall;
-            is_evidence &= judge.is_evidence
-                & placer.reading.is_none_or(|reading| self.turns.admit(reading, Time(at + shift)));
+            let rate = datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from);
+            let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records, rate });
+            let later = self.turns.admit(Stamp(reading), Time(at + shift));
+            (stall, is_evidence, placer.later) =
+                (judge.stall, judge.is_evidence && later.is_some(), later.unwrap_or(0));
             let epoch = |moment: Ms| Time(moment + shift).epoch();
             if let Some(Late { span, .. }) =
                 judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
