@@ -31,7 +31,15 @@ fn tick(format: Format, routers: u32, per_tick: u32, tick: i64) -> Vec<(SocketAd
         let items = std::array::from_fn::<_, { RECORDS as usize }, _>(|record| {
             let end = end - (RECORDS as i64 - record as i64) / 4;
             let length = if record % 10 == 3 { (i64::from(number) * 37 + record as i64) % 1000 } else { 0 };
-            Item { number, start: end - length, end, input: 1, egress: false, host: record as u64 }
+            Item {
+                number,
+                start: end - length,
+                end,
+                input: 1,
+                egress: false,
+                host: record as u64,
+                packets: 1,
+            }
         });
         (([127, 1, (router >> 8) as u8, router as u8], 4000).into(), micros, encode(format, &head, &items))
     };
