@@ -126,8 +126,18 @@ impl Config {
         Ok(())
     }
 
+    /// Fails if the folder has bundles, and new ones would undo a change or keep a node from starting.
+    pub fn check_shippable(&self, key_generations: &BTreeMap<NodeName, u32>) -> Result<(), Error> {
+        if self.has_bundles() {
+            self.check_hooks()?;
+            self.check_keys(key_generations)?;
+            self.plan()?;
+        }
+        Ok(())
+    }
+
     /// A cluster on loopback needs no bundles, and a bundle cannot make others.
-    pub fn has_bundles(&self) -> bool {
+    fn has_bundles(&self) -> bool {
         self.nodes().any(|node| node.host != Machine::loopback().host) && !self.dir.join(THIS_HOST).exists()
     }
 
@@ -136,15 +146,17 @@ impl Config {
         if !self.has_bundles() {
             return Ok(None);
         }
-        self.check_hooks()?;
-        self.check_keys(&BTreeMap::new())?;
+        self.check_shippable(&BTreeMap::new())?;
         let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?.text);
         let files = floodwall_keys::token_digest(&format!("{}{customers}", self.source.text));
         for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
             let bundle = bundles.join(host);
             let mut document = self.document();
             fs::create_dir_all(&bundle).map_err(|error| Error::in_file(&bundle, error))?;
-            for node in self.nodes().filter(|node| node.host == *host) {
+            let here: Vec<_> = self.nodes().filter(|node| node.host == *host).collect();
+            let hook_files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
+            self.secrets().withdraw(&here, hook_files, &Secrets::of(&bundle))?;
+            for node in &here {
                 self.secrets().share(node, &Secrets::of(&bundle))?;
                 if node.role == Role::Controller {
                     replace_file(&bundle.join(CUSTOMERS_FILE), &customers, PUBLIC)?;
@@ -155,7 +167,7 @@ impl Config {
             }
             replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"), PUBLIC)?;
             replace_file(&bundle.join(CONFIG_FILE), &document.to_string(), PUBLIC)?;
-            if self.nodes().any(|node| node.host == *host && node.role == Role::Controller) {
+            if here.iter().any(|node| node.role == Role::Controller) {
                 write_base(&bundle, self.base(), &files[..16])?;
             }
         }

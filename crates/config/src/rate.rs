@@ -9,7 +9,7 @@ fn is_spelled(unit: Unit, word: &str) -> bool {
         Unit::Packets => &["", "pps", "p/s", "pkt/s", "packets/s"],
         Unit::Bits => &["", "bps", "b/s", "bit", "bits", "bit/s", "bits/s"],
     };
-    let means_bytes = matches!(word, "Bps" | "B/s");
+    let means_bytes = word == "Bps" || word.starts_with("B/");
     !means_bytes && spellings.iter().any(|spelling| word.eq_ignore_ascii_case(spelling))
 }
 
@@ -69,6 +69,15 @@ pub fn parse(text: &str, unit: Unit, decimal: char) -> Result<u64, String> {
 
         rate => Ok(rate),
     }
+}
+
+/// Whether a text ends in a rate such as `1.500 Mbps`, which only a known decimal mark can settle.
+pub(crate) fn needs_decimal_mark(text: &str) -> bool {
+    let start = text.trim_end_matches(|c: char| !c.is_ascii_digit());
+    let number =
+        start.rsplit(|c: char| !c.is_ascii_digit() && c != '.' && c != ',').next().unwrap_or_default();
+    let is_scaled = text[start.len()..].trim_start().starts_with(|c: char| "kmgtKMGT".contains(c));
+    is_scaled && split(number, '\0', true).is_none()
 }
 
 /// Splits a number at its decimal mark. `None` if its only mark could as well separate thousands.
@@ -131,8 +140,10 @@ mod tests {
 
     #[test]
     fn nonsense_wrong_units_and_bytes_are_refused() {
-        for text in ["", "G", "-5", "+5", "0", "1.5", "2 GB/s", "2GBps", "2 Mpps", "2Gi", "1e40", "1 2", "5é"]
-        {
+        for text in [
+            "", "G", "-5", "+5", "0", "1.5", "2 GB/s", "2 GB/S", "2GBps", "2 Mpps", "2Gi", "1e40", "1 2",
+            "5é",
+        ] {
             assert!(parse(text, Unit::Bits, '.').is_err(), "{text}");
         }
     }

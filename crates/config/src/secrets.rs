@@ -1,5 +1,6 @@
 //! The `secrets` folder: the certificate authority, each node's key, and the API tokens.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,8 @@ const OPERATOR_TOKEN: &str = "operator.token";
 const READ_ONLY_TOKEN: &str = "read-only.token";
 /// Only in the bundles of enforcers' hosts. The operator's comes first.
 const TOKEN_DIGESTS: &str = "token-digests";
+/// The digests of the tokens that renewals have replaced. A node keeps a copy with its data.
+const REVOKED_TOKENS: &str = "revoked-tokens";
 
 /// A cluster's or a host's secrets, which only their owner can read.
 #[derive(Clone, Debug)]
@@ -52,6 +55,17 @@ impl Secrets {
         Ok((digests.next().unwrap_or_default(), digests.collect()))
     }
 
+    /// The digests of every token that a node has been told is revoked, by this bundle or an earlier one. It notes them
+    /// in its data folder, so that a stale bundle brings none back.
+    pub fn revoked_tokens(&self, data_dir: &Path) -> (BTreeSet<String>, Result<(), Error>) {
+        let noted = data_dir.join(REVOKED_TOKENS);
+        let all: BTreeSet<_> =
+            [&self.0.join(REVOKED_TOKENS), &noted].into_iter().flat_map(|path| lines(path)).collect();
+        let text = Vec::from_iter(all.iter().cloned()).join("\n");
+        let written = if all.is_empty() { Ok(()) } else { replace_file(&noted, &text, PRIVATE) };
+        (all, written)
+    }
+
     /// The certificate that signed every node's.
     pub fn authority_pem(&self) -> Result<String, Error> {
         self.read(AUTHORITY_CERT)
@@ -86,8 +100,12 @@ impl Secrets {
     /// Replaces both tokens. Only the folder that has the authority's key may.
     pub fn renew_tokens(&self) -> Result<(), Error> {
         self.read(AUTHORITY_KEY)?;
+        let old = [OPERATOR_TOKEN, READ_ONLY_TOKEN].into_iter().filter_map(|name| self.token(name).ok());
+        let mut revoked = lines(&self.0.join(REVOKED_TOKENS));
+        revoked.extend(old.map(|token| floodwall_keys::token_digest(&token)));
         self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
-        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())
+        self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())?;
+        if revoked.is_empty() { Ok(()) } else { self.write(REVOKED_TOKENS, &revoked.join("\n")) }
     }
 
     /// Gives each node a new key and certificate.
@@ -114,7 +132,41 @@ impl Secrets {
             Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
             Role::Collector | Role::Aggregator => {}
         }
+        if matches!(node.role, Role::Controller | Role::Enforcer) && self.0.join(REVOKED_TOKENS).exists() {
+            names.push(REVOKED_TOKENS);
+        }
         self.copy(names, to)
+    }
+
+    /// Removes from a bundle the secrets of nodes that have left its host. `controllers` names more that only they get.
+    pub(crate) fn withdraw<'a>(
+        &self,
+        here: &[&Node],
+        controllers: impl Iterator<Item = &'a str>,
+        from: &Self,
+    ) -> Result<(), Error> {
+        let gone = from.holders().filter(|name| here.iter().all(|node| node.name != *name));
+        let mut names: Vec<_> =
+            gone.flat_map(|name| files_of(&name)).filter(|it| self.0.join(it).exists()).collect();
+        if here.iter().all(|node| node.role != Role::Controller) {
+            names.extend(controllers.chain([OPERATOR_TOKEN, READ_ONLY_TOKEN]).map(String::from));
+        }
+        let mut paths = names.into_iter().map(|name| from.0.join(name)).filter(|path| path.exists());
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(|error| Error::in_file(&path, error)))
+    }
+
+    /// Fails for a controller's data folder that another cluster has used, whose tokens and plan it would bring along.
+    pub fn claim(&self, data_dir: &Path) -> Result<(), Error> {
+        let (path, own) =
+            (data_dir.join("cluster"), floodwall_keys::token_digest(self.authority_pem()?.trim()));
+        if lines(&path).first().is_some_and(|noted| noted.len() == own.len() && *noted != own) {
+            let cause = "this data folder is another cluster's, and holds its tokens, rules and plan; empty the folder, \
+                         or delete this file to take all of those over";
+            return Err(Error::in_file(&path, cause));
+        }
+        // A full disk must not keep a controller from starting.
+        _ = replace_file(&path, &own, PRIVATE);
+        Ok(())
     }
 
     pub(crate) fn copy<'a>(&self, names: impl IntoIterator<Item = &'a str>, to: &Self) -> Result<(), Error> {
@@ -155,4 +207,8 @@ impl Secrets {
 
 fn files_of(node: &str) -> [String; 2] {
     [format!("{node}.pem"), format!("{node}.key")]
+}
+
+fn lines(path: &Path) -> Vec<String> {
+    fs::read_to_string(path).unwrap_or_default().lines().map(String::from).collect()
 }

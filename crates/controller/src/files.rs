@@ -5,8 +5,6 @@ use floodwall_model::Plan;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::Registry;
-
 /// The plan that some files were edited from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Base {
@@ -68,7 +66,7 @@ impl PackedTexts {
     }
 
     /// Leaves out the configuration's blank lines, its line ends and its path to the customer file, which are each folder's own.
-    fn digest(&self) -> u64 {
+    pub(crate) fn digest(&self) -> u64 {
         let ([config, customers], mut hash) = (self.unpack(), Xxh3::new());
         let is_path = |line: &&str| line.split_once('=').is_some_and(|(key, _)| key.trim() == "customers");
         for line in config.lines().filter(|line| !is_path(line) && !line.trim().is_empty()) {
@@ -109,16 +107,5 @@ impl Draft {
 
     pub fn plan(&self) -> &Plan {
         &self.plan
-    }
-
-    /// Files that version 0.4.0 stored go by their plan's digest. If these are the same, they take that name. It takes
-    /// a while too.
-    pub fn named_as_in(mut self, registry: &Registry) -> Self {
-        let stored =
-            registry.revision().filter(|it| it.digest == self.meaning).and_then(|it| it.texts.as_ref());
-        if stored.is_some_and(|texts| texts.digest() == self.digest) {
-            self.digest = self.meaning;
-        }
-        self
     }
 }

@@ -23,7 +23,7 @@ impl Handle {
     /// a plan which this controller has yet to hear of are refused.
     pub async fn reload(&self, deed: Deed, files: Files, route: Route) -> Result<Reloaded, Error> {
         let registry = self.registry(Registry::clone);
-        self.commit(deed, self.0.disk.offload(move || Draft::new(files, route).named_as_in(&registry)).await)
+        self.commit(deed, self.0.disk.offload(move || registry.recognize(Draft::new(files, route))).await)
             .await
     }
 

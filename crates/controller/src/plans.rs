@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, NodeName, Place, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Base, Draft, PackedTexts, Route};
@@ -71,6 +71,10 @@ pub enum Rejection {
     TooFrequent,
     #[error("operators have {0} rules of their own in force, which is over that budget; withdraw some first")]
     BudgetTooLow(usize),
+    #[error(
+        "{0} was retired, which revoked its key; retire it in these files too, or give it a new key with `floodwall replace`"
+    )]
+    Retired(NodeName),
 }
 
 /// What a controller found in its files as it started.
@@ -83,6 +87,9 @@ pub(crate) enum Found<D = Draft> {
     Draft(Box<D>),
 }
 
+/// The generation of each retired node's last key.
+pub(crate) type Retired = BTreeMap<NodeName, u32>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Registry {
     /// `None` until the first controller has reported its files.
@@ -94,6 +101,9 @@ pub struct Registry {
     pub(crate) ignored: BTreeSet<NodeName>,
     /// Oldest first. A plan that version 0.3.0 adopted has none until its files are seen again.
     pub(crate) revisions: VecDeque<Revision>,
+    /// Snapshots hold this apart, since those of version 0.4.0 lack it.
+    #[serde(skip)]
+    pub(crate) retired: Retired,
 }
 
 impl Registry {
@@ -149,14 +159,31 @@ impl Registry {
         self.holds(draft.meaning) && self.revision().is_none_or(|revision| revision.digest == draft.digest)
     }
 
+    /// Files that version 0.4.0 stored go by their plan's digest. If these are the same, they take that name. It takes
+    /// a while for large ones.
+    pub fn recognize(&self, mut draft: Draft) -> Draft {
+        let stored = self.revision().filter(|it| it.digest == draft.meaning).and_then(|it| it.texts.as_ref());
+        if stored.is_some_and(|texts| texts.digest() == draft.digest) {
+            draft.digest = draft.meaning;
+        }
+        draft
+    }
+
     /// Whether a reload may go ahead.
     pub(crate) fn admit(&self, draft: &Draft, at: Time) -> Result<(), Rejection> {
         let Some(plans) = self.plans.as_ref().filter(|_| !self.has(draft)) else { return Ok(()) };
         if !self.accepts(draft.base) {
             return Err(Rejection::Stale(self.version()));
         }
-        self.check_shards(&draft.plan)?;
+        self.check_members(&draft.plan)?;
         if self.holds(draft.meaning) { Ok(()) } else { check_room(plans, &draft.plan, at) }
+    }
+
+    fn check_members(&self, plan: &Plan) -> Result<(), Rejection> {
+        self.check_shards(plan)?;
+        let is_revoked =
+            |it: &&Member| self.retired.get(&it.name).is_some_and(|last| it.key_generation <= *last);
+        plan.members.iter().find(is_revoked).map_or(Ok(()), |it| Err(Rejection::Retired(it.name.clone())))
     }
 
     pub(crate) fn check_shards(&self, plan: &Plan) -> Result<(), Rejection> {
@@ -216,7 +243,7 @@ impl Registry {
                     self.revise(*draft, "", at);
                 }
             }
-            Found::Draft(draft) if self.accepts(draft.base) && self.check_shards(&draft.plan).is_ok() => {
+            Found::Draft(draft) if self.accepts(draft.base) && self.check_members(&draft.plan).is_ok() => {
                 // Copies that were edited one by one need only agree on the new plan.
                 let edit = if self.holds(draft.meaning) { draft.digest } else { draft.meaning };
                 if self.is_unanimous(controller, edit) {
@@ -255,6 +282,11 @@ impl Registry {
         let Draft { plan, meaning, digest, route, texts, .. } = draft;
         let rows = plan.customers.rows().len();
         if !self.holds(meaning) {
+            let staying: BTreeSet<_> = plan.members.iter().map(|member| &member.name).collect();
+            let members = self.plans.iter().flat_map(|plans| &plans.newest().members);
+            let leaving = members.filter(|member| !staying.contains(&member.name));
+            self.retired.extend(leaving.map(|member| (member.name.clone(), member.key_generation)));
+            self.retired.retain(|name, _| !staying.contains(name));
             self.adopt(plan, meaning, route == Route::Start, Queue::IfNear, at);
         }
         self.edits.clear();

@@ -45,7 +45,7 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         sleep(RETRY_AFTER).await;
     }
     let (draft, registry) = (draft.await, handle.registry(Registry::clone));
-    let draft = shared.disk.offload(move || draft.named_as_in(&registry)).await;
+    let draft = shared.disk.offload(move || registry.recognize(draft)).await;
     let (meaning, digest) = (draft.meaning, draft.digest);
     let objection = consensus.charter().and_then(|charter| charter.objection(&shared.configured));
     if let Some(why) = &objection {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::files::Draft;
-use crate::plans::{Found, Registry, Rejection, Reloaded};
+use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
 use crate::released::{v030, v040};
 
 /// One entry of the log.
@@ -73,7 +73,9 @@ enum Snapshot {
     ReleasedEmpty(StoredLedger, v030::Tail),
     #[serde(skip_serializing)]
     Released(Plans, StoredLedger, v030::Tail),
-    Current(Registry, Ledger, Access, v030::PlanSource),
+    #[serde(skip_serializing)]
+    Released040(Registry, Ledger, Access, v030::PlanSource),
+    Current(Registry, Ledger, Access, v030::PlanSource, Retired),
 }
 
 impl From<Snapshot> for State {
@@ -81,7 +83,10 @@ impl From<Snapshot> for State {
         let (plans, ledger, tail) = match snapshot {
             Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
             Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
-            Snapshot::Current(registry, ledger, access, released) => {
+            Snapshot::Current(registry, ledger, access, released, retired) => {
+                return Self { registry: Registry { retired, ..registry }, ledger, access, released };
+            }
+            Snapshot::Released040(registry, ledger, access, released) => {
                 return Self { registry, ledger, access, released };
             }
         };
@@ -96,7 +101,8 @@ impl From<Snapshot> for State {
 
 impl From<State> for Snapshot {
     fn from(State { registry, ledger, access, released }: State) -> Self {
-        Self::Current(registry, ledger, access, released)
+        let retired = registry.retired.clone();
+        Self::Current(registry, ledger, access, released, retired)
     }
 }
 

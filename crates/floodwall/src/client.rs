@@ -1,6 +1,7 @@
 //! Speaks to a running cluster over HTTP, through whichever controller can answer.
 
 use std::cell::Cell;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use floodwall_api::Failure;
 use floodwall_config::Config;
+use floodwall_controller::Unavailable;
 use floodwall_model::{Member, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -138,14 +140,18 @@ impl Client {
         self.call(method, &route, &serde_json::to_string(body)?)
     }
 
-    /// Every change that the API offers is harmless if made twice, so any request may be tried again.
+    /// Every change that the API offers is harmless if made twice, so any request may be tried again. But the second
+    /// try may be refused because the first was made.
     fn call<T: DeserializeOwned>(&self, method: Method, route: &Route, body: &str) -> Result<T> {
         let (first, mut excuses) = (self.current.get(), Vec::new());
+        let mut may_be_made = false;
         for index in (first..self.controllers.len()).chain(0..first) {
             let controller = &self.controllers[index];
             let (status, answer) = match self.call_one(controller, &method, route, body) {
                 Ok(answered) => answered,
                 Err(error) => {
+                    let is_unsent = matches!(error.downcast_ref(), Some(ureq::Error::Io(it)) if it.kind() == ErrorKind::ConnectionRefused);
+                    may_be_made |= method != Method::GET && !is_unsent;
                     excuses.push(format!("\n  {} at {}: {error}", controller.name, controller.http));
                     continue;
                 }
@@ -156,7 +162,15 @@ impl Client {
                     .with_context(|| format!("{}'s answer", controller.name));
             }
             let why = serde_json::from_slice(&answer).map_or(status.to_string(), |Failure { error }| error);
+            may_be_made |= why.contains(&Unavailable::Interrupted.to_string());
             match status {
+                StatusCode::NOT_FOUND | StatusCode::CONFLICT if may_be_made => {
+                    bail!(Exit::Unavailable(format!(
+                        "{}\n  {}: {why}\nAn answer was lost, so that may be because the change was made. Look before you repeat it.",
+                        excuses.concat(),
+                        controller.name
+                    )))
+                }
                 StatusCode::NOT_FOUND => bail!(Exit::NotFound(why)),
                 StatusCode::CONFLICT => bail!(Conflict(why)),
                 _ if status.is_server_error() => excuses.push(format!("\n  {}: {why}", controller.name)),

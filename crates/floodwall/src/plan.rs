@@ -135,8 +135,7 @@ pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
     for copy in config.pull(old, texts(new)?, digest)? {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
-    let keys = || if config.has_bundles() { config.check_keys(&plans.key_generations) } else { Ok(()) };
-    match config.check_hooks().and_then(|()| keys()) {
+    match config.check_hooks().and_then(|()| config.check_shippable(&plans.key_generations)) {
         Ok(()) => drop(config.refresh_bundles()?),
         Err(error) => eprintln!("warning: this folder cannot reload or write bundles yet: {error}"),
     }

@@ -39,9 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let (mut config, turn) = Config::load_to_change(&args.cluster.dir)?;
     let client = Client::new(&config)?.patient();
     config.check_hooks()?;
-    if config.has_bundles() {
-        config.check_keys(&client.get::<Plans>(Route::new("plans"))?.key_generations)?;
-    }
+    config.check_shippable(&client.get::<Plans>(Route::new("plans"))?.key_generations)?;
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
     let reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)

@@ -61,6 +61,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         }
 
         Role::Controller => {
+            config.secrets().claim(&config.data_dir(&node.name))?;
             let files = files(config)?;
             let texts = files.texts.clone();
             let (controller, run) = floodwall_controller::start(env, files).await?;
@@ -88,7 +89,18 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 }
 
 fn tokens(config: &Config, node: &Node) -> Result<http::Tokens> {
-    let (operator, read_only) = config.secrets().token_digests(node.role)?;
+    let (mut operator, mut read_only) = config.secrets().token_digests(node.role)?;
+    let (revoked, noted) = config.secrets().revoked_tokens(&config.data_dir(&node.name));
+    if let Err(error) = noted {
+        tracing::warn!("an older bundle could bring a revoked token back: {error}");
+    }
+    read_only.retain(|digest| !revoked.contains(digest));
+    if revoked.contains(&operator) {
+        tracing::error!(
+            "this folder's tokens have been revoked, and are refused; copy the newest bundle, or run `floodwall token DIR --renew`"
+        );
+        operator.clear();
+    }
     Ok(http::Tokens::from_digests(operator, read_only))
 }
 

@@ -77,10 +77,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let secrets = config.secrets();
     if args.renew {
         let (config, _turn) = Config::load_to_change(config.dir())?;
-        if config.has_bundles() {
-            config.check_hooks()?;
-            config.check_keys(&Default::default())?;
-        }
+        config.check_shippable(&Default::default())?;
         secrets.renew_tokens()?;
         if let Some(bundles) = config.refresh_bundles()? {
             eprintln!("Copy the folders in {} to their hosts again.", bundles.display());

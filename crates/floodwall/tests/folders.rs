@@ -1,9 +1,13 @@
 //! No folder, bundle or request undoes an acknowledged change or brings a revoked secret back, against real processes.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use floodwall_testkit::{Cluster, Spec, eventually};
 use serde_json::{Value, json};
@@ -202,6 +206,34 @@ fn a_controller_takes_renewed_tokens_whatever_an_enforcer_has_left_on_its_host()
 }
 
 #[test]
+fn a_stale_copy_of_the_secrets_does_not_bring_a_revoked_token_back() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let secrets = cluster.dir().join("secrets");
+    let stale = copy_of(&secrets);
+    cluster.succeed(&["token", "--renew"]);
+    cluster.start_all();
+    fs::remove_dir_all(&secrets).and_then(|()| fs::rename(stale.path(), &secrets)).unwrap();
+    for (node, path) in [("controller-1", "/api/v1/whoami"), ("enforcer-0", "/api/v1/filters")] {
+        cluster.restart(node);
+        cluster.wait_healthy(node);
+        assert_eq!(cluster.get(node, path).0, 401, "{node}");
+    }
+}
+
+#[test]
+fn older_files_do_not_bring_a_retired_node_back_with_its_key() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    let older = read(cluster.dir(), "floodwall.toml");
+    cluster.succeed(&["retire", "enforcer-1"]);
+    cluster.succeed(&["reload"]);
+    fs::write(cluster.dir().join("floodwall.toml"), older).unwrap();
+    fail_in(cluster.dir(), &["reload", "--force"], "enforcer-1 was retired");
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+}
+
+#[test]
 fn a_new_key_revokes_those_that_the_file_has_forgotten() {
     let cluster = on_two_hosts();
     let older = read(cluster.dir(), "floodwall.toml");
@@ -242,6 +274,74 @@ fn a_folder_with_revoked_keys_ships_none() {
 }
 
 #[test]
+fn a_bad_customer_file_reaches_no_bundle() {
+    let cluster = on_two_hosts();
+    fs::write(cluster.dir().join("customers.csv"), "").unwrap();
+    fail_in(cluster.dir(), &["token", "--renew"], "no header");
+    assert!(read(cluster.dir(), "hosts/127.0.0.1/customers.csv").contains("acme"));
+}
+
+#[test]
+fn a_bundle_loses_the_secrets_of_the_nodes_that_have_left_its_host() {
+    let cluster = on_two_hosts();
+    cluster.succeed(&["replace", "127.0.0.1", "127.0.0.3"]);
+    cluster.succeed(&["add", "enforcer", "--on", "127.0.0.1"]);
+    for name in ["operator.token", "controller-0.key"] {
+        assert!(!cluster.dir().join("hosts/127.0.0.1/secrets").join(name).exists(), "{name}");
+    }
+}
+
+#[test]
+fn a_new_cluster_does_not_start_on_the_data_of_another() {
+    let (mut old, mut new) =
+        (Cluster::start(BINARY, Spec::default()), Cluster::init(BINARY, Spec::default()));
+    old.kill("controller-0");
+    fs::create_dir(new.dir().join("data")).unwrap();
+    fs::rename(&old.node("controller-0").data_dir, &new.node("controller-0").data_dir).unwrap();
+    new.restart("controller-0");
+    eventually("the refusal", || {
+        assert_eq!(new.get("controller-0", "/healthz").0, 0, "it has started");
+        fs::read_to_string(new.log("controller-0")).unwrap().contains("another cluster's").then_some(())
+    });
+}
+
+#[test]
+fn a_change_whose_answer_is_lost_is_not_reported_as_refused() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    cluster.succeed(&["token", "add", "ana", "--role", "viewer"]);
+    let (folder, is_lost) = (copy_of(cluster.dir()), Arc::<AtomicBool>::default());
+    let text =
+        cluster.with_role("controller").iter().fold(read(folder.path(), "floodwall.toml"), |text, node| {
+            let port = node.http.rsplit(':').next().unwrap();
+            let relay = relay_to(&cluster.node("controller-0").http, is_lost.clone());
+            text.replace(&format!("http_port = {port}"), &format!("http_port = {relay}"))
+        });
+    fs::write(folder.path().join("floodwall.toml"), text).unwrap();
+    assert_eq!(run_in(folder.path(), &["token", "revoke", "ana"]).status.code(), Some(3));
+    assert!(!cluster.succeed(&["token", "list"]).contains("ana"));
+}
+
+/// Passes on requests that have no body, and loses the answer to the first `DELETE`. Returns its port.
+fn relay_to(url: &str, has_lost: Arc<AtomicBool>) -> u16 {
+    let (listener, to) = (TcpListener::bind("127.0.0.1:0").unwrap(), url.replace("http://", ""));
+    let port = listener.local_addr().unwrap().port();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let lines =
+                BufReader::new(&client).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            let head: String = lines.map(|line| line + "\r\n").collect();
+            let (Ok(mut server), mut answer) = (TcpStream::connect(&to), Vec::new()) else { return };
+            _ = write!(server, "{head}connection: close\r\n\r\n")
+                .and_then(|()| server.read_to_end(&mut answer));
+            if !head.starts_with("DELETE") || has_lost.swap(true, Ordering::SeqCst) {
+                _ = client.write_all(&answer);
+            }
+        }
+    });
+    port
+}
+
+#[test]
 fn a_controller_that_is_alone_cannot_tell_whether_a_named_token_is_valid() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     cluster.token = cluster.succeed(&["token", "add", "ana", "--role", "viewer"]).trim().into();
@@ -253,9 +353,11 @@ fn a_controller_that_is_alone_cannot_tell_whether_a_named_token_is_valid() {
 }
 
 #[test]
-fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record() {
+fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record_or_who_owns_an_address() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     assert_eq!(ask(&cluster, "GET", "attacks/r-7", Value::Null).0, 404);
     ["controller-0", "controller-2"].into_iter().for_each(|name| cluster.kill(name));
-    assert_eq!(cluster.get("controller-1", "/api/v1/attacks/r-7").0, 503);
+    for path in ["lookup/198.18.0.7", "customers", "attacks/r-7"] {
+        assert_eq!(cluster.get("controller-1", &format!("/api/v1/{path}")).0, 503, "{path}");
+    }
 }

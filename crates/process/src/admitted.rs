@@ -27,6 +27,12 @@ pub(crate) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member>
     match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Ok(Stored::V1(admitted)) => members.retain_mut(|member| {
             let generation = admitted.get(&member.name);
+            if generation.is_some_and(|generation| *generation > member.key_generation) {
+                tracing::warn!(
+                    "floodwall.toml is from before {} last got a key; if it is from a backup, make new keys with `floodwall replace`",
+                    member.name
+                );
+            }
             member.key_generation = member.key_generation.max(generation.copied().unwrap_or(0));
             generation.is_some() || member.role == Role::Controller
         }),

@@ -104,6 +104,7 @@ pub(super) async fn lookup(
     State(api): State<Api>,
     Path(address): Path<IpAddr>,
 ) -> Result<Json<Owner>, Error> {
+    api.controller.catch_up().await?;
     let plan = api.plan()?;
     let row = owner(&plan, address)?;
     let slow = sparsest_rate(&api).await.into_iter().flat_map(|rate| slow_limits(row, rate));
@@ -141,6 +142,7 @@ pub(super) async fn search(
     State(api): State<Api>,
     Query(query): Query<SearchQuery>,
 ) -> Result<Response, Error> {
+    api.controller.catch_up().await?;
     let (plan, is_long) = (api.plan()?, most(query.limit) > SHORT_LIST);
     let search = move || {
         let text = query.q.unwrap_or_default().trim().to_lowercase();

@@ -92,8 +92,15 @@ pub fn ignored_columns(source: &SourceFile) -> Result<Vec<String>, Error> {
 fn is_filler(record: &StringRecord, header: &Header) -> bool {
     let cells = || record.iter().map(str::trim);
     let comment = cells().next().and_then(|first| first.strip_prefix('#')).is_some_and(|rest| {
-        rest.chars().next().is_none_or(|next| next == '#' || next.is_whitespace())
-            || !cells().skip(1).any(|cell| parse_network(cell).is_ok())
+        let has_network = cells().skip(1).any(|cell| parse_network(cell).is_ok());
+        let has_prefix = cells().nth(header.place(Column::Prefix)).is_some_and(|cell| !cell.is_empty());
+        match header.columns[0] {
+            Column::Remark if has_network => false,
+            Column::Remark | Column::Customer if rest.starts_with(|c: char| c.is_ascii_digit()) => {
+                !has_prefix
+            }
+            _ => rest.chars().next().is_none_or(|next| next == '#' || next.is_whitespace()) || !has_network,
+        }
     });
     comment || cells().all(str::is_empty) || *record == header.headings
 }
@@ -109,9 +116,14 @@ fn may_be_comment(record: &StringRecord, header: &Header) -> bool {
 fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> Result<Row, String> {
     if may_be_comment(record, header) {
         let first = record[0].trim();
-        return Err(format!(
-            "{first:?} could be a comment or a name; put a space after the # for a comment, or ' before it"
-        ));
+        return Err(match header.columns[0] {
+            Column::Remark => format!(
+                "{first:?} could be a comment or a note; put a # before the prefix too for a comment, or ' before the note"
+            ),
+            _ => format!(
+                "{first:?} could be a comment or a name; put a space after the # for a comment, or ' before it"
+            ),
+        });
     }
     // An unquoted `1,500` or `2,5G` shifts the cells after it, and each half would pass for a limit.
     let is_half = |cell: &str| cell.len() <= 3 && cell.parse::<u16>().is_ok();
@@ -121,6 +133,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
             "{cells} cells are under {columns} headings; a number with a comma needs quotes"
         ));
     }
+    check_numbers(record, header)?;
     let (mut customer, mut prefix) = (None, None);
     let (mut action, mut alert_only) = (Action::Drop, false);
     let (mut divert, mut blackhole) = (StepCells::default(), StepCells::default());
@@ -151,6 +164,42 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         alert_only,
         escalation: escalation::read(divert, blackhole)?,
     })
+}
+
+/// Refuses a number that a separator may have cut in two, or whose mark may be either kind. Either would make a limit
+/// a thousand times too low.
+fn check_numbers(record: &StringRecord, header: &Header) -> Result<(), String> {
+    let digits = |cell: &str| cell.bytes().take_while(u8::is_ascii_digit).count();
+    for (index, (cell, column)) in record.iter().map(str::trim).zip(&header.columns).enumerate() {
+        if !matches!(
+            column,
+            Column::Limit(_) | Column::Action | Column::Divert(Some(_)) | Column::Blackhole(Some(_))
+        ) {
+            continue;
+        }
+        let next = record.get(index + 1).unwrap_or_default();
+        let is_scaled =
+            digits(next) <= 3 && next[digits(next)..].trim_start().starts_with(['k', 'K', 'M', 'G', 'T']);
+        let goes_on = match header.columns.get(index + 1) {
+            Some(Column::Remark) => digits(next) == 3 || digits(next) > 0 && is_scaled,
+            _ => cell.len() == 1 && digits(next) > 0 && is_scaled,
+        };
+        // A file that separates its cells with commas has no decimal comma. Of any other, that is only a guess.
+        if header.delimiter != b',' && rate::needs_decimal_mark(cell) {
+            return Err(format!(
+                "{cell:?} could be read in two ways; write it with no separator, or with fewer decimals"
+            ));
+        } else if header.delimiter == b','
+            && (1..=3).contains(&cell.len())
+            && digits(cell) == cell.len()
+            && goes_on
+        {
+            return Err(format!(
+                "\"{cell},{next}\" could be one number or two cells; leave its comma out, or write a unit after {cell}"
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn parse_name(cell: &str) -> Result<String, String> {

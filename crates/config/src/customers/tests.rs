@@ -158,3 +158,33 @@ fn a_line_that_could_be_a_customer_is_read_or_refused() {
         assert_eq!(read(text).unwrap().rows().len(), 1);
     }
 }
+
+#[test]
+fn a_row_that_starts_with_a_number_sign_is_not_dropped_for_a_comment() {
+    for text in [
+        "Ticket,customer,prefix\n# 4411,a,10.0.0.0/8\n4412,b,11.0.0.0/8\n",
+        "Ticket,customer,prefix\n#,a,10.0.0.0/8\n4412,b,11.0.0.0/8\n",
+        "customer,prefix\n#1 Hosting,10.0.0/8\nb,11.0.0.0/8\n",
+    ] {
+        assert!(read(text).expect_err(text).starts_with("FILE: line 2: "), "{text}");
+    }
+    let commented = "Ticket,customer,prefix\n# gone,a,#10.0.0.0/8\n# a remark\n'# 4412,b,11.0.0.0/8\n";
+    assert_eq!(read(commented).unwrap().rows().len(), 1);
+}
+
+#[test]
+fn a_limit_that_could_be_a_thousand_times_higher_is_refused() {
+    for text in [
+        "customer\tprefix\thost_bps\na\t10.0.0.0/8\t1.500 Mbps\n",
+        "customer;prefix;host_bps\na;10.0.0.0/8;1,500 Mbps\n",
+        "customer;prefix;action\na;10.0.0.0/8;rate-limit 1,500M\n",
+        "customer,prefix,host_pps,Notes\na,10.0.0.0/8,200,000\n",
+        "customer,prefix,host_pps,host_bps\na,10.0.0.0/8,1,5M\n",
+    ] {
+        let error = read(text).expect_err(text);
+        assert!(error.contains("line 2") && error.contains("could be"), "{error}");
+    }
+    for text in ["500,5M,", "500 pps,,100", "500,1.125G,100"] {
+        read(format!("customer,prefix,host_pps,host_bps,Notes\na,10.0.0.0/8,{text}\n")).unwrap();
+    }
+}

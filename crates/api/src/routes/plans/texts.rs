@@ -103,7 +103,6 @@ impl Texts {
         advice::objection(&self.config, &plan).map_or(Ok(()), |why| Err(Error::Refused(why)))?;
         let texts = Some(PackedTexts::new(&self.config.source().text, &self.customers.text));
         drop(self);
-        Ok(Draft::new(Files { plan, base, texts }, route)
-            .named_as_in(&api.controller.registry(Registry::clone)))
+        Ok(api.controller.registry(Registry::clone).recognize(Draft::new(Files { plan, base, texts }, route)))
     }
 }
