@@ -194,7 +194,7 @@ impl Driver {
         if Arc::strong_count(&self.summarising) == 1 {
             let (snapshots, turn) = (self.replica.poll_summaries(self.now()), self.summarising.clone());
             if !snapshots.is_empty() {
-                drop(self.uplink.env.disk.offload(move || {
+                drop(self.uplink.env.disk.compute(move || {
                     snapshots.iter().for_each(|snapshot| _ = snapshot.sum());
                     drop(turn);
                 }));
@@ -259,7 +259,7 @@ impl Driver {
                 Ok((standing, counts)) => match self.answers.begin(counts, question) {
                     Some(find) => {
                         let work = move || respond(Reply::Part(standing.into_part(find())));
-                        drop(self.uplink.env.disk.offload(work));
+                        drop(self.uplink.env.disk.compute(work));
                     }
                     None => respond(Reply::Unavailable("the replica is busy with other queries".into())),
                 },
@@ -291,7 +291,7 @@ impl Driver {
                 }
                 Output::Donate { to, epoch, copy, counts } => {
                     let net = net.clone();
-                    drop(self.uplink.env.disk.offload(move || {
+                    drop(self.uplink.env.disk.compute(move || {
                         let window = Exchange::Window(epoch, Some((copy, counts.sum().clone()).into()));
                         net.send_bulk(&to, &Frame::new(&Message::Replica(window)));
                     }));

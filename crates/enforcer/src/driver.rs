@@ -258,3 +258,14 @@ impl Driver {
         }
     }
 }
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let is_unsaved = (!self.is_saved || self.saving.is_some()) && !std::thread::panicking();
+        if let Some(version) = self.wanted.version().filter(|_| is_unsaved)
+            && let Err(error) = self.store.save_last(&self.to_save(version))
+        {
+            tracing::error!(?error, "the newest rule set was not saved");
+        }
+    }
+}

@@ -47,6 +47,10 @@ impl Store {
         self.0.write(move |database| write(database, SAVED, &saved))
     }
 
+    pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
+        self.0.write_last(|database| write(database, SAVED, saved))
+    }
+
     pub(crate) fn save_devices(&self, devices: Devices) -> Offloaded<Result<(), DiskError>> {
         self.0.write(move |database| write(database, DEVICES, &devices))
     }

@@ -119,8 +119,18 @@ impl Storage for Mount {
     }
 
     fn run(&self, job: Job) {
+        let latency = self.drive.lock().unwrap().latency;
+        self.run_after(latency, job);
+    }
+
+    fn compute(&self, job: Job) {
+        self.run_after(Duration::ZERO, job);
+    }
+}
+
+impl Mount {
+    fn run_after(&self, latency: Duration, job: Job) {
         let mount = self.clone();
-        let latency = mount.drive.lock().unwrap().latency;
         tokio::spawn(self.processor.run(async move {
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;

@@ -34,6 +34,8 @@ pub trait Storage: Send + Sync {
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
     fn run(&self, job: Job);
+    /// The same for a job that touches no disk, and so waits for none that does.
+    fn compute(&self, job: Job);
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -137,16 +139,19 @@ impl Disk {
         self.offload(move || storage.set_aside(&owned)).await.map_err(|error| failed(name, error.into()))
     }
 
-    /// Starts blocking or long work away from the node's event loop. It runs to its end whether or not the
+    /// Starts work on the disk away from the node's event loop. It runs to its end whether or not the
     /// result is awaited.
     pub fn offload<T, F>(&self, work: F) -> Offloaded<T>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let (sender, receiver) = oneshot::channel();
-        self.0.run(Box::new(move || drop(sender.send(work()))));
-        Offloaded(Some(receiver))
+        Offloaded::start(work, |job| self.0.run(job))
+    }
+
+    /// The same for long work that needs no disk, and so must go on while the disk hangs.
+    pub fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Offloaded<T> {
+        Offloaded::start(work, |job| self.0.compute(job))
     }
 }
 
@@ -186,14 +191,36 @@ impl ReopeningDatabase {
     ) -> Offloaded<Result<(), DiskError>> {
         let (storage, name, format, held) =
             (self.disk.0.clone(), self.name, self.format, self.database.clone());
-        self.disk.offload(move || {
-            let mut held = held.lock().unwrap();
-            let database = held.take().map_or_else(|| open(&*storage, name, format), Ok)?;
-            write(&database).map_err(|source| failed(name, source))?;
-            *held = Some(database);
-            Ok(())
-        })
+        self.disk.offload(move || write_held(&mut held.lock().unwrap(), &*storage, name, format, write))
     }
+
+    /// For a node that is stopping. It blocks, and gives up if an earlier write is still stuck.
+    pub fn write_last(
+        &self,
+        write: impl FnOnce(&Database) -> Result<(), redb::Error>,
+    ) -> Result<(), DiskError> {
+        let is_stuck = |_| failed(self.name, std::io::Error::from(std::io::ErrorKind::ResourceBusy).into());
+        write_held(
+            &mut *self.database.try_lock().map_err(is_stuck)?,
+            &*self.disk.0,
+            self.name,
+            self.format,
+            write,
+        )
+    }
+}
+
+fn write_held(
+    held: &mut Option<Arc<Database>>,
+    storage: &dyn Storage,
+    name: &str,
+    format: u32,
+    write: impl FnOnce(&Database) -> Result<(), redb::Error>,
+) -> Result<(), DiskError> {
+    let database = held.take().map_or_else(|| open(storage, name, format), Ok)?;
+    write(&database).map_err(|source| failed(name, source))?;
+    *held = Some(database);
+    Ok(())
 }
 
 fn failed(name: &str, source: redb::Error) -> DiskError {
@@ -239,6 +266,15 @@ fn stamp(mut database: Database, format: u32) -> Result<(Database, u32), redb::E
 pub struct Offloaded<T>(Option<oneshot::Receiver<T>>);
 
 impl<T> Offloaded<T> {
+    fn start(work: impl FnOnce() -> T + Send + 'static, run: impl FnOnce(Job)) -> Self
+    where
+        T: Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        run(Box::new(move || drop(sender.send(work()))));
+        Self(Some(receiver))
+    }
+
     /// The result, if the work has ended.
     pub(crate) fn try_take(&mut self) -> Option<T> {
         self.0.as_mut()?.try_recv().ok().inspect(|_| self.0 = None)

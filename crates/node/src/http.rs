@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 use crate::Monitor;
-pub use crate::net::{Lobby, Proof};
+use crate::net::{Lobby, Proof};
 use floodwall_keys::{CertError, Credentials, token_digest};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

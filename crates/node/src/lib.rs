@@ -32,7 +32,7 @@ pub use uplink::{Input, Uplink};
 pub mod seam {
     pub use crate::clock::Oscillator;
     pub use crate::disk::{Job, Storage};
-    pub use crate::net::{Admitted, Dial, Dialling, Mesh, Task, Verified};
+    pub use crate::net::{Admitted, Dial, Dialling, Lobby, Mesh, Proof, Task, Verified};
 }
 
 /// Everything that a role may touch outside itself.

@@ -5,12 +5,14 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use redb::backends::FileBackend;
 use redb::{Builder, Database, DatabaseError, StorageBackend};
+use tokio::runtime::Runtime;
 
-use super::StartError;
+use super::{BLOCKING_THREADS, StartError};
 use floodwall_node::ARCHIVE;
 use floodwall_node::seam::{Job, Storage};
 
@@ -130,6 +132,17 @@ impl Storage for Folder {
 
     fn run(&self, job: Job) {
         tokio::task::spawn_blocking(job);
+    }
+
+    fn compute(&self, job: Job) {
+        static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+            let mut pool = tokio::runtime::Builder::new_current_thread();
+            pool.thread_name("compute")
+                .max_blocking_threads(BLOCKING_THREADS)
+                .build()
+                .expect("it has no driver that could fail")
+        });
+        POOL.spawn_blocking(job);
     }
 }
 

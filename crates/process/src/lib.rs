@@ -28,7 +28,7 @@ use floodwall_node::{Clock, Disk, Env, Monitor};
 
 /// A controller's rules, log and connections share these. Every other role runs on one thread.
 const CONTROLLER_THREADS: usize = 4;
-/// Threads for offloaded work. More work than this waits its turn.
+/// Threads for work on the disk, and as many again for other long work. More work than this waits its turn.
 const BLOCKING_THREADS: usize = 16;
 /// How long writes that are under way get to finish when a node is told to stop.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);

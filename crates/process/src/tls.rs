@@ -14,8 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use floodwall_keys::{CertError, Credentials};
 use floodwall_node::Peer;
-use floodwall_node::http::Lobby;
-use floodwall_node::seam::{Dial, Dialling, Mesh, Verified};
+use floodwall_node::seam::{Dial, Dialling, Lobby, Mesh, Verified};
 
 use crate::names::Names;
 

@@ -121,6 +121,14 @@ impl Rig {
         (self.handle, self.enforcer) = (handle, tokio::spawn(run));
     }
 
+    /// Stops the enforcer as a signal does, while its disk still works.
+    pub(crate) async fn stop(&mut self) {
+        self.enforcer.abort();
+        while !self.enforcer.is_finished() {
+            wait_ms(1).await;
+        }
+    }
+
     /// Restarts the enforcer with another edge, once it has had time to save.
     pub(crate) async fn move_to(&mut self, settings: &str) {
         wait_ms(2500).await;

@@ -335,3 +335,14 @@ async fn an_enforcer_that_was_away_while_it_was_retired_clears_its_edge_for_good
     wait_ms(10_000).await;
     assert_eq!(rig.targets(), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_enforcer_that_is_stopped_comes_back_with_the_set_that_it_had_a_moment_before() {
+    let mut rig = holding(1, &[A]).await;
+    wait_ms(2000).await;
+    rig.commit(RESTRICTED, &[filter(B, &[])]);
+    wait_ms(10).await;
+    rig.stop().await;
+    rig.restart(|world| world.isolate(ENFORCER)).await;
+    assert_eq!(rig.targets(), [B]);
+}

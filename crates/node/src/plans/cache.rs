@@ -2,7 +2,8 @@
 //!
 //! It is only a cache. A node whose disk is full or damaged says so and carries on without it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use floodwall_model::Plan;
@@ -16,19 +17,43 @@ use crate::{Disk, ReopeningDatabase};
 const FORMAT: u32 = 2;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 
-pub(super) struct Cache(ReopeningDatabase);
+pub(super) struct Cache {
+    file: ReopeningDatabase,
+    /// What the next write will do, until it begins. So a hung disk gathers no more than one.
+    next: Weak<Mutex<Option<Write>>>,
+}
+
+#[derive(Default)]
+struct Write {
+    add: BTreeMap<PlanDigest, Bytes>,
+    keep: Vec<PlanDigest>,
+}
 
 impl Cache {
     /// Opens the cache and reads it.
     pub(super) async fn open(disk: Disk) -> (Self, Vec<(PlanDigest, Arc<Plan>)>) {
         let file = ReopeningDatabase::new(disk, "plans", FORMAT);
         let plans = file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
-        (Self(file), plans)
+        (Self { file, next: Weak::new() }, plans)
     }
 
     /// Adds a plan in the background, and removes those that are not among `keep`.
-    pub(super) fn save(&self, digest: PlanDigest, plan: Bytes, keep: Vec<PlanDigest>) {
-        self.0.write(move |database| write(database, digest, &plan, &keep).inspect_err(|error| warn(error)));
+    pub(super) fn save(&mut self, digest: PlanDigest, plan: Bytes, keep: Vec<PlanDigest>) {
+        let shared = self.next.upgrade().unwrap_or_default();
+        let mut next = shared.lock().unwrap();
+        let is_queued = next.is_some();
+        let merged = next.get_or_insert_default();
+        merged.add.retain(|digest, _| keep.contains(digest));
+        merged.add.insert(digest, plan);
+        merged.keep = keep;
+        if !is_queued {
+            self.next = Arc::downgrade(&shared);
+            let shared = shared.clone();
+            self.file.write(move |database| {
+                let next = shared.lock().unwrap().take().unwrap_or_default();
+                write(database, &next).inspect_err(|error| warn(error))
+            });
+        }
     }
 }
 
@@ -51,17 +76,14 @@ fn read(database: &Database) -> Result<Vec<(PlanDigest, Arc<Plan>)>, redb::Error
     Ok(plans)
 }
 
-fn write(
-    database: &Database,
-    digest: PlanDigest,
-    plan: &[u8],
-    keep: &[PlanDigest],
-) -> Result<(), redb::Error> {
+fn write(database: &Database, Write { add, keep }: &Write) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     {
         let mut table = transaction.open_table(PLANS)?;
         table.retain(|digest, _| keep.contains(&digest))?;
-        table.insert(digest, plan)?;
+        for (digest, plan) in add {
+            table.insert(digest, &**plan)?;
+        }
     }
     Ok(transaction.commit()?)
 }

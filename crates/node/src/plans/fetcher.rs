@@ -83,7 +83,7 @@ impl Fetcher {
     pub(crate) fn handle_plan(&mut self, bytes: Bytes) {
         if self.decoding.is_none() {
             let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
-            self.decoding = Some(self.disk.offload(decode));
+            self.decoding = Some(self.disk.compute(decode));
         }
     }
 

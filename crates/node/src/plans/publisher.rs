@@ -41,7 +41,7 @@ impl Publisher {
             let known = offered.iter().find(|encoded| Arc::ptr_eq(&encoded.plan, plan));
             known.cloned().unwrap_or_else(|| Encoded::new(plan))
         };
-        self.encoding = Some(disk.offload(move || plans.iter().map(encode).collect()));
+        self.encoding = Some(disk.compute(move || plans.iter().map(encode).collect()));
     }
 
     /// Waits until there is a new offer. Dropping the future loses nothing.

@@ -134,3 +134,22 @@ async fn every_controller_learns_a_node_s_readiness_and_detail_and_that_it_has_g
     let health = cluster.roster("ctl-c").get("edge-1").unwrap();
     assert_eq!((health.up, health.ready), (false, false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_disk_holds_up_no_plan() {
+    let mut cluster = Cluster::new(1);
+    cluster.start_all();
+    wait_ms(1000).await;
+    cluster.world.set_disk_latency("edge-1", std::time::Duration::from_secs(3600));
+    for version in 2..30 {
+        cluster.publish_second("ctl-a", version, members());
+        wait_ms(1000).await;
+        assert_eq!(cluster.plan_versions("edge-1"), [1, version]);
+    }
+    wait_ms(3_700_000).await;
+    cluster.world.set_disk_latency("edge-1", std::time::Duration::ZERO);
+    CONTROLLERS.iter().for_each(|name| cluster.crash(name));
+    cluster.start(&["edge-1"]);
+    wait_ms(3000).await;
+    assert_eq!(cluster.plan_versions("edge-1").last(), Some(&29));
+}
