@@ -16,12 +16,12 @@ use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
 use floodwall_wire::rules::Advice;
 use ipnet::IpNet;
 
-use crate::flood::{self, Flood, LARGE};
+use crate::flood::{Flood, LARGE};
 pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
 use crate::rule::add_crossed;
-use crate::{Context, Decider, Decision, Floods, Ledger, Rule};
+use crate::{Context, Decider, Decision, Floods, Ledger, Rule, account};
 
 #[derive(Debug, Default)]
 pub(crate) struct Allotment {
@@ -157,13 +157,15 @@ fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>]) -> usize {
 
 impl Decider {
     /// The answer to an edge that asks for advice.
-    pub fn advice(&self, Context { ledger, .. }: Context<'_>) -> Advice {
-        // A flood is proved as it passes its limit, so only later crossings and drops show how large it is.
+    pub fn advice(&self, Context { ledger, plan, .. }: Context<'_>) -> Advice {
+        // A flood is proved as it passes its limit, so only the export and the drops since then show how large it is.
         let is_large = |rule: &Rule| {
-            let latest = self.watch_of(rule).and_then(|watch| watch.last_crossing.as_ref());
+            let seen = self.watch_of(rule).map(|watch| watch.tally.seen.1).unwrap_or_default();
             !rule.is_automatic()
-                || rule.evidence.iter().chain(latest).any(flood::is_large)
                 || rule.crossed.iter().any(|crossed| crossed.limit.load(rule.peak) >= LARGE)
+                || account::limits(rule, plan)
+                    .first()
+                    .is_some_and(|overall| overall.limit.load(seen) >= LARGE)
         };
         let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
         Advice { version: ledger.version(), large: large.collect() }

@@ -99,7 +99,7 @@ pub(crate) struct RuleTracker {
     /// That of the heaviest second so far.
     pub(crate) detail: Detail,
     /// The latest crossing that the rule answers. It matters if the rule's end is already on its way.
-    pub(crate) last_crossing: Option<Crossing>,
+    last_crossing: Option<Crossing>,
 }
 
 impl RuleTracker {

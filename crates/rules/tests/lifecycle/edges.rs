@@ -1,6 +1,6 @@
 //! What the controllers make of edges that lack filters, or are short of routes.
 
-use floodwall_model::{Class, Crossing, Member};
+use floodwall_model::{Class, Member};
 use floodwall_rules::*;
 use floodwall_wire::edge::{EdgeReport, Lacks};
 
@@ -72,8 +72,7 @@ fn edges_are_advised_of_operators_rules_and_of_floods_that_have_grown_large() {
     let mut rig = Rig::flooded();
     rig.apply(block(OTHER)).unwrap();
     assert_eq!(rig.advice(), [net(OTHER)]);
-    let grown = vec![(Class::Udp, packets(10 * LIMIT))];
-    rig.hear(Crossing { traffic: grown, ..rig.crossing(VICTIM, Class::Udp) });
+    rig.pass(4, &Second::seen(&[(Class::Udp, 10 * LIMIT)]));
     assert_eq!(rig.advice(), [net(VICTIM), net(OTHER)]);
 }
 
