@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use floodwall_model::{Epoch, ShardId, Time};
-use floodwall_sketch::{Answer, By, Question};
+use floodwall_sketch::{Answer, Question};
 use floodwall_wire::query::{Reply, Request};
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Semaphore;
@@ -87,10 +87,8 @@ impl<A: Aggregators> Reader<A> {
         let is_window = matches!(period, Period::Window(_));
         let _turn = if is_window { &self.windows } else { &self.minutes }.acquire().await;
         let mut for_shards = question.clone();
-        // A customer may be on several shards, and within a minute so may anything.
-        if let Some(breakdown) = &mut for_shards.breakdown
-            && (!is_window || breakdown.by == By::Customer)
-        {
+        // Within a minute any row may be on several shards, though each of them counted under one plan.
+        if let Some(breakdown) = for_shards.breakdown.as_mut().filter(|_| !is_window) {
             breakdown.limit = usize::MAX;
         }
         let mut parts = self.parts(period, &for_shards).await?;
@@ -100,7 +98,13 @@ impl<A: Aggregators> Reader<A> {
             parts = self.parts(period, &for_shards).await?;
         }
         let is_saved = self.is_saved(period, &parts).await?;
-        Ok(parts.add_up(period, question, &divided, is_saved, self.now()))
+        let view = parts.add_up(period, question, &divided, is_saved, self.now());
+        if !view.answer.rows.iter().all(|(_, bounds)| view.answer.keeps_bound(bounds)) {
+            let why =
+                "this part of a subnet cannot be counted within the bound; ask for its hosts or its subnet";
+            return Err(Error::Unavailable(why.into()));
+        }
+        Ok(view)
     }
 
     /// Whether each shard has saved its part, or has lost it for good.

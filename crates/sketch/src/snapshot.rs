@@ -92,12 +92,13 @@ impl Snapshot {
 
     /// The summary of a minute's windows, or of sums of them, without the hosts that are too light to matter in it.
     pub fn minute(parts: &[Self]) -> Summary {
-        let mut minute = Summary::default();
-        for part in Self::sums(parts) {
+        let (mut minute, mut plans, sums) = (Summary::default(), Vec::new(), Self::sums(parts));
+        for part in &sums {
             let (plan, sum) = (part.plan().expect("a sum has a plan"), part.sum().clone());
+            plans.push(&**plan);
             let allowed = sum.total.map(|amount| amount / MINUTE_BOUND);
             minute.add(Summary::of(plan, &sum.thinned(plan, allowed, 60), None).with_idle_rows(plan));
         }
-        minute
+        minute.with_lasting_rows(&plans)
     }
 }

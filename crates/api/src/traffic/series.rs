@@ -45,6 +45,9 @@ impl Point {
     }
 
     pub(crate) fn of(View { period, status, missing, answer, .. }: View) -> Self {
+        if !answer.keeps_bound(&answer.covered) {
+            return Self::gap(period.epoch());
+        }
         Self {
             epoch: period.epoch(),
             status: Some(status),

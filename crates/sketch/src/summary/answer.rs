@@ -16,12 +16,14 @@ impl Summary {
     /// This shard's part of the answer. With the `plan` that it was counted under, it knows of the rows that have no
     /// cell here, whose addresses are not those of the wider cell around them.
     pub fn find(&self, question: &Question, plan: Option<&Plan>) -> Findings {
-        let search = Search { summary: self, plan: plan.filter(|plan| self.plan == Some(plan.version)) };
+        let plan = plan.filter(|plan| self.plan == Some(plan.version));
+        let search = Search { summary: self, plan, customer: question.customer() };
         let (rows, covered) =
             question.breakdown.as_ref().map(|rows| search.breakdown(rows)).unwrap_or_default();
         let counts = question.targets.iter().map(|(target, only)| search.bounds(*target, classes_of(*only)));
         let by_class = |target: &IpNet| {
-            let parts: Vec<_> = search.overlapping(target.trunc()).collect();
+            let own = search.overlapping(target.trunc()).filter(|(cell, _)| cell.prefix().contains(target));
+            let parts: Vec<_> = own.collect();
             let of = |class| sum_of(parts.iter().copied(), ClassSet::from_iter([class])).upper;
             Class::ALL
                 .into_iter()
@@ -56,7 +58,7 @@ impl Summary {
 
     /// Whether all that a network received is in rows that lie inside it.
     pub fn is_whole_rows(&self, network: IpNet) -> bool {
-        let mut parts = Search { summary: self, plan: None }.overlapping(network);
+        let mut parts = Search { summary: self, plan: None, customer: None }.overlapping(network);
         parts.all(|(cell, _)| network.contains(&cell.prefix()) || cell.lines.is_empty())
     }
 
@@ -114,6 +116,8 @@ pub(super) fn classes_of(protocol: Option<Protocol>) -> ClassSet {
 struct Search<'a> {
     summary: &'a Summary,
     plan: Option<&'a Plan>,
+    /// Only this customer's cells count.
+    customer: Option<&'a str>,
 }
 
 impl<'a> Search<'a> {
@@ -123,8 +127,7 @@ impl<'a> Search<'a> {
         let (summary, classes) = (self.summary, classes_of(*protocol));
         let all = summary.cells.iter().map(|cell| (cell, cell.subnet));
         let parts: Vec<_> = match scope {
-            Scope::All => all.collect(),
-            Scope::Customer(name) => all.filter(|(cell, _)| *cell.customer == **name).collect(),
+            Scope::All | Scope::Customer(_) => all.filter(|part| self.takes(part)).collect(),
             Scope::Network(target) => self.overlapping(target.trunc()).collect(),
         };
         let parts = || parts.iter().copied();
@@ -155,11 +158,15 @@ impl<'a> Search<'a> {
             for (key, bounds) in &mut rows {
                 if let Key::Network(subnet) = *key {
                     let sprays = self.summary.around(subnet).map(|spray| (spray, subnet));
-                    *bounds = *bounds + sum_of(sprays, classes);
+                    *bounds = *bounds + sum_of(sprays.filter(|part| self.takes(part)), classes);
                 }
             }
         }
         rows
+    }
+
+    fn takes(self, (cell, _): &Part<'_>) -> bool {
+        self.customer.is_none_or(|name| *cell.customer == *name)
     }
 
     fn bounds(self, target: IpNet, classes: ClassSet) -> Bounds {
@@ -167,7 +174,7 @@ impl<'a> Search<'a> {
     }
 
     fn overlapping(self, target: IpNet) -> impl Iterator<Item = Part<'a>> {
-        let Summary { cells, plan: version, .. } = self.summary;
+        let Summary { cells, plan: version, lasting_rows, .. } = self.summary;
         let from = cells[cells.partition_point(|cell| cell.subnet < target)..].iter();
         let mut inside = from.take_while(move |cell| target.contains(&cell.subnet)).peekable();
         let customers = self.plan.map(|plan| &plan.customers);
@@ -175,18 +182,27 @@ impl<'a> Search<'a> {
             customers.map(|customers| customers.covering(target).map(|row| customers.row(row).prefix));
         // Under one plan the narrowest cell that holds the target owns all of it that narrower ones do not.
         let mut narrowest = inside.peek().filter(|cell| cell.subnet == target).map(|cell| cell.prefix());
+        // Under several, a wider row may have owned it for a while, unless a row that lasted lies between the two.
+        let holders = std::iter::successors(Some(target), IpNet::supernet);
+        let lasting = holders
+            .take_while(|_| !lasting_rows.is_empty())
+            .find(|net| lasting_rows.binary_search(net).is_ok());
         let around = self.summary.around(target).filter(move |cell| {
-            let counts =
-                version.is_none() || narrowest.is_none_or(|row| cell.is_spray() && cell.prefix() == row);
+            let counts = match version {
+                Some(_) => narrowest.is_none_or(|row| cell.is_spray() && cell.prefix() == row),
+                None => lasting.is_none_or(|row| row.contains(&cell.prefix())),
+            };
             narrowest.get_or_insert(cell.prefix());
             counts && owner.is_none_or(|owner| owner == Some(cell.prefix()))
         });
-        inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)))
+        let parts = inside.map(|cell| (cell, cell.subnet)).chain(around.map(move |cell| (cell, target)));
+        parts.filter(move |part| self.takes(part))
     }
 }
 
 /// The rows that can be among the heaviest of all shards'. One that may have more traffic on another shard is never left
-/// out: a subnet that holds a narrower row, a row that is cut into pieces, and any at all if the plan is not known.
+/// out: a protocol, a customer, a subnet that holds a narrower row, a row that is cut into pieces, and any at all if the
+/// plan is not known.
 pub(super) fn shortened(
     rows: Vec<(Key, Bounds)>,
     &Breakdown { by, limit, .. }: &Breakdown,
@@ -200,8 +216,8 @@ pub(super) fn shortened(
             let narrow = prefixes.filter(|(prefix, subnet)| prefix.prefix_len() > subnet.prefix_len());
             narrow.map(|(_, subnet)| subnet).collect()
         }
-        (By::Subnet, _) | (By::Prefix, None) => return rows,
-        _ => Vec::new(),
+        (By::Protocol | By::Customer | By::Subnet, _) | (_, None) => return rows,
+        (By::Prefix | By::Host, Some(_)) => Vec::new(),
     };
     let is_shared = |key: &Key| match (key, plan) {
         (Key::Network(prefix), Some(plan)) if by == By::Prefix => plan.is_cut(*prefix),

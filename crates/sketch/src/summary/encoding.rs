@@ -1,6 +1,7 @@
 //! A summary's encoding on disk.
 //!
-//! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]).
+//! It is the format's version and a header in postcard, then the cells one after another (see [`stored`]). A summary
+//! that has lasting rows is of the next version, and has them between the two.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::{Cell, Summary, stored};
 
 const VERSION: u8 = 2;
+const WITH_LASTING_ROWS: u8 = 3;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MalformedSummary {
-    #[error("a summary has format {0}, and this release reads format {VERSION}")]
+    #[error("a summary has format {0}, and this release reads formats {VERSION} and {WITH_LASTING_ROWS}")]
     Version(u8),
     #[error("a summary cannot be decoded: {0}")]
     Encoding(#[from] postcard::Error),
@@ -47,18 +49,26 @@ pub(super) fn encode(summary: &Summary) -> Bytes {
     let owners: Vec<u32> =
         neighbours.flat_map(|cells| std::iter::repeat_n(number(&*cells[0].customer), cells.len())).collect();
     let (plan, total, floor) = (summary.plan, summary.total, Count::ZERO);
-    let mut bytes = postcard::to_extend(&Header { plan, total, floor, customers }, vec![VERSION])
-        .expect("a vector has room");
+    let header = Header { plan, total, floor, customers };
+    let mut bytes = match summary.lasting_rows.as_slice() {
+        [] => postcard::to_stdvec(&(VERSION, header)),
+        rows => postcard::to_stdvec(&(WITH_LASTING_ROWS, header, rows)),
+    }
+    .expect("a vector has room");
     summary.cells.iter().zip(owners).for_each(|(cell, customer)| stored::write(cell, customer, &mut bytes));
     bytes.into()
 }
 
 pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     let (version, bytes) = postcard::take_from_bytes::<u8>(bytes)?;
-    if version != VERSION {
+    if ![VERSION, WITH_LASTING_ROWS].contains(&version) {
         return Err(MalformedSummary::Version(version));
     }
     let (header, mut bytes) = postcard::take_from_bytes::<Header<'_>>(bytes)?;
+    let mut lasting_rows = Vec::new();
+    if version == WITH_LASTING_ROWS {
+        (lasting_rows, bytes) = postcard::take_from_bytes(bytes)?;
+    }
     let customers: Vec<Arc<str>> = header.customers.into_iter().map(Arc::from).collect();
     let (mut cells, customer) = (Vec::new(), |number: usize| customers.get(number).cloned());
     while !bytes.is_empty() {
@@ -75,7 +85,7 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Summary, MalformedSummary> {
     if total != header.total || !cells.iter().all(sound) || !cells.is_sorted_by_key(|cell| cell.subnet) {
         return Err(MalformedSummary::Inconsistent);
     }
-    Ok(Summary { plan: header.plan, total, cells })
+    Ok(Summary { plan: header.plan, lasting_rows, total, cells })
 }
 
 #[cfg(test)]

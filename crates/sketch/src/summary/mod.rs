@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Level, Plan};
+use ipnet::IpNet;
 
 pub use cell::{Cell, Line};
 pub use encoding::MalformedSummary;
@@ -23,6 +24,8 @@ use crate::{Entry, Sketch};
 pub struct Summary {
     /// The plan under which all of it was counted, if there is just one.
     plan: Option<u64>,
+    /// If there are several plans, the rows that all of them have and that lie in a wider cell. They are in order.
+    lasting_rows: Vec<IpNet>,
     total: Count,
     /// In order of `Cell::key`.
     cells: Vec<Cell>,
@@ -32,7 +35,12 @@ impl Summary {
     /// One shard's window.
     pub fn new(plan: u64, mut cells: Vec<Cell>) -> Self {
         merge_equals(&mut cells);
-        Self { plan: Some(plan), total: cells.iter().map(|cell| cell.total()).sum(), cells }
+        Self {
+            plan: Some(plan),
+            total: cells.iter().map(|cell| cell.total()).sum(),
+            cells,
+            ..Self::default()
+        }
     }
 
     /// The cells of a sketch: all, or only those that one question needs. It leaves out what no row has, which takes
@@ -58,7 +66,7 @@ impl Summary {
             cells.push(Cell { floor, listed_whole, lines, ..Cell::new(customer, row.prefix, subnet) });
         });
         merge_equals(&mut cells);
-        Self { plan: Some(plan.version), total, cells }
+        Self { plan: Some(plan.version), total, cells, ..Self::default() }
     }
 
     /// Adds an empty cell for each row that has none here, and whose addresses a wider cell would otherwise seem to
@@ -75,8 +83,19 @@ impl Summary {
         self
     }
 
+    /// Notes the rows that never were part of a wider one, under any of the plans that its parts were counted under.
+    pub(crate) fn with_lasting_rows(mut self, plans: &[&Plan]) -> Self {
+        if let (None, Some((first, others))) = (self.plan, plans.split_first()) {
+            let has = |plan: &Plan, row| plan.customers.inside(row).next().is_some_and(|it| it.prefix == row);
+            let rows = first.customers.rows().iter().map(|row| row.prefix);
+            let nested = rows.filter(|row| self.around(*row).next().is_some());
+            self.lasting_rows = nested.filter(|row| others.iter().all(|plan| has(plan, *row))).collect();
+        }
+        self
+    }
+
     /// Adds the summary of other seconds.
-    pub fn add(&mut self, part: Self) {
+    pub(crate) fn add(&mut self, part: Self) {
         if part.cells.is_empty() {
             return;
         }

@@ -46,9 +46,10 @@ pub struct Breakdown {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     pub breakdown: Option<Breakdown>,
-    /// Addresses and networks to count, each with the protocol to count if only one.
+    /// Addresses and networks to count, each with the protocol to count if only one. Beside a breakdown of one
+    /// customer's traffic, only that customer's is counted.
     pub targets: Vec<(IpNet, Option<Protocol>)>,
-    /// Addresses and networks to count class by class.
+    /// Targets to count class by class, each without the narrower rows inside it.
     pub classes: Vec<IpNet>,
 }
 
@@ -63,6 +64,13 @@ impl Question {
 
     pub fn classes(targets: Vec<IpNet>) -> Self {
         Self { classes: targets, ..Self::default() }
+    }
+
+    pub(super) fn customer(&self) -> Option<&str> {
+        match &self.breakdown.as_ref()?.scope {
+            Scope::Customer(name) => Some(name),
+            Scope::All | Scope::Network(_) => None,
+        }
     }
 
     /// Whether a customer's traffic in a subnet can bear on the answer. It may say so needlessly.
@@ -178,6 +186,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Whether one of its figures is within 0.1% of the total of the truth. Nothing else may be shown.
+    pub fn keeps_bound(&self, bounds: &Bounds) -> bool {
+        bounds.doubt.within(allowed(self.total))
+    }
+
     /// The hosts or subnets that one shard has a row for, and of which another may hold a part in no row of its own.
     /// That takes a row that moved, or a spray. Ask for these as further targets.
     pub fn divided(question: &Question, parts: &[&Findings]) -> Vec<(IpNet, Option<Protocol>)> {
@@ -195,10 +208,9 @@ impl Answer {
             }
             _ => None,
         });
-        // A count by address knows nothing of customers, and a subnet's row may be cut by the scope.
+        // A subnet's row may be cut by the scope.
         let is_whole = |target: &IpNet| match &breakdown.scope {
-            Scope::All => true,
-            Scope::Customer(_) => is_host(*target),
+            Scope::All | Scope::Customer(_) => true,
             Scope::Network(scope) => scope.contains(target),
         };
         keys.filter(is_whole).map(|target| (target, breakdown.protocol)).collect()
@@ -207,7 +219,7 @@ impl Answer {
     /// Adds up the shards' findings. They were also asked for the `divided` targets, after the question's own.
     pub fn add_up(question: &Question, divided: &[(IpNet, Option<Protocol>)], parts: &[&Findings]) -> Self {
         let total: Count = parts.iter().map(|part| part.total).sum();
-        let allowed = total.map(|amount| amount / BOUND);
+        let allowed = allowed(total);
         let count = |at: usize| parts.iter().filter_map(|part| part.counts.get(at).copied()).sum::<Bounds>();
         let capped = |key: &Key, bounds: Bounds| match key {
             Key::Host(_) => bounds.of_host(allowed),
@@ -219,9 +231,12 @@ impl Answer {
                 rows[row].1 = count(at);
             }
         }
-        rows.iter_mut().for_each(|(key, bounds)| *bounds = capped(key, *bounds));
-        let covered = parts.iter().map(|part| part.covered).sum();
         let breakdown = question.breakdown.as_ref();
+        let in_scope = |bounds| match breakdown.map(|breakdown| &breakdown.scope) {
+            Some(Scope::Network(target)) => capped(&Key::of(*target), bounds),
+            _ => bounds,
+        };
+        rows.iter_mut().for_each(|(key, bounds)| *bounds = in_scope(capped(key, *bounds)));
         let counts = question.targets.iter().enumerate().map(|(at, (target, _))| {
             Some(capped(&Key::of(*target), count(at))).filter(|bounds| bounds.doubt.within(allowed))
         });
@@ -230,14 +245,15 @@ impl Answer {
         Self {
             total,
             rows: heaviest(rows, breakdown.map_or(0, |breakdown| breakdown.limit)),
-            covered: match breakdown.map(|breakdown| &breakdown.scope) {
-                Some(Scope::Network(target)) => capped(&Key::of(*target), covered),
-                _ => covered,
-            },
+            covered: in_scope(parts.iter().map(|part| part.covered).sum()),
             counts: counts.collect(),
             classes: classes.collect(),
         }
     }
+}
+
+fn allowed(total: Count) -> Count {
+    total.map(|amount| amount / BOUND)
 }
 
 /// Each key's sum, in order of key.
