@@ -51,7 +51,7 @@ fn main() {
                 let samples: Vec<_> = hosts.by_ref().take(RECORDS as usize / 20 / 60).map(draw).collect();
                 timed(&mut spent[0], || {
                     for (nth, samples) in (0..).zip(samples.chunks(each_datagram)) {
-                        forwarder.begin(u32::from(collector) * 7 + nth % 7, now, now);
+                        forwarder.begin(u64::from(collector) * 7 + nth % 7, now, now);
                         samples.iter().for_each(|sample| forwarder.add(sample));
                     }
                     let send = |shard, alarm| frames.push((shard, postcard::to_stdvec(&alarm).unwrap()));

@@ -43,7 +43,7 @@ fn main() {
                 let samples: Vec<_> = (0..victims * each / 20 / 60).map(&mut draw).collect();
                 timed(&mut spent[0], || {
                     for (router, samples) in (0..).zip(samples.chunks(samples.len().div_ceil(7).max(1))) {
-                        forwarder.begin(u32::from(collector) * 7 + router, now, now);
+                        forwarder.begin(u64::from(collector) * 7 + router, now, now);
                         samples.iter().for_each(|sample| forwarder.add(sample));
                     }
                     let send = |_, alarm| frames.push(postcard::to_stdvec(&alarm).unwrap());

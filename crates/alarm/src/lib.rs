@@ -17,7 +17,7 @@ mod scale;
 
 use std::net::IpAddr;
 
-pub use detector::{CollectorId, Detector, Seen};
+pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen};
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;

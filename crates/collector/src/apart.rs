@@ -1,4 +1,4 @@
-//! Keeps a router's traffic out of the common sketch while another collector may have it too.
+//! Keeps a router's traffic out of the common sketch while another stream may have it too.
 //!
 //! Sums cannot be deduplicated, so a replica must be able to leave one copy out whole. A new source is
 //! therefore sketched apart, in parcels. If the replicas' acknowledgements do not call it shared, it is
@@ -9,11 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_exporters::{Flows, Sending};
-use floodwall_flow::{FlowTimes, Record};
 use floodwall_model::{Epoch, Instant, Time};
 use floodwall_wire::dual::{Folded, PRINTS, Parcel, Source, Stretch};
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::prints::keep_least;
 
 /// A source is folded once acknowledgements have come for this long without calling it shared.
 const UNCONTESTED: Duration = Duration::from_millis(1_500);
@@ -43,13 +42,6 @@ struct Tracked {
     prints: Vec<u32>,
 }
 
-impl Tracked {
-    #[inline(never)]
-    fn keep_prints(&mut self, records: &[Record], sequence: u32) {
-        records.iter().for_each(|record| keep_least(&mut self.prints, print(record, sequence)));
-    }
-}
-
 pub(crate) struct Apart {
     /// Bounded by the collector's limit on streams.
     sources: Vec<(Source, Tracked)>,
@@ -65,20 +57,20 @@ impl Apart {
         Self { sources: Vec::new(), index: BTreeMap::new(), current: None, acknowledged_at: now, now }
     }
 
-    /// Notes some records of the datagram that was last begun.
+    /// Notes the print of a record of the datagram that was last begun.
     #[inline(always)]
-    pub(crate) fn note(&mut self, flows: &Flows) {
+    pub(crate) fn note(&mut self, print: u32) {
         if let Some(place) = self.current {
-            self.sources[place].1.keep_prints(flows.records, flows.sending.sequence);
+            keep_least(&mut self.sources[place].1.prints, PRINTS, print);
         }
     }
 
     /// Says where a datagram's records go if their source is kept apart. Otherwise they belong in the common sketch.
-    pub(crate) fn begin(&mut self, exporter: IpAddr, sending: &Sending) -> Option<SourceIndex> {
-        let place = *self.index.entry(sending.source).or_insert_with(|| {
+    pub(crate) fn begin(&mut self, exporter: IpAddr, source: Source, sent: Stretch) -> Option<SourceIndex> {
+        let place = *self.index.entry(source).or_insert_with(|| {
             let tracked = Tracked {
                 exporter,
-                since: sending.latest,
+                since: sent.to,
                 contested_at: self.now,
                 active_at: self.now,
                 folded: false,
@@ -87,17 +79,16 @@ impl Apart {
                 sent: None,
                 prints: Vec::new(),
             };
-            self.sources.push((sending.source, tracked));
+            self.sources.push((source, tracked));
             self.sources.len() - 1
         });
-        let (tracked, sent) =
-            (&mut self.sources[place].1, Stretch { from: sending.earliest, to: sending.latest });
+        let tracked = &mut self.sources[place].1;
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         self.current = (!tracked.folded).then_some(place);
         self.current.map(|place| place as SourceIndex)
     }
 
-    /// `shared` lists the sources that a replica also has from another collector.
+    /// `shared` lists the sources of which a replica may have another copy.
     pub(crate) fn handle_ack(&mut self, shared: &[Source], now: Instant) {
         let silence = now - std::mem::replace(&mut self.acknowledged_at, now);
         if silence > OUTAGE {
@@ -160,40 +151,6 @@ impl Apart {
     }
 }
 
-/// A hash of what a record says, which does not depend on how it was packed or numbered.
-fn print(record: &Record, sequence: u32) -> u32 {
-    let bits = |address| match address {
-        IpAddr::V4(address) => u128::from(address.to_bits()),
-        IpAddr::V6(address) => address.to_bits(),
-    };
-    let (start, end) = match record.times {
-        FlowTimes::Uptime { start_ms, end_ms } => (start_ms.into(), end_ms.into()),
-        FlowTimes::Unix { start_ms, end_ms } => (start_ms as u64, end_ms as u64),
-        // The packets of a flood can be alike in all else.
-        FlowTimes::AtExport | FlowTimes::Unknown | FlowTimes::Lasting { .. } => (0, sequence.into()),
-    };
-    let pair = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
-    let ports =
-        u64::from(record.src_port) << 24 | u64::from(record.dst_port) << 8 | u64::from(record.protocol);
-    let words = [
-        bits(record.src),
-        bits(record.dst),
-        pair(start, end),
-        pair(record.packets, record.bytes),
-        pair(ports, record.input.into()),
-    ];
-    xxh3_64(words.map(u128::to_le_bytes).as_flattened()) as u32
-}
-
-fn keep_least(prints: &mut Vec<u32>, print: u32) {
-    if prints.get(PRINTS - 1).is_none_or(|greatest| print < *greatest)
-        && let Err(place) = prints.binary_search(&print)
-    {
-        prints.truncate(PRINTS - 1);
-        prints.insert(place, print);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -205,10 +162,7 @@ mod tests {
         for second in 0..4 {
             let (now, sent) = (Instant(0) + Duration::from_secs(second), Time::start_of(second as Epoch));
             for (router, source) in [(1, 10), (1, 11), (2, 20)] {
-                apart.begin(
-                    [192, 0, 2, router].into(),
-                    &Sending { source, sequence: 0, earliest: sent, latest: sent },
-                );
+                apart.begin([192, 0, 2, router].into(), source, Stretch { from: sent, to: sent });
             }
             apart.handle_ack(&[10], now);
             in_parcels.clear();
@@ -221,10 +175,7 @@ mod tests {
     fn tick(apart: &mut Apart, ms: i64, sends: bool) -> Vec<Folded> {
         let (now, sent) = (Instant(ms * 1000), Time(ms));
         if sends {
-            apart.begin(
-                [192, 0, 2, 1].into(),
-                &Sending { source: 7, sequence: 0, earliest: sent, latest: sent },
-            );
+            apart.begin([192, 0, 2, 1].into(), 7, Stretch { from: sent, to: sent });
         }
         apart.handle_ack(&[], now);
         apart.poll(now, Some(sent.epoch() - 1), |_, _| {})

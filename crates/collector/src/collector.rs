@@ -10,7 +10,7 @@ use floodwall_flow::Decoder;
 use floodwall_model::{Instant, Plans, ShardId};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation};
-use floodwall_wire::dual::Source;
+use floodwall_wire::dual::{Clues, Source};
 use ipnet::IpNet;
 
 use crate::Received;
@@ -49,6 +49,8 @@ pub(crate) struct Collector {
     heavy_at: Instant,
     /// How far the socket had been read at the last tick.
     ticked_through: Instant,
+    /// What waits for each shard's next alarm.
+    clues: Vec<Vec<Clues>>,
     alarms: VecDeque<(ShardId, Alarm)>,
 }
 
@@ -68,6 +70,7 @@ impl Collector {
             spare: Samples::default(),
             heavy_at: Instant(i64::MIN),
             ticked_through: since.instant,
+            clues: Vec::new(),
             alarms: VecDeque::new(),
         }
     }
@@ -102,7 +105,7 @@ impl Collector {
         self.attributions.set_targets(targets, self.plans.newest(), now, time);
     }
 
-    /// `shared` lists the sources that a replica also has from another collector.
+    /// `shared` lists the sources of which a replica may have another copy.
     pub(crate) fn handle_shared(&mut self, shared: &[Source]) {
         self.intake.sink.apart.handle_ack(shared, self.intake.sink.now.instant);
     }
@@ -185,7 +188,13 @@ impl Collector {
         let read_at = self.intake.handle_tick();
         self.feed_lanes();
         let now = self.intake.sink.now.instant;
-        self.forwarder.poll_alarms(now, read_at, |shard, alarm| self.alarms.push_back((shard, alarm)));
+        let clues = self.intake.sink.printer.take_clues(now);
+        self.clues.resize(self.plans.at(read_at.epoch()).shards.into(), Vec::new());
+        self.clues.iter_mut().for_each(|unsent| unsent.extend_from_slice(&clues));
+        self.forwarder.poll_alarms(now, read_at, |shard, alarm| {
+            let clues = self.clues.get_mut(usize::from(shard)).map(std::mem::take).unwrap_or_default();
+            self.alarms.push_back((shard, Alarm { clues, ..alarm }));
+        });
     }
 
     /// Closes the windows that have had their time, and makes deltas if they are due. Sketching a second takes

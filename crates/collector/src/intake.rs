@@ -5,10 +5,12 @@ use std::ops::Range;
 use floodwall_exporters::{Exporters, Flows, Refusal};
 use floodwall_model::{Class, Instant, Plans, Time};
 use floodwall_sketch::{Sample, Treatment};
+use floodwall_wire::dual::Stretch;
 
 use crate::Received;
 use crate::apart::Apart;
 use crate::attributions::RecordOrigin;
+use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
 use crate::trusted::Trusted;
 
@@ -43,6 +45,7 @@ pub(crate) struct Sink {
     pub(crate) now: Moment,
     pub(crate) samples: Samples,
     pub(crate) apart: Apart,
+    pub(crate) printer: Printer,
     trusted: Trusted,
 }
 
@@ -52,7 +55,7 @@ impl Sink {
         if flows.first {
             self.begin(flows, arrived);
         }
-        self.apart.note(flows);
+        self.printer.add(flows, |print| self.apart.note(print));
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
         // Written in place: a sample that is made elsewhere and then moved stalls the processor.
         self.samples.all.extend(flows.records.iter().map(
@@ -83,10 +86,11 @@ impl Sink {
     #[inline(never)]
     fn begin(&mut self, flows: &Flows, arrived: Instant) {
         let (exporter, sending) = (flows.stream.source.ip(), flows.sending);
+        let source = self.printer.begin(flows, self.now.instant);
         self.samples.runs.push(DatagramRun {
             exporter,
-            source: sending.source,
-            place: self.apart.begin(exporter, sending),
+            source,
+            place: self.apart.begin(exporter, source, Stretch { from: sending.earliest, to: sending.latest }),
             sent: sending.latest,
             arrived: (arrived, self.now.time_at(arrived)),
             first: self.samples.all.len(),
@@ -100,7 +104,13 @@ impl Intake {
         let (apart, trusted) = (Apart::new(since.instant), Trusted::new(&[]));
         Self {
             exporters,
-            sink: Sink { now: since, samples: Samples::default(), apart, trusted },
+            sink: Sink {
+                now: since,
+                samples: Samples::default(),
+                apart,
+                printer: Printer::default(),
+                trusted,
+            },
             read_through: since.instant,
             drops: 0,
             plans,

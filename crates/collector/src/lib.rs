@@ -23,6 +23,7 @@ mod metrics;
 mod old_spool;
 mod outbox;
 mod page;
+mod prints;
 mod ruled;
 mod samples;
 mod saver;

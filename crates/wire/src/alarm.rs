@@ -8,7 +8,7 @@ use floodwall_model::{Class, ClassSet, NodeName, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::dual::Source;
+use crate::dual::{Clues, Source};
 
 /// The lane's unit of time. Detection slides its one-second span a slice at a time.
 pub const SLICE_MS: i64 = 25;
@@ -30,6 +30,8 @@ pub struct Alarm {
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
+    /// Of all that the collector has had since its last alarm, for this shard or another.
+    pub clues: Vec<Clues>,
 }
 
 impl Alarm {

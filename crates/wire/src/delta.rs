@@ -95,7 +95,7 @@ pub struct Ack {
     pub incarnation: Incarnation,
     /// Each run of merged deltas that one has come for since the last receipt, be it a repeat.
     pub merged: RangeSet<u64>,
-    /// The sources that the replica also has from another collector.
+    /// The sources of which the replica may have another copy.
     pub shared: Vec<Source>,
     /// The collector may resend until it has used up this many bytes, overheads included.
     pub credit_bytes: usize,

@@ -1,4 +1,4 @@
-//! What lets a replica count a router once when it exports to two collectors.
+//! What lets a replica count a router once when it exports the same records twice.
 
 use std::net::IpAddr;
 
@@ -6,11 +6,15 @@ use floodwall_model::Time;
 use floodwall_sketch::Sketch;
 use serde::{Deserialize, Serialize};
 
-/// A hash of an exporter's address, format and domain: what its export has in common at every destination.
-pub type Source = u32;
+/// A stream, as its collector names it. The lower half is a hash of its exporter's address, format and domain, which it
+/// shares with its *kin*. The upper half tells kin apart at one collector.
+pub type Source = u64;
 
 /// The most fingerprints in a parcel.
 pub const PRINTS: usize = 32;
+
+/// The print of a record with no times has this bit. Other packets of the same flow have the same print.
+pub const UNTIMED: u32 = 1;
 
 /// When some datagrams were sent. Both ends are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +26,10 @@ pub struct Stretch {
 impl Stretch {
     pub fn cover(self, other: Self) -> Self {
         Self { from: self.from.min(other.from), to: self.to.max(other.to) }
+    }
+
+    pub fn earlier_by(self, ms: i64) -> Self {
+        Self { from: self.from.plus_ms(-ms), to: self.to.plus_ms(-ms) }
     }
 
     /// Whether the two overlap, or come within `ms` of each other.
@@ -57,4 +65,37 @@ pub struct Parcel {
     /// The least hashes of its records, for all shards together, in ascending order.
     pub prints: Vec<u32>,
     pub sketches: Vec<Sketch>,
+}
+
+/// A few hashes of what a source has brought in a tick, by which a replica finds the other sources that have the same
+/// records. They travel in alarms, so that a copy is known as soon as its traffic is judged. Each is among the least of its
+/// kind, so that two collectors choose the same ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clues {
+    pub source: Source,
+    pub exporter: IpAddr,
+    /// When its first datagram was sent.
+    pub sent: Time,
+    /// The collector's times of sending less the headers' own, in milliseconds that wrap. A path's delay can pass for an
+    /// error of the router's clock, and then two collectors differ in this.
+    pub clock_offset: u32,
+    /// Of single records.
+    pub records: Vec<u64>,
+    /// Of a record with no times, together with its datagram's number.
+    pub numbered: Option<u64>,
+    /// Of many records in a row from several senders, less their times. Chance does not repeat these.
+    pub series: Vec<(u64, Stamp)>,
+}
+
+/// What else a copy in the same format would have in common with the last record of a series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stamp {
+    /// The flow's end, in milliseconds of uptime.
+    Uptime(u32),
+    /// The flow's end, in Unix milliseconds that wrap.
+    Unix(u32),
+    /// A hash of the sFlow agent's address.
+    Agent(u32),
+    /// The second in its header.
+    Header(u32),
 }

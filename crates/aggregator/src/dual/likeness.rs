@@ -1,4 +1,4 @@
-//! Whether two collectors that hear one source hear the same records.
+//! Whether two feeds have the same records.
 //!
 //! An address alone does not say: a load balancer or a NAT sends different records from one address to each
 //! collector. So each parcel carries the least hashes of its records. The collectors cut their parcels at
@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_model::{Instant, Time};
-use floodwall_wire::dual::{PRINTS, Parcel, Stretch};
+use floodwall_wire::dual::{PRINTS, Parcel, Stretch, UNTIMED};
 
 use super::GUARD_MS;
 
 /// Once the other collector has read this far past a parcel, it is tried even if nothing later has come.
 const RIPE_MS: i64 = 500;
-const KEPT: (usize, Duration) = (256, Duration::from_secs(5));
+/// So many parcels are kept, for so long beyond the lag between two feeds.
+const KEPT: (usize, Duration) = (1_024, Duration::from_secs(5));
 /// Once a comparison has this many votes, it adds one only now and then.
 const SETTLED: (u32, Duration) = (16, Duration::from_millis(200));
 /// Misses in both directions that prove a difference.
@@ -31,7 +32,13 @@ struct Printed {
     prints: Vec<u32>,
 }
 
-/// The fingerprints of one collector's recent parcels of one source.
+impl Printed {
+    fn has(&self, print: u32) -> bool {
+        self.prints.binary_search(&print).is_ok()
+    }
+}
+
+/// The fingerprints of one feed's recent parcels.
 #[derive(Default)]
 pub(super) struct Prints {
     recent: VecDeque<Printed>,
@@ -80,33 +87,45 @@ impl Prints {
             self.unprinted_through.max(self.recent.pop_front().map(|oldest| oldest.sent.to));
     }
 
-    pub(super) fn tidy(&mut self, now: Instant) {
-        while self.recent.front().is_some_and(|oldest| now - oldest.arrived >= KEPT.1) {
+    pub(super) fn tidy(&mut self, lag_ms: i64, now: Instant) {
+        let kept = KEPT.1 + Duration::from_millis(lag_ms.unsigned_abs());
+        while self.recent.front().is_some_and(|oldest| now - oldest.arrived >= kept) {
             self.forget_oldest();
         }
         self.through = self.recent.iter().map(|printed| printed.sent.to).max().unwrap_or_default();
     }
 
-    /// Whether most of another collector's parcel is among these. `None` if these cannot tell. While it
+    /// Whether a print of one of these parcels may stand for any number of packets, because another has it too. A load
+    /// balancer would send some of those to each collector.
+    fn repeats(&self, print: u32, of: &Printed) -> bool {
+        print & UNTIMED != 0 && self.recent.iter().any(|other| other.serial != of.serial && other.has(print))
+    }
+
+    /// Whether most of a parcel of `theirs` is among these, `lag_ms` earlier. `None` if these cannot tell. While it
     /// is `early` in a comparison, a miss counts if the two merely began together.
-    fn holds(&self, other: &Printed, early: bool) -> Option<bool> {
-        let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, other.sent));
+    fn holds(&self, (theirs, other): (&Self, &Printed), lag_ms: i64, early: bool) -> Option<bool> {
+        let (sent, run_from) = (other.sent.earlier_by(lag_ms), other.run_from.plus_ms(-lag_ms));
+        let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, sent));
         let listed_up_to = |printed: &Printed| printed.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX);
         let threshold = near(GUARD_MS).map(listed_up_to).min()?;
         let tried = other.prints.iter().filter(|print| **print <= threshold);
         // Wider, so that a copy is still recognised if the two collectors disagree about the router's clock.
-        let is_here =
-            |print: &&u32| near(10 * GUARD_MS).any(|printed| printed.prints.binary_search(print).is_ok());
-        let (count, found) = (tried.clone().count(), tried.filter(is_here).count());
+        let is_here = |print: u32| near(10 * GUARD_MS).any(|printed| printed.has(print));
+        let (mut count, mut found) = (0, 0);
+        for (print, is_here) in tried.map(|print| (*print, is_here(*print))) {
+            if !(is_here && theirs.repeats(print, other)) {
+                (count, found) = (count + 1, found + usize::from(is_here));
+            }
+        }
 
         // Where one collector's share ends and the other's begins, a copy is missing on both sides too.
-        let before = other.sent.from.plus_ms(-GUARD_MS);
-        let surrounded = self.through.ms_since(other.sent.to) > GUARD_MS
+        let before = sent.from.plus_ms(-GUARD_MS);
+        let surrounded = self.through.ms_since(sent.to) > GUARD_MS
             && self.recent.iter().any(|printed| printed.sent.from < before);
         let held = if surrounded { 2 * found >= count } else { found > 0 };
         let began_together = early
-            && other.sent.from.ms_since(other.run_from) <= GUARD_MS
-            && near(GUARD_MS).any(|printed| printed.run_from.ms_since(other.run_from).abs() <= GUARD_MS);
+            && sent.from.ms_since(run_from) <= GUARD_MS
+            && near(GUARD_MS).any(|printed| printed.run_from.ms_since(run_from).abs() <= GUARD_MS);
         let would_hold = (surrounded || began_together) && self.unprinted_through < Some(before);
         (count > 0 && (held || would_hold)).then_some(held)
     }
@@ -128,19 +147,33 @@ impl Votes {
     }
 
     /// Tries those of `ours` that `theirs` has had time to match. Their collector has read through `read_at`.
-    pub(super) fn update(&mut self, ours: &Prints, theirs: &Prints, read_at: Time, now: Instant) {
+    ///
+    /// If the headers show ours to be `lag_ms` behind, that is a delay or another clock. A miss must be one either way.
+    pub(super) fn update(
+        &mut self,
+        ours: &Prints,
+        theirs: &Prints,
+        lag_ms: i64,
+        read_at: Time,
+        now: Instant,
+    ) {
         let untried = ours.recent.partition_point(|printed| printed.serial <= self.tried_through);
         for printed in ours.recent.range(untried..) {
-            if theirs.through.ms_since(printed.sent.to) <= GUARD_MS
-                && read_at.ms_since(printed.sent.to) < RIPE_MS
-            {
+            let due = printed.sent.to.plus_ms(-lag_ms.min(0));
+            if theirs.through.ms_since(due) <= GUARD_MS && read_at.ms_since(due) < RIPE_MS {
                 break;
             }
             self.tried_through = printed.serial;
             if self.found + self.missed >= SETTLED.0 && now - self.voted_at < SETTLED.1 {
                 continue;
             }
-            let Some(found) = theirs.holds(printed, self.missed < FEW) else { continue };
+            let holds = |lag_ms| theirs.holds((ours, printed), lag_ms, self.missed < FEW);
+            let at_once = holds(0);
+            let found = match (at_once, if lag_ms == 0 { at_once } else { holds(lag_ms) }) {
+                (Some(true), _) | (_, Some(true)) => true,
+                (Some(false), Some(false)) => false,
+                _ => continue,
+            };
             *if found { &mut self.found } else { &mut self.missed } += 1;
             self.voted_at = now;
             if self.found + self.missed >= MOST_VOTES {

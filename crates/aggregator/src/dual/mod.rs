@@ -1,8 +1,12 @@
-//! Counts a router once when it exports to two collectors.
+//! Counts a router once when it exports the same records twice.
 //!
 //! Collectors know nothing of each other, and a lease could not stop one that is cut off from counting and
-//! resending later. So each replica decides by itself, by one rule: **no two collectors' copies of a source
-//! are counted for sending times within a guard of each other.** That holds in any order of arrival.
+//! resending later. So each replica decides by itself, by one rule: **no two feeds that may be copies are
+//! counted for sending times within a guard of each other.** That holds in any order of arrival. If one path's delay
+//! has passed for an error of the router's clock, the guard is longer by that much.
+//!
+//! Feeds with one address, format and domain at different collectors may be copies until their records differ
+//! (`likeness`). Any others are not until their records match (`links`).
 //!
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
 //! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
@@ -10,6 +14,7 @@
 //! its window is marked partial.
 
 mod likeness;
+mod links;
 mod receivers;
 #[cfg(test)]
 mod tests;
@@ -19,9 +24,10 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwall_alarm::{Feed, Relation, Relations};
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::Incarnation;
-use floodwall_wire::dual::{Folded, Parcel, Source, Stretch};
+use floodwall_wire::dual::{Clues, Folded, Parcel, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
@@ -44,6 +50,12 @@ pub(crate) struct Delivery {
     pub(crate) parcel: Parcel,
 }
 
+impl Delivery {
+    fn feed(&self) -> Feed {
+        Feed::new(self.parcel.source, self.stream.0)
+    }
+}
+
 pub(crate) enum Ruling {
     Count(Delivery),
     /// Another collector's copy has been counted, or may have been.
@@ -60,9 +72,9 @@ pub(crate) enum Ruling {
 /// drain `poll_ruling`.
 #[derive(Default)]
 pub(crate) struct Arbiter {
-    sources: BTreeMap<Source, Receivers>,
-    /// Those that have more than one receiver.
-    shared: BTreeSet<Source>,
+    receivers: Receivers,
+    /// The feeds that their collectors must keep apart.
+    shared: BTreeSet<Feed>,
     progress: Progress,
     /// Each collector's deltas follow one another without a break since it had read this far.
     breaks: BTreeMap<CollectorId, Time>,
@@ -78,7 +90,9 @@ pub(crate) struct Arbiter {
 impl Arbiter {
     /// Everything that a collector read up to `read_at` is here. Only then does its silence mean anything.
     pub(crate) fn handle_progress(&mut self, (id, incarnation): StreamId, read_at: Time) {
-        self.progress.insert(id, (incarnation, read_at));
+        if self.progress.insert(id, (incarnation, read_at)).is_some_and(|(was, _)| was != incarnation) {
+            self.receivers.handle_restart(id);
+        }
     }
 
     /// A delta is not the next of its stream. Its collector has restarted, or earlier ones are missing or being resent.
@@ -97,27 +111,42 @@ impl Arbiter {
         folded: &[Folded],
         now: Instant,
     ) -> bool {
-        let is_clear =
-            folded.iter().filter(|folded| self.sources.contains_key(&folded.source)).all(|folded| {
-                let mut rivals = self.sources[&folded.source].rivals(id);
-                !rivals.any(|(_, rival, _)| rival.has_counted_near(folded.sent, GUARD_MS))
-            });
-        for Folded { source, sent } in folded {
-            let receiver = self.hear(*source, id, name, now);
-            receiver.prints.add_folded(*sent);
-            if is_clear {
-                receiver.counted.insert(widen(*sent, GUARD_MS / 2));
-            }
+        let feeds = || folded.iter().map(|folded| (Feed::new(folded.source, id), folded.sent));
+        feeds().for_each(|(feed, sent)| self.hear(feed, name, now).prints.add_folded(sent));
+        let is_folded = |feed| feeds().any(|(other, _)| other == feed);
+        let is_clear = feeds().all(|(feed, sent)| self.receivers.is_clear(feed, sent, is_folded));
+        for (feed, sent) in feeds().filter(|_| is_clear) {
+            self.hear(feed, name, now).counted.insert(widen(sent, GUARD_MS / 2));
         }
         is_clear
     }
 
-    fn hear(&mut self, source: Source, id: CollectorId, name: &NodeName, now: Instant) -> &mut Receiver {
-        let receivers = self.sources.entry(source).or_default();
-        if receivers.0.keys().any(|other| *other != id) {
-            self.shared.insert(source);
+    /// Takes the clues in an alarm. Returns whether [`Self::relations`] may have changed.
+    pub(crate) fn handle_clues(
+        &mut self,
+        id: CollectorId,
+        name: &NodeName,
+        clues: &[Clues],
+        now: Instant,
+    ) -> bool {
+        let mut is_news = false;
+        for clues in clues {
+            let feed = Feed::new(clues.source, id);
+            self.hear(feed, name, now);
+            if self.receivers.add_clues(feed, name, clues, now) {
+                is_news = true;
+                self.shared.extend(self.receivers.peers(feed).flat_map(|(other, _)| [feed, other]));
+            }
         }
-        receivers.hear(id, name, now)
+        is_news
+    }
+
+    fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {
+        if !self.receivers.all.contains_key(&feed) {
+            let kin = self.receivers.all.range(feed.family());
+            self.shared.extend(kin.flat_map(|(other, _)| [feed, *other]));
+        }
+        self.receivers.hear(feed, name, now)
     }
 
     /// Says whether a collector's sketches for a window are strays. Any other copy is preferred to one of those.
@@ -130,7 +159,7 @@ impl Arbiter {
 
     pub(crate) fn handle_parcel(&mut self, name: &NodeName, delivery: Delivery, now: Instant) {
         let (parcel, last_break) = (&delivery.parcel, self.breaks.get(&delivery.stream.0).copied());
-        let receiver = self.hear(parcel.source, delivery.stream.0, name, now);
+        let receiver = self.hear(delivery.feed(), name, now);
         receiver.rank.0 = parcel.since;
         receiver.prints.add(parcel, now);
         receiver.prints.may_lack_through(last_break);
@@ -148,8 +177,8 @@ impl Arbiter {
             return;
         }
         self.next_review = now + Duration::from_millis(20);
-        for source in &self.shared {
-            self.sources.entry(*source).or_default().compare(&self.progress, now);
+        for feed in &self.shared {
+            self.receivers.compare(*feed, &self.progress, now);
         }
         for (arrived, delivery) in std::mem::take(&mut self.waiting) {
             self.consider(arrived, delivery, now);
@@ -157,17 +186,16 @@ impl Arbiter {
     }
 
     fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
-        let (id, Parcel { source, sent, .. }) = (delivery.stream.0, &delivery.parcel);
-        match self.sources[source].decide(id, *sent, now - arrived, &self.strays, now) {
+        match self.receivers.decide(delivery.feed(), delivery.parcel.sent, arrived, &self.strays, now) {
             Decision::Wait => self.waiting.push_back((arrived, delivery)),
             decision => self.rule(delivery, decision),
         }
     }
 
     fn rule(&mut self, delivery: Delivery, decision: Decision) {
-        let (stream, Parcel { source, exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
+        let (stream, Parcel { exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
         let (exporter, sent) = (*exporter, *sent);
-        let receiver = self.sources.get_mut(source).and_then(|receivers| receivers.0.get_mut(&stream.0));
+        let receiver = self.receivers.all.get_mut(&delivery.feed());
         let receiver = receiver.expect("a receiver outlives its waiting parcels");
         let doubt = |stream, epochs| Ruling::Doubt { stream, exporter, epochs };
         receiver.stands_by = decision != Decision::Count;
@@ -190,14 +218,18 @@ impl Arbiter {
         self.rulings.push_back(Ruling::LeaveOut(delivery));
     }
 
-    fn sources_of(&self, id: CollectorId, exporter: IpAddr) -> impl Iterator<Item = &Receivers> {
+    fn feeds_of(&self, id: CollectorId, exporter: IpAddr) -> impl Iterator<Item = Feed> {
         let sources = self.exporters.range((id, exporter, Source::MIN)..=(id, exporter, Source::MAX));
-        sources.map(|(.., source)| &self.sources[source])
+        sources.map(move |(.., source)| Feed::new(*source, id))
     }
 
     /// Whether another collector's copy of this exporter is being counted instead.
     pub(crate) fn leaves_out(&self, id: CollectorId, exporter: IpAddr) -> bool {
-        self.sources_of(id, exporter).any(|receivers| receivers.0.len() > 1 && receivers.0[&id].stands_by)
+        self.feeds_of(id, exporter).any(|feed| {
+            let mut peers = self.receivers.peers(feed).peekable();
+            let is_counted_here = |(other, peer): (Feed, &Receiver)| other.collector == id && !peer.stands_by;
+            self.receivers.all[&feed].stands_by && peers.peek().is_some() && !peers.any(is_counted_here)
+        })
     }
 
     /// Whether a gap cost a window nothing, because every stream of that exporter counts at another collector.
@@ -205,58 +237,55 @@ impl Arbiter {
     pub(crate) fn excuses(&self, id: CollectorId, gap: &Gap, epoch: Epoch) -> bool {
         let Some(exporter) = gap.exporter.filter(|_| gap.reason == Reason::SequenceGap) else { return false };
         let window = Stretch { from: Time::start_of(epoch), to: Time::start_of(epoch + 1) };
-        let mut sources = self.sources_of(id, exporter).peekable();
-        sources.peek().is_some() && sources.all(|receivers| receivers.is_spare(id, window))
+        let mut feeds = self.feeds_of(id, exporter).peekable();
+        feeds.peek().is_some() && feeds.all(|feed| self.receivers.is_spare(feed, window))
     }
 
-    /// Each source that may have been counted in a window, with the collector whose copy that is.
+    /// Each source whose records may have been counted in a window, with the collector whose copy that is.
     pub(crate) fn counted_in(&self, epoch: Epoch) -> impl Iterator<Item = (Source, CollectorId)> {
         let since = Time::start_of(epoch.saturating_sub(2)).0..i64::MAX;
-        let all = self.sources.iter().flat_map(|(source, each)| each.0.iter().map(move |one| (source, one)));
-        all.filter(move |(_, (_, receiver))| receiver.counted.overlaps(&since))
-            .map(|(source, (id, _))| (*source, *id))
+        let counted =
+            self.receivers.all.iter().filter(move |(_, receiver)| receiver.counted.overlaps(&since));
+        counted.flat_map(|(feed, _)| {
+            let names = self.receivers.peers(*feed).map(|(other, _)| other).chain([*feed]);
+            names.map(|name| (name.source(), feed.collector))
+        })
     }
 
     pub(crate) fn has_shared(&self) -> bool {
         !self.shared.is_empty()
     }
 
-    /// The pairs of collectors, the lower first, that are known to get different records from one source.
-    pub(crate) fn distinct(&self) -> BTreeSet<(Source, CollectorId, CollectorId)> {
-        let pairs = |source: &Source| {
-            self.sources[source].distinct().map(|(one, other)| (*source, one, other)).collect::<Vec<_>>()
-        };
-        self.shared.iter().flat_map(pairs).collect()
+    /// What detection must know beyond what it presumes.
+    pub(crate) fn relations(&self) -> Relations {
+        let all = self.shared.iter().flat_map(|feed| {
+            self.receivers.relations(*feed).map(|(other, relation)| ((*feed, other), relation))
+        });
+        all.filter(|((one, other), relation)| {
+            !(one.is_presumed_copy_of(*other) && *relation == Relation::Rival { behind_ms: 0 })
+        })
+        .collect()
     }
 
     pub(crate) fn poll_ruling(&mut self) -> Option<Ruling> {
         self.rulings.pop_front()
     }
 
-    /// The sources that each collector must keep apart, because another has them too.
+    /// The sources that each collector must keep apart, because they may be copies.
     pub(crate) fn shared(&self) -> BTreeMap<CollectorId, Vec<Source>> {
         let mut shared: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for source in &self.shared {
-            self.sources[source].0.keys().for_each(|id| shared.entry(*id).or_default().push(*source));
-        }
+        self.shared.iter().for_each(|feed| shared.entry(feed.collector).or_default().push(feed.source()));
         shared
     }
 
     /// Forgets what no collector can still resend. Call it about once a second.
     pub(crate) fn tidy(&mut self, time: Time, now: Instant) {
         let forgotten = i64::MIN..time.plus_ms(-(MEMORY.as_millis() as i64)).0;
-        self.sources.retain(|source, receivers| {
-            let waits = |id| self.waiting.iter().any(|(_, d)| (d.parcel.source, d.stream.0) == (*source, id));
-            receivers.0.retain(|id, receiver| {
-                receiver.counted.remove(forgotten.clone());
-                receiver.prints.tidy(now);
-                now - receiver.heard_at < MEMORY || waits(*id)
-            });
-            !receivers.0.is_empty()
-        });
-        self.shared.retain(|source| self.sources.get(source).is_some_and(|receivers| receivers.0.len() > 1));
-        self.exporters.retain(|(id, _, source)| {
-            self.sources.get(source).is_some_and(|receivers| receivers.0.contains_key(id))
-        });
+        self.receivers.all.values_mut().for_each(|receiver| receiver.counted.remove(forgotten.clone()));
+        let waits = |feed| self.waiting.iter().any(|(_, delivery)| delivery.feed() == feed);
+        self.receivers.tidy(|feed, receiver| now - receiver.heard_at >= MEMORY && !waits(feed), now);
+        let all = &self.receivers.all;
+        self.shared = all.keys().copied().filter(|feed| self.receivers.is_shared(*feed, now)).collect();
+        self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
     }
 }

@@ -1,45 +1,62 @@
-//! The collectors that receive one source, and which of them is counted for a given sending time.
+//! The feeds that a replica receives, which of them may have the same records, and which counts for a given sending time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwall_alarm::{Feed, Relation};
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::dual::Stretch;
+use floodwall_wire::dual::{Clues, Stretch};
 use rangemap::RangeSet;
 
 use super::likeness::{Likeness, Prints, Votes};
+use super::links::Links;
 use super::{GUARD_MS, Progress};
 use crate::streams::{CollectorId, StreamId};
 
-/// How long a parcel waits for the preferred collector's copy.
+/// How long the parcels of a new feed wait for its clues to show whose copy it is.
+const VETTING: Duration = Duration::from_millis(500);
+/// How long a parcel waits for the preferred copy.
 const DEFERENCE: Duration = Duration::from_millis(500);
-/// A preferred collector is waited for this long after it was last heard.
+/// A preferred copy is waited for this long after it was last heard.
 const PRESENCE: Duration = Duration::from_secs(10);
 /// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
 const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
 /// How long it waits if the little evidence that there is says that it is not.
 const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
+/// Two feeds whose clocks differ by more have different clocks, and not different delays.
+const LONGEST_LAG_MS: i64 = 60_000;
 
-/// One collector's dealings with one source.
+/// What is known of one feed.
 pub(super) struct Receiver {
     /// The least is preferred.
     pub(super) rank: (Time, NodeName),
     pub(super) heard_at: Instant,
+    /// When its first clues came.
+    clued_at: Option<Instant>,
+    /// See [`Clues::clock_offset`].
+    clock_offset: Option<u32>,
     /// The sending times counted from it, each widened by half a guard.
     pub(super) counted: RangeSet<i64>,
     pub(super) prints: Prints,
-    /// How its parcels have fared among each other receiver's.
-    votes: BTreeMap<CollectorId, Votes>,
+    /// How its parcels have fared among each other feed's.
+    votes: BTreeMap<Feed, Votes>,
     /// Its last parcel was left out.
     pub(super) stands_by: bool,
-    /// What was last left out, in case this collector is about to take over.
+    /// What was last left out, in case this feed is about to take over.
     pub(super) left_out: VecDeque<(Stretch, StreamId, Range<Epoch>)>,
 }
 
 impl Receiver {
     pub(super) fn has_counted_near(&self, sent: Stretch, ms: i64) -> bool {
         self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
+    }
+
+    /// How much later than another feed this one takes the same header to have been sent, if the guard does not cover it.
+    fn lag_behind(&self, other: &Self) -> i64 {
+        let offsets = self.clock_offset.zip(other.clock_offset);
+        let lag = offsets.map_or(0, |(own, other)| own.wrapping_sub(other).cast_signed().into());
+        if (GUARD_MS..=LONGEST_LAG_MS).contains(&i64::abs(lag)) { lag } else { 0 }
     }
 }
 
@@ -50,14 +67,19 @@ pub(super) fn widen(sent: Stretch, ms: i64) -> Range<i64> {
 pub(super) type Strays = BTreeMap<CollectorId, (Epoch, bool)>;
 
 #[derive(Default)]
-pub(super) struct Receivers(pub(super) BTreeMap<CollectorId, Receiver>);
+pub(super) struct Receivers {
+    pub(super) all: BTreeMap<Feed, Receiver>,
+    links: Links,
+}
 
 impl Receivers {
-    pub(super) fn hear(&mut self, id: CollectorId, name: &NodeName, now: Instant) -> &mut Receiver {
-        let receiver = self.0.entry(id).or_insert_with(|| Receiver {
-            // One that is first met folded has had the source for some time.
+    pub(super) fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {
+        let receiver = self.all.entry(feed).or_insert_with(|| Receiver {
+            // One that sends no parcel is folded, and has had the source for some time.
             rank: (Time(i64::MIN), name.clone()),
             heard_at: now,
+            clued_at: None,
+            clock_offset: None,
             counted: RangeSet::new(),
             prints: Prints::default(),
             votes: BTreeMap::new(),
@@ -68,92 +90,168 @@ impl Receivers {
         receiver
     }
 
-    fn votes(&self, of: CollectorId, among: CollectorId) -> Votes {
-        self.0.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
+    /// Returns whether they have changed how any two feeds stand to each other.
+    pub(super) fn add_clues(&mut self, feed: Feed, name: &NodeName, clues: &Clues, now: Instant) -> bool {
+        let receiver = self.hear(feed, name, now);
+        if receiver.clock_offset.replace(clues.clock_offset).is_none() {
+            // Until now nothing said where in its parcels another feed's records would be.
+            receiver.prints.may_lack_through(Some(clues.sent.plus_ms(-2 * GUARD_MS)));
+            receiver.clued_at = Some(now);
+        }
+        self.links.add(feed, clues, now)
     }
 
-    /// Whether `one`'s copy should count rather than `other`'s.
-    fn prefers(&self, one: CollectorId, other: CollectorId, strays: &Strays) -> bool {
-        let strays = |id| strays.get(&id).is_some_and(|(_, strays)| *strays);
-        let (ones, others) = (self.votes(one, other), self.votes(other, one));
-        let demerit = |id, other_is_fuller| (strays(id), other_is_fuller, &self.0[&id].rank);
-        demerit(one, others.is_fuller(ones)) < demerit(other, ones.is_fuller(others))
+    /// A collector that has restarted may number kin in another order.
+    pub(super) fn handle_restart(&mut self, id: CollectorId) {
+        let renamed = self.all.keys().filter(|feed| feed.collector == id && feed.nth > 0);
+        for family in renamed.map(|feed| feed.family()).collect::<Vec<_>>() {
+            for (feed, receiver) in self.all.range_mut(family) {
+                receiver.votes.retain(|other, _| feed.collector != id && other.collector != id);
+            }
+        }
     }
 
-    /// The other receivers that may have the same records.
-    pub(super) fn rivals(&self, id: CollectorId) -> impl Iterator<Item = (CollectorId, &Receiver, Likeness)> {
-        let others = self.0.iter().filter(move |(other, _)| **other != id);
-        others
-            .map(move |(other, rival)| {
-                (*other, rival, Likeness::of(self.votes(id, *other), self.votes(*other, id)))
-            })
-            .filter(|(.., likeness)| *likeness != Likeness::Different)
+    /// The feeds that this one is compared with.
+    pub(super) fn peers(&self, feed: Feed) -> impl Iterator<Item = (Feed, &Receiver)> {
+        let presumed = self.all.range(feed.family()).filter(move |(it, _)| feed.is_presumed_copy_of(**it));
+        let linked = self.links.of(feed).filter(move |other| !feed.is_presumed_copy_of(*other));
+        presumed
+            .chain(linked.filter_map(|other| self.all.get_key_value(&other)))
+            .map(|(feed, it)| (*feed, it))
     }
 
-    /// The pairs of receivers, the lower first, that are known to have different records.
-    pub(super) fn distinct(&self) -> impl Iterator<Item = (CollectorId, CollectorId)> {
-        let pairs =
-            self.0.keys().flat_map(|one| self.0.range(one..).skip(1).map(move |(other, _)| (*one, *other)));
-        pairs.filter(|(one, other)| {
-            Likeness::of(self.votes(*one, *other), self.votes(*other, *one)) == Likeness::Different
+    /// Whether its collector must keep it apart. Kin at one collector are, because a single record can link them.
+    pub(super) fn is_shared(&self, feed: Feed, now: Instant) -> bool {
+        let mut sending = self.all.range(feed.family()).filter(|(_, it)| now - it.heard_at < PRESENCE);
+        self.peers(feed).next().is_some() || sending.nth(1).is_some()
+    }
+
+    fn votes(&self, of: Feed, among: Feed) -> Votes {
+        self.all.get(&of).and_then(|of| of.votes.get(&among)).copied().unwrap_or_default()
+    }
+
+    fn by_votes(&self, one: Feed, other: Feed) -> Likeness {
+        Likeness::of(self.votes(one, other), self.votes(other, one))
+    }
+
+    /// Of two peers. Only kin are sure to give a record the same print, so a miss between others shows nothing.
+    fn likeness(&self, one: Feed, other: Feed) -> Likeness {
+        match self.by_votes(one, other) {
+            _ if self.links.are_proved(one, other) => Likeness::Copies,
+            Likeness::Different | Likeness::SeemDifferent if one.kin != other.kin => Likeness::Unknown,
+            likeness => likeness,
+        }
+    }
+
+    /// How a feed stands to each of its peers. Detection may not hold one back for a lag that nothing has confirmed.
+    pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
+        self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
+            Likeness::Different => (other, Relation::Distinct),
+            _ if !self.links.are_linked(feed, other) => (other, Relation::Rival { behind_ms: 0 }),
+            _ => (other, Relation::Rival { behind_ms: self.all[&feed].lag_behind(peer).max(0) }),
         })
     }
 
-    /// Whether a copy of `id`'s records was counted before and after `during`, and none of its own since then began.
-    pub(super) fn is_spare(&self, id: CollectorId, during: Stretch) -> bool {
+    /// Whether `one`'s copy should count rather than `other`'s.
+    fn prefers(&self, one: Feed, other: Feed, strays: &Strays) -> bool {
+        let strays = |feed: Feed| strays.get(&feed.collector).is_some_and(|(_, strays)| *strays);
+        let (ones, others) = (self.votes(one, other), self.votes(other, one));
+        let demerit =
+            |feed, other_is_fuller| (strays(feed), other_is_fuller, &self.all[&feed].rank, feed.source());
+        demerit(one, others.is_fuller(ones)) < demerit(other, ones.is_fuller(others))
+    }
+
+    /// The other feeds that may have the same records.
+    fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, &Receiver, Likeness)> {
+        self.peers(feed)
+            .map(move |(other, rival)| (other, rival, self.likeness(feed, other)))
+            .filter(|(.., likeness)| *likeness != Likeness::Different)
+    }
+
+    /// Whether `rival` may have counted what `feed` takes to have been sent then.
+    fn may_have_counted(&self, rival: &Receiver, feed: Feed, sent: Stretch) -> bool {
+        let lag = self.all[&feed].lag_behind(rival);
+        rival.has_counted_near(sent.cover(sent.earlier_by(lag)), GUARD_MS)
+    }
+
+    /// Whether no other copy of what a feed sent then may have been counted, or `is_beside` it in the same sums.
+    pub(super) fn is_clear(&self, feed: Feed, sent: Stretch, is_beside: impl Fn(Feed) -> bool) -> bool {
+        !self
+            .rivals(feed)
+            .any(|(other, rival, _)| is_beside(other) || self.may_have_counted(rival, feed, sent))
+    }
+
+    /// Whether a copy of a feed's records was counted before and after `during`, and none of its own since then began.
+    pub(super) fn is_spare(&self, feed: Feed, during: Stretch) -> bool {
         let during = widen(during, GUARD_MS);
         let spans = |counted: &RangeSet<i64>| {
             counted.overlaps(&(i64::MIN..during.start)) && counted.overlaps(&(during.end..i64::MAX))
         };
-        self.0.get(&id).is_some_and(|own| !own.counted.overlaps(&(during.start..i64::MAX)))
+        self.all.get(&feed).is_some_and(|own| !own.counted.overlaps(&(during.start..i64::MAX)))
             && self
-                .rivals(id)
+                .rivals(feed)
                 .any(|(_, rival, likeness)| likeness == Likeness::Copies && spans(&rival.counted))
     }
 
-    pub(super) fn compare(&mut self, progress: &Progress, now: Instant) {
-        let ids: Vec<_> = self.0.keys().copied().collect();
-        for (ours, theirs) in ids.iter().flat_map(|ours| ids.iter().map(move |theirs| (ours, theirs))) {
-            if ours != theirs {
-                let mut votes = self.votes(*ours, *theirs);
-                votes.update(
-                    &self.0[ours].prints,
-                    &self.0[theirs].prints,
-                    progress.get(theirs).map(|(_, read_at)| *read_at).unwrap_or_default(),
-                    now,
-                );
-                if let Some(receiver) = self.0.get_mut(ours) {
-                    receiver.votes.insert(*theirs, votes);
-                }
-            }
+    /// Tries a feed's parcels among its peers'.
+    pub(super) fn compare(&mut self, feed: Feed, progress: &Progress, now: Instant) {
+        for other in self.peers(feed).map(|(other, _)| other).collect::<Vec<_>>() {
+            let (ours, theirs, mut votes) = (&self.all[&feed], &self.all[&other], self.votes(feed, other));
+            let read_at = progress.get(&other.collector).map(|(_, read_at)| *read_at).unwrap_or_default();
+            votes.update(&ours.prints, &theirs.prints, ours.lag_behind(theirs), read_at, now);
+            self.all.entry(feed).and_modify(|ours| _ = ours.votes.insert(other, votes));
         }
     }
 
     pub(super) fn decide(
         &self,
-        id: CollectorId,
+        feed: Feed,
         sent: Stretch,
-        waited: Duration,
+        arrived: Instant,
         strays: &Strays,
         now: Instant,
     ) -> Decision {
-        let mut decision = Decision::Count;
-        for (other, rival, likeness) in self.rivals(id) {
+        let vetted_at = self.all[&feed].clued_at.map_or(arrived, |clued_at| clued_at + VETTING);
+        if now < vetted_at {
+            return Decision::Wait;
+        }
+        let (waited, mut decision) = (now - arrived.max(vetted_at), Decision::Count);
+        for (other, rival, likeness) in self.rivals(feed) {
             if likeness == Likeness::SeemDifferent && waited > SECOND_THOUGHTS {
                 continue;
             }
-            if rival.has_counted_near(sent, GUARD_MS) {
+            if self.may_have_counted(rival, feed, sent) {
                 match likeness {
                     Likeness::Copies => return Decision::Copy,
                     _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
                     _ => decision = Decision::Wait,
                 }
-            } else if waited < DEFERENCE && self.prefers(other, id, strays) && now - rival.heard_at < PRESENCE
+            } else if waited < DEFERENCE
+                && self.prefers(other, feed, strays)
+                && now - rival.heard_at < PRESENCE
             {
                 decision = Decision::Wait;
             }
         }
         decision
+    }
+
+    /// Forgets the feeds that `is_gone` picks, old prints, and the links that nothing upholds.
+    pub(super) fn tidy(&mut self, is_gone: impl Fn(Feed, &Receiver) -> bool, now: Instant) {
+        self.all.retain(|feed, receiver| !is_gone(*feed, receiver));
+        let is_upheld = |(one, other): &(Feed, Feed)| self.by_votes(*one, *other) == Likeness::Copies;
+        let lapsed: BTreeSet<_> = self.links.lapsed().filter(|pair| !is_upheld(pair)).collect();
+        self.links.retain(|one, other| {
+            self.all.contains_key(&one) && self.all.contains_key(&other) && !lapsed.contains(&(one, other))
+        });
+        for feed in self.all.keys().copied().collect::<Vec<_>>() {
+            let lags = self.peers(feed).map(|(other, peer)| (other, self.all[&feed].lag_behind(peer).abs()));
+            let lags: BTreeMap<_, _> = lags.collect();
+            self.all.entry(feed).and_modify(|receiver| {
+                receiver.votes.retain(|other, _| lags.contains_key(other));
+                receiver.prints.tidy(lags.into_values().max().unwrap_or(0), now);
+            });
+        }
     }
 }
 

@@ -19,6 +19,9 @@ impl Replica {
             alarm.answered.iter().find(|(replica, _)| *replica == self.me).map(|(_, number)| *number);
         self.detector.handle_time(now.time);
         self.detector.set_behind(self.is_behind());
+        if self.arbiter.handle_clues(self.streams.id(from), from, &alarm.clues, now.instant) {
+            self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
+        }
         self.detector.handle_alarm(self.streams.id(from), alarm, answered);
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
         self.metrics.signs.inc_by(alarm.sign_count() as u64);

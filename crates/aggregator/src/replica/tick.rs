@@ -23,7 +23,7 @@ impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
         self.judge(Epoch::MIN..=Epoch::MAX, now);
-        self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.distinct());
+        self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
         self.metrics.watched.set(self.detector.watched() as i64);
         if now.instant >= self.next_beat {
             self.next_beat = now.instant + BEAT;

@@ -6,7 +6,7 @@ use floodwall_wire::query::{Part, Status};
 use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets, window_of};
 
 /// A window for which one collector reports a gap, while `y` receives these sources of the router.
-async fn window_with_gap(at: usize, reason: Reason, sources_at_y: &[u32]) -> Part {
+async fn window_with_gap(at: usize, reason: Reason, sources_at_y: &[u64]) -> Part {
     let mut shard = Shard::start().await;
     shard.collectors[0].sources = vec![1];
     shard.collectors[1].sources = sources_at_y.to_vec();

@@ -1,25 +1,76 @@
-//! Keeps a router that exports to two collectors from counting twice.
+//! Keeps a router that exports the same records twice from counting twice.
 //!
-//! Either collector's copy is a lower bound on a target's traffic. So both are kept, and whenever a log is read, the
+//! Either copy is a lower bound on a target's traffic. So both are kept, and whenever a log is read, the
 //! copy that has the most in it counts. Nothing waits for the other copy, and a collector's death loses nothing.
 //! The past does not say where its traffic came from, so no copy may stay or come once its rival has been folded.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
+use floodwall_wire::alarm::SLICE_MS;
 use floodwall_wire::dual::Source;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use super::CollectorId;
 use super::series::{Piece, Slice};
 use crate::SECOND;
 
-/// More than two collectors' estimates of one time of sending differ by.
+/// More than two collectors' estimates of one time of sending differ by, unless one is known to be behind.
 const GUARD: Slice = SECOND / 2;
-/// How many calls of [`Copies::age`] a collector is remembered for.
+/// How many calls of [`Copies::age`] a feed is remembered for.
 const MEMORY: u8 = 240;
 
-struct Receiver {
-    collector: CollectorId,
+/// A source at one collector. Kin are next to each other in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Feed {
+    pub kin: u32,
+    pub collector: CollectorId,
+    /// Its number among its kin at that collector.
+    pub nth: u32,
+}
+
+impl Feed {
+    /// Every feed.
+    pub const ALL: RangeInclusive<Self> = Self::new(0, 0)..=Self::new(Source::MAX, CollectorId::MAX);
+
+    pub const fn new(source: Source, collector: CollectorId) -> Self {
+        Self { kin: source as u32, collector, nth: (source >> 32) as u32 }
+    }
+
+    pub fn source(self) -> Source {
+        Source::from(self.nth) << 32 | Source::from(self.kin)
+    }
+
+    /// Its kin at all collectors, and itself.
+    pub fn family(self) -> RangeInclusive<Self> {
+        Self { kin: self.kin, ..*Self::ALL.start() }..=Self { kin: self.kin, ..*Self::ALL.end() }
+    }
+
+    /// The pairs that it is the first of.
+    pub fn pairs(self) -> RangeInclusive<(Self, Self)> {
+        (self, *Self::ALL.start())..=(self, *Self::ALL.end())
+    }
+
+    /// Kin at different collectors are taken for copies until they differ. All others add up until they match.
+    pub fn is_presumed_copy_of(self, other: Self) -> bool {
+        self.kin == other.kin && self.collector != other.collector
+    }
+}
+
+/// How one feed stands to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// They have different records, as behind a load balancer.
+    Distinct,
+    /// They may have the same, and the first takes them to have been sent this much later.
+    Rival { behind_ms: i64 },
+}
+
+/// The pairs of feeds, in both orders, of which more is known than is presumed.
+pub type Relations = BTreeMap<(Feed, Feed), Relation>;
+
+#[derive(Default)]
+struct Heard {
     /// Its newest time of sending: now, at the last ageing and at the one before.
     sent: [Option<Slice>; 3],
     idle: u8,
@@ -27,53 +78,66 @@ struct Receiver {
 
 #[derive(Default)]
 pub(super) struct Copies {
-    receivers: HashMap<Source, Vec<Receiver>>,
-    /// The sources that have several receivers.
+    feeds: BTreeMap<Feed, Heard>,
+    /// The sources that may have a rival.
     shared: HashSet<Source>,
-    /// The pairs of collectors, the lower first, that get different records from one source, as behind a load balancer.
-    pub(super) distinct: BTreeSet<(Source, CollectorId, CollectorId)>,
+    relations: Relations,
+}
+
+fn feed_of(piece: &Piece) -> Feed {
+    Feed::new(piece.source, piece.collector)
 }
 
 impl Copies {
-    fn are_rivals(&self, source: Source, one: CollectorId, other: CollectorId) -> bool {
-        one != other && !self.distinct.contains(&(source, one.min(other), one.max(other)))
+    pub(super) fn set_relations(&mut self, relations: Relations) {
+        let rivals = relations.iter().filter(|(_, relation)| **relation != Relation::Distinct);
+        self.shared.extend(rivals.map(|((feed, _), _)| feed.source()));
+        self.relations = relations;
+    }
+
+    /// The feeds that may have the same records, each with how much later than there this one may have them.
+    fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
+        let presumed = self.feeds.range(feed.family()).map(|(other, _)| *other).filter(move |other| {
+            feed.is_presumed_copy_of(*other) && !self.relations.contains_key(&(feed, *other))
+        });
+        let known = self.relations.range(feed.pairs()).filter_map(|((_, other), relation)| match relation {
+            Relation::Distinct => None,
+            Relation::Rival { behind_ms } => Some((*other, GUARD + (behind_ms / SLICE_MS) as Slice)),
+        });
+        presumed.map(|other| (other, GUARD)).chain(known)
     }
 
     /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
     /// seconds ago, and may have been folded.
     pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {
-        let receivers = self.receivers.entry(source).or_default();
-        let place =
-            receivers.iter().position(|receiver| receiver.collector == collector).unwrap_or_else(|| {
-                receivers.push(Receiver { collector, sent: [None; 3], idle: 0 });
-                receivers.len() - 1
-            });
-        let own = &mut receivers[place];
+        let feed = Feed::new(source, collector);
+        if !self.feeds.contains_key(&feed) {
+            let kin = self.feeds.range(feed.family()).filter(|(other, _)| feed.is_presumed_copy_of(**other));
+            self.shared.extend(kin.flat_map(|(other, _)| [other.source(), source]));
+        }
+        let own = self.feeds.entry(feed).or_default();
         (own.sent[0], own.idle) = (own.sent[0].max(Some(sent)), 0);
-        if receivers.len() == 1 {
+        if !self.shared.contains(&source) {
             return None;
         }
-        self.shared.insert(source);
-        let rivals =
-            self.receivers[&source].iter().filter(|it| self.are_rivals(source, collector, it.collector));
-        rivals.filter_map(|rival| Some(rival.sent[2]? + GUARD)).max()
+        self.rivals(feed).filter_map(|(rival, guard)| Some(self.feeds.get(&rival)?.sent[2]? + guard)).max()
     }
 
     /// Call it every second and a half, so that what a rival had two calls ago is not yet folded.
     pub(super) fn age(&mut self) {
-        self.receivers.retain(|_, receivers| {
-            receivers.retain_mut(|receiver| {
-                receiver.sent = [receiver.sent[0], receiver.sent[0], receiver.sent[1]];
-                receiver.idle += 1;
-                receiver.idle < MEMORY
-            });
-            !receivers.is_empty()
+        self.feeds.retain(|_, heard| {
+            heard.sent = [heard.sent[0], heard.sent[0], heard.sent[1]];
+            heard.idle += 1;
+            heard.idle < MEMORY
         });
-        self.shared.retain(|source| self.receivers.get(source).is_some_and(|receivers| receivers.len() > 1));
+        let has_kin =
+            |feed: &&Feed| self.feeds.range(feed.family()).any(|(it, _)| feed.is_presumed_copy_of(*it));
+        let shared = self.feeds.keys().filter(has_kin).chain(self.relations.keys().map(|(feed, _)| feed));
+        self.shared = shared.map(|feed| feed.source()).collect();
     }
 
     /// The copies that do not count among these pieces.
-    fn left_out(&self, pieces: &VecDeque<Piece>) -> BTreeSet<(Source, CollectorId)> {
+    fn left_out(&self, pieces: &VecDeque<Piece>) -> BTreeSet<Feed> {
         if self.shared.is_empty() {
             return BTreeSet::new();
         }
@@ -81,23 +145,19 @@ impl Copies {
         for piece in pieces.iter().filter(|piece| self.shared.contains(&piece.source)) {
             // A copy that its collector doubts is worth less than one that is evidence.
             let weight = if piece.share.tag.is_doubted() { 0.5 } else { 1.0 };
-            *packets.entry((piece.source, piece.collector)).or_default() += piece.share.sums[0] * weight;
+            *packets.entry(feed_of(piece)).or_default() += piece.share.sums[0] * weight;
         }
-        let is_beaten = |((source, collector), own): &(&(Source, CollectorId), &f32)| {
-            let mut others = packets.range((*source, 0)..=(*source, CollectorId::MAX));
-            others.any(|((_, other), theirs)| {
-                (theirs, collector) > (own, other) && self.are_rivals(*source, *collector, *other)
-            })
+        let is_beaten = |(feed, own): &(&Feed, &f32)| {
+            let mut rivals = self.rivals(**feed).filter_map(|(rival, _)| packets.get_key_value(&rival));
+            rivals.any(|(rival, theirs)| (theirs, feed) > (own, &rival))
         };
-        packets.iter().filter(is_beaten).map(|(copy, _)| *copy).collect()
+        packets.iter().filter(is_beaten).map(|(feed, _)| *feed).collect()
     }
 
     /// The pieces that count.
     pub(super) fn once<'a>(&self, pieces: &'a VecDeque<Piece>) -> impl Iterator<Item = &'a Piece> + use<'a> {
         let left_out = self.left_out(pieces);
-        pieces
-            .iter()
-            .filter(move |piece| left_out.is_empty() || !left_out.contains(&(piece.source, piece.collector)))
+        pieces.iter().filter(move |piece| left_out.is_empty() || !left_out.contains(&feed_of(piece)))
     }
 
     /// Picks the pieces that must go before the first `due` are folded, if any must: all other copies of those.
@@ -107,16 +167,16 @@ impl Copies {
         due: usize,
     ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
         let left_out = Some(self.left_out(pieces)).filter(|left_out| !left_out.is_empty())?;
-        let is_left_out = move |piece: &Piece| left_out.contains(&(piece.source, piece.collector));
-        let mut folded = BTreeMap::<Source, Slice>::new();
-        for piece in pieces.range(..due).filter(|piece| !is_left_out(piece)) {
-            folded
-                .entry(piece.source)
-                .and_modify(|sent| *sent = piece.sent().max(*sent))
-                .or_insert(piece.sent());
+        let mut folded = BTreeMap::<Feed, Slice>::new();
+        for piece in pieces.range(..due).filter(|piece| !left_out.contains(&feed_of(piece))) {
+            let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
+            *newest = piece.sent().max(*newest);
         }
-        let is_near =
-            move |piece: &Piece| folded.get(&piece.source).is_some_and(|sent| piece.sent() <= sent + GUARD);
-        Some(move |place, piece: &Piece| is_left_out(piece) && (place < due || is_near(piece)))
+        let near =
+            |feed| self.rivals(feed).filter_map(|(rival, guard)| Some(folded.get(&rival)? + guard)).max();
+        let near: BTreeMap<_, _> = left_out.into_iter().map(|feed| (feed, near(feed))).collect();
+        Some(move |place, piece: &Piece| {
+            near.get(&feed_of(piece)).is_some_and(|near| place < due || Some(piece.sent()) <= *near)
+        })
     }
 }

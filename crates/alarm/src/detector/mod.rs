@@ -27,13 +27,13 @@ use std::sync::Arc;
 
 use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, RowId, Time, subnet_of};
 use floodwall_wire::alarm::{SLICE_MS, Watch};
-use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use self::aside::inside;
 use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
+pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
 use self::series::Slice;
 use self::track::{Test, Track, WARM_MS};
@@ -216,10 +216,10 @@ impl Detector {
         }
     }
 
-    /// Says whether any source reaches two collectors, and which pairs of those, the lower first, are known to get
-    /// different records from it.
-    pub fn set_dual_export(&mut self, is_any: bool, distinct: BTreeSet<(Source, CollectorId, CollectorId)>) {
-        (self.has_dual_export, self.tree.copies.distinct) = (is_any, distinct);
+    /// Says whether any source may be a copy of another, and what is known of which are.
+    pub fn set_dual_export(&mut self, is_any: bool, relations: Relations) {
+        self.has_dual_export = is_any;
+        self.tree.copies.set_relations(relations);
     }
 
     /// Starts to track a host, a subnet or a row, unless it is tracked already.

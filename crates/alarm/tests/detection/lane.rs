@@ -177,7 +177,9 @@ fn a_long_flow_that_two_collectors_get_counts_once_and_is_not_lost_with_either()
 #[test]
 fn different_records_from_one_address_add_up_once_that_is_known() {
     let mut shard = shard();
-    shard.detector.set_dual_export(true, [(0, 0, 1)].into());
+    let [one, other] = [0, 1].map(|collector| floodwall_alarm::Feed::new(0, collector));
+    let distinct = [(one, other), (other, one)].map(|pair| (pair, floodwall_alarm::Relation::Distinct));
+    shard.detector.set_dual_export(true, distinct.into());
     (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }
@@ -320,7 +322,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4000 } else { 260_000 },
+            totalled < if flooded.len() == 1 { 4100 } else { 260_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);

@@ -200,7 +200,7 @@ impl Shard {
         self.samples.sort_by_key(|(arrival, _)| *arrival);
         let dealt = self.samples.iter().enumerate().map(|(n, (at, sample))| {
             let collector = n * 7 / 3 % collectors;
-            (*at, collector, 1 + collector as u32, *at, *sample)
+            (*at, collector, 1 + collector as u64, *at, *sample)
         });
         let copies =
             self.copies.iter().map(|(at, collector, sent, sample)| (*at, *collector, 0, *sent, *sample));

@@ -6,7 +6,7 @@ mod roster;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use floodwall_flow::{Datagram, Decoder, Record, StreamId};
+use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
 
 pub use self::roster::Roster;
@@ -55,7 +55,7 @@ pub struct Flows<'a> {
 pub struct Sending {
     /// A hash of the stream's identity less its port, which may differ from one destination to the next.
     pub source: u32,
-    pub sequence: u32,
+    pub header: Header,
     /// When it was sent, as closely as the router's clock allows.
     pub earliest: Time,
     pub latest: Time,

@@ -118,7 +118,7 @@ impl Stream {
         }
         let sending = Sending {
             source: self.source,
-            sequence: datagram.header.sequence,
+            header: datagram.header,
             earliest: Time(sent.from + shift - self.timeline.clock_precision()),
             latest: Time(sent.to + shift),
         };

@@ -1,0 +1,198 @@
+//! Names each stream for the replicas, and hashes its records so that they can tell whose copy it is.
+//!
+//! No print depends on how a record was packed or numbered, since a router may do both for each destination by itself.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use floodwall_exporters::{Flows, Sending};
+use floodwall_flow::{FlowTimes, Header, Record, StreamId};
+use floodwall_model::{Instant, Time};
+use floodwall_wire::dual::{Clues, Source, Stamp, UNTIMED};
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How many kin are told apart. Any more share the last name, since a replica compares them in pairs.
+const MOST_KIN: Source = 16;
+/// A name is free again after this long, when the replicas have forgotten it too.
+const IDLE: Duration = Duration::from_secs(400);
+/// The clues of each kind in a tick. Collectors tick at different moments, so their very least often differ.
+const CLUES: usize = 2;
+/// The records in a series, and how many senders they must have among them.
+const SERIES: (u32, u32) = (16, 10);
+/// A header with whole seconds shows its clock's offset once in this time.
+const OFFSET_MS: i64 = 1000;
+
+/// The last records of one address family. A router may send each family in datagrams of its own.
+#[derive(Clone, Copy, Default)]
+struct Series {
+    /// Each record is shifted out of it in turn.
+    hash: u64,
+    /// A byte for each record's source address and port.
+    senders: u128,
+}
+
+impl Series {
+    fn is_varied(self) -> bool {
+        let senders = self.senders.to_be_bytes();
+        let set = senders.iter().fold(0, |set: u128, sender| set | 1 << (sender % 128));
+        senders[0] != 0 && set.count_ones() >= SERIES.1
+    }
+}
+
+struct Stream {
+    source: Source,
+    heard_at: Instant,
+    series: [Series; 2],
+    /// The least offset of its clock since `offset_since`, and in the period before.
+    offsets: [u32; 2],
+    offset_since: Time,
+    /// Of this tick.
+    clues: Option<Clues>,
+}
+
+impl Stream {
+    /// Returns the offset that holds now.
+    fn observe_offset(&mut self, offset: u32, sent: Time) -> u32 {
+        let least =
+            |one: u32, other: u32| if one.wrapping_sub(other).cast_signed() < 0 { one } else { other };
+        if sent.ms_since(self.offset_since).abs() >= OFFSET_MS {
+            (self.offsets, self.offset_since) = ([offset, self.offsets[0]], sent);
+        }
+        self.offsets[0] = least(self.offsets[0], offset);
+        least(self.offsets[0], self.offsets[1])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Printer {
+    /// Bounded by the collector's limit on streams.
+    streams: IndexMap<StreamId, Stream, FixedState>,
+    /// The place of the stream whose records are coming.
+    current: usize,
+}
+
+impl Printer {
+    /// Begins a datagram with these flows, and returns its stream's name.
+    pub(crate) fn begin(&mut self, flows: &Flows, now: Instant) -> Source {
+        let Sending { source: kin, header, earliest, latest } = *flows.sending;
+        let offset = (latest.0 as u32).wrapping_sub(clock_ms(&header));
+        self.current = self.streams.get_index_of(flows.stream).unwrap_or_else(|| {
+            let taken: Vec<_> =
+                self.streams.values().map(|it| it.source).filter(|it| *it as u32 == kin).collect();
+            let name = |nth: Source| nth << 32 | Source::from(kin);
+            let free = (0..MOST_KIN).map(name).find(|name| !taken.contains(name));
+            let stream = Stream {
+                source: free.unwrap_or(name(MOST_KIN - 1)),
+                heard_at: now,
+                series: Default::default(),
+                offsets: [offset; 2],
+                offset_since: latest,
+                clues: None,
+            };
+            self.streams.insert_full(*flows.stream, stream).0
+        });
+        let stream = &mut self.streams[self.current];
+        let clock_offset = stream.observe_offset(offset, latest);
+        stream.heard_at = now;
+        stream.clues.get_or_insert_with(|| Clues {
+            source: stream.source,
+            exporter: flows.stream.source.ip(),
+            sent: earliest,
+            clock_offset,
+            records: Vec::new(),
+            numbered: None,
+            series: Vec::new(),
+        });
+        stream.source
+    }
+
+    /// Takes some records of the datagram that was last begun, and hands on each one's print.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
+        let Stream { series, clues: Some(clues), .. } = &mut self.streams[self.current] else { return };
+        for record in flows.records.iter().filter(|_| !flows.is_rest) {
+            let sender = hash([bits(record.src), record.src_port.into()]);
+            let (content, times) = (content(record, sender), times(record));
+            let print = times.map_or(content, |(start, end)| hash([pair(start, end), content.into()]));
+            note(print as u32 & !UNTIMED | if times.is_none() { UNTIMED } else { 0 });
+            keep_least(&mut clues.records, CLUES, print);
+            if times.is_none() {
+                let numbered = hash([content.into(), flows.sending.header.sequence.into()]);
+                clues.numbered = Some(clues.numbered.map_or(numbered, |least| least.min(numbered)));
+            }
+
+            let series = &mut series[usize::from(record.dst.is_ipv6())];
+            series.hash = (series.hash << (u64::BITS / SERIES.0)).wrapping_add(content);
+            series.senders = series.senders << 8 | u128::from((sender as u8).max(1));
+            let place = clues.series.partition_point(|(other, _)| *other < series.hash);
+            if place < CLUES && series.is_varied() {
+                clues.series.truncate(CLUES - 1);
+                clues.series.insert(place, (series.hash, stamp(record, flows)));
+            }
+        }
+    }
+
+    /// Ends a tick.
+    pub(crate) fn take_clues(&mut self, now: Instant) -> Vec<Clues> {
+        self.streams.retain(|_, stream| now - stream.heard_at < IDLE);
+        self.streams.values_mut().filter_map(|stream| stream.clues.take()).collect()
+    }
+}
+
+/// Keeps the `most` least of all values, in ascending order.
+#[inline(always)]
+pub(crate) fn keep_least<T: Ord>(least: &mut Vec<T>, most: usize, value: T) {
+    if least.get(most - 1).is_none_or(|greatest| value < *greatest)
+        && let Err(place) = least.binary_search(&value)
+    {
+        least.truncate(most - 1);
+        least.insert(place, value);
+    }
+}
+
+#[inline(always)]
+fn hash<const N: usize>(words: [u128; N]) -> u64 {
+    xxh3_64(words.map(u128::to_le_bytes).as_flattened())
+}
+
+fn pair(high: u64, low: u64) -> u128 {
+    u128::from(high) << 64 | u128::from(low)
+}
+
+fn bits(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
+
+/// A hash of what a record says in every format. NetFlow v5 has 16 bits for an interface.
+#[inline(always)]
+fn content(record: &Record, sender: u64) -> u64 {
+    let rest =
+        u64::from(record.input as u16) << 24 | u64::from(record.dst_port) << 8 | u64::from(record.protocol);
+    hash([bits(record.dst), pair(record.packets, record.bytes), pair(sender, rest)])
+}
+
+fn times(record: &Record) -> Option<(u64, u64)> {
+    match record.times {
+        FlowTimes::Uptime { start_ms, end_ms } => Some((start_ms.into(), end_ms.into())),
+        FlowTimes::Unix { start_ms, end_ms } => Some((start_ms as u64, end_ms as u64)),
+        FlowTimes::AtExport | FlowTimes::Unknown | FlowTimes::Lasting { .. } => None,
+    }
+}
+
+fn clock_ms(header: &Header) -> u32 {
+    header.uptime_ms.unwrap_or(header.unix_ms.unwrap_or(0) as u32)
+}
+
+fn stamp(record: &Record, flows: &Flows) -> Stamp {
+    match (record.times, flows.stream.agent) {
+        (FlowTimes::Uptime { end_ms, .. }, _) => Stamp::Uptime(end_ms),
+        (FlowTimes::Unix { end_ms, .. }, _) => Stamp::Unix(end_ms as u32),
+        (_, Some(agent)) => Stamp::Agent(hash([bits(agent)]) as u32),
+        (_, None) => Stamp::Header(clock_ms(&flows.sending.header) / 1000),
+    }
+}

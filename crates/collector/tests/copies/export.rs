@@ -1,0 +1,171 @@
+//! One router's traffic, and the streams in which it can be exported.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use floodwall_model::Time;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The router samples a packet this often, at one in 1,000.
+pub(crate) const EVERY_MS: i64 = 5;
+pub(crate) const PPS: u64 = 1_000_000 / EVERY_MS as u64;
+const VICTIM: u32 = 0x0a00_0001;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Format {
+    V5,
+    Ipfix,
+    /// IPFIX whose records have no times.
+    Untimed,
+    Sflow,
+}
+
+/// Who sends the packets.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Senders {
+    /// Any of so many, at random.
+    Among(u64),
+    /// One sends seven in eight.
+    MostlyOne,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Export {
+    pub(crate) collector: usize,
+    pub(crate) from: SocketAddr,
+    pub(crate) format: Format,
+    pub(crate) domain: u32,
+    pub(crate) agent: u32,
+    pub(crate) first_number: u32,
+    pub(crate) in_a_datagram: usize,
+    /// In milliseconds from the start, as are all times here.
+    pub(crate) during: Range<i64>,
+    /// From when its datagrams take how long.
+    pub(crate) delay: (i64, i64),
+    pub(crate) senders: Senders,
+    /// Exports with the same seed have the same packets.
+    pub(crate) seed: u64,
+}
+
+impl Export {
+    pub(crate) fn new(format: Format, during: Range<i64>) -> Self {
+        let (from, senders) = (([127, 0, 0, 9], 4000).into(), Senders::Among(1 << 24));
+        let (first_number, in_a_datagram, delay) = (7_000_000, 2, (0, 0));
+        Self {
+            collector: 0,
+            from,
+            format,
+            domain: 1,
+            agent: 9,
+            first_number,
+            in_a_datagram,
+            during,
+            delay,
+            senders,
+            seed: 0,
+        }
+    }
+
+    /// The same records at the other collector, with a port, numbers and packing of their own.
+    pub(crate) fn second(&self) -> Self {
+        let from = (self.from.ip(), 4001).into();
+        Self { collector: 1, from, first_number: 300, in_a_datagram: 3, ..self.clone() }
+    }
+
+    /// Each with the time at which it arrives.
+    pub(crate) fn datagrams(&self, start: Time) -> Vec<(i64, Vec<u8>)> {
+        let times: Vec<_> = self.during.clone().filter(|ms| ms % EVERY_MS == 0).collect();
+        let datagram = |(nth, times): (u32, &[i64])| {
+            let sent = times[times.len() - 1];
+            let delay = if sent >= self.delay.0 { self.delay.1 } else { 0 };
+            (sent + delay, self.words(nth, times, start).into_iter().flat_map(u32::to_be_bytes).collect())
+        };
+        (0..).zip(times.chunks(self.in_a_datagram)).map(datagram).collect()
+    }
+
+    fn sender(&self, ms: i64) -> u32 {
+        let random = xxh3_64([self.seed, ms as u64].map(u64::to_le_bytes).as_flattened());
+        let among = match self.senders {
+            Senders::Among(among) => among,
+            Senders::MostlyOne if random >> 61 == 0 => 1 << 24,
+            Senders::MostlyOne => 1,
+        };
+        0x0b00_0000 + (random % among) as u32
+    }
+
+    fn words(&self, nth: u32, times: &[i64], start: Time) -> Vec<u32> {
+        let (sent, count) = (times[times.len() - 1], times.len() as u32);
+        let (uptime, first_record) =
+            (|ms: i64| 9_000_000 + ms as u32, self.first_number + nth * self.in_a_datagram as u32);
+        let (now, ports) = (start.plus_ms(sent), 4000 << 16 | 80);
+        let each = |record: &dyn Fn(u32, i64) -> Vec<u32>| {
+            (first_record..).zip(times).flat_map(|(number, ms)| record(number, *ms)).collect::<Vec<_>>()
+        };
+        match self.format {
+            Format::V5 => {
+                let nanoseconds = (now.0 % 1000) as u32 * 1_000_000;
+                let header = vec![
+                    5 << 16 | count,
+                    uptime(sent),
+                    now.epoch() as u32,
+                    nanoseconds,
+                    first_record,
+                    self.domain << 16 | 1000,
+                ];
+                let record = |_, ms| {
+                    vec![
+                        self.sender(ms),
+                        VICTIM,
+                        0,
+                        1 << 16 | 2,
+                        1,
+                        100,
+                        uptime(ms),
+                        uptime(ms),
+                        ports,
+                        17 << 8,
+                        0,
+                        0,
+                    ]
+                };
+                [header, each(&record)].concat()
+            }
+            Format::Sflow => {
+                let header =
+                    vec![5, 1, self.agent, self.domain, self.first_number + nth, uptime(sent), count];
+                let sample = |number: u32, ms| {
+                    let packet = [3, 32, 100, 17, self.sender(ms), VICTIM, 4000, 80, 0, 0];
+                    [&[1, 72, number, 1, 1000, number.wrapping_mul(1000), 0, 1, 2, 1][..], &packet].concat()
+                };
+                [header, each(&sample)].concat()
+            }
+            Format::Ipfix | Format::Untimed => {
+                let has_times = matches!(self.format, Format::Ipfix);
+                let mut fields =
+                    vec![(8, 4), (12, 4), (7, 2), (11, 2), (4, 1), (5, 1), (10, 2), (2, 4), (1, 4), (34, 4)];
+                fields.extend([(152, 8), (153, 8)].into_iter().filter(|_| has_times));
+                let set =
+                    |id: u32, body: Vec<u32>| [vec![id << 16 | (4 + 4 * body.len() as u32)], body].concat();
+                let template = [256 << 16 | fields.len() as u32]
+                    .into_iter()
+                    .chain(fields.iter().map(|(id, size)| id << 16 | size));
+                let record = |_, ms| {
+                    let at = [(start.plus_ms(ms).0 >> 32) as u32, start.plus_ms(ms).0 as u32]
+                        .repeat(2 * usize::from(has_times));
+                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, 1, 100, 1000], at].concat()
+                };
+                let sets = [set(2, template.collect()), set(256, each(&record))].concat();
+                [
+                    vec![
+                        10 << 16 | (16 + 4 * sets.len() as u32),
+                        now.epoch() as u32,
+                        first_record,
+                        self.domain,
+                    ],
+                    sets,
+                ]
+                .concat()
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The same traffic counts once however it is exported twice, and other traffic adds up however alike it is.
+
+mod export;
+mod rig;
+
+use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
+use crate::export::{Export, Format, Senders};
+use crate::rig::Rig;
+
+const FORMATS: [Format; 4] = [V5, Ipfix, Untimed, Sflow];
+const END: i64 = 24_000;
+
+/// At three quarters of the limit, whether the second begins with the first or long after it.
+async fn assert_counts_once(first: &Export, second: &Export) {
+    for from in [0, 8_300] {
+        let exports = [first.clone(), Export { during: from..END, ..second.clone() }];
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!(rig.crossed_at, None, "{exports:#?}");
+        let early = rig.windows(1..16).await;
+        assert!(early.iter().all(|(_, tenths)| *tenths <= 10), "{early:?} of {exports:#?}");
+        assert_eq!(rig.windows(16..20).await, [(true, 10)], "{exports:#?}");
+    }
+}
+
+async fn assert_adds_up(exports: [Export; 2]) {
+    let mut rig = Rig::start(&exports, 100).await;
+    rig.run_until(END).await;
+    assert!(rig.crossed_at.is_some_and(|at| at < 3000), "{:?} of {exports:#?}", rig.crossed_at);
+    assert_eq!(rig.windows(8..20).await, [(true, 20)], "{exports:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_with_their_own_numbers_and_packing_count_once() {
+    for first in FORMATS.map(|format| Export::new(format, 0..END)) {
+        assert_counts_once(&first, &first.second()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_at_one_collector_count_once() {
+    for first in FORMATS.map(|format| Export::new(format, 0..END)) {
+        assert_counts_once(&first, &Export { collector: 0, ..first.second() }).await;
+    }
+    let first = Export { senders: Senders::Among(1), ..Export::new(Ipfix, 0..END) };
+    assert_counts_once(&first, &Export { collector: 0, ..first.second() }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_from_another_address_or_domain_count_once() {
+    for (format, collector) in FORMATS.into_iter().flat_map(|format| [(format, 0), (format, 1)]) {
+        let first = Export::new(format, 0..END);
+        let second = Export { collector, ..first.second() };
+        assert_counts_once(&first, &Export { from: ([127, 0, 0, 10], 4000).into(), ..second.clone() }).await;
+        assert_counts_once(&first, &Export { domain: 2, ..second }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_in_another_format_count_once() {
+    for (one, other) in [(V5, Ipfix), (Sflow, Untimed)] {
+        let first = Export::new(one, 0..END);
+        assert_counts_once(&first, &Export { format: other, ..first.second() }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_copy_counts_once_though_a_replica_restarts_or_the_other_copy_ends() {
+    for format in FORMATS {
+        for (from, delay) in [(0, (0, 2_500)), (8_000, (0, 8_000)), (0, (8_000, 3_000))] {
+            let first = Export::new(format, 0..60_000);
+            let exports = [first.clone(), Export { during: from..70_000, delay, ..first.second() }];
+            let mut rig = Rig::start(&exports, 75).await;
+            rig.run_until(50_000).await;
+            rig.restart_replica(0).await;
+            rig.run_until(90_000).await;
+            assert_eq!(rig.crossed_at, None, "{exports:#?}");
+            let mut packets = 0;
+            for second in 0..85 {
+                packets += rig.part("a", second).await.findings.total.packets;
+            }
+            assert!((60..=70).contains(&packets.div_ceil(export::PPS)), "{packets} of {exports:#?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_copy_alone_proves_a_flood() {
+    for collector in [0, 1] {
+        for from in [([127, 0, 0, 9], 4001).into(), ([127, 0, 0, 10], 4000).into()] {
+            let first = Export::new(Ipfix, 0..4000);
+            let mut rig =
+                Rig::start(&[first.clone(), Export { collector, from, ..first.second() }], 200).await;
+            rig.run_until(3000).await;
+            assert!(rig.crossed_at.is_some(), "{from} at {collector}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routers_in_one_flood_add_up_though_they_report_the_same_records() {
+    for format in FORMATS {
+        for (among, seed) in [(1, 0), (4, 0), (12, 1), (300, 1)] {
+            let first = Export { senders: Senders::Among(among), ..Export::new(format, 0..END) };
+            let from = ([127, 0, 0, 10], 4000).into();
+            assert_adds_up([first.clone(), Export { collector: 1, from, agent: 10, seed, ..first }]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_from_one_address_add_up_though_most_of_their_packets_are_alike() {
+    for (format, collector) in FORMATS.into_iter().flat_map(|format| [(format, 0), (format, 1)]) {
+        for senders in [Senders::MostlyOne, Senders::Among(1 << 24)] {
+            let first = Export { senders, ..Export::new(format, 0..END) };
+            // Packets that are alike to the millisecond would be copies.
+            if matches!((format, senders), (Untimed | Sflow, _) | (_, Senders::Among(_))) {
+                assert_adds_up([first.clone(), Export { collector, seed: 1, ..first.second() }]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_of_one_packet_over_and_over_block_nothing_and_are_copies_only_by_their_numbers() {
+    let first = Export { senders: Senders::Among(1), ..Export::new(Sflow, 0..END) };
+    for (second, is_complete) in [(first.second(), false), (Export { collector: 1, ..first.clone() }, true)] {
+        let mut rig = Rig::start(&[first.clone(), second], 75).await;
+        rig.run_until(END).await;
+        assert_eq!((rig.crossed_at, rig.windows(8..18).await), (None, vec![(is_complete, 10)]));
+    }
+}

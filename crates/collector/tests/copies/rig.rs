@@ -1,0 +1,151 @@
+//! Two real collectors and three real replicas in a simulated world.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_collector::memory::MemorySocket;
+use floodwall_fakes::{World, member};
+use floodwall_model::{Action, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
+use floodwall_node::{Downlink, Event, Net, RuleSet};
+use floodwall_sketch::{Breakdown, By, Question, Scope};
+use floodwall_wire::Message;
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::query::{Part, Query, Reply, Request, Status};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::export::{Export, PPS};
+
+const COLLECTORS: [&str; 2] = ["x", "y"];
+pub(crate) const REPLICAS: [&str; 3] = ["a", "b", "c"];
+
+pub(crate) struct Rig {
+    world: World,
+    controller: Downlink,
+    net: Net,
+    sockets: [MemorySocket; 2],
+    replicas: [JoinHandle<()>; 3],
+    start: (Instant, Time),
+    /// By the time of arrival, in milliseconds from the start.
+    datagrams: BTreeMap<i64, Vec<(usize, Vec<u8>)>>,
+    exports: Vec<Export>,
+    /// When the first crossing came.
+    pub(crate) crossed_at: Option<i64>,
+}
+
+impl Rig {
+    /// One export carries so many hundredths of the limit.
+    pub(crate) async fn start(exports: &[Export], percent: u64) -> Self {
+        let mut members = vec![member("controller", Role::Controller, None)];
+        members.extend(COLLECTORS.map(|name| member(name, Role::Collector, None)));
+        members.extend(REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))));
+        let [host, wider] = [PPS * 100 / percent, 1 << 30].map(|pps| Limit { pps, bps: u64::MAX });
+        let row = Row {
+            customer: "acme".into(),
+            prefix: "10.0.0.0/16".parse().unwrap(),
+            limits: Limits { host, subnet: wider, prefix: wider, ..Limits::NONE },
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Default::default(),
+        };
+        let world = World::new(1, members.clone());
+        let plan = Plan {
+            version: 1,
+            from: 0,
+            customers: vec![row].into(),
+            shards: 1,
+            members,
+            policy: Policy::default(),
+        };
+        let env = world.env("controller");
+        let (net, mut controller) = (env.net.clone(), Downlink::new(env));
+        controller.publish_plans(Plans::new(Arc::new(plan)));
+        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
+        let sockets = COLLECTORS.map(|name| {
+            let env = world.env(name);
+            let socket = MemorySocket::new(env.clock.clone(), 1 << 20);
+            tokio::spawn(floodwall_collector::run(env, socket.clone()));
+            socket
+        });
+        let replicas = REPLICAS.map(|name| tokio::spawn(floodwall_aggregator::run(world.env(name))));
+        let start = (Instant::now() + Duration::from_secs(3), world.now().plus_ms(3000));
+        let mut datagrams = BTreeMap::<_, Vec<_>>::new();
+        for (place, export) in exports.iter().enumerate() {
+            for (at, payload) in export.datagrams(start.1) {
+                datagrams.entry(at).or_default().push((place, payload));
+            }
+        }
+        Self {
+            world,
+            controller,
+            net,
+            sockets,
+            replicas,
+            start,
+            datagrams,
+            exports: exports.to_vec(),
+            crossed_at: None,
+        }
+    }
+
+    /// Runs until `ms`, or until a replica answers.
+    async fn run(&mut self, ms: i64) -> Option<Reply> {
+        loop {
+            let next = self.datagrams.first_key_value().map_or(ms, |(at, _)| ms.min(*at));
+            match timeout_at(self.start.0 + Duration::from_millis(next as u64), self.controller.next()).await
+            {
+                Ok(Event::Message(_, Message::Answer(answer))) => return Some(answer.reply),
+                Ok(Event::Message(_, Message::Evidence(Evidence::Crossings(_)))) => {
+                    self.crossed_at.get_or_insert(self.now());
+                }
+                Ok(_) => {}
+                Err(_) if next == ms => return None,
+                Err(_) => {
+                    for (place, payload) in self.datagrams.remove(&next).unwrap() {
+                        let Export { collector, from, .. } = self.exports[place];
+                        assert!(self.sockets[collector].deliver(from, &payload));
+                    }
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> i64 {
+        self.world.now().ms_since(self.start.1)
+    }
+
+    pub(crate) async fn run_until(&mut self, ms: i64) {
+        assert!(self.run(ms).await.is_none());
+    }
+
+    pub(crate) async fn restart_replica(&mut self, place: usize) {
+        self.replicas[place].abort();
+        self.world.crash(REPLICAS[place]);
+        sleep(Duration::ZERO).await;
+        self.replicas[place] = tokio::spawn(floodwall_aggregator::run(self.world.env(REPLICAS[place])));
+    }
+
+    pub(crate) async fn part(&mut self, replica: &str, second: i64) -> Part {
+        let rows = Breakdown { by: By::Subnet, protocol: None, scope: Scope::All, limit: 1 };
+        let request = Request::Window(self.start.1.epoch() + second, Question::rows(rows));
+        assert!(self.net.send(replica, &Message::Query(Query { id: 0, request })));
+        match self.run(self.now() + 5000).await {
+            Some(Reply::Part(part)) => part,
+            other => panic!("{replica} answered {other:?}"),
+        }
+    }
+
+    /// What every replica has in some seconds: whether it is complete, and how many exports' worth, in tenths.
+    pub(crate) async fn windows(&mut self, seconds: Range<i64>) -> Vec<(bool, u64)> {
+        let mut windows = Vec::new();
+        for (second, replica) in seconds.flat_map(|second| REPLICAS.map(|replica| (second, replica))) {
+            let part = self.part(replica, second).await;
+            windows
+                .push((part.status == Status::Complete, (10 * part.findings.total.packets + PPS / 2) / PPS));
+        }
+        windows.dedup();
+        windows
+    }
+}
