@@ -156,6 +156,7 @@ impl Driver {
         };
         tracing::warn!("not voting yet, but in touch with a majority: blocking floods ahead of their commit");
         self.publisher.handle_plan(plans.newest());
+        self.downlink.admit(plans.newest());
         self.tentative = state;
         self.handle_tick()
     }

@@ -103,7 +103,8 @@ pub(crate) fn report(cluster: &Cluster, client: &Client, reloaded: &Reloaded) ->
         print_differences(&reloaded.differences)?;
     }
     let from = Time::start_of(reloaded.from);
-    let wait_ms = from.ms_since(client.get::<Status>(Route::new("status"))?.now);
+    // A plan that replaces every controller's key leaves none that can answer.
+    let wait_ms = client.get::<Status>(Route::new("status")).map_or(0, |status| from.ms_since(status.now));
     std::thread::sleep(Duration::from_millis(wait_ms.try_into().unwrap_or(0)));
     match reloaded {
         _ if cluster.json => output::json(reloaded),

@@ -361,3 +361,59 @@ fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record_or_who_ow
         assert_eq!(cluster.get("controller-1", &format!("/api/v1/{path}")).0, 503, "{path}");
     }
 }
+
+#[test]
+fn after_a_power_cut_a_majority_admits_a_node_that_its_files_lack() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let older = read(cluster.dir(), "floodwall.toml");
+    cluster.succeed(&["add", "enforcer"]);
+    cluster.succeed(&["reload"]);
+    cluster.start_all();
+    for role in ["controller", "aggregator", "collector", "enforcer"] {
+        cluster.with_role(role).iter().for_each(|node| cluster.kill(&node.name));
+    }
+    cluster.restart("enforcer-1");
+    let metrics = |cluster: &Cluster| cluster.get("enforcer-1", "/metrics");
+    eventually("the enforcer to start", || (metrics(&cluster).0 == 200).then_some(()));
+    fs::write(cluster.dir().join("floodwall.toml"), older).unwrap();
+    ["controller-0", "controller-1"].into_iter().for_each(|name| cluster.restart(name));
+    eventually("a controller to admit it", || {
+        let text = metrics(&cluster).1;
+        text.as_str()?.contains("peers_connected 2").then_some(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the revoked token is back")]
+fn known_issue_a_restore_brings_back_a_named_token_that_was_revoked_since_the_backup() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let token = cluster.succeed(&["token", "add", "ana", "--role", "admin"]).trim().to_owned();
+    let controllers = cluster.with_role("controller");
+    controllers.iter().for_each(|node| cluster.kill(&node.name));
+    let backups: Vec<_> = controllers.iter().map(|node| copy_of(&node.data_dir)).collect();
+    cluster.start_all();
+    cluster.succeed(&["token", "revoke", "ana"]);
+    for (node, backup) in controllers.iter().zip(&backups) {
+        cluster.kill(&node.name);
+        fs::remove_dir_all(&node.data_dir).and_then(|()| fs::rename(backup.path(), &node.data_dir)).unwrap();
+    }
+    cluster.start_all();
+    cluster.token = token;
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401, "the revoked token is back");
+}
+
+#[test]
+#[should_panic(expected = "the token was sent to a revoked key")]
+fn known_issue_the_command_line_trusts_a_controller_whose_key_has_been_replaced() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let role = "role = \"controller\"\n";
+    let text = read(cluster.dir(), "floodwall.toml").replace(role, &format!("{role}listen = '0.0.0.0'\n"));
+    fs::write(cluster.dir().join("floodwall.toml"), text).unwrap();
+    cluster.launch_all();
+    assert!(cluster.node("controller-0").http.starts_with("https"));
+    eventually("an answer", || cluster.command(&["rules"]).status.success().then_some(()));
+    cluster.succeed(&["replace", "127.0.0.1", "127.0.0.1"]);
+    cluster.command(&["reload"]);
+    let said = String::from_utf8(cluster.command(&["rules"]).stderr).unwrap();
+    assert!(said.contains("certificate"), "the token was sent to a revoked key: {said}");
+}

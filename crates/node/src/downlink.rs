@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_model::{NodeName, Plans, Role, Time};
+use floodwall_model::{NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
 use floodwall_wire::rules::RuleUpdate;
@@ -124,6 +124,12 @@ impl Downlink {
         self.membership.update(&self.env.net, &plans, self.env.clock.now());
         self.publisher.publish(&self.env.disk, plans.clone());
         self.plans = Some(plans);
+    }
+
+    /// Until plans are published, takes the members from the one that this controller's disk holds, since its files may
+    /// be older. That plan is not known to be in force, so no enforcer is told that it has been retired.
+    pub fn admit(&self, stored: &Plan) {
+        self.env.net.set_members(&stored.members, 0);
     }
 
     /// Sends every node the committed rule set or a change to it, unless its version is no higher than the last.
