@@ -133,6 +133,9 @@ fn warnings(health: &ExporterHealth, exporter: &Exporter) -> Vec<String> {
         warnings
             .push(format!("its times are coarse or rare, so records are placed to within {precision} ms"));
     }
+    if exporter.awaited().any(|stream| stream.timeline.lacks_boot_time()) {
+        warnings.push("has given no boot time since its clock was set, so its flows are placed by the promptest of them".to_owned());
+    }
     if !health.loss_known {
         warnings.push("keeps no usable sequence numbers, so loss is unknown".to_owned());
     }

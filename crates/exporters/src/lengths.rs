@@ -15,8 +15,8 @@ use crate::span::{Ms, SECOND};
 const LEAST_ADVANCE: Ms = SECOND;
 /// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once.
 const REMEMBERED: Ms = SECOND * 9 / 10;
-/// A cache that is scanned every second can find a flow this long after a timeout of one second.
-const LATEST_SCAN: Ms = 2 * SECOND;
+/// A cache that is scanned every second, and counts in whole seconds, can find a flow this long after its timeout.
+const LATEST_SCAN: Ms = 3 * SECOND;
 /// 1 MiB in all.
 const BUCKETS: usize = 1 << 14;
 /// A flow's claim to its place halves this often.
@@ -26,7 +26,7 @@ const HALF_LIFE: Ms = 64 * SECOND;
 struct Entry {
     /// A hash of the flow and its start.
     flow: u64,
-    /// How long after its start the last record ended.
+    /// How long after its start the last record ended. It wraps, since a tunnel lasts for months.
     length: u32,
     /// The logarithm of its packets, plus the half-lives that had passed by then. The lowest makes room.
     claim: i32,
@@ -48,8 +48,7 @@ impl FlowEnds {
     /// Corrects the times of the records that are to be counted now. Returns how many end before they start.
     #[inline]
     pub(crate) fn correct(&mut self, datagram: &mut Datagram, timeout: Option<Ms>, now: Ms) -> usize {
-        let mut reversed = 0;
-        for (place, record) in datagram.records.iter_mut().enumerate() {
+        for (place, record) in datagram.records.iter().enumerate() {
             let (start, length) = match record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => {
                     (Some(start_ms.into()), end_ms.wrapping_sub(start_ms).cast_signed().into())
@@ -61,24 +60,13 @@ impl FlowEnds {
             if (0..REMEMBERED).contains(&length) || record.sampling_rate.is_none() {
                 continue;
             }
-            if length < 0 {
-                (record.times, record.is_suspect) = (FlowTimes::Unknown, true);
-                reversed += 1;
-            } else {
-                self.long.push((
-                    place,
-                    length,
-                    start.map(|start| flow(&datagram.header.stream, record, start)),
-                ));
-            }
+            self.long.push((place, length, start.map(|start| flow(&datagram.header.stream, record, start))));
         }
-        if !self.long.is_empty() {
-            self.shorten(&mut datagram.records, timeout, now);
-        }
-        reversed
+        if self.long.is_empty() { 0 } else { self.shorten(&mut datagram.records, timeout, now) }
     }
 
-    fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) {
+    fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) -> usize {
+        let mut reversed = 0;
         self.buckets.resize(BUCKETS, Bucket::default());
         // Every bucket is cold. Loading them all first lets the processor wait for them together.
         let flows = self.long.iter().filter_map(|(.., flow)| *flow);
@@ -87,9 +75,15 @@ impl FlowEnds {
         );
         for (place, length, flow) in self.long.drain(..) {
             let record = &mut records[place];
-            let reported = flow
-                .map(|flow| self.buckets[flow as usize % BUCKETS].note(flow, record.packets, length, now));
-            let rest = length - reported.unwrap_or(0);
+            let advance = flow.and_then(|flow| {
+                self.buckets[flow as usize % BUCKETS].note(flow, record.packets, length, now)
+            });
+            let rest = advance.unwrap_or(length);
+            if rest < 0 {
+                (record.times, record.is_suspect) = (FlowTimes::Unknown, true);
+                reversed += 1;
+                continue;
+            }
             let kept = timeout.filter(|timeout| rest > timeout + LATEST_SCAN.max(*timeout)).unwrap_or(rest);
             match &mut record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => *start_ms = end_ms.wrapping_sub(kept as u32),
@@ -98,29 +92,36 @@ impl FlowEnds {
                 FlowTimes::Unknown | FlowTimes::AtExport => {}
             }
         }
+        reversed
     }
 }
 
 fn flow(stream: &StreamId, record: &Record, start: i64) -> u64 {
-    let Record { src, dst, protocol, src_port, dst_port, input, output, .. } = *record;
-    FixedState::default().hash_one((stream, src, dst, (protocol, src_port, dst_port, input, output), start))
+    let Record { src, dst, protocol, src_port, dst_port, input, output, variant, .. } = *record;
+    FixedState::default().hash_one((
+        stream,
+        src,
+        dst,
+        (protocol, src_port, dst_port, input, output, variant),
+        start,
+    ))
 }
 
 impl Bucket {
-    /// Notes a record, and returns how much of its length an earlier record of the same flow has covered.
-    fn note(&mut self, flow: u64, packets: u64, length: Ms, now: Ms) -> Ms {
-        let (Self(entries), Ok(length)) = (self, u32::try_from(length)) else { return 0 };
+    /// Notes a record, and returns how long after an earlier record of the same flow it ends.
+    fn note(&mut self, flow: u64, packets: u64, length: Ms, now: Ms) -> Option<Ms> {
+        let (Self(entries), length) = (self, length as u32);
         let claim = packets.max(1).ilog2() as i32 + now.div_euclid(HALF_LIFE) as i32;
         let new = Entry { flow, length, claim };
         if let Some(entry) = entries.iter_mut().find(|entry| entry.flow == flow) {
-            let earlier = Ms::from(entry.length);
-            *entry = Entry { length: length.max(entry.length), ..new };
-            return if Ms::from(length) - earlier >= LEAST_ADVANCE { earlier } else { 0 };
+            let advance = Ms::from(length.wrapping_sub(entry.length).cast_signed());
+            *entry = Entry { length: if advance > 0 { length } else { entry.length }, ..new };
+            return (advance >= LEAST_ADVANCE).then_some(advance);
         }
         let weakest = entries.iter_mut().min_by_key(|entry| (entry.length > 0, entry.claim));
         if let Some(entry) = weakest.filter(|entry| entry.length == 0 || entry.claim <= claim) {
             *entry = new;
         }
-        0
+        None
     }
 }

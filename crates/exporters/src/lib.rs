@@ -6,6 +6,7 @@
 
 mod agents;
 mod backlog;
+mod boot;
 mod clock;
 mod duplicates;
 mod exporter;
@@ -18,6 +19,7 @@ mod lengths;
 mod numbering;
 mod pace;
 mod placer;
+mod ports;
 mod rate_changes;
 mod ration;
 mod sample_loss;

@@ -2,11 +2,17 @@
 
 use floodwall_flow::{Datagram, FlowTimes, Record};
 
+use crate::boot::Boot;
 use crate::clock::{BELIEVABLE, Ceiling, Fence, Scale, Stamp};
 use crate::span::{Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
 pub(crate) const TOLERANCE: Ms = 25;
+
+/// Among flows with good times, one that ended up to this long ago has only waited in the cache.
+const OLDEST: Ms = 86_400 * SECOND;
+/// A flow in whole seconds that says it is this long cannot have been a ninth longer.
+const ROUNDING_HARMLESS: Ms = 9 * SECOND;
 
 /// Which of a router's clocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,15 +34,33 @@ pub(crate) struct Dating {
 
 impl Dating {
     #[inline]
-    pub(crate) fn of(datagram: &Datagram) -> Self {
+    pub(crate) fn of(datagram: &Datagram, boot: &Boot) -> Self {
         let (header, unix_ms) = (&datagram.header, datagram.header.unix_ms.unwrap_or(0));
         let unix_times = header.unix_ms.map(|_| Kind::Wall);
-        let (uptimes, uptime_ms) = match (header.uptime_ms, datagram.boot_unix_ms) {
-            (Some(uptime), _) => (Some(Kind::Uptime), uptime),
-            (None, Some(boot)) => (unix_times, unix_ms.wrapping_sub(boot) as u32),
-            (None, None) => (None, 0),
-        };
+        let (uptimes, uptime_ms) =
+            match (header.uptime_ms, datagram.boot_unix_ms.filter(|stated| boot.believes(Some(*stated)))) {
+                (Some(uptime), _) => (Some(Kind::Uptime), uptime),
+                (None, Some(boot)) => (unix_times, unix_ms.wrapping_sub(boot) as u32),
+                (None, None) => (None, 0),
+            };
         Self { uptimes, uptime_ms, unix_times, unix_ms }
+    }
+
+    /// The latest end among the flows whose uptimes no clock dates.
+    pub(crate) fn latest_undated(self, records: &[Record]) -> Option<u32> {
+        if self.uptimes.is_some() {
+            return None;
+        }
+        let ends = records.iter().filter_map(|record| match record.times {
+            FlowTimes::Uptime { end_ms, .. } => Some(end_ms),
+            _ => None,
+        });
+        ends.reduce(|latest, end| if length(latest, end) > 0 { end } else { latest })
+    }
+
+    /// Dates such flows by an estimate of the uptime.
+    pub(crate) fn with_uptime(self, uptime_ms: u32) -> Self {
+        Self { uptimes: Some(Kind::Uptime), uptime_ms, ..self }
     }
 
     /// The clock that stamped a flow, if any, and the flow's start and end relative to that clock's header.
@@ -77,6 +101,18 @@ fn length(start_ms: u32, end_ms: u32) -> Ms {
     end_ms.wrapping_sub(start_ms).cast_signed().into()
 }
 
+/// Where a flow in whole seconds passed, and the part of it that is evidence there. Each of its ends lies somewhere in
+/// its second. A short one fills those seconds. A longer one runs from middle to middle, so as to meet the next record of
+/// its flow, and is evidence at the least rate that it can have had.
+fn unround(from: Ms, to: Ms) -> (Span, f64) {
+    let length = to - from;
+    if length <= SECOND {
+        return (Span { from: from + TOLERANCE, to: to + SECOND - 1 - TOLERANCE }, 1.0);
+    }
+    let proved = if length < ROUNDING_HARMLESS { length as f64 / (length + SECOND) as f64 } else { 1.0 };
+    (Span { from: from + SECOND / 2, to: to + SECOND / 2 - 1 }, proved)
+}
+
 /// Places the records of one datagram.
 pub(crate) struct Placer {
     pub(crate) dating: Dating,
@@ -93,6 +129,8 @@ pub(crate) struct Placer {
     /// What a flow with no times is taken to have lasted.
     pub(crate) unknown_span: Ms,
     pub(crate) fine_stamps: bool,
+    /// The other clock is only a [`Boot`]'s estimate.
+    pub(crate) is_other_estimated: bool,
 }
 
 pub(crate) struct Placed {
@@ -102,6 +140,8 @@ pub(crate) struct Placed {
     pub(crate) is_untimed: bool,
     /// Its time was a good one until a step or a correction of the clock. It is no evidence.
     pub(crate) is_astray: bool,
+    /// The part of its packets that is evidence, since it may have lasted longer than its span.
+    pub(crate) proved: f64,
 }
 
 impl Placer {
@@ -153,24 +193,19 @@ impl Placer {
         let (kind, flow) = self.dating.read(times);
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
-        let Some(Scale { header, lateness, fence, has_stepped, .. }) = scale else {
+        let Some(Scale { header, lateness, fence, has_stepped, stamps_well, .. }) = scale else {
             return self.ending_now(self.length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
-        if to < from || !self.is_believable(to) {
+        let is_old = *stamps_well && !has_stepped && (self.sent.to - OLDEST..self.sent.to).contains(&to);
+        if to < from || !(is_old || self.is_believable(to)) {
             let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
             return self.ending_now(to - from, true, *has_stepped || is_too_late || self.is_astray());
         }
-        // A flow stamped in whole seconds passed at some time in that second. Left at its start, two seconds' traffic
-        // could fall into one span.
-        let is_rounded = from == to && !self.fine_stamps;
-        let span = if is_rounded {
-            Span { from: to + TOLERANCE, to: to + SECOND - 1 - TOLERANCE }
-        } else {
-            Span { from, to }
-        };
-        Placed { span, fence: *fence, is_untimed: false, is_astray: false }
+        let (span, proved) = if self.fine_stamps { (Span { from, to }, 1.0) } else { unround(from, to) };
+        let is_untimed = self.is_other_estimated && kind != Some(self.kind);
+        Placed { span, fence: *fence, is_untimed, is_astray: false, proved }
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
@@ -187,6 +222,12 @@ impl Placer {
     #[inline(always)]
     fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed {
         let to = self.datagram_time();
-        Placed { span: Span { from: to - length.max(0), to }, fence: self.main.fence, is_untimed, is_astray }
+        Placed {
+            span: Span { from: to - length.max(0), to },
+            fence: self.main.fence,
+            is_untimed,
+            is_astray,
+            proved: 1.0,
+        }
     }
 }

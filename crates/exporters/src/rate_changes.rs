@@ -22,10 +22,14 @@ pub(crate) struct RateChanges {
     is_alternating: bool,
 }
 
+fn is_same(one: &RateChange, other: &RateChange) -> bool {
+    (one.old, one.new) == (other.old, other.new)
+}
+
 impl RateChanges {
     pub(crate) fn note(&mut self, change: RateChange, announced: Ms) {
         // A router announces one change for each of its interfaces.
-        self.changes.pop_back_if(|(last, _)| *last == change);
+        self.changes.pop_back_if(|(last, _)| is_same(last, &change));
         if self.changes.len() == MAX_CHANGES {
             self.changes.pop_front();
         }
@@ -37,7 +41,9 @@ impl RateChanges {
         self.changes.retain(|(_, announced)| now - announced < MEMORY);
         let nth = |back: usize| self.changes.iter().rev().nth(back);
         self.is_alternating = nth(0).zip(nth(2)).is_some_and(|((last, at), (same, before))| {
-            last == same && now - at <= 2 * (at - before).max(SECOND)
+            // An operator's changes each stand for a while.
+            let has_stood = last.had_stood && nth(1).is_some_and(|(back, _)| back.had_stood);
+            is_same(last, same) && !has_stood && now - at <= 2 * (at - before).max(SECOND)
         });
     }
 
@@ -47,7 +53,7 @@ impl RateChanges {
 
     /// Complete windows are final, so this is the only trace of a change that was announced late.
     pub(crate) fn warning(&self, now: Ms) -> Option<String> {
-        let (RateChange { old, new }, announced) = self.changes.back()?;
+        let (RateChange { old, new, .. }, announced) = self.changes.back()?;
         Some(format!(
             "announced 1 in {new} in place of 1 in {old}, {} s ago: what it sampled so before then is scaled by {old}",
             (now - announced) / SECOND

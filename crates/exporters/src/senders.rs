@@ -17,6 +17,8 @@ const MAX_SENDERS: usize = 128;
 const SAME_CLOCK: Ms = 3 * SECOND;
 /// How long after a move or a step the datagrams from before it can still arrive.
 const STRAGGLING: Ms = 10 * SECOND;
+/// The most records in a message of ordinary size.
+const LONGEST_MESSAGE: i64 = 64;
 const LANDMARKS: Ms = 2 * SECOND;
 const REMEMBERED_STEPS: usize = 4;
 /// A stream is followed to another source only if it was heard for this long, and this lately. Routers that were
@@ -126,8 +128,14 @@ impl Track {
     }
 
     /// Whether a datagram from another source is the very next.
-    fn expects(&self, header: &Header) -> bool {
-        self.used > 0 && Some(header.sequence) == self.next && is_same_boot(header.boot(), self.newest.boot())
+    fn is_just_before(&self, header: &Header) -> bool {
+        let gap = ahead(header.sequence, self.newest.sequence);
+        // Records cannot be counted without their template, which a router that keeps changing ports never has.
+        let is_restless = self.used == 0 || self.former.is_some();
+        let is_next = self
+            .next
+            .map_or(is_restless && (1..=LONGEST_MESSAGE).contains(&gap), |next| header.sequence == next);
+        is_next && (self.used > 0 || gap > 0) && is_same_boot(header.boot(), self.newest.boot())
     }
 
     /// Orders the tracks that a datagram could belong to.
@@ -185,7 +193,14 @@ impl Senders {
             return Identity::Known(track.id);
         }
         let source = header.stream.source;
-        if let Some(track) = tracks.iter_mut().find(|track| !by_source_alone && track.expects(header)) {
+        // Routers that were started together have like numbers, but four in a row are one behind a proxy.
+        let before = |header: &Header| tracks.iter().rfind(|track| track.is_just_before(header));
+        let is_run = before(header)
+            .and_then(|second| before(&second.newest))
+            .and_then(|first| before(&first.newest))
+            .is_some();
+        let expects = |track: &&mut Track| (track.used > 0 || is_run) && track.is_just_before(header);
+        if let Some(track) = tracks.iter_mut().rfind(|track| !by_source_alone && expects(track)) {
             track.former = Some((std::mem::replace(&mut track.source, source), arrived));
             return Identity::Moved(track.id);
         }

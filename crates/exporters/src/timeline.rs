@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 
 use floodwall_flow::{Datagram, FlowTimes, Header};
 
-use crate::clock::{Arrival, Clock, STEADY, Slews, Stamp};
+use crate::boot::Boot;
+use crate::clock::{Arrival, Clock, STEADY, Scale, Slews, Stamp};
 use crate::placer::{Dating, Kind, Placer, TOLERANCE};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
@@ -54,6 +55,11 @@ pub(crate) struct Timeline {
     fine_stamps: bool,
     /// How many flows have come. The first can end on a whole second by chance.
     flows_seen: usize,
+    boot: Boot,
+    /// It has stamped flows with uptimes that no clock dates.
+    has_undated: bool,
+    /// The time whose traffic a jump of the boot time has misplaced.
+    misplaced: Option<Span>,
     on_time_through: Ms,
     delayed_at: Ms,
 }
@@ -72,6 +78,9 @@ impl Timeline {
             other_second: 0,
             fine_stamps: false,
             flows_seen: 0,
+            boot: Boot::UNKNOWN,
+            has_undated: false,
+            misplaced: None,
             on_time_through: LONG_AGO,
             delayed_at: LONG_AGO,
         }
@@ -141,7 +150,12 @@ impl Timeline {
 
     /// Whether its records have times of their own.
     pub(crate) fn has_stamps(&self) -> bool {
-        self.main.stamps
+        self.main.stamps || self.has_undated
+    }
+
+    /// Whether its flows have uptimes, and it gives no boot time that holds.
+    pub(crate) fn lacks_boot_time(&self) -> bool {
+        self.has_undated && self.boot.is_estimated()
     }
 
     pub(crate) fn precision(&self) -> Ms {
@@ -164,7 +178,7 @@ impl Timeline {
     /// See [`Clock::take_step`].
     #[inline]
     pub(crate) fn take_step(&mut self) -> Option<Span> {
-        let main = self.main.clock.take_step();
+        let main = self.main.clock.take_step().into_iter().chain(self.misplaced.take()).reduce(Span::cover);
         let Some(other) = self.other.as_mut().filter(|_| self.uses_other) else { return main };
         main.into_iter().chain(other.clock.take_step()).reduce(Span::cover)
     }
@@ -178,7 +192,7 @@ impl Timeline {
     #[inline]
     pub(crate) fn observe_stamps(&mut self, datagram: &Datagram) {
         let (Some(first), Some(last)) = (datagram.records.first(), datagram.records.last()) else { return };
-        let dating = Dating::of(datagram);
+        let dating = Dating::of(datagram, &self.boot);
         for kind in [dating.kind_of(first.times), dating.kind_of(last.times)] {
             if kind == Some(self.main.kind) {
                 self.main.stamps = true;
@@ -186,6 +200,7 @@ impl Timeline {
                 self.use_other();
             }
         }
+        self.has_undated |= dating.latest_undated(&datagram.records).is_some();
         self.flows_seen = self.flows_seen.saturating_add(datagram.records.len());
         self.fine_stamps = self.fine_stamps
             || self.has_stamps()
@@ -210,8 +225,14 @@ impl Timeline {
 
     pub(crate) fn observe(&mut self, datagram: &Datagram, arrival: Arrival) {
         self.observe_stamps(datagram);
-        let (dating, second) = (Dating::of(datagram), datagram.header.unix_ms.unwrap_or(0) / SECOND);
+        let (dating, second) =
+            (Dating::of(datagram, &self.boot), datagram.header.unix_ms.unwrap_or(0) / SECOND);
         self.main.observe(datagram, dating, arrival);
+        if let Some(boot) = datagram.boot_unix_ms.filter(|_| datagram.header.uptime_ms.is_none())
+            && self.boot.believes(Some(boot))
+        {
+            self.boot.observe_announced(boot, self.main.clock.offset().moment_of(Stamp(0)), arrival.at);
+        }
         // The first datagram of each second says the most about a time of day.
         if (std::mem::replace(&mut self.other_second, second) != second || self.uses_other)
             && let Some(other) = &mut self.other
@@ -261,12 +282,18 @@ impl Timeline {
         } else if sent.from == sent.to {
             self.on_time_through = self.on_time_through.max(arrived);
         }
+        let dating = Dating::of(datagram, &self.boot);
+        let uptime =
+            dating.latest_undated(&datagram.records).map(|end| self.estimate_uptime(end, arrived, lag));
         let other = self.other.as_mut().filter(|_| self.uses_other);
         Placer {
-            dating: Dating::of(datagram),
+            dating: uptime.map_or(dating, |uptime| dating.with_uptime(uptime)),
+            is_other_estimated: uptime.is_some(),
             kind: self.main.kind,
             main: self.main.clock.place(reading, arrived, lag),
-            other: other.map(|other| other.clock.place(other.reading(header), arrived, lag)),
+            other: other
+                .map(|other| other.clock.place(other.reading(header), arrived, lag))
+                .or(uptime.map(|_| Scale::fenced(arrived, self.boot.fence))),
             sent,
             arrived,
             reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
@@ -276,9 +303,16 @@ impl Timeline {
         }
     }
 
+    fn estimate_uptime(&mut self, latest_end: u32, arrived: Ms, lag: Ms) -> u32 {
+        let (uptime, jump) = self.boot.observe(latest_end, arrived);
+        self.misplaced = jump.map(|jump| Span { from: arrived - jump - lag, to: arrived }).or(self.misplaced);
+        uptime
+    }
+
     /// Records have been placed up to this moment.
     #[inline]
     pub(crate) fn fill(&mut self, moment: Ms) {
+        self.boot.filled = self.boot.filled.max(moment);
         self.main.clock.fill(moment);
         self.other.iter_mut().filter(|_| self.uses_other).for_each(|other| other.clock.fill(moment));
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Timeouts;
+use crate::heard::Heard;
 use crate::rates::{Rates, Scope};
 
 /// Past this many scopes with timeouts in a session, the rest share the system's.
@@ -19,6 +20,8 @@ pub(crate) struct Announced {
     pub(crate) boot_unix_ms: Option<i64>,
     #[serde(skip)]
     timeouts_by_scope: BTreeMap<Scope, Timeouts>,
+    #[serde(skip)]
+    timeouts_heard: Heard,
 }
 
 impl Announced {
@@ -29,15 +32,22 @@ impl Announced {
         self.timeouts.idle_s = self.timeouts.idle_s.or(other.timeouts.idle_s);
     }
 
-    pub(crate) fn note_timeouts(&mut self, scope: Scope, stated: Timeouts, pass: Pass) {
+    pub(crate) fn note_timeouts(&mut self, scope: Scope, stated: Timeouts, pass: Pass, second: i64) {
         if stated == Timeouts::default() {
             return;
         }
         let scopes = &mut self.timeouts_by_scope;
         let has_room = scopes.len() < MAX_TIMEOUT_SCOPES || scopes.contains_key(&scope);
-        let known = scopes.entry(if has_room { scope } else { Scope::System }).or_default();
+        let scope = if has_room { scope } else { Scope::System };
+        let known = scopes.entry(scope).or_default();
         pass.update(&mut known.active_s, stated.active_s);
         pass.update(&mut known.idle_s, stated.idle_s);
+        if pass == Pass::First {
+            let known = scopes.keys().map(|scope| (None, *scope));
+            for (_, lapsed) in self.timeouts_heard.note((None, scope), false, second, known) {
+                scopes.remove(&lapsed);
+            }
+        }
         let longest = |of: fn(&Timeouts) -> Option<u32>| scopes.values().filter_map(of).max();
         self.timeouts.active_s = longest(|known| known.active_s).or(self.timeouts.active_s);
         self.timeouts.idle_s = longest(|known| known.idle_s).or(self.timeouts.idle_s);

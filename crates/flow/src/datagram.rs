@@ -139,6 +139,8 @@ impl Default for Datagram {
 pub struct RateChange {
     pub old: NonZeroU32,
     pub new: NonZeroU32,
+    /// The old one had been announced several times in a row.
+    pub had_stood: bool,
 }
 
 /// Fields 36 and 37, in seconds.

@@ -5,6 +5,7 @@ pub(crate) mod id {
     pub(crate) const BYTES: u16 = 1;
     pub(crate) const PACKETS: u16 = 2;
     pub(crate) const PROTOCOL: u16 = 4;
+    pub(crate) const TOS: u16 = 5;
     pub(crate) const TCP_FLAGS: u16 = 6;
     pub(crate) const SRC_PORT: u16 = 7;
     pub(crate) const SRC_V4: u16 = 8;
@@ -18,12 +19,14 @@ pub(crate) mod id {
     pub(crate) const OUT_PACKETS: u16 = 24;
     pub(crate) const SRC_V6: u16 = 27;
     pub(crate) const DST_V6: u16 = 28;
+    pub(crate) const ICMP_TYPE: u16 = 32;
     pub(crate) const SAMPLING_INTERVAL: u16 = 34;
     pub(crate) const ACTIVE_TIMEOUT: u16 = 36;
     pub(crate) const IDLE_TIMEOUT: u16 = 37;
     pub(crate) const SAMPLER: u16 = 48;
     pub(crate) const SAMPLER_INTERVAL: u16 = 50;
     pub(crate) const SRC_MAC: u16 = 56;
+    pub(crate) const VLAN: u16 = 58;
     pub(crate) const DIRECTION: u16 = 61;
     pub(crate) const DST_MAC: u16 = 80;
     pub(crate) const TOTAL_BYTES: u16 = 85;
@@ -32,6 +35,7 @@ pub(crate) mod id {
     pub(crate) const LAYER2_SECTION: u16 = 104;
     pub(crate) const END_REASON: u16 = 136;
     pub(crate) const OBSERVATION_POINT: u16 = 138;
+    pub(crate) const ICMP_TYPE_V6: u16 = 139;
     pub(crate) const LINE_CARD: u16 = 141;
     pub(crate) const PORT: u16 = 142;
     pub(crate) const METERING_PROCESS: u16 = 143;
@@ -55,10 +59,12 @@ pub(crate) mod id {
     pub(crate) const TCP_SRC_PORT: u16 = 182;
     pub(crate) const TCP_DST_PORT: u16 = 183;
     pub(crate) const TOTAL_LENGTH_V4: u16 = 190;
+    pub(crate) const DSCP: u16 = 195;
     pub(crate) const TOTAL_LENGTH: u16 = 224;
     pub(crate) const NAT_EVENT: u16 = 230;
     pub(crate) const INITIATOR_BYTES: u16 = 231;
     pub(crate) const FIREWALL_EVENT: u16 = 233;
+    pub(crate) const DOT1Q_VLAN: u16 = 243;
     pub(crate) const PHYSICAL_INPUT: u16 = 252;
     pub(crate) const INITIATOR_PACKETS: u16 = 298;
     pub(crate) const SELECTION_SEQUENCE: u16 = 301;

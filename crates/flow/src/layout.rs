@@ -59,6 +59,8 @@ pub(crate) struct FlowLayout {
     /// It has none of the rarer features.
     is_plain: bool,
     tcp_flags: Number,
+    /// The flow's other keys: see [`Record::variant`].
+    variants: [Number; 3],
     fragment_offset: Number,
     packets: Number,
     bytes: Number,
@@ -163,6 +165,8 @@ impl FlowLayout {
             dst_port: number(ports[1]),
             tcp_ports: by_protocol.then(|| [id::TCP_SRC_PORT, id::TCP_DST_PORT].map(number)),
             tcp_flags: number(id::TCP_FLAGS),
+            variants: [(id::TOS, id::DSCP), (id::VLAN, id::DOT1Q_VLAN), (id::ICMP_TYPE, id::ICMP_TYPE_V6)]
+                .map(|(usual, other)| number(usual).or(number(other))),
             fragment_offset: number(id::FRAGMENT_OFFSET),
             packets: number(packets),
             bytes,
@@ -243,6 +247,10 @@ impl FlowLayout {
                 src_port,
                 dst_port,
                 tcp_flags: self.tcp_flags.read(fields) as u8,
+                variant: self.variants.iter().fold(0, |all: u8, key| {
+                    let key = key.read(fields);
+                    all.wrapping_mul(31) ^ (key ^ key >> 8) as u8
+                }),
                 later_fragment,
                 packets: self.packets.read(fields) | u64::from(self.single_packet),
                 bytes: self.bytes.read(fields),

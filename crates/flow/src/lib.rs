@@ -8,6 +8,7 @@ mod cursor;
 mod datagram;
 mod decoder;
 mod field;
+mod heard;
 mod layout;
 mod options;
 pub mod packet;

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use crate::announced::{Announced, Pass};
 use crate::field::{Number, Offsets, Row, id};
 use crate::rates::{RateFields, Rates, Scope};
-use crate::{RateChange, Timeouts};
+use crate::{Header, RateChange, Timeouts};
 
 /// The selector algorithm (field 304) that keeps every packet whose fields match.
 const PROPERTY_MATCH: u64 = 5;
@@ -61,16 +61,17 @@ impl OptionsLayout {
     pub(crate) fn apply(
         &self,
         record: &Row,
-        domain: u32,
+        header: &Header,
         announced: &mut Announced,
         pass: Pass,
         changes: &mut Vec<RateChange>,
     ) -> bool {
         let before = (announced.timeouts, announced.boot_unix_ms);
         let seconds = |field: Number| u32::try_from(field.read(record)).ok().filter(|seconds| *seconds > 0);
-        let (sampler, scope) = (self.sampler.get(record), self.scope(record, domain));
+        let (sampler, scope) = (self.sampler.get(record), self.scope(record, header.stream.domain));
+        let second = header.unix_ms.unwrap_or(0) / 1_000;
         let stated = Timeouts { active_s: seconds(self.active_timeout), idle_s: seconds(self.idle_timeout) };
-        announced.note_timeouts(scope, stated, pass);
+        announced.note_timeouts(scope, stated, pass, second);
         pass.update(&mut announced.boot_unix_ms, boot_unix_ms(self.boot_time, record));
 
         let old = announced.rates.get(sampler, scope);
@@ -78,10 +79,10 @@ impl OptionsLayout {
             (pass == Pass::First || old.is_none())
                 && announced.rates.announce(sampler, scope, rate.read(record))
         });
-        if new_rate && let (Some(old), Some(new)) = (old, announced.rates.get(sampler, scope)) {
-            changes.push(RateChange { old, new });
-        }
-        self.apply_selection(record, &mut announced.rates, pass) | new_rate
+        let has_lapsed = pass == Pass::First
+            && self.rate.is_some()
+            && announced.rates.confirm((sampler, scope), old, second, changes);
+        self.apply_selection(record, &mut announced.rates, pass) | new_rate | has_lapsed
             || before != (announced.timeouts, announced.boot_unix_ms)
     }
 

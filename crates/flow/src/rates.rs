@@ -8,7 +8,9 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use crate::RateChange;
 use crate::field::{Number, Offsets, Row, id};
+use crate::heard::Heard;
 
 /// The most rates kept for one session.
 const MAX_RATES: usize = 4096;
@@ -111,6 +113,8 @@ pub(crate) struct Rates {
     announced: BTreeMap<(Option<u64>, Scope), NonZeroU32>,
     /// Some rate has had an interface as its scope.
     by_interface: bool,
+    #[serde(skip)]
+    heard: Heard,
 }
 
 impl Rates {
@@ -129,12 +133,34 @@ impl Rates {
     /// Notes an announcement; a rate of `None` takes back the old one. Returns whether it is news.
     pub(crate) fn announce(&mut self, sampler: Option<u64>, scope: Scope, rate: Option<NonZeroU32>) -> bool {
         let key = (sampler, scope);
-        let Some(rate) = rate else { return self.announced.remove(&key).is_some() };
+        let Some(rate) = rate else {
+            self.heard.forget(key);
+            return self.announced.remove(&key).is_some();
+        };
         if self.announced.len() >= MAX_RATES && !self.announced.contains_key(&key) {
             return false;
         }
         self.by_interface |= matches!(scope, Scope::Interface(_) | Scope::TemplateOnInterface(..));
         self.announced.insert(key, rate) != Some(rate)
+    }
+
+    /// Notes that a rate which was `old` has been announced in this second, and forgets those that no longer are.
+    /// Returns whether there were any.
+    pub(crate) fn confirm(
+        &mut self,
+        subject: (Option<u64>, Scope),
+        old: Option<NonZeroU32>,
+        second: i64,
+        changes: &mut Vec<RateChange>,
+    ) -> bool {
+        let Some(&new) = self.announced.get(&subject) else { return false };
+        let (old, had_stood) = (old.filter(|old| *old != new), self.heard.has_stood(subject));
+        changes.extend(old.map(|old| RateChange { old, new, had_stood }));
+        let rates = self.announced.keys().copied().filter(|(_, scope)| *scope <= Scope::Part(u32::MAX));
+        let lapsed = self.heard.note(subject, old.is_some(), second, rates);
+        let olds = lapsed.iter().filter_map(|subject| self.announced.remove(subject));
+        changes.extend(olds.filter(|old| *old != new).map(|old| RateChange { old, new, had_stood: true }));
+        !lapsed.is_empty()
     }
 
     /// Notes the selectors that a selection sequence applies. Returns whether it is news.

@@ -18,6 +18,9 @@ pub struct Record {
     pub dst_port: u16,
     /// For a flow, the union of its packets' flags.
     pub tcp_flags: u8,
+    /// Tells apart flows that differ only in their type of service, VLAN or ICMP type.
+    #[serde(skip)]
+    pub variant: u8,
     /// A fragment after the first, which has no ports.
     pub later_fragment: bool,
     pub packets: u64,
@@ -47,6 +50,7 @@ impl Default for Record {
             src_port: 0,
             dst_port: 0,
             tcp_flags: 0,
+            variant: 0,
             later_fragment: false,
             packets: 0,
             bytes: 0,

@@ -68,8 +68,9 @@ struct CurrentRun {
     is_live: bool,
     /// Another session has taken its place.
     is_replaced: bool,
-    /// It has sent a data set that is not known to hold options.
-    has_data: bool,
+    /// It has sent flows, and the last data set whose template it has not given, which may have held flows too.
+    has_flows: bool,
+    unread: Option<u16>,
     /// When it booted, in the low bits of Unix milliseconds. Only v9's header says.
     boot: Option<u32>,
     /// The port that it has moved to.
@@ -133,7 +134,7 @@ impl Sessions {
     pub(crate) fn settled(&mut self, key: Key, header: &Header) -> Option<&Session> {
         let session = self.sessions.get_mut(&key)?;
         let run = &mut session.run;
-        if !run.has_data || run.is_replaced || run.lenders.1 != self.shape || !run.lenders.0.is_empty() {
+        if !run.has_flows || run.is_replaced || run.lenders.1 != self.shape || !run.lenders.0.is_empty() {
             return None;
         }
         if run.found.1 != self.revision {
@@ -161,13 +162,15 @@ impl Sessions {
 
     /// Notes that a session has sent a data set for this template.
     pub(crate) fn note_data(&mut self, key: Key, id: u16) {
-        let is_options = |template: &Template| matches!(template.layout, Layout::Options(_));
-        if self.sessions.get(&key).is_some_and(|session| !session.run.has_data)
-            && !self.template(key, id).is_some_and(is_options)
-        {
-            self.sessions.entry(key).or_default().run.has_data = true;
-            self.shape += 1;
+        let is_options = self.template(key, id).map(|template| matches!(template.layout, Layout::Options(_)));
+        let Some(Session { run, .. }) = self.sessions.get_mut(&key) else { return };
+        let before = (run.has_flows, run.unread.is_some());
+        match is_options {
+            None => run.unread = Some(id),
+            Some(true) => _ = run.unread.take_if(|unread| *unread == id),
+            Some(false) => run.has_flows = true,
         }
+        self.shape += u64::from(before != (run.has_flows, run.unread.is_some()));
     }
 
     fn lenders(&self, key: Key) -> Vec<Key> {
@@ -181,14 +184,19 @@ impl Sessions {
         let own_boot = self.sessions.get(&key).and_then(|session| session.run.boot);
         let lends = |(other, session): &(&Key, &Session)| {
             let sends_no_flows = other.domain != key.domain && !session.carries_flows();
+            let is_own_socket = other.port == key.port && !shares_socket;
             match own_boot.zip(session.run.boot) {
                 Some((own, boot)) => {
-                    is_same_boot(own, boot) && (sends_no_flows || other.domain == key.domain)
+                    // A line card that has restarted has an uptime of its own.
+                    (sends_no_flows && is_own_socket)
+                        || (is_same_boot(own, boot) && (sends_no_flows || other.domain == key.domain))
                 }
-                None => sends_no_flows && (!is_crowded || (other.port == key.port && !shares_socket)),
+                None => sends_no_flows && (!is_crowded || is_own_socket),
             }
         };
-        let idle = current().filter(|(other, session)| **other != key && !session.run.has_data);
+        let idle = current().filter(|(other, session)| {
+            **other != key && !session.run.has_flows && session.run.unread.is_none()
+        });
         idle.filter(lends).map(|(other, _)| *other).collect()
     }
 

@@ -192,10 +192,10 @@ impl Reader<'_> {
                 let (rows, result) = template.rows(body, self.scratch);
                 for record in rows.iter() {
                     self.out.options_records += 1;
-                    let (domain, pass) = (self.key.domain, self.pass);
+                    let (header, pass) = (self.out.header, self.pass);
                     let changes = &mut self.out.rate_changes;
                     self.sessions.announce(self.key, |announced| {
-                        layout.apply(record, domain, announced, pass, changes)
+                        layout.apply(record, &header, announced, pass, changes)
                     });
                 }
                 result

@@ -60,6 +60,7 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         src_port,
         dst_port,
         tcp_flags: bytes[37],
+        variant: bytes[39],
         protocol,
         protocol_unknown: protocol == 0,
         later_fragment: looks_like_fragment(protocol, src_port, dst_port),

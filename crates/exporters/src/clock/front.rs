@@ -109,7 +109,7 @@ struct Fallen {
 
 pub(super) struct Front {
     stamp: Stamp,
-    arrived: Ms,
+    pub(super) arrived: Ms,
     moved_at: Ms,
     /// By how much a burst may come sooner than the usual pause.
     usual_sooner: Usual,

@@ -94,6 +94,15 @@ pub(crate) struct Scale {
     pub(crate) step: Ms,
     /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
+    /// It has lately stamped flows believably.
+    pub(crate) stamps_well: bool,
+}
+
+impl Scale {
+    /// A clock that is read at `header`, and of which nothing is known but its fence.
+    pub(crate) fn fenced(header: Ms, fence: Fence) -> Self {
+        Self { header, lateness: 0, fence, hidden: None, step: 0, has_stepped: true, stamps_well: false }
+    }
 }
 
 pub(crate) struct Clock {
@@ -384,6 +393,7 @@ impl Clock {
             fence: *fence,
             hidden: front.and_then(|front| self.hidden(front, arrived)),
             step: self.longest_step(arrived),
+            stamps_well: front.is_some_and(|front| arrived - front.arrived < HABIT),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }
     }

@@ -127,7 +127,10 @@ impl Exporters {
             return Err(Refusal::TooManyExporters);
         }
         self.streams += 1;
-        if new.sender > 0 {
+        // What is known under its name is from an earlier boot or another router, unless it was loaded from the disk.
+        let mut streams =
+            self.exporters.get(&new.source.ip()).into_iter().flat_map(|exporter| exporter.streams.keys());
+        if new.sender > 0 || streams.any(|other| StreamId { sender: 0, ..*other } == new) {
             self.decoder.forget_stream(new);
         }
         // An sFlow agent that has just been given its own name.

@@ -83,7 +83,8 @@ impl Exporters {
         for &name in &roster.names {
             let lag = roster.lags.get(&name).copied().unwrap_or(0);
             if let Some(exporter) = self.exporters.get_mut(&name) {
-                if self.now < self.recollecting_until {
+                // The first replica to answer may itself have restarted, and know nothing.
+                if self.now - self.started_at < LONGEST_RECOLLECTION {
                     exporter.recollect(lag, roster.busy.contains(&name), self.now);
                 }
                 continue;

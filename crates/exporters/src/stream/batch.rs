@@ -50,6 +50,32 @@ pub(super) fn packets(records: &[Record]) -> f32 {
     records.iter().fold(0, |sum: u64, record| sum.wrapping_add(record.packets)) as u32 as f32
 }
 
+/// A record with only so many of its packets, and the rest of it.
+fn split(record: &Record, packets: u64) -> [Record; 2] {
+    let bytes = (u128::from(record.bytes) * u128::from(packets) / u128::from(record.packets.max(1))) as u64;
+    let rest = Record { packets: record.packets - packets, bytes: record.bytes - bytes, ..*record };
+    [Record { packets, bytes, ..*record }, rest]
+}
+
+/// Counts flows of which only a `part` is evidence. Returns how many were late.
+#[cold]
+fn discount<F: FnMut(&Flows<'_>)>(flows: &Flows<'_>, part: f64, cx: &mut Context<'_, '_, F>) -> u64 {
+    let (mut first, mut late) = (flows.first, 0);
+    for record in flows.records {
+        let [proved, rest] =
+            split(record, ((record.packets as f64 * part).round() as u64).min(record.packets));
+        late += u64::from(cx.outlet.emit(&Flows {
+            first: std::mem::take(&mut first),
+            records: &[proved],
+            ..*flows
+        }));
+        if rest.packets > 0 || rest.bytes > 0 {
+            cx.outlet.emit(&Flows { first, records: &[rest], is_evidence: false, is_rest: true, ..*flows });
+        }
+    }
+    late
+}
+
 impl Batch<'_> {
     /// Records with the same times have the same place, unless they are a backlog, which is judged by address.
     #[inline(always)]
@@ -144,6 +170,9 @@ impl Batch<'_> {
         if is_fenced {
             extent.late += self.divide(&flows, &placed, cx);
             extent.latest_end = extent.latest_end.max(stamped.to);
+        } else if flows.is_evidence && placed.proved < 1.0 {
+            extent.late += discount(&flows, placed.proved, cx);
+            extent.add(stamped);
         } else {
             extent.late += count * u64::from(cx.outlet.emit(&flows));
             extent.add(stamped);
@@ -180,17 +209,18 @@ impl Batch<'_> {
             let due = record.packets as f64 * part;
             let packets = (due as u64).min(record.packets);
             let mut rest = Flows { records: std::slice::from_ref(record), ..doubted };
-            let bytes =
-                (u128::from(record.bytes) * u128::from(packets) / u128::from(record.packets.max(1))) as u64;
-            let remainder =
-                [Record { packets: record.packets - packets, bytes: record.bytes - bytes, ..*record }];
+            let [proved, remainder] = split(record, packets);
             if packets > 0 {
                 // The cut lies at a whole packet, so that both parts keep the flow's rate.
                 let cut = fence.through + (beyond as f64 * (1.0 - packets as f64 / due)).round() as Ms;
-                let (start, records) = (Time(cut + 1 + shift), &[Record { packets, bytes, ..*record }]);
+                let (start, records) = (Time(cut + 1 + shift), &[proved]);
                 cx.outlet.emit(&Flows { first: std::mem::take(&mut first), records, start, ..*flows });
-                rest =
-                    Flows { records: &remainder, is_rest: true, end: Time(cut.max(from) + shift), ..doubted };
+                rest = Flows {
+                    records: std::slice::from_ref(&remainder),
+                    is_rest: true,
+                    end: Time(cut.max(from) + shift),
+                    ..doubted
+                };
             }
             late += u64::from(cx.outlet.emit(&Flows { first: std::mem::take(&mut first), ..rest }));
         }

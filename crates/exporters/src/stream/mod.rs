@@ -20,6 +20,7 @@ use crate::gaps::{Marks, Reason};
 use crate::lags::{LONGEST_LAG, Lags};
 use crate::numbering::Numbers;
 use crate::pace::Pace;
+use crate::ports::Ports;
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
@@ -52,6 +53,8 @@ pub(crate) struct Stream {
     pub(crate) marks: Marks,
     /// It has carried traffic, and not only options or interface counters.
     pub(crate) carries_flows: bool,
+    has_shown_flows: bool,
+    pub(crate) ports: Ports,
     /// Windows after this expect nothing more of it.
     pub(crate) expected_until: Ms,
     pub(crate) tenure: Tenure,
@@ -92,6 +95,8 @@ impl Stream {
             pace: Pace::new(arrived),
             marks: Marks::default(),
             carries_flows: false,
+            has_shown_flows: false,
+            ports: Ports::NONE,
             expected_until: arrived + GONE,
             tenure: Tenure::new(arrived),
             needs_options: false,
@@ -186,7 +191,11 @@ impl Stream {
         self.expected_until = self.pace.last_heard + GONE;
         self.lags.announced = datagram.timeouts;
         self.needs_options |= datagram.rate_from_options;
-        self.carries_flows |= datagram.flow_records > 0 || datagram.skips.get(Skip::UnknownTemplate) > 0;
+        // Sets that could not be read may turn out to be options.
+        self.has_shown_flows |= datagram.flow_records > 0;
+        self.carries_flows = self.has_shown_flows
+            || datagram.skips.get(Skip::UnknownTemplate) > 0
+            || (self.carries_flows && datagram.options_records == 0);
 
         let sent = self.timeline.sent(&datagram.header, arrived);
         self.sequence.observe(&numbers, order, arrived, sent, self.pace.per_second().numbers);

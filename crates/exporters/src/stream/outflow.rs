@@ -98,7 +98,11 @@ impl Stream {
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
             let rate = datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from);
             let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records, rate });
-            let later = self.turns.admit(Stamp(reading), Time(at + shift));
+            let later = self.turns.admit(
+                Stamp(reading),
+                Time(at + shift),
+                if judge.stall.is_some() { 0 } else { records },
+            );
             (stall, is_evidence, placer.later) =
                 (judge.stall, judge.is_evidence && later.is_some(), later.unwrap_or(0));
             let epoch = |moment: Ms| Time(moment + shift).epoch();

@@ -4,6 +4,7 @@ use floodwall_model::routers::Router;
 
 use super::{Stream, WARM_UP};
 use crate::gaps::{Lack, Reason};
+use crate::lags::LONGEST_LAG;
 use crate::span::{Ms, SECOND, Span};
 use crate::windows::SHORTEST_WAIT;
 
@@ -11,6 +12,8 @@ use crate::windows::SHORTEST_WAIT;
 const SLACK: Ms = SECOND;
 /// A window that a prompt exporter has not moved past closes as partial this long after its end.
 const PATIENCE: Ms = 3_500;
+/// The longest that a window waits for the next datagram of a router that sends seldom.
+const LONGEST_PAUSE: Ms = 7 * SECOND;
 /// How far a record may be placed from its true time.
 const MARGIN: Ms = 50;
 
@@ -72,7 +75,10 @@ impl Stream {
             return false;
         }
         let next_datagram = if self.is_silent(now) { 0 } else { self.pace.usual_pause() * 5 / 4 + SLACK / 2 };
-        self.has_passed(window, router) || waited >= PATIENCE.max(self.lag(router) + next_datagram)
+        self.has_passed(window, router)
+            || waited
+                >= PATIENCE
+                    .max((self.lag(router) + next_datagram.min(LONGEST_PAUSE)).min(LONGEST_LAG + SLACK))
     }
 
     /// Adds what a window lacks for want of this stream's datagrams, as opposed to faults in them.
@@ -85,7 +91,10 @@ impl Stream {
         if self.lags.is_too_long(router, now) && window.from < self.expected_until {
             lack.add(Reason::TooSlow, 0.0);
         }
-        if !self.has_passed(window, router) {
+        // A standby router that sends only its templates would keep every window partial until the next.
+        let stands_by =
+            !self.carries_flows && self.pace.usual_pause() > LONGEST_PAUSE && !self.is_silent(now);
+        if !self.has_passed(window, router) && !stands_by {
             lack.add(if self.is_silent(now) { Reason::Silent } else { Reason::Delayed }, 1.0);
         }
     }

@@ -127,3 +127,15 @@ fn traffic_that_rises_between_an_agents_usual_pauses_stays_in_its_own_windows() 
         }
     });
 }
+
+#[test]
+fn a_timer_that_quickens_in_a_flood_does_not_get_its_neighbour_blocked() {
+    for (grain, quick) in [(1, 200), (1_000, 200), (1_000, 50)] {
+        let mut rig = Rig::with(Format::Sflow, |router| (router.period, router.grain) = (1_000, grain));
+        let router = rig.run_to(15_100).router();
+        (router.period, router.others) = (quick, 10);
+        assert_eq!(crossed_at(evidence(rig.run_to(20_000)), 200.0 / 0.75), None);
+        rig.router().packets = 3;
+        assert!(blocked_at(evidence(rig.run_to(22_000)), 300.0).is_some());
+    }
+}

@@ -17,12 +17,20 @@ pub(crate) const FOLLOWED_IN: i64 = 5_000;
 /// An exporter is steady while its clock and its arrivals keep their distance to within this.
 pub(crate) const STEADY: i64 = 100;
 
-pub(crate) struct Dice(pub(crate) i64);
+pub(crate) struct Dice {
+    rolls: i64,
+    /// Every mix is of this format, whichever was drawn.
+    pub(crate) format: Option<Format>,
+}
 
 impl Dice {
+    pub(crate) fn new(seed: i64) -> Self {
+        Self { rolls: seed << 32, format: None }
+    }
+
     pub(crate) fn roll(&mut self, range: Range<i64>) -> i64 {
-        self.0 += 1;
-        range.start + noise(self.0, range.end - range.start)
+        self.rolls += 1;
+        range.start + noise(self.rolls, range.end - range.start)
     }
 
     pub(crate) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -72,6 +80,7 @@ impl Mix {
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let format =
             dice.pick(&[FORMATS[0], FORMATS[1], Format::Ipfix, Format::Ipfix, Format::Sflow, Format::Sflow]);
+        let format = dice.format.unwrap_or(format);
         let is_sflow = format == Format::Sflow;
         // An sFlow sample's time is its datagram's, so rarer datagrams would not be evenly paced export.
         let timers: &[_] =
@@ -132,7 +141,7 @@ impl Mix {
             mix.faults.push((dice.roll(FAULTS), fault));
         }
         // Dice of its own leave the rest of each seed as the journal knows it.
-        let mut dice = Dice(!dice.0);
+        let mut dice = Dice { rolls: !dice.rolls, ..*dice };
         if matches!(mix.format, Format::NetflowV5 | Format::NetflowV9) && dice.roll(0..3) == 0 {
             let by = dice.pick(&[-1, 1]) * dice.pick(&[150, 300, 1_000, 3_000, 3_600_000]);
             mix.faults.push((dice.roll(FAULTS), Fault::DayStep { by }));

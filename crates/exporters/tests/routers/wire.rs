@@ -13,6 +13,8 @@ pub(crate) struct Head {
     /// v9 and IPFIX: whether to send the template, and an options record with this rate and active timeout.
     pub(crate) template: bool,
     pub(crate) options: Option<(u32, u16)>,
+    /// IPFIX: the boot time that it announces, by which its flows have uptimes.
+    pub(crate) boot: Option<i64>,
     pub(crate) agent_drops: u32,
     /// sFlow: added to the usual agent address; and the number and pool before the first sample, if it keeps them.
     pub(crate) agent: u32,
@@ -23,6 +25,10 @@ pub(crate) struct Head {
     pub(crate) packets: Option<u64>,
     /// v9 and IPFIX: the bytes in each packet, if not 100.
     pub(crate) size: Option<u64>,
+    /// v5: the protocol, if not UDP, the type of service, and whether the ports are left zero.
+    pub(crate) protocol: Option<u64>,
+    pub(crate) tos: u64,
+    pub(crate) has_no_ports: bool,
     /// sFlow: added to the usual destination.
     pub(crate) victim: u64,
 }
@@ -83,8 +89,8 @@ fn v5(head: &Head, items: &[Item]) -> Bytes {
     for item in items {
         out.each(4, &[item.number.into(), VICTIM + item.host, 0]).each(2, &[item.input.into(), 2]);
         out.each(4, &[item.packets, 100 * item.packets, item.start as u64, item.end as u64])
-            .each(2, &[4000, 80]);
-        out.put(&[(0, 2), (17, 1), (0, 1), (0, 8)]);
+            .each(2, if head.has_no_ports { &[0, 0] } else { &[4000, 80] });
+        out.put(&[(0, 2), (head.protocol.unwrap_or(17), 1), (head.tos, 1), (0, 8)]);
     }
     out
 }
@@ -104,6 +110,10 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
             257,
             Bytes::default().put(&[(head.domain.into(), 4), (rate.into(), 4), (active_s.into(), 2)]),
         );
+    }
+    if let Some(boot) = head.boot {
+        sets.set(3, Bytes::default().each(2, &[258, 2, 1, 149, 4, 160, 8]));
+        sets.set(258, Bytes::default().put(&[(head.domain.into(), 4), (boot as u64, 8)]));
     }
     let mut data = Bytes::default();
     for item in items {

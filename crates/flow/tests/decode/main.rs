@@ -1,5 +1,6 @@
 //! The decoder on datagrams built here, one kind of exporter fault at a time.
 
+mod announcements;
 mod build;
 mod fields;
 mod frames;

@@ -28,6 +28,7 @@ fn a_record_and_its_header_are_read_whole() {
         output: 4,
         is_reverse: false,
         is_suspect: false,
+        variant: 0,
         protocol_unknown: false,
     };
     assert_eq!(datagram.records[1], expected);

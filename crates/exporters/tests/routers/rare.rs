@@ -1,0 +1,55 @@
+//! Rare mixes that long runs have found. Those that still fail assert what is right, and are expected to panic.
+
+use floodwall_flow::Format;
+
+use crate::mix::Dice;
+use crate::mixes::{
+    check_disturbed_windows, check_lasting_when_disturbed, check_one_second, check_prompt_detection,
+    check_steady_windows, check_three_quarters, check_two_seconds,
+};
+
+/// Each line is a test's name, its check and seed, the format that every mix is forced to, and how it still fails.
+macro_rules! replay {
+    ($($name:ident: $check:ident($seed:literal $(, $format:ident)?) $(=> $failure:literal)?;)*) => {$(
+        #[test]
+        $(#[should_panic(expected = $failure)])?
+        fn $name() {
+            let mut dice = Dice::new($seed);
+            $(dice.format = Some(Format::$format);)?
+            $check(&mut dice).unwrap();
+        }
+    )*};
+}
+
+replay! {
+    known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow) => "blocked at";
+    known_issue_two_seconds_are_blocked_12014036: check_two_seconds(12_014_036) => "blocked at None";
+    known_issue_two_seconds_are_blocked_12017083: check_two_seconds(12_017_083) => "blocked at None";
+    two_seconds_are_blocked_12018296: check_two_seconds(12_018_296);
+    known_issue_two_seconds_are_blocked_10003776: check_two_seconds(10_003_776) => "blocked at None";
+    known_issue_two_seconds_are_blocked_9009857: check_two_seconds(9_009_857) => "blocked at None";
+    known_issue_two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow) => "blocked at None";
+    known_issue_two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow) => "blocked at None";
+    known_issue_two_seconds_are_blocked_2857: check_two_seconds(2_857) => "blocked at None";
+    known_issue_one_second_is_blocked_12008201: check_one_second(12_008_201) => "blocked at None";
+    known_issue_one_second_is_blocked_12019392: check_one_second(12_019_392) => "blocked at None";
+    known_issue_one_second_is_blocked_10007409: check_one_second(10_007_409) => "blocked at None";
+    known_issue_one_second_is_blocked_10005830: check_one_second(10_005_830) => "blocked at None";
+    known_issue_one_second_is_blocked_11010473: check_one_second(11_010_473) => "blocked at None";
+    known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
+    known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
+    known_issue_a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829) => "due at";
+    known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
+    a_lasting_flood_is_blocked_in_time_11004715: check_lasting_when_disturbed(11_004_715);
+    known_issue_a_flood_is_detected_in_time_10002760: check_prompt_detection(10_002_760) => "due at";
+    known_issue_complete_windows_are_right_12016398: check_disturbed_windows(12_016_398) => "was placed at";
+    complete_windows_are_right_12003535: check_disturbed_windows(12_003_535);
+    known_issue_complete_windows_are_right_12015015: check_disturbed_windows(12_015_015) => "was placed at";
+    known_issue_complete_windows_are_right_5017398: check_disturbed_windows(5_017_398) => "was placed at";
+    known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
+    known_issue_steady_windows_are_complete_12007787: check_steady_windows(12_007_787) => "outside";
+    known_issue_steady_windows_are_complete_12011377: check_steady_windows(12_011_377) => "outside";
+}

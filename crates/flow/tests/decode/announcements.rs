@@ -1,0 +1,89 @@
+//! Rates and timeouts that a router ceases to announce, or announces in a domain of their own.
+
+use floodwall_flow::Datagram;
+
+use crate::build::Version::{Ipfix, V9};
+use crate::build::*;
+
+/// Sends a v9 datagram so many seconds after the first.
+fn send_at(link: &mut Link, second: u32, sets: &[Vec<u8>]) -> Datagram {
+    let mut datagram = V9.datagram(link.domain, sets);
+    datagram.splice(4..12, words(&[1_000_000 + second * 1_000, HEADER_SECONDS + second]));
+    link.send_raw(&datagram).unwrap()
+}
+
+fn rate(datagram: &Datagram) -> Option<u32> {
+    datagram.records[0].sampling_rate.map(u32::from)
+}
+
+fn on_interface_7() -> Vec<u8> {
+    V9.described(256, &flow(&[number(10, 4, 7)]))
+}
+
+#[test]
+fn a_sampler_that_has_been_replaced_does_not_hide_its_successor() {
+    for announcements in [1, 8] {
+        let mut link = Link::new(V9);
+        let rates: Vec<_> = (0..20)
+            .map(|second| {
+                let (id, one_in) = if second < announcements { (1, 1_000) } else { (2, 2_000) };
+                let sampler = V9.system_options(&[number(48, 4, id), number(50, 4, one_in)]);
+                rate(&send_at(&mut link, second, &[sampler, on_interface_7()]))
+            })
+            .collect();
+        assert_eq!(rates[announcements as usize + 4..], vec![Some(2_000); 16 - announcements as usize]);
+    }
+}
+
+#[test]
+fn an_interfaces_rate_and_timeout_last_for_as_long_as_they_are_announced_at_their_own_pace() {
+    for period in [1, 60] {
+        let mut link = Link::new(V9);
+        for second in 0..15 * period {
+            let mut sets = vec![V9.system_options(&[number(34, 4, 1_000), number(36, 2, 5)])];
+            if second % period == 0 && second <= 8 * period {
+                sets.push(V9.options(number(2, 4, 7), &[number(34, 4, 4_000), number(36, 2, 90)]));
+            }
+            sets.push(on_interface_7());
+            let datagram = send_at(&mut link, second, &sets);
+            let found = (rate(&datagram), datagram.timeouts.active_s);
+            assert!(second > 11 * period || found == (Some(4_000), Some(90)), "{second}: {found:?}");
+            assert!(second < 13 * period || found == (Some(1_000), Some(5)), "{second}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_table_that_is_announced_quickly_at_first_and_then_seldom_is_kept_whole() {
+    let mut link = Link::new(V9);
+    for second in [0, 1, 2, 3, 600, 1_200, 1_800, 2_400] {
+        for interface in [7, 8] {
+            let options = V9.options(number(2, 4, interface), &[number(34, 4, 100 * interface)]);
+            send_at(&mut link, second, &[options]);
+        }
+        send_at(&mut link, second + 1, &[V9.options(number(2, 4, 8), &[number(34, 4, 800)])]);
+        assert_eq!(rate(&send_at(&mut link, second + 1, &[on_interface_7()])), Some(700));
+    }
+}
+
+#[test]
+fn a_domain_of_options_lends_its_rate_though_its_data_came_before_its_template() {
+    for version in [V9, Ipfix] {
+        let mut link = Link::new(version);
+        let both = version.system_options(&[number(34, 4, 100)]);
+        let data = both[usize::from(u16::from_be_bytes([both[2], both[3]]))..].to_vec();
+        link.send(&[data]);
+        link.send(&[both]);
+        link.domain = 256;
+        assert_eq!(rate(&link.send(&[version.described(256, &flow(&[]))])), Some(100));
+    }
+}
+
+#[test]
+fn a_card_that_has_restarted_borrows_the_rate_that_comes_from_its_own_socket() {
+    let mut link = Link::new(V9);
+    send_at(&mut link, 0, &[V9.system_options(&[number(34, 4, 100)])]);
+    let mut flows = V9.datagram(256, &[on_interface_7()]);
+    flows.splice(4..8, words(&[2_000]));
+    assert_eq!(rate(&link.send_raw(&flows).unwrap()), Some(100));
+}
