@@ -8,7 +8,8 @@
 //! So a replica vouches for its memory only if it has run since before the minute ended, when no vote could
 //! have been cast yet. The first phase needs two promises that vouch, or all three: with at most one disk
 //! lost, either set holds a replica that still knows of X. Promises are not written down at all. Instead an
-//! `Accept` names the life of the process that promised, and a later life ignores it.
+//! `Accept` names the life of the process that promised, and a later life ignores it. A sibling may
+//! vouch for a replica that has only just restarted: see [`crate::pledges`].
 //!
 //! A promise that does not vouch counts only if the proposer knew of that life before it asked. Otherwise the
 //! other promises could be older than the restart, and miss a ballot that the earlier life had promised.
@@ -50,6 +51,7 @@ pub(crate) struct Voter {
     pub(crate) turn: u32,
     /// It has run since before the minute ended, and has lost no record of it since.
     pub(crate) remembers: bool,
+    pub(crate) vouches_for: Option<Life>,
     /// It still waits for windows of the minute, and so may yet have the best candidate.
     pub(crate) unsettled: bool,
 }
@@ -225,6 +227,7 @@ impl Agreement {
             ballot,
             life: me.life,
             remembers: me.remembers,
+            vouches_for: me.vouches_for,
             vote: self.vote.clone(),
             candidate: self.candidate.clone(),
         })
@@ -233,7 +236,9 @@ impl Agreement {
     /// Moves to the second phase, if the promises so far allow it.
     fn propose(&mut self, now: Instant) -> Vec<Action> {
         let Some(Attempt { ballot, asked_at, promises }) = &self.attempt else { return Vec::new() };
-        let vouching = promises.values().filter(|promise| promise.remembers).count();
+        let is_vouched = |life| promises.values().any(|by| by.remembers && by.vouches_for == Some(life));
+        let vouching =
+            promises.values().filter(|promise| promise.remembers || is_vouched(promise.life)).count();
         if promises.len() < REPLICAS && (vouching < MAJORITY || now - *asked_at < STRAGGLER_WAIT) {
             return Vec::new();
         }

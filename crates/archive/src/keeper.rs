@@ -18,6 +18,7 @@ use crate::Error;
 use crate::agreement::{Action, Agreement, Voter};
 use crate::handle::{Late, Outlook};
 use crate::minute::{Draft, Minute, span};
+use crate::pledges::{PLEDGED_FOR, Pledges};
 use crate::repair::{Repair, expiry, lacking};
 use crate::store::{Contents, Store};
 use crate::sums::Sums;
@@ -71,6 +72,7 @@ pub(crate) struct Keeper {
     /// Minutes of which it has lost a record while it ran.
     forgotten: RangeSet<Epoch>,
     repair: Repair,
+    pledges: Pledges,
     next_inventory: Instant,
     next_scrub: (Instant, Epoch),
     next_hour: Epoch,
@@ -106,6 +108,7 @@ impl Keeper {
             sums: Sums::default(),
             forgotten: RangeSet::new(),
             repair: Repair::default(),
+            pledges: Pledges::new(life, now),
             next_inventory: now,
             next_scrub: (now + SCRUB_INTERVAL, Epoch::MIN),
             next_hour: Epoch::MIN,
@@ -241,23 +244,27 @@ impl Keeper {
             }
             // Without its store a replica may not know of a vote, or of the minute being saved.
             Exchange::Agree(_, Step::Prepare(_) | Step::Accept { .. }) if !self.is_writable => {}
+            Exchange::Agree(start, _) if from != self.me && !self.pledges.deal_with(&from, start, now) => {}
             Exchange::Agree(start, step) => {
-                let voter = self.voter(start);
+                let voter = self.voter(start, now);
                 let actions = self.agreements.entry(start).or_default().handle(&from, step, &voter, now);
                 self.act(start, actions);
             }
             Exchange::Saved(start, value) => self.save(start, &value),
             Exchange::Inventory(inventory) => self.repair.handle_inventory(from, inventory, now),
+            Exchange::Greeting(greeting) => self.pledges.handle_greeting(&from, greeting, now),
             Exchange::Fetch(start) => self.send_saved(from, start),
         }
     }
 
-    fn voter(&self, start: Epoch) -> Voter {
+    fn voter(&self, start: Epoch, now: Instant) -> Voter {
         Voter {
             life: self.life,
             turn: self.replicas.iter().take_while(|name| **name != self.me).count() as u32,
             remembers: self.started_at.is_some_and(|at| at.epoch() < start + 60)
+                && now - self.started >= PLEDGED_FOR
                 && !self.forgotten.contains(&start),
+            vouches_for: self.pledges.vouch_for(start),
             unsettled: self.outlook.as_ref().is_some_and(|outlook| outlook.held_open.contains(&start)),
         }
     }
@@ -366,7 +373,7 @@ impl Keeper {
         self.agreements.range_mut(time.epoch()..).for_each(|(_, agreement)| agreement.withdraw());
         if self.is_writable && self.started_at.is_some() {
             for start in self.agreements.keys().copied().collect::<Vec<_>>() {
-                let voter = self.voter(start);
+                let voter = self.voter(start, now);
                 let actions =
                     self.agreements.get_mut(&start).map(|agreement| agreement.poll(&voter, now, time));
                 self.act(start, actions.unwrap_or_default());

@@ -9,6 +9,7 @@ mod index;
 mod keeper;
 mod minute;
 mod peaks;
+mod pledges;
 mod queries;
 mod repair;
 mod sealed;

@@ -12,6 +12,7 @@ use floodwall_wire::routing::{Routing, Versions};
 
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute, span};
+use crate::pledges::PLEDGED_FOR;
 use crate::store::Store;
 use crate::sums::{Sums, WindowCounts};
 
@@ -168,7 +169,7 @@ fn a_replica_vouches_for_a_minute_only_once_it_knows_that_it_started_before_its_
     let mut keeper = undated_keeper(folder.path(), "a");
     let vouches = |keeper: &mut Keeper, round| {
         let prepare = Exchange::Agree(600, Step::Prepare(Ballot { round, proposer: 1 }));
-        keeper.handle(Input::Sibling("b".into(), prepare), Instant(0));
+        keeper.handle(Input::Sibling("b".into(), prepare), Instant(0) + PLEDGED_FOR);
         match keeper.poll_send(Instant(0)) {
             Some((_, Exchange::Agree(_, Step::Promise(promise)))) => promise.remembers,
             other => panic!("{other:?}"),

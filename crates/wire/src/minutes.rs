@@ -17,8 +17,27 @@ pub enum Exchange {
     /// Two replicas have synced these bytes, so the minute is this for good.
     Saved(Epoch, Bytes),
     Inventory(Inventory),
+    /// Goes with each inventory.
+    Greeting(Greeting),
     /// Asks for a `Saved`.
     Fetch(Epoch),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    pub life: Life,
+    /// The sender's monotonic clock.
+    pub at: i64,
+    pub pledge: Option<Pledge>,
+}
+
+/// The sender has given the third replica no say in any minute `from` this one on, and will not for some seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    /// The receiver's life, and the moment of its last greeting, from which those seconds count.
+    pub to: Life,
+    pub at: i64,
+    pub from: Epoch,
 }
 
 /// Orders the attempts to save one minute. No two attempts share one.
@@ -76,6 +95,8 @@ pub struct Promise {
     pub life: Life,
     /// The sender has run since before the minute ended, so it cannot have forgotten a vote on it.
     pub remembers: bool,
+    /// A sibling that has restarted, and can have forgotten nothing that the sender does not know.
+    pub vouches_for: Option<Life>,
     pub vote: Option<Vote>,
     pub candidate: Option<Candidate>,
 }

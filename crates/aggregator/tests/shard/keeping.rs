@@ -247,3 +247,53 @@ async fn saved_minutes_are_read_from_a_disk_that_is_full() {
         shard.run(0.2).await;
     }
 }
+
+/// With `c` dead, `b` is down from just before a minute's end for so many seconds. Is the minute saved in time?
+async fn is_saved_after_a_restart_beside_a_dead_sibling(seconds_down: f64) -> bool {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(40).await;
+    shard.kill("c");
+    shard.run(19.0).await;
+    shard.kill("b");
+    shard.run(seconds_down).await;
+    shard.restart("b");
+    shard.run(15.0).await;
+    is_saved(&mut shard, "a", start).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_restarts_at_once_beside_a_dead_one_helps_to_save_the_minute() {
+    for seconds_down in [1.5, 5.0] {
+        assert!(is_saved_after_a_restart_beside_a_dead_sibling(seconds_down).await, "{seconds_down} s");
+    }
+}
+
+/// The third replica cannot tell this from the other two having saved the minute, and one of them losing its disk.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "not saved")]
+async fn known_issue_a_replica_that_was_down_for_long_beside_a_dead_one_helps_to_save_the_minute() {
+    assert!(is_saved_after_a_restart_beside_a_dead_sibling(30.0).await, "not saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pledge_never_lets_a_minute_be_saved_twice() {
+    // `c` comes back to `b` as `a` is cut off. Some time later `c` is away again, and `b` returns to `a` on its old disk.
+    for seconds_apart in [2.0, 4.0, 6.0, 8.0, 10.0, 14.0, 18.0] {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(40).await;
+        shard.world.isolate("c");
+        shard.run(19.0).await;
+        let old_disk = shard.world.disk_image("b");
+        shard.world.heal();
+        shard.world.isolate("a");
+        shard.run(seconds_apart).await;
+        let was_saved = is_saved(&mut shard, "c", start).await;
+        shard.kill("c");
+        shard.world.restore_disk("b", old_disk);
+        shard.world.heal();
+        shard.restart("b");
+        shard.run(30.0).await;
+        assert!(!(was_saved && is_saved(&mut shard, "a", start).await), "{seconds_apart} s");
+        assert!(was_saved || seconds_apart < 18.0);
+    }
+}

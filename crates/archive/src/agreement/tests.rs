@@ -40,7 +40,13 @@ impl Shard {
             agreement.offer(candidate(packets));
             Node {
                 agreement,
-                voter: Voter { life: turn.into(), turn, remembers: true, unsettled: false },
+                voter: Voter {
+                    life: turn.into(),
+                    turn,
+                    remembers: true,
+                    vouches_for: None,
+                    unsettled: false,
+                },
                 disks: vec![None],
             }
         };

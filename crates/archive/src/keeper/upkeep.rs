@@ -34,6 +34,7 @@ impl Keeper {
         self.inventory.unsaved = self.unsaved().map(|(start, _)| span(start)).collect();
         self.inventory.open_from = self.open_from();
         self.tell_siblings(&Exchange::Inventory(self.inventory.clone()));
+        self.greet(now);
         self.supersede(self.superseded_elsewhere(floor).collect());
         if let Some(oldest) =
             self.inventory.saved.first().map(|range| range.start).filter(|oldest| *oldest < floor)
@@ -49,6 +50,15 @@ impl Keeper {
             let next = self.saved_from(self.next_scrub.1);
             self.next_scrub = (now + SCRUB_INTERVAL, next.map_or(Epoch::MIN, |start| start + 60));
             next.into_iter().for_each(|start| self.verify(start));
+        }
+    }
+
+    fn greet(&mut self, now: Instant) {
+        let siblings: Vec<_> = self.replicas.iter().filter(|name| **name != self.me).collect();
+        let (&[first, second], Some(started)) = (&siblings[..], self.started_at) else { return };
+        for (to, third) in [(first, second), (second, first)] {
+            let greeting = self.pledges.greet(to, third, started.epoch().div_euclid(60) * 60, now);
+            self.outbox.push_back((to.clone(), Exchange::Greeting(greeting)));
         }
     }
 
