@@ -267,3 +267,11 @@ fn a_database_is_new_through_restarts_until_it_has_been_filled() {
         store::set_new(&controller.database, false).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "deleted early")]
+fn known_issue_a_record_stays_for_its_retention_however_much_room_the_records_take() {
+    let controller = throughout();
+    store::expire(&controller.database, Time(0), Time::start_of(START + 6000), 1).unwrap();
+    assert_eq!(controller.ids(Search::default()), ["r1"], "deleted early");
+}

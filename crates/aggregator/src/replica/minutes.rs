@@ -160,6 +160,7 @@ impl Replica {
                 continue;
             }
             if self.waits_for_time(start, now)
+                || self.windows.may_be_ahead(start, now.instant)
                 || (self.drafted.contains_key(&start) && self.is_being_mended(start, now))
             {
                 continue;

@@ -28,6 +28,8 @@ const RESENT_WITHIN: Duration = Duration::from_secs(305);
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
 /// The longest that a window stays, even if it is still open. Cisco's default active timeout is 30 minutes.
 const KEEP_AT_MOST: Duration = Duration::from_secs(35 * 60);
+/// A step over whole minutes is believed once it has stood for this long.
+const STEP_STANDS_AFTER: Duration = Duration::from_secs(60);
 /// How far ahead of this replica's time a sketch may be.
 const AHEAD_SECONDS: Epoch = 10;
 /// A window's sketches are added up once no more have come for this long. While it is open, they must also take more
@@ -48,6 +50,8 @@ pub(crate) struct Windows {
     horizon: Epoch,
     /// The minutes that a step of true time has skipped whole. They never existed, whatever the collectors close.
     skipped: RangeSet<Epoch>,
+    /// The minute after the last of them, and when the step came.
+    landed: Option<(Epoch, Instant)>,
 }
 
 /// Whether a window that nothing holds open is gone by now.
@@ -69,6 +73,7 @@ impl Windows {
             ledgers: BTreeMap::new(),
             horizon: first_horizon(now),
             skipped: RangeSet::new(),
+            landed: None,
         }
     }
 
@@ -115,10 +120,16 @@ impl Windows {
         let minutes = minute_of(seconds.start) + 60..minute_of(seconds.end);
         if !minutes.is_empty() {
             self.ledgers.retain(|epoch, _| !minutes.contains(epoch));
+            self.landed = Some((minutes.end, now.instant));
             self.skipped.insert(minutes);
         }
         self.skipped.remove(minute_of(now.time.epoch())..Epoch::MAX);
         self.skipped.remove(Epoch::MIN..self.horizon);
+    }
+
+    /// Whether only a recent step has brought a minute. If that is taken back, the minute is still to come.
+    pub(crate) fn may_be_ahead(&self, start: Epoch, now: Instant) -> bool {
+        self.landed.is_some_and(|(minute, at)| start >= minute && now - at < STEP_STANDS_AFTER)
     }
 
     /// The windows that may be made now.

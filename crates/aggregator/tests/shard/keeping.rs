@@ -297,3 +297,26 @@ async fn a_pledge_never_lets_a_minute_be_saved_twice() {
         assert!(was_saved || seconds_apart < 18.0);
     }
 }
+
+/// All clocks run five minutes ahead for so many seconds, from 10 s before a minute's end. Is a later minute saved by then?
+async fn is_a_later_minute_saved_by_clocks_that_run_ahead_for(seconds: f64) -> bool {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(50).await;
+    step_clocks(&shard, 300_000);
+    shard.run(seconds).await;
+    step_clocks(&shard, -300_000);
+    shard.run(30.0).await;
+    is_saved(&mut shard, "a", start + 300).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it() {
+    assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(45.0).await);
+}
+
+/// Nothing tells them from clocks that have been put right, after which minutes must be saved again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "saved ahead")]
+async fn known_issue_clocks_that_run_ahead_for_minutes_save_no_later_minute() {
+    assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(120.0).await, "saved ahead");
+}

@@ -102,7 +102,7 @@ impl Aggregators for Script {
                 let by_protocol = [Count { packets: 10, ..Count::ZERO }; 6];
                 Reply::Series(vec![Point { epoch: START, status, shards, routing, by_protocol }])
             }
-            // Shard 0 had the whole row under plan 1. Under plan 2 it had 60, and shard 1 had 45.
+            // Shard 0 had the whole row under plan 1. Under plan 2 it had 60, and shard 1 had 45. Under plan 3 each had 50.
             (Request::Peaks { .. }, Saved) => {
                 let (customer, row) = ("acme".to_owned(), "10.0.0.0/16".parse().unwrap());
                 let peak = |most| Peak {
@@ -112,8 +112,8 @@ impl Aggregators for Script {
                     subnet: packets(1),
                     prefix: packets(most),
                 };
-                let (most, piece) = [(100, 60), (45, 45)][shard];
-                let pieces = vec![Piece::of(&peak(piece), START, 2)];
+                let (most, piece) = [(100, 60), (50, 45)][shard];
+                let pieces = vec![Piece::of(&peak(piece), START, 2), Piece::of(&peak(50), START, 3)];
                 Reply::Peaks(vec![START], Peaks { rows: vec![peak(most)], pieces })
             }
             (Request::Series { .. }, _) => Reply::Series(Vec::new()),
@@ -171,4 +171,14 @@ async fn a_question_waits_for_a_minute_that_is_being_saved() {
 async fn a_saved_minute_says_how_many_shards_it_had_whatever_a_restored_plan_does() {
     let script = Script { replicas: [[Saved; 3]; 2], is_restored: true, began: Instant::now() };
     assert_eq!(is_saved(&Reader::new(script)).await, Ok(true));
+}
+
+#[test]
+#[should_panic(expected = "too high")]
+fn known_issue_pieces_that_peak_in_different_seconds_of_a_minute_do_not_add_up() {
+    // Each shard's piece had 50 packets, and nothing in the second of the other's.
+    let (customer, row, most) = ("acme".into(), "10.0.0.0/16".parse().unwrap(), packets(50));
+    let peak = Peak { customer, row, host: most, subnet: most, prefix: most };
+    let shard = Peaks { pieces: vec![Piece::of(&peak, START, 1)], rows: vec![peak] };
+    assert_eq!(join([shard.clone(), shard].into_iter())[0].prefix, most, "too high");
 }
