@@ -1,11 +1,12 @@
 //! Series from the index, and from minutes whose index is old or damaged.
 
-use floodwall_model::{Action, Class, Limits, Row, Time};
+use floodwall_model::{Action, Class, Instant, Limits, Row, Time};
 use floodwall_sketch::{Cell, Line, Snapshot, Summary};
 use floodwall_wire::query::{Backing, Standing, Subject};
 use ipnet::IpNet;
 
 use super::*;
+use crate::keeper::Keeper;
 use crate::minute::Draft;
 use crate::sums::WindowCounts;
 use crate::tests::plan;
@@ -42,7 +43,14 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
 /// Leaves a minute with no index that this version reads, as earlier ones saved it.
 fn make_old(store: &Store, start: Epoch) {
     let pages = (start, &[][..])..=(start, index::LAST_KEY);
-    store.write(|transaction| Ok(transaction.open_table(PAGES)?.retain_in(pages, |_, _| false)?)).unwrap();
+    let written = store.write(|transaction| {
+        let mut heads = transaction.open_table(HEADS)?;
+        let (head, routing): (Head, Routing) = unseal_extended(heads.get(start)?.unwrap().value())?;
+        heads.insert(start, &*seal_extended(&head, &routing))?;
+        transaction.open_table(HOURLY_PEAKS)?.insert(hour_of(start), &*seal(&Peaks::default().rows))?;
+        Ok(transaction.open_table(PAGES)?.retain_in(pages, |_, _| false)?)
+    });
+    written.unwrap();
 }
 
 /// The UDP packets in the minute, and whether it was found suspect.
@@ -157,4 +165,25 @@ fn the_index_answers_for_a_nested_row_and_not_for_a_part_of_a_wider_one() {
     store.write(|transaction| Ok(transaction.open_table(MINUTES)?.remove(0).map(drop)?)).unwrap();
     let is_indexed = networks.map(|(network, _)| store.series(&subject(network), &[0], &mut drop).is_ok());
     assert_eq!(is_indexed, [true, false, false, false]);
+}
+
+#[test]
+fn an_earlier_releases_index_and_hours_are_made_again_unasked() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Store::open(Database::create(folder.path().join("minutes")).unwrap().into()).unwrap();
+    let (store, starts) = (open().0, Vec::from_iter((0..40).map(|minute| minute * 60)));
+    for &start in &starts {
+        store.save(start, &value(start, &many_rows()), &plan(1)).unwrap();
+        make_old(&store, start);
+    }
+    drop(store);
+    let (store, contents) = open();
+    assert!(starts.iter().all(|start| contents.unindexed.contains(start)));
+    let mut keeper = Keeper::new("a".into(), 0, plan(1), Instant(0));
+    keeper.date_start(Time::start_of(HOUR));
+    keeper.handle_opened(store.clone(), contents, true);
+    (0..3).for_each(|_| keeper.handle_tick(Instant(0), Time::start_of(HOUR)));
+    starts.iter().for_each(|start| store.verify_index(*start).unwrap());
+    assert!(store.hour(&starts).unwrap().is_some());
+    assert_eq!(keeper.view(Time::start_of(HOUR)).damaged, 0);
 }
