@@ -113,7 +113,8 @@ impl Registry {
 
     /// The number of the newest revision, or zero.
     pub fn version(&self) -> u64 {
-        self.revision().map_or(self.newest().map_or(0, |newest| newest.version), |revision| revision.version)
+        let plan = self.newest().map_or(0, |newest| newest.version);
+        self.revision().map_or(plan, |revision| revision.version.max(plan))
     }
 
     /// Its digest.

@@ -78,3 +78,27 @@ pub(super) fn adopt_plan(
     }
     Ok(Reloaded { changed, ..registry.in_force() })
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Policy;
+
+    use super::*;
+
+    #[test]
+    fn each_new_plan_is_replayed_under_the_next_number_and_new_texts_under_the_same() {
+        let mut registry = Registry::default();
+        for (budget, base, note) in [(1, 1, "first"), (2, 1, "second"), (2, 2, "edited"), (3, 2, "third")] {
+            let (customers, policy) = (Vec::new().into(), Policy { budget, ..Policy::default() });
+            let plan = Plan { version: 0, from: 0, customers, shards: 1, members: Vec::new(), policy };
+            let (base, texts) = (Base::Version(base), Some(PackedTexts::new("", note)));
+            let draft = Draft { plan, digest: budget.into(), base, route: Route::Checked, texts };
+            reload(&mut registry, draft, "ana", Time(0)).unwrap();
+            let newest = registry.newest().unwrap();
+            assert_eq!((newest.version, newest.policy.budget), (budget.into(), budget));
+            assert_eq!((registry.version(), registry.digest()), (budget.into(), budget.into()));
+        }
+        let notes = registry.revisions().map(|it| it.texts.as_ref().unwrap().unpack()[1].clone());
+        assert_eq!(Vec::from_iter(notes), ["first", "edited", "third"]);
+    }
+}
