@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use crate::field::{Number, Offsets, Placed, Row, Rows, bytes_at, id};
 use crate::packet::Link;
 use crate::rates::RateFields;
-use crate::record::looks_like_fragment;
+use crate::record::{is_unknown_protocol, looks_like_fragment};
 use crate::reverse::ReverseFields;
 use crate::sampled::{self, Transport};
 use crate::times::TimeFields;
@@ -242,8 +242,7 @@ impl FlowLayout {
                 src,
                 dst,
                 protocol,
-                // A flow mask without the protocol leaves it zero. So does a router that stops at IPv6's first extension.
-                protocol_unknown: protocol == 0,
+                protocol_unknown: is_unknown_protocol(protocol, dst),
                 src_port,
                 dst_port,
                 tcp_flags: self.tcp_flags.read(fields) as u8,
@@ -302,6 +301,7 @@ impl FlowLayout {
     fn complete_flow(&self, second: Option<Pair>, fields: &Row, record: &mut Record) {
         if let Some(pair) = second.filter(|_| record.dst.is_unspecified() && record.src.is_unspecified()) {
             [record.src, record.dst] = if pair.v6 { pair.read::<16>(fields) } else { pair.read::<4>(fields) };
+            record.protocol_unknown = is_unknown_protocol(record.protocol, record.dst);
         }
         if let Some([src, dst]) = self.tcp_ports.filter(|_| record.protocol == 6) {
             (record.src_port, record.dst_port) = (src.read(fields) as u16, dst.read(fields) as u16);

@@ -65,6 +65,13 @@ impl Default for Record {
     }
 }
 
+/// Whether a protocol number leaves open what the packets were. A flow mask without the protocol leaves it zero, and a
+/// router may stop at one of IPv6's extension headers, behind which an edge goes on.
+#[inline]
+pub(crate) fn is_unknown_protocol(protocol: u8, dst: IpAddr) -> bool {
+    (protocol == 0) | (dst.is_ipv6() & matches!(protocol, 43 | 44 | 60))
+}
+
 /// Flow caches have no flag for a later fragment. They report it with both ports zero.
 #[inline]
 pub(crate) fn looks_like_fragment(protocol: u8, src_port: u16, dst_port: u16) -> bool {

@@ -4,6 +4,7 @@ use std::hint::select_unpredictable;
 
 use crate::cursor::Cursor;
 use crate::packet::{Link, Packet};
+use crate::record::is_unknown_protocol;
 use crate::{Record, Skip};
 
 const TCP: u8 = 6;
@@ -39,7 +40,7 @@ pub(crate) fn describe(
         record.bytes = by_header;
     }
     (record.src, record.dst, record.protocol) = (packet.src, packet.dst, packet.protocol);
-    record.protocol_unknown = packet.dst.is_ipv6() && matches!(packet.protocol, 0 | 43 | 44 | 60);
+    record.protocol_unknown = packet.dst.is_ipv6() && is_unknown_protocol(packet.protocol, packet.dst);
     record.later_fragment = packet.fragment.is_some_and(|fragment| fragment.offset > 0);
     // Protocols come in no order, so a branch on them would often be mispredicted.
     let is = |protocol| (packet.protocol == protocol) & !record.later_fragment;
@@ -58,7 +59,7 @@ pub(crate) fn describe(
 
 /// Completes a record whose sampled header was cut, from what the exporter says of the same packet.
 pub(crate) fn take_transport(stated: &Record, record: &mut Record) {
-    if record.protocol_unknown && stated.protocol != 0 {
+    if record.protocol_unknown && !is_unknown_protocol(stated.protocol, record.dst) {
         (record.protocol, record.protocol_unknown) = (stated.protocol, false);
     }
     if stated.src_port != 0 || stated.dst_port != 0 {

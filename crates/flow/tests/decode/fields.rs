@@ -89,6 +89,19 @@ fn a_record_whose_traffic_cannot_all_be_read_hides_traffic_unless_it_is_an_event
 }
 
 #[test]
+fn an_ipv6_extension_header_is_no_protocol() {
+    for (protocol, is_extension) in [(43, true), (44, true), (60, true), (17, false), (50, false)] {
+        let rest = [number(2, 4, 1), number(4, 1, protocol)];
+        let (v4, v6) = (address(12, "10.0.0.1"), address(28, "2001:db8::1"));
+        // A template for both families leaves one pair of addresses zero.
+        for addresses in [vec![v6.clone()], vec![address(12, "0.0.0.0"), v6]] {
+            assert_eq!(record(Ipfix, &[&addresses[..], &rest].concat()).protocol_unknown, is_extension);
+        }
+        assert!(!record(Ipfix, &[&[v4][..], &rest].concat()).protocol_unknown);
+    }
+}
+
+#[test]
 fn a_flow_with_no_protocol_says_so() {
     for (protocol, is_unknown) in
         [(vec![], true), (vec![number(4, 1, 0)], true), (vec![number(4, 1, 132)], false)]
