@@ -56,6 +56,9 @@ This is sampling. A copy that has lost nearly everything can pass for a differen
 then count twice. A lone datagram beside a very busy stream cannot be judged, and is left out of a partial
 window.
 
+Later work on other kinds of copy is in [own numbers](bugs/copies-with-their-own-numbers.md), [one collector](bugs/two-copies-at-one-collector.md),
+[a slow path](bugs/delayed-copy.md) and [another address](bugs/copies-from-another-address.md).
+
 ## A copy that has lost most of its records
 
 The double count above came from one rule: sixteen misses in one direction meant different streams. But a

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use floodwall_exporters::{Exporters, Flows, Refusal};
+use floodwall_flow::Format;
 use floodwall_model::{Class, Instant, Plans, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Stretch;
@@ -92,6 +93,7 @@ impl Sink {
             source,
             place: self.apart.begin(exporter, source, Stretch { from: sending.earliest, to: sending.latest }),
             sent: sending.latest,
+            are_flows: sending.header.stream.format != Format::Sflow,
             arrived: (arrived, self.now.time_at(arrived)),
             first: self.samples.all.len(),
         });

@@ -22,6 +22,8 @@ pub(crate) struct DatagramRun {
     /// That of the source, if it is kept apart.
     pub(crate) place: Option<SourceIndex>,
     pub(crate) sent: Time,
+    /// They are flow records, and not packet samples.
+    pub(crate) are_flows: bool,
     /// By both clocks.
     pub(crate) arrived: (Instant, Time),
     /// Where its samples begin.
@@ -46,7 +48,10 @@ impl Samples {
     pub(crate) fn forward(&self, forwarder: &mut Forwarder) {
         for (run, samples) in self.by_run() {
             forwarder.begin(run.source, run.sent, run.arrived.1);
-            samples.iter().for_each(|(sample, _)| forwarder.add(sample));
+            match run.are_flows {
+                true => samples.iter().for_each(|(sample, _)| forwarder.add_flow(sample)),
+                false => samples.iter().for_each(|(sample, _)| forwarder.add(sample)),
+            }
         }
     }
 

@@ -6,12 +6,15 @@
 //! A hash table of them all would miss the cache several times for each datagram. But a copy has the same
 //! sequence number as its original, so a datagram whose number is the highest yet of its stream is certainly
 //! new. Nearly all are, and they are only appended to a log.
+//!
+//! A router that sends two exports from one socket may number each by itself. If the numbers are near, they pass for one
+//! stream's, so a datagram that is out of turn is also compared with the last few in all but its number.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
-use floodwall_flow::Header;
+use floodwall_flow::{Format, Header};
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +24,8 @@ use crate::span::{LONG_AGO, Ms, SECOND};
 const GENERATION: (usize, Ms) = (65_536, 120 * SECOND);
 /// Further streams have no log.
 const LOGS: usize = 8_192;
+/// A renumbered copy is looked for among so many of its socket's datagrams.
+const RECENT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Seen {
@@ -61,14 +66,39 @@ impl Duplicates {
         };
         let (domain, sequence) = (header.stream.domain, header.sequence);
         let stream = address ^ u64::from(domain) << 32;
-        let print =
-            Print { sequence, hash: FixedState::default().hash_one(payload) ^ address, port: source.port() };
+        let rest = hash_less_number(header.stream.format, payload);
+        let hash = FixedState::default().hash_one((rest, sequence)) ^ address;
+        let print = Print { sequence, hash, port: source.port() };
         match self.current.insert(stream, print).or_else(|| self.previous.port_of(stream, print)) {
-            None => Seen::Never,
+            None => {
+                // No record has fewer than eight bytes, and sFlow always counts datagrams.
+                let turn = if header.stream.format == Format::Sflow { 2 } else { payload.len() as u32 / 8 };
+                let is_copy = self.current.is_renumbered((stream, source.port()), rest, sequence, turn);
+                if is_copy { Seen::FromThisPort } else { Seen::Never }
+            }
             Some(port) if port == source.port() => Seen::FromThisPort,
             Some(_) => Seen::FromAnotherPort,
         }
     }
+}
+
+fn hash_less_number(format: Format, payload: &[u8]) -> u64 {
+    let at = match format {
+        Format::Ipfix => 8,
+        Format::NetflowV9 => 12,
+        // An sFlow agent with an IPv6 address.
+        Format::Sflow if payload.get(7) == Some(&2) => 28,
+        Format::NetflowV5 | Format::Sflow => 16,
+    };
+    FixedState::default().hash_one((payload.get(..at), payload.get(at + 4..)))
+}
+
+/// The last datagrams from one socket.
+#[derive(Default)]
+struct Recent {
+    /// Each one's hash less its number, and whether that has come again.
+    hashes: VecDeque<(u64, bool)>,
+    last_number: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -86,10 +116,32 @@ struct Generation {
     logs: HashMap<u64, Vec<Print>, FixedState>,
     /// The port of each other datagram, by hash.
     others: HashMap<u64, u16, FixedState>,
+    /// By stream and port.
+    recent: HashMap<(u64, u16), Recent, FixedState>,
     len: usize,
 }
 
 impl Generation {
+    /// Whether a datagram is a recent one under a number that is more than a `turn` from the last. A router that sends the
+    /// same bytes over and over may reorder them, so only the first repeat can be a copy.
+    fn is_renumbered(&mut self, socket: (u64, u16), rest: u64, number: u32, turn: u32) -> bool {
+        if self.recent.len() >= LOGS && !self.recent.contains_key(&socket) {
+            return false;
+        }
+        let recent = self.recent.entry(socket).or_default();
+        if let Some((_, has_repeated)) = recent.hashes.iter_mut().find(|(hash, _)| *hash == rest) {
+            let is_out_of_turn = number.wrapping_sub(recent.last_number).cast_signed().unsigned_abs() > turn;
+            if !std::mem::replace(has_repeated, true) && is_out_of_turn {
+                return true;
+            }
+        } else {
+            recent.hashes.truncate(RECENT - 1);
+            recent.hashes.push_front((rest, false));
+        }
+        recent.last_number = number;
+        false
+    }
+
     /// Returns the port from which the same datagram came before.
     fn insert(&mut self, stream: u64, print: Print) -> Option<u16> {
         let has_log = self.logs.len() < LOGS || self.logs.contains_key(&stream);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::span::{Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND};
 
 const ROUNDS: usize = 8;
 
@@ -42,6 +42,8 @@ pub(crate) struct StreamCounts {
 pub(crate) struct Pace {
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
+    /// When it last had a record.
+    pub(crate) last_record: Ms,
     /// A round lasts until the first datagram a second or more after its start.
     round_began: Ms,
     round: StreamCounts,
@@ -57,6 +59,7 @@ impl Pace {
         Self {
             first_heard: now,
             last_heard: now,
+            last_record: LONG_AGO,
             round_began: now,
             round: StreamCounts::default(),
             round_pause: 0,
@@ -70,6 +73,9 @@ impl Pace {
     pub(crate) fn observe(&mut self, arrived: Ms, numbers: u32, records: u32) {
         self.round_pause = self.round_pause.max(arrived - self.last_heard);
         self.last_heard = self.last_heard.max(arrived);
+        if records > 0 {
+            self.last_record = self.last_heard;
+        }
         if arrived - self.round_began >= SECOND {
             self.end_round(arrived);
         }

@@ -209,12 +209,13 @@ pub struct Tag(pub u8);
 
 impl Tag {
     const DOUBTED: u8 = 1 << 4;
-    const PROTOCOL_UNKNOWN: u8 = 1 << 5;
+    /// It may hold other packets: later fragments if its class is known by a port, and otherwise any.
+    const VAGUE: u8 = 1 << 5;
 
     #[inline]
-    pub fn new(class: Class, is_doubted: bool, protocol_unknown: bool) -> Self {
+    pub fn new(class: Class, is_doubted: bool, is_vague: bool) -> Self {
         let flag = |is_set, bit| u8::from(is_set) * bit;
-        Self(class as u8 | flag(is_doubted, Self::DOUBTED) | flag(protocol_unknown, Self::PROTOCOL_UNKNOWN))
+        Self(class as u8 | flag(is_doubted, Self::DOUBTED) | flag(is_vague, Self::VAGUE))
     }
 
     #[inline]
@@ -235,7 +236,11 @@ impl Tag {
     /// What a rule must match to be sure of stopping it.
     #[inline]
     pub fn needs(self) -> ClassSet {
-        if self.0 & Self::PROTOCOL_UNKNOWN == 0 { self.class().into() } else { ClassSet::ALL }
+        match self.class() {
+            class if self.0 & Self::VAGUE == 0 => class.into(),
+            class if class.source_port().is_some() => ClassSet::from(class) | Class::Fragment.into(),
+            _ => ClassSet::ALL,
+        }
     }
 }
 

@@ -40,6 +40,9 @@ pub enum Reason {
     TimeDoubt,
     HandedOver,
     BeforeUpgrade,
+    /// A sequence gap in a stream that has had no record since. A replica may not know of that stream, so it cannot tell
+    /// whether another collector has a copy.
+    IdleSequenceGap,
 }
 
 impl Reason {
@@ -58,7 +61,7 @@ impl Reason {
             Self::Silent => "silent",
             Self::Delayed => "delayed: its export has not moved past this window",
             Self::TooSlow => "it may hold flows for longer than a window waits",
-            Self::SequenceGap => "sequence gap",
+            Self::SequenceGap | Self::IdleSequenceGap => "sequence gap",
             Self::NoSequence => "its sequence numbers follow no known rule, so loss cannot be ruled out",
             Self::Absent => "silent since its collector restarted",
             Self::Restart => "restarted",

@@ -63,7 +63,15 @@ pub(super) struct Links {
 
 impl Links {
     /// Returns whether two feeds have been linked or proved copies that were not before.
-    pub(super) fn add(&mut self, feed: Feed, clues: &Clues, now: Instant) -> bool {
+    ///
+    /// Records with no times can come again at any time, so they link a feed only to those that it `has_met`.
+    pub(super) fn add(
+        &mut self,
+        feed: Feed,
+        clues: &Clues,
+        has_met: impl Fn(Feed) -> bool,
+        now: Instant,
+    ) -> bool {
         if self.seen[0].len() >= GENERATION.0 || now - self.newer_since >= GENERATION.1 {
             self.seen.swap(0, 1);
             self.seen[0].clear();
@@ -86,7 +94,8 @@ impl Links {
                 .iter()
                 .flat_map(|seen| Self::holders(seen, clue))
                 .filter(|it| it.feed != feed && it.agrees_with(&own));
-            for other in others.map(|it| it.feed).collect::<Vec<_>>() {
+            let others = others.map(|it| it.feed).filter(|other| clues.numbered.is_none() || has_met(*other));
+            for other in others.collect::<Vec<_>>() {
                 is_news |= self.link(feed, other, !matches!(clue, Clue::Record { .. }));
             }
             let place = Self::holders(&self.seen[0], clue).take_while(|it| it.feed != feed).count() as u8;

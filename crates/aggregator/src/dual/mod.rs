@@ -223,11 +223,13 @@ impl Arbiter {
         sources.map(move |(.., source)| Feed::new(*source, id))
     }
 
-    /// Whether another collector's copy of this exporter is being counted instead.
+    /// Whether another collector's or exporter's copy of this one is being counted instead.
     pub(crate) fn leaves_out(&self, id: CollectorId, exporter: IpAddr) -> bool {
         self.feeds_of(id, exporter).any(|feed| {
             let mut peers = self.receivers.peers(feed).peekable();
-            let is_counted_here = |(other, peer): (Feed, &Receiver)| other.collector == id && !peer.stands_by;
+            let is_counted_here = |(other, peer): (Feed, &Receiver)| {
+                !peer.stands_by && self.feeds_of(id, exporter).any(|own| own == other)
+            };
             self.receivers.all[&feed].stands_by && peers.peek().is_some() && !peers.any(is_counted_here)
         })
     }

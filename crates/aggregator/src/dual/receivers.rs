@@ -32,8 +32,8 @@ pub(super) struct Receiver {
     /// The least is preferred.
     pub(super) rank: (Time, NodeName),
     pub(super) heard_at: Instant,
-    /// When its first clues came.
-    clued_at: Option<Instant>,
+    /// When its first and its latest clues came.
+    clued_at: Option<[Instant; 2]>,
     /// See [`Clues::clock_offset`].
     clock_offset: Option<u32>,
     /// The sending times counted from it, each widened by half a guard.
@@ -52,9 +52,15 @@ impl Receiver {
         self.counted.overlaps(&widen(sent, ms - GUARD_MS / 2))
     }
 
+    /// Whether the two have sent at the same time. If not, one may be the other after a restart, with its clock and its
+    /// numbers set back.
+    fn has_met(&self, other: &Self) -> bool {
+        self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[0] <= other[1] && other[0] <= own[1])
+    }
+
     /// How much later than another feed this one takes the same header to have been sent, if the guard does not cover it.
     fn lag_behind(&self, other: &Self) -> i64 {
-        let offsets = self.clock_offset.zip(other.clock_offset);
+        let offsets = self.clock_offset.zip(other.clock_offset).filter(|_| self.has_met(other));
         let lag = offsets.map_or(0, |(own, other)| own.wrapping_sub(other).cast_signed().into());
         if (GUARD_MS..=LONGEST_LAG_MS).contains(&i64::abs(lag)) { lag } else { 0 }
     }
@@ -96,9 +102,10 @@ impl Receivers {
         if receiver.clock_offset.replace(clues.clock_offset).is_none() {
             // Until now nothing said where in its parcels another feed's records would be.
             receiver.prints.may_lack_through(Some(clues.sent.plus_ms(-2 * GUARD_MS)));
-            receiver.clued_at = Some(now);
         }
-        self.links.add(feed, clues, now)
+        receiver.clued_at.get_or_insert([now; 2])[1] = now;
+        let has_met = |other| self.all.get(&other).is_some_and(|other| other.has_met(&self.all[&feed]));
+        self.links.add(feed, clues, has_met, now)
     }
 
     /// A collector that has restarted may number kin in another order.
@@ -211,7 +218,7 @@ impl Receivers {
         strays: &Strays,
         now: Instant,
     ) -> Decision {
-        let vetted_at = self.all[&feed].clued_at.map_or(arrived, |clued_at| clued_at + VETTING);
+        let vetted_at = self.all[&feed].clued_at.map_or(arrived, |[first, _]| first + VETTING);
         if now < vetted_at {
             return Decision::Wait;
         }

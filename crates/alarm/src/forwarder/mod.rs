@@ -40,6 +40,8 @@ const BETWEEN_FILTERS: Duration = Duration::from_secs(2);
 const OVERLAP_SECONDS: i64 = 2;
 /// A record's packets and bytes count up to this, so that no sum of them overflows.
 const MOST: u64 = 1 << 46;
+/// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
+const FRAGMENTED_BYTES: u64 = 640;
 /// Times of sending are rounded to this many slices, so that they seldom part a run.
 const DELAY_STEP: i64 = 8;
 
@@ -121,6 +123,19 @@ impl Forwarder {
 
     #[inline(always)]
     pub fn add(&mut self, sample: &Sample) {
+        self.add_as(sample, sample.protocol_unknown);
+    }
+
+    /// Adds a sample that was a flow record, and not a packet's own header. An exporter that tracks fragments reports the
+    /// later ones under their datagram's ports, by which no edge can match them.
+    #[inline(always)]
+    pub fn add_flow(&mut self, sample: &Sample) {
+        let is_large = sample.bytes >= sample.packets.saturating_mul(FRAGMENTED_BYTES);
+        self.add_as(sample, sample.protocol_unknown | (is_large & sample.class.source_port().is_some()));
+    }
+
+    #[inline(always)]
+    fn add_as(&mut self, sample: &Sample, is_vague: bool) {
         if sample.treatment == Treatment::Trusted || sample.rate == 0 {
             return;
         }
@@ -139,7 +154,7 @@ impl Forwarder {
             amounts = amounts.map(|amount| amount * i64::from(u16::MAX) / (last - first));
             u16::MAX
         });
-        let tag = Tag::new(sample.class, sample.treatment == Treatment::Doubted, sample.protocol_unknown);
+        let tag = Tag::new(sample.class, sample.treatment == Treatment::Doubted, is_vague);
         let origin = self.origin_number;
         let is_full = match sample.dst {
             IpAddr::V4(host) => {

@@ -1,5 +1,7 @@
 //! How long a window waits for a router, and what it lacks of that router's traffic.
 
+use floodwall_wire::gap::Gap;
+
 use super::Exporter;
 use crate::gaps::{Lack, Reason};
 use crate::span::{Ms, SECOND, Span};
@@ -41,7 +43,12 @@ impl Exporter {
             let carrying = stream.carrying(window, &self.router);
             let lost =
                 Span { to: carrying.to.max(window.to + stream.lags.of_the_lost(&self.router)), ..carrying };
-            stream.sequence.lack(lost, &mut lack);
+            let mut holes = Lack::default();
+            stream.sequence.lack(lost, &mut holes);
+            for Gap { reason, part, .. } in holes.gaps(None) {
+                let is_idle = reason == Reason::SequenceGap && stream.pace.last_record < window.from;
+                lack.add(if is_idle { Reason::IdleSequenceGap } else { reason }, part);
+            }
             stream.marks.lack(carrying, &mut lack);
         }
         // The lag of records that could not be read is not known.

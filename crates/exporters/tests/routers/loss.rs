@@ -375,3 +375,15 @@ fn empty_datagrams_that_are_overtaken_are_no_loss() {
         assert_eq!(rig.health().counters.lost, 0);
     }
 }
+
+#[test]
+fn a_gap_in_a_stream_that_has_shown_no_record_since_is_none_that_another_copy_can_excuse() {
+    for is_idle in [false, true] {
+        let mut rig = Rig::with(Format::NetflowV9, |_| ());
+        rig.run_to(8_000).router().sampling = !is_idle;
+        rig.network(lose(15_300..15_320)).run_to(22_000);
+        rig.assert_partial(15..16, "sequence gap");
+        let reason = rig.verdicts[&15][0].1[0].reason;
+        assert_eq!(reason == floodwall_wire::gap::Reason::SequenceGap, !is_idle);
+    }
+}

@@ -1,10 +1,7 @@
 //! The same traffic counts once however it is exported twice, and other traffic adds up however alike it is.
 
-mod export;
-mod rig;
-
 use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
-use crate::export::{Export, Format, Senders};
+use crate::export::{Export, Format, PPS, Senders};
 use crate::rig::Rig;
 
 const FORMATS: [Format; 4] = [V5, Ipfix, Untimed, Sflow];
@@ -79,7 +76,7 @@ async fn a_delayed_copy_counts_once_though_a_replica_restarts_or_the_other_copy_
             for second in 0..85 {
                 packets += rig.part("a", second).await.findings.total.packets;
             }
-            assert!((60..=70).contains(&packets.div_ceil(export::PPS)), "{packets} of {exports:#?}");
+            assert!((60..=70).contains(&packets.div_ceil(PPS)), "{packets} of {exports:#?}");
         }
     }
 }
@@ -128,5 +125,48 @@ async fn streams_of_one_packet_over_and_over_block_nothing_and_are_copies_only_b
         let mut rig = Rig::start(&[first.clone(), second], 75).await;
         rig.run_until(END).await;
         assert_eq!((rig.crossed_at, rig.windows(8..18).await), (None, vec![(is_complete, 10)]));
+    }
+}
+
+/// Both exports come from one socket to one collector, and the second's numbers are so much lower.
+async fn assert_one_socket_counts_once(format: Format, lower: u32, in_a_datagram: usize) {
+    let first = Export::new(format, 0..END);
+    let second = Export { first_number: first.first_number - lower, in_a_datagram, ..first.clone() };
+    for exports in [[first.clone(), second.clone()], [second, first]] {
+        let mut rig = Rig::start(&exports, 75).await;
+        rig.run_until(END).await;
+        assert_eq!(rig.crossed_at, None, "a copy caused a block: {exports:#?}");
+        assert_eq!(rig.windows(8..20).await, [(true, 10)], "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_from_one_socket_count_once_if_they_differ_only_in_their_numbers_or_those_are_far_apart() {
+    for format in FORMATS {
+        assert_one_socket_counts_once(format, 900, 2).await;
+        assert_one_socket_counts_once(format, 6_000_000, 3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a copy caused a block")]
+async fn known_issue_copies_from_one_socket_count_once_though_their_numbers_are_near_and_their_packing_differs()
+ {
+    assert_one_socket_counts_once(Ipfix, 900, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_restarts_is_no_late_copy_of_its_former_self() {
+    for collector in [0, 1] {
+        let before = Export {
+            senders: Senders::Among(1),
+            booted: 0,
+            first_number: 1,
+            ..Export::new(Sflow, 0..15_000)
+        };
+        let after = Export { collector, booted: 16_000, during: 16_000..40_000, ..before.clone() };
+        let mut rig = Rig::start(&[before, after], 75).await;
+        rig.run_until(30_000).await;
+        assert!(rig.windows(18..26).await.iter().all(|(_, tenths)| *tenths == 10), "at {collector}");
     }
 }

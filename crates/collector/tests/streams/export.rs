@@ -37,12 +37,15 @@ pub(crate) struct Export {
     pub(crate) domain: u32,
     pub(crate) agent: u32,
     pub(crate) first_number: u32,
+    pub(crate) booted: i64,
     pub(crate) in_a_datagram: usize,
     /// In milliseconds from the start, as are all times here.
     pub(crate) during: Range<i64>,
     /// From when its datagrams take how long.
     pub(crate) delay: (i64, i64),
     pub(crate) senders: Senders,
+    pub(crate) source_port: u32,
+    pub(crate) bytes: u32,
     /// Exports with the same seed have the same packets.
     pub(crate) seed: u64,
 }
@@ -58,10 +61,13 @@ impl Export {
             domain: 1,
             agent: 9,
             first_number,
+            booted: -9_000_000,
             in_a_datagram,
             during,
             delay,
             senders,
+            source_port: 4000,
+            bytes: 100,
             seed: 0,
         }
     }
@@ -96,8 +102,8 @@ impl Export {
     fn words(&self, nth: u32, times: &[i64], start: Time) -> Vec<u32> {
         let (sent, count) = (times[times.len() - 1], times.len() as u32);
         let (uptime, first_record) =
-            (|ms: i64| 9_000_000 + ms as u32, self.first_number + nth * self.in_a_datagram as u32);
-        let (now, ports) = (start.plus_ms(sent), 4000 << 16 | 80);
+            (|ms: i64| (ms - self.booted) as u32, self.first_number + nth * self.in_a_datagram as u32);
+        let (now, ports) = (start.plus_ms(sent), self.source_port << 16 | 80);
         let each = |record: &dyn Fn(u32, i64) -> Vec<u32>| {
             (first_record..).zip(times).flat_map(|(number, ms)| record(number, *ms)).collect::<Vec<_>>()
         };
@@ -119,7 +125,7 @@ impl Export {
                         0,
                         1 << 16 | 2,
                         1,
-                        100,
+                        self.bytes,
                         uptime(ms),
                         uptime(ms),
                         ports,
@@ -133,8 +139,9 @@ impl Export {
             Format::Sflow => {
                 let header =
                     vec![5, 1, self.agent, self.domain, self.first_number + nth, uptime(sent), count];
-                let sample = |number: u32, ms| {
-                    let packet = [3, 32, 100, 17, self.sender(ms), VICTIM, 4000, 80, 0, 0];
+                let sample = |_, ms| {
+                    let number = (ms / EVERY_MS) as u32 + 1;
+                    let packet = [3, 32, self.bytes, 17, self.sender(ms), VICTIM, self.source_port, 80, 0, 0];
                     [&[1, 72, number, 1, 1000, number.wrapping_mul(1000), 0, 1, 2, 1][..], &packet].concat()
                 };
                 [header, each(&sample)].concat()
@@ -152,7 +159,7 @@ impl Export {
                 let record = |_, ms| {
                     let at = [(start.plus_ms(ms).0 >> 32) as u32, start.plus_ms(ms).0 as u32]
                         .repeat(2 * usize::from(has_times));
-                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, 1, 100, 1000], at].concat()
+                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, 1, self.bytes, 1000], at].concat()
                 };
                 let sets = [set(2, template.collect()), set(256, each(&record))].concat();
                 [

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_collector::memory::MemorySocket;
 use floodwall_fakes::{World, member};
-use floodwall_model::{Action, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
+use floodwall_model::{Action, ClassSet, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
 use floodwall_node::{Downlink, Event, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
@@ -26,13 +26,22 @@ pub(crate) struct Rig {
     controller: Downlink,
     net: Net,
     sockets: [MemorySocket; 2],
-    replicas: [JoinHandle<()>; 3],
+    /// The replicas, and then the collectors.
+    nodes: Vec<JoinHandle<()>>,
     start: (Instant, Time),
     /// By the time of arrival, in milliseconds from the start.
     datagrams: BTreeMap<i64, Vec<(usize, Vec<u8>)>>,
     exports: Vec<Export>,
     /// When the first crossing came.
     pub(crate) crossed_at: Option<i64>,
+    /// What the crossings have asked to have blocked.
+    pub(crate) classes: ClassSet,
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(JoinHandle::abort);
+    }
 }
 
 impl Rig {
@@ -63,13 +72,14 @@ impl Rig {
         let (net, mut controller) = (env.net.clone(), Downlink::new(env));
         controller.publish_plans(Plans::new(Arc::new(plan)));
         controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
+        let mut nodes =
+            Vec::from(REPLICAS.map(|name| tokio::spawn(floodwall_aggregator::run(world.env(name)))));
         let sockets = COLLECTORS.map(|name| {
             let env = world.env(name);
             let socket = MemorySocket::new(env.clock.clone(), 1 << 20);
-            tokio::spawn(floodwall_collector::run(env, socket.clone()));
+            nodes.push(tokio::spawn(floodwall_collector::run(env, socket.clone())));
             socket
         });
-        let replicas = REPLICAS.map(|name| tokio::spawn(floodwall_aggregator::run(world.env(name))));
         let start = (Instant::now() + Duration::from_secs(3), world.now().plus_ms(3000));
         let mut datagrams = BTreeMap::<_, Vec<_>>::new();
         for (place, export) in exports.iter().enumerate() {
@@ -82,11 +92,12 @@ impl Rig {
             controller,
             net,
             sockets,
-            replicas,
+            nodes,
             start,
             datagrams,
             exports: exports.to_vec(),
             crossed_at: None,
+            classes: ClassSet::NONE,
         }
     }
 
@@ -97,7 +108,9 @@ impl Rig {
             match timeout_at(self.start.0 + Duration::from_millis(next as u64), self.controller.next()).await
             {
                 Ok(Event::Message(_, Message::Answer(answer))) => return Some(answer.reply),
-                Ok(Event::Message(_, Message::Evidence(Evidence::Crossings(_)))) => {
+                Ok(Event::Message(_, Message::Evidence(Evidence::Crossings(crossings)))) => {
+                    self.classes =
+                        crossings.iter().fold(self.classes, |all, crossing| all | crossing.classes);
                     self.crossed_at.get_or_insert(self.now());
                 }
                 Ok(_) => {}
@@ -121,10 +134,10 @@ impl Rig {
     }
 
     pub(crate) async fn restart_replica(&mut self, place: usize) {
-        self.replicas[place].abort();
+        self.nodes[place].abort();
         self.world.crash(REPLICAS[place]);
         sleep(Duration::ZERO).await;
-        self.replicas[place] = tokio::spawn(floodwall_aggregator::run(self.world.env(REPLICAS[place])));
+        self.nodes[place] = tokio::spawn(floodwall_aggregator::run(self.world.env(REPLICAS[place])));
     }
 
     pub(crate) async fn part(&mut self, replica: &str, second: i64) -> Part {

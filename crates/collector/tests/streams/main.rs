@@ -1,0 +1,6 @@
+//! Routers' datagrams through real collectors to real replicas.
+
+mod copies;
+mod export;
+mod fragments;
+mod rig;
