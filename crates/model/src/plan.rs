@@ -120,7 +120,7 @@ impl Default for Policy {
 /// One version of the customers, the members and the policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
-    /// Rises by one with each plan.
+    /// Rises with each plan. A change to only the files' notes uses up a number too.
     pub version: u64,
     /// The first window counted under this plan.
     pub from: Epoch,

@@ -71,23 +71,20 @@ async fn a_note_counts_after_a_restart_only_if_it_is_based_on_the_files_in_force
 #[tokio::test(start_paused = true)]
 async fn a_controller_that_has_just_started_does_not_date_a_plan_by_its_own_clock() {
     let mut cluster = Cluster::running(1).await;
-    cluster.world.step_clock("c1", HOUR_MS);
-    sleep(Duration::from_secs(10)).await;
     CONTROLLERS.into_iter().for_each(|name| cluster.kill(name));
     cluster.start("c0").await;
     cluster.start("c1").await;
     sleep(Duration::from_secs(8)).await;
-    for attempt in 0..10 {
-        cluster.start("c1").await;
-        let reloaded = loop {
-            match force(&cluster.controllers["c1"], plan(&attempt.to_string())).await {
-                Ok(reloaded) => break reloaded,
-                Err(_) => sleep(Duration::from_millis(10)).await,
-            }
-        };
-        assert!(reloaded.from - cluster.world.now().epoch() < 10, "attempt {attempt}");
-        sleep(Duration::from_secs(3)).await;
-    }
+    // Neither has heard the third's clock, so the follower waits for it after a start, and could commit meanwhile.
+    let follower = if cluster.roles()[0] == "c0" { "c1" } else { "c0" };
+    cluster.kill(follower);
+    cluster.world.step_clock(follower, HOUR_MS);
+    cluster.start(follower).await;
+    let controller = &cluster.controllers[follower];
+    while controller.catch_up().await.is_err() {}
+    assert!(!controller.has_true_time());
+    let reloaded = force(controller, plan("bolt")).await.unwrap();
+    assert!(reloaded.from - cluster.world.now().epoch() < 10, "it is dated by the wrong clock");
 }
 
 #[tokio::test(start_paused = true)]
