@@ -251,7 +251,7 @@ tests:
               runbook: docs/monitoring.md#floodwalledgefailing
   - interval: 10s
     input_series:
-      - {series: 'floodwall_controller_rules{instance="c"}', values: 2700x59 2800x70}
+      - {series: 'floodwall_controller_rules{instance="c"}', values: 2300x59 2700x70}
       - {series: 'floodwall_controller_rule_budget{instance="c"}', values: 3000x130}
     alert_rule_test:
       - {alertname: FloodwallRuleBudgetLow, eval_time: 9m50s}
@@ -260,7 +260,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: "warning"}
             exp_annotations:
-              summary: "Over nine tenths of the rule budget is in use"
+              summary: "The rule budget is nearly spent"
               runbook: docs/monitoring.md#floodwallrulebudgetlow
   - interval: 10s
     input_series:

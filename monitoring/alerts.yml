@@ -158,12 +158,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot install its filters"
           runbook: docs/monitoring.md#floodwalledgefailing
+      # Ordinary floods stop at nine tenths of the budget.
       - alert: FloodwallRuleBudgetLow
-        expr: max(floodwall_controller_rules / floodwall_controller_rule_budget) > 0.9
+        expr: max(floodwall_controller_rules / floodwall_controller_rule_budget) > 0.8
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Over nine tenths of the rule budget is in use"
+          summary: "The rule budget is nearly spent"
           runbook: docs/monitoring.md#floodwallrulebudgetlow
       - alert: FloodwallBlockingPaused
         expr: max(floodwall_controller_paused) == 1

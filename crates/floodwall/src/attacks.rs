@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use floodwall_api::report;
 use floodwall_api::routes::attacks::{Attack, Attacks, Record};
+use floodwall_api::routes::customers::{Prefix, Prefixes};
 use floodwall_config::parse_network;
 use floodwall_model::{Epoch, NodeName, Time};
 use ipnet::IpNet;
@@ -50,12 +51,12 @@ struct Search {
 enum Action {
     /// One attack's totals, vectors, edges and curve
     Show {
-        /// Its id, or an address or network for the latest attack on it
+        /// Its id, or an address or network for its customer's latest attack on it
         attack: String,
     },
     /// Write a report for the customer: one HTML file with a plot
     Report {
-        /// Its id, or an address or network for the latest attack on it
+        /// Its id, or an address or network for its customer's latest attack on it
         attack: String,
         /// Where to write it, or - for standard output [default: attack-ID.html]
         #[arg(long, short, value_name = "FILE")]
@@ -68,10 +69,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     match args.action {
         None => print(json, search(&client, &args.search)?, list),
         Some(Action::Show { attack }) => {
-            print(json, client.get(Route::new("attacks").item(&id_of(&client, attack)?))?, show)
+            print(json, client.get(Route::new("attacks").item(&id_of(&client, attack, args.search)?))?, show)
         }
         Some(Action::Report { attack, output }) => {
-            let id = id_of(&client, attack)?;
+            let id = id_of(&client, attack, args.search)?;
             let record = client.get(Route::new("attacks").item(&id).with("points", report::POINTS))?;
             let report = report::render(&record, Time(jiff::Timestamp::now().as_millisecond()));
             match output.unwrap_or_else(|| format!("attack-{id}.html").into()) {
@@ -105,11 +106,36 @@ fn search(client: &Client, search: &Search) -> Result<Attacks> {
     }
 }
 
-fn id_of(client: &Client, id_or_target: String) -> Result<String> {
+/// The customer whose row holds all of a target, if one does.
+fn owner(client: &Client, target: IpNet) -> Result<Option<String>> {
+    let found: Prefixes = client.get(Route::new("customers").with("q", target).with("limit", 0))?;
+    let rows = found.rows.iter().map(|row| serde_json::from_str(row.get()));
+    let rows =
+        rows.collect::<Result<Vec<Prefix>, _>>()?.into_iter().filter(|row| row.prefix.contains(&target));
+    Ok(rows.max_by_key(|row| row.prefix.prefix_len()).map(|row| row.customer))
+}
+
+/// Rows nest and change hands, so a target that overlaps may be another customer's.
+fn id_of(client: &Client, id_or_target: String, wanted: Search) -> Result<String> {
     let Ok(target) = parse_network(&id_or_target) else { return Ok(id_or_target) };
-    let found: Attacks = client.get(Route::new("attacks").with("within", target).with("limit", 1))?;
-    let none = || output::Exit::NotFound(format!("no attack on {target} is on record"));
-    Ok(found.attacks.first().ok_or_else(none)?.rule.id.to_string())
+    let customer = match wanted.customer {
+        None => {
+            owner(client, target).context("cannot tell whose it is; give --customer, or the attack's id")?
+        }
+        given => given,
+    };
+    let wanted = Search { customer, within: Some(target), limit: PAGE, ..wanted };
+    let mut found = search(client, &wanted)?.attacks;
+    found.retain(|attack| !attack.rule.except.iter().any(|spared| spared.contains(&target)));
+    let Some(latest) = found.first() else {
+        let whose = wanted.customer.map(|name| format!(" for {name}")).unwrap_or_default();
+        return Err(output::Exit::NotFound(format!("no attack on {target} is on record{whose}")).into());
+    };
+    ensure!(
+        found.iter().all(|attack| attack.rule.customer == latest.rule.customer),
+        "several customers were attacked in {target}; give --customer, or the attack's id"
+    );
+    Ok(latest.rule.id.to_string())
 }
 
 fn table(attacks: &[Attack]) -> Result<()> {

@@ -4,6 +4,7 @@
 //! needs each minute whole.
 
 use std::io::{BufWriter, IsTerminal, Write, stderr, stdout};
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -38,7 +39,7 @@ pub(crate) struct Args {
     #[arg(long, short = 'n', value_name = "N", default_value_t = 0)]
     limit: usize,
     /// A line for so long a time, such as 5m or 1h, in place of each minute; needs --by protocol or --customer
-    #[arg(long, value_name = "DURATION", default_value = "1m")]
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = units::parse_duration)]
     step: SignedDuration,
     /// Print only the range's 95th percentile, mean, busiest minute and volume
     #[arg(long, conflicts_with_all = ["step", "limit"])]
@@ -60,6 +61,8 @@ struct Line<'a> {
     /// With `--step`, the seconds that the line's saved minutes span.
     #[serde(skip_serializing_if = "Option::is_none")]
     seconds: Option<i64>,
+    /// False if the counts are upper bounds, as a light address's are.
+    exact: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -70,7 +73,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         "--step must be whole minutes, up to 31 days"
     );
     let client = Client::new(&Config::load(&args.dir)?)?;
-    let first = args.from - args.from.rem_euclid(step);
+    let first = args.from - args.from.rem_euclid(60);
     let minutes = (args.to - first + 59) / 60;
     let none_saved = || Exit::NotFound(format!("none of the {minutes} minutes is saved"));
     let series = |from: Epoch, to: Epoch, step| -> Result<SavedMinutes> {
@@ -98,9 +101,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let period = (epoch, status, (step > 60).then_some(seconds));
         Ok(out.write_all(&lines(period, rows, args.json, &mut header_due)?)?)
     };
-    let (piece, mut remarks) = (PIECE_SECONDS - PIECE_SECONDS % step, Vec::new());
-    for from in (first..args.to).step_by(piece as usize) {
-        let to = args.to.min(from + piece);
+    let mut is_indexed = false;
+    for Range { start: from, end: to } in pieces(first..args.to, step) {
         let customer = args.filters.customer.as_ref().filter(|_| args.filters.by == "customer");
         let history = if args.filters.by == "protocol" || customer.is_some() {
             Some(series(from, to, step)?)
@@ -108,8 +110,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             None
         };
         if let Some(history) = history.filter(|history| history.network == args.filters.within) {
-            remarks.extend(history.note);
-            remarks.extend(history.summary.as_ref().filter(|_| args.to - first <= piece).map(in_words));
+            is_indexed = true;
             for Interval { epoch, status, seconds, count, rows, .. } in history.points {
                 let (Some(status), Some(count), Some(mut rows)) = (status, count, rows) else { continue };
                 rows.sort_by_key(|row| std::cmp::Reverse(row.packets));
@@ -143,8 +144,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
         "Exported {saved} of {minutes} minutes{}.",
         if saved < minutes { "; the others are not saved" } else { "" }
     );
-    remarks.iter().for_each(|remark| eprintln!("{remark}"));
+    if is_indexed {
+        let to = args.to.min(first + PIECE_SECONDS);
+        let SavedMinutes { summary, note, .. } = series(first, to, PIECE_SECONDS)?;
+        let usage = summary.as_ref().filter(|_| to == args.to).map(in_words);
+        note.into_iter().chain(usage).for_each(|remark| eprintln!("{remark}"));
+    }
     Ok(())
+}
+
+/// The ranges to ask for. Steps start at multiples of their length, so the first and the last may be short.
+fn pieces(epochs: Range<Epoch>, step: i64) -> impl Iterator<Item = Range<Epoch>> {
+    let piece = PIECE_SECONDS - PIECE_SECONDS % step;
+    let aligned = epochs.end.min(epochs.start + (-epochs.start).rem_euclid(step));
+    let rest =
+        (aligned..epochs.end).step_by(piece as usize).map(move |from| from..epochs.end.min(from + piece));
+    std::iter::once(epochs.start..aligned).chain(rest).filter(|piece| !piece.is_empty())
 }
 
 fn in_words(usage: &Usage) -> String {
@@ -171,7 +186,7 @@ fn lines(
     header_due: &mut bool,
 ) -> Result<Vec<u8>> {
     let (time, status) = (&moment(Time::start_of(epoch)), &status);
-    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes, .. }| Line {
+    let lines = rows.iter().map(|&Row { ref key, records, packets, bytes, exact }| Line {
         epoch,
         time,
         status,
@@ -180,6 +195,7 @@ fn lines(
         packets,
         bytes,
         seconds,
+        exact,
     });
     if json {
         return lines
@@ -193,4 +209,31 @@ fn lines(
         *header_due = false;
     }
     Ok(csv.into_inner()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Count;
+
+    use super::*;
+
+    #[test]
+    fn an_upper_bound_is_marked_as_one() {
+        let rows = [Row { exact: false, ..("tcp".to_owned(), Count::ZERO).into() }];
+        let text =
+            |json| String::from_utf8(lines((0, "complete".into(), None), &rows, json, &mut true).unwrap());
+        assert!(text(true).unwrap().contains(r#""exact":false"#));
+        assert!(
+            text(false).unwrap().ends_with("bytes,exact\n0,1970-01-01T00:00:00Z,complete,tcp,0,0,0,false\n")
+        );
+    }
+
+    #[test]
+    fn a_step_takes_in_no_minute_before_the_range() {
+        assert_eq!(Vec::from_iter(pieces(180..900, 300)), [180..300, 300..900]);
+        assert_eq!(
+            pieces(300..900, 300).chain(pieces(60..120, 300)).collect::<Vec<_>>(),
+            [300..900, 60..120]
+        );
+    }
 }

@@ -4,7 +4,7 @@ use floodwall_api::routes::rule::{Rate, Totals};
 pub(crate) use floodwall_config::rate::{scaled, traffic};
 use floodwall_model::{Epoch, Time, Volume};
 use jiff::tz::TimeZone;
-use jiff::{Span, Timestamp};
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,11 +39,23 @@ pub(crate) fn parse_moment(text: &str) -> Result<Epoch, String> {
     let moment = match text.parse() {
         Ok(second) => Timestamp::from_second(second).ok(),
         Err(_) if text == "now" => Some(Timestamp::now()),
-        Err(_) => text.parse().ok().or_else(|| Some(ago(text.parse().ok()?)?.timestamp())),
+        Err(_) => text.parse().ok().or_else(|| Some(ago(parse_span(text)?)?.timestamp())),
     };
     let help =
         "write a Unix second, a time with its zone like 2027-01-05T12:00Z, or how long ago like 90m or 7d";
     moment.map(Timestamp::as_second).ok_or(help.into())
+}
+
+/// The library would also take a time of day, such as `09:30:00`, for a length.
+fn parse_span(text: &str) -> Option<Span> {
+    text.parse().ok().filter(|_| !text.contains(':'))
+}
+
+/// Reads a length of time, such as `90s`, `5m` or `1d`.
+pub(crate) fn parse_duration(text: &str) -> Result<SignedDuration, String> {
+    let duration =
+        parse_span(text).and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()).ok());
+    duration.ok_or("write a length of time like 90s, 5m, 2h or 1d".into())
 }
 
 /// Reads a variant by its name in the API.
@@ -86,6 +98,8 @@ mod tests {
     fn a_time_needs_its_zone_and_a_span_counts_back_from_now() {
         assert_eq!(parse_moment("1970-01-01T01:01+01:00"), Ok(60));
         assert!(parse_moment("2027-01-05T12:00").is_err());
+        assert!(parse_moment("09:30:00").is_err(), "a time of day is no age");
+        assert_eq!(parse_duration("1d").map(|day| day.as_secs()), Ok(86_400));
         let week_ago = parse_moment("7d").unwrap();
         assert_eq!((Timestamp::now().as_second() - week_ago) / 3600, 7 * 24);
     }

@@ -100,7 +100,9 @@ pub(super) async fn explain(
     let InForce { views, moment, paused, suppressions, .. } = in_force(&api).await?;
     let holding = views.iter().filter(|view| view.rule.target().contains(&address));
     let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
-    let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet);
+    // What is wider than its row is about another row's traffic.
+    let is_own = |target: &IpNet| row.prefix.contains(target) && target.contains(&address);
+    let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet).take_while(is_own);
     let (alerts, lingering) = api.controller.peek(|ledger| {
         let ended = ledger.history().find(|rule| !rule.is_alert() && rule.target().contains(&address));
         (
@@ -109,7 +111,7 @@ pub(super) async fn explain(
         )
     });
     rules.extend(show_alerts(&api, &alerts).await);
-    let suppressed = suppressions.into_iter().find(|suppression| suppression.target.contains(&address));
+    let suppressed = suppressions.into_iter().find(|suppression| is_own(&suppression.target));
     let facts = Facts { address, rules, suppressed, paused, doubt, now: api.controller.now() };
     let (blocked, verdict) = match (facts.blocking(), lingering) {
         (Some(verdict), _) => (true, verdict),

@@ -21,7 +21,9 @@ pub(super) const SLICES_TO_SUSTAIN: usize = 3;
 const BRIEF_SECONDS: i64 = 120;
 
 pub(super) struct Alert {
+    /// The seconds in which its flood may have gone on, and how many of them it is known to have lasted.
     pub(super) seconds: Range<Epoch>,
+    pub(super) length: i64,
     /// All of its excess was SYNs, fragments or reflections.
     pub(super) has_only_signatures: bool,
 }
@@ -29,8 +31,7 @@ pub(super) struct Alert {
 /// The seconds of those of a row's alerts that are taken for attacks. An alert is the row's own traffic only if it is long,
 /// has more than flood signatures, and is a habit: such alerts began on three days, or on each day of a shorter period.
 pub(super) fn attacks_among(alerts: &[Alert], period: &Range<Epoch>) -> impl Iterator<Item = Range<Epoch>> {
-    let may_be_own =
-        |it: &Alert| it.seconds.end - it.seconds.start >= BRIEF_SECONDS && !it.has_only_signatures;
+    let may_be_own = |it: &Alert| it.length >= BRIEF_SECONDS && !it.has_only_signatures;
     let day = |alert: &Alert| (alert.seconds.start - period.start).max(0) / DAY;
     let days: BTreeSet<i64> = alerts.iter().filter(|alert| may_be_own(alert)).map(day).collect();
     let is_habit = days.len() >= SLICES_TO_SUSTAIN.min(((period.end - period.start) / DAY) as usize);
@@ -178,7 +179,11 @@ mod tests {
     #[test]
     fn a_long_alert_is_an_attack_unless_it_comes_back_day_after_day() {
         let attacks = |days: &[i64], has_only_signatures, period_days: i64| {
-            let alert = |day: &i64| Alert { seconds: day * DAY..day * DAY + 5 * 3600, has_only_signatures };
+            let alert = |day: &i64| Alert {
+                seconds: day * DAY..day * DAY + 5 * 3600,
+                length: 5 * 3600,
+                has_only_signatures,
+            };
             attacks_among(&days.iter().map(alert).collect::<Vec<_>>(), &(0..period_days * DAY)).count()
         };
         assert_eq!([attacks(&[2], false, 7), attacks(&[2, 5], false, 7)], [1, 2], "attacks of five hours");

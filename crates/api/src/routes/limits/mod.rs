@@ -4,11 +4,14 @@ mod learning;
 pub mod preview;
 pub mod suggest;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Customers, Epoch, RowId, Volume};
+use floodwall_model::{Customers, Epoch, RowId, Volume, subnet_of};
+use ipnet::IpNet;
 
 use crate::offload::offload;
+use crate::traffic::Peak;
 use crate::{Api, Error};
 
 const DAY: i64 = 86_400;
@@ -50,33 +53,110 @@ impl Period {
             .map(move |at| at.max(start)..end.min(at + length))
     }
 
-    /// Shows `reader` every slice that has saved traffic, oldest first. Returns it, and the starts of those slices.
-    async fn read<R: Reader>(&self, api: &Api, mut reader: R) -> Result<(R, Vec<Epoch>), Error> {
-        let mut saved = Vec::new();
+    /// Shows `reader` every slice that has saved traffic, oldest first.
+    async fn read<R: Reader>(&self, api: &Api, mut reader: R) -> Result<(R, Saved), Error> {
+        let mut saved = Saved::default();
         for slice in self.slices() {
             let peaks = api.traffic.peaks(slice.clone()).await?;
             if peaks.is_empty() {
                 continue;
             }
-            saved.push(slice.start);
+            saved.slices.push(slice.start);
             let visit = move || {
-                for peak in peaks {
-                    let customers = reader.customers();
-                    let row = customers.covering(peak.row).filter(|id| customers.row(*id).prefix == peak.row);
-                    if let Some(row) = row {
-                        reader.handle_peaks(row, &slice, [peak.host, peak.subnet, peak.prefix]);
-                    }
+                for (row, peaks) in by_row(peaks, reader.customers(), &mut saved.split_rows) {
+                    reader.handle_peaks(row, &slice, peaks);
                 }
-                reader
+                (reader, saved)
             };
-            reader = offload(visit).await;
+            (reader, saved) = offload(visit).await;
         }
         Ok((reader, saved))
     }
 }
 
-/// Takes in the saved peaks of the rows that still have their prefix.
+/// What a period holds.
+#[derive(Default)]
+struct Saved {
+    /// The starts of the slices that have traffic.
+    slices: Vec<Epoch>,
+    /// The rows of that time whose traffic may belong to any of several narrower ones now.
+    split_rows: BTreeSet<IpNet>,
+}
+
+impl Saved {
+    fn warning(&self) -> Option<String> {
+        let (first, count) = (self.split_rows.first()?, self.split_rows.len());
+        Some(format!(
+            "{count} row(s), such as {first}, have been split, and the new rows lack their saved traffic"
+        ))
+    }
+}
+
+/// A slice's peaks by the rows that own those addresses now. A row that is gone counts in the wider one around it. Its
+/// busiest second may have been that row's too, so the two are added.
+fn by_row(saved: Vec<Peak>, customers: &Customers, split: &mut BTreeSet<IpNet>) -> BTreeMap<RowId, Peaks> {
+    let larger = |a: Volume, b: Volume| a.zip(b, u64::max);
+    // A row that changed its customer's name has peaks under each.
+    let mut of_then = BTreeMap::<IpNet, Peaks>::new();
+    for Peak { row, host, subnet, prefix, .. } in saved {
+        let held = of_then.entry(row).or_default();
+        *held = [larger(held[0], host), larger(held[1], subnet), larger(held[2], prefix)];
+    }
+    let mut of_now = BTreeMap::<RowId, Peaks>::new();
+    for (row, [host, subnet, prefix]) in of_then {
+        let mut inside = customers.inside(row).map(|inner| inner.prefix);
+        if inside.next().is_some_and(|first| first != row) {
+            split.insert(row);
+        }
+        let Some(id) = customers.covering(row) else { continue };
+        let held = of_now.entry(id).or_default();
+        let shares_subnet = row.prefix_len() > subnet_of(row.addr()).prefix_len();
+        let subnet = if shares_subnet { held[1] + subnet } else { larger(held[1], subnet) };
+        *held = [larger(held[0], host), subnet, held[2] + prefix];
+    }
+    of_now
+}
+
+/// Takes in the saved peaks of each row, once for a slice.
 trait Reader: Send + 'static {
     fn customers(&self) -> &Customers;
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_config::{LimitTable, SourceFile, parse_customers};
+
+    use super::*;
+
+    #[test]
+    fn a_row_that_is_gone_counts_in_the_one_around_it_and_a_split_one_is_named() {
+        let text = "customer,prefix\nacme,10.0.0.0/16\nbolt,10.1.0.0/24\nbolt,10.1.1.0/24".into();
+        let file = SourceFile { path: "customers.csv".into(), text };
+        let customers = parse_customers(&file, &LimitTable::default()).unwrap();
+        let peak = |(row, packets): (&str, u64)| {
+            let each = Volume { packets, bytes: 0 };
+            Peak {
+                customer: "acme".into(),
+                row: row.parse().unwrap(),
+                host: each,
+                subnet: each,
+                prefix: each,
+            }
+        };
+        let saved = [
+            ("10.0.0.0/16", 10),
+            ("10.0.0.0/16", 7),
+            ("10.0.5.0/24", 400),
+            ("10.1.0.0/23", 5),
+            ("10.2.0.0/24", 9),
+        ];
+        let mut split = BTreeSet::new();
+        let peaks = by_row(saved.map(peak).into(), &customers, &mut split);
+        assert_eq!(
+            Vec::from_iter(peaks.values().map(|levels| levels.map(|it| it.packets))),
+            [[400, 400, 410]]
+        );
+        assert_eq!(Vec::from_iter(split), ["10.1.0.0/23".parse().unwrap()]);
+    }
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
-use floodwall_model::{Customers, Epoch, Level, Limit, Plan, Row, RowId, Volume};
+use floodwall_model::{Count, Customers, Epoch, Level, Limit, Plan, Row, RowId, Volume};
 use floodwall_rules::policy;
 use floodwall_sketch::{By, Question, Scope};
+use floodwall_wire::query::Status;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -24,8 +25,10 @@ use crate::routes::{json, most, network};
 use crate::traffic::{self, Breakdown, Report};
 use crate::{Api, Error, schema};
 
-/// The present is this long before the latest second, which may still lack records.
-const SECONDS_AGO: i64 = 3;
+/// An open second reads low. So the present is the first that has settled of these, counted back from the latest.
+const SECONDS_AGO: [i64; 8] = [3, 4, 6, 12, 20, 35, 70, 100];
+/// With prompt routers, a second has settled by this age.
+const PROMPT_SECONDS: i64 = 6;
 const MOST_SUBNETS: usize = 10_000;
 
 /// Files to try. One that is left out is as in the plan in force.
@@ -171,6 +174,8 @@ pub(in crate::routes) async fn preview(
         let (mut warnings, plan) = api.plan_lane.run(read).await?;
         let now = present(&api, &plan, &mut warnings).await?;
         let (replay, saved) = period.read(&api, Replay { plan, found: BTreeMap::new() }).await?;
+        warnings.extend(saved.warning());
+        let saved = saved.slices;
         warnings.extend(saved.is_empty().then(|| "no traffic is saved in the period".into()));
         Ok(Preview {
             from: saved.first().copied(),
@@ -203,9 +208,41 @@ fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
         .collect()
 }
 
+/// How many seconds before the latest the present is, and a warning if that is a poor stand-in.
+async fn settled_age<F: Future<Output = bool>>(has_settled: impl Fn(i64) -> F) -> (i64, Option<String>) {
+    for age in SECONDS_AGO {
+        if has_settled(age).await {
+            let warning = || format!("routers export late, so the present is the traffic of {age} s ago");
+            return (age, (age > PROMPT_SECONDS).then(warning));
+        }
+    }
+    (
+        SECONDS_AGO[0],
+        Some("routers have yet to export the present second, so more may be over a limit now".into()),
+    )
+}
+
+/// Rows' counts, with those of rows that are gone added to the row around them.
+fn under_new_rows(rows: &[traffic::Row], plan: &Plan) -> Vec<traffic::Row> {
+    let mut sums = BTreeMap::<IpNet, Count>::new();
+    for row in rows {
+        if let Some(id) = network(&row.key).ok().and_then(|prefix| plan.customers.covering(prefix)) {
+            *sums.entry(plan.customers.row(id).prefix).or_default() += row.count();
+        }
+    }
+    sums.into_iter().map(|(prefix, count)| (prefix.to_string(), count).into()).collect()
+}
+
 /// Judges a recent second's hosts, then its subnets and rows, each less what is blocked inside it.
 async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Result<Vec<Finding>, Error> {
-    let epoch = api.traffic.latest_epoch().await? - SECONDS_AGO;
+    let latest = api.traffic.latest_epoch().await?;
+    let has_settled = |age| async move {
+        let view = api.traffic.ask(traffic::Period::Window(latest - age), &Question::default()).await;
+        view.is_ok_and(|view| view.status != Status::Open)
+    };
+    let (age, warning) = settled_age(has_settled).await;
+    warnings.extend(warning);
+    let epoch = latest - age;
     let (mut found, mut subnets) = (Vec::<Finding>::new(), Default::default());
     for (level, by) in Level::ALL.into_iter().zip([By::Host, By::Subnet, By::Prefix]) {
         let question = Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX });
@@ -221,7 +258,8 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
         let judge = move || {
             let narrower: BTreeMap<_, _> =
                 found.iter().map(|it| (it.target, (it.peak, it.alert.is_none()))).collect();
-            found.extend(report.rows.iter().filter_map(|count| {
+            let rows = if level == Level::Prefix { under_new_rows(&report.rows, &plan) } else { report.rows };
+            found.extend(rows.iter().filter_map(|count| {
                 let target = network(&count.key).ok().filter(|target| !narrower.contains_key(target))?;
                 let row = plan.customers.row(plan.customers.covering(target)?);
                 let inside = narrower.range(target..).take_while(|(inner, _)| target.contains(*inner));
@@ -267,4 +305,17 @@ fn busy_subnets(plan: &Plan, subnets: &[traffic::Row], found: &BTreeSet<IpNet>) 
         (!is_found && row.limits.host.load(count.count().volume()) > 1.0).then_some(subnet)
     });
     busy.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_present_is_a_settled_second_and_a_late_or_an_open_one_is_warned_of() {
+        for (settles_at, expected) in [(2, (3, false)), (4, (4, false)), (17, (20, true)), (300, (3, true))] {
+            let (age, warning) = settled_age(|age| std::future::ready(age >= settles_at)).await;
+            assert_eq!((age, warning.is_some()), expected);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Proposes limits for every row, and writes them into the customer file.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
 use crate::routes::attacks::story_of;
 use crate::routes::plans::texts::InForce;
+use crate::routes::present::some_of;
 use crate::routes::rule::{Rule, Source};
 use crate::routes::{cluster, most};
 use crate::{Api, Error, schema};
@@ -139,15 +140,16 @@ pub(in crate::routes) async fn suggest(
     let lane = api.history_lane.clone();
     let work = async move {
         let now = InForce::read(&api).await?;
-        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
+        let (plan, (floods, habits)) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
         let (learner, saved) = period.read(&api, Learner { plan, floods, histories: HashMap::new() }).await?;
         // A new cluster's first quiet hour would otherwise pass for a week.
-        if saved.first().is_none_or(|first| first - period.epochs.start >= DAY) {
+        if saved.slices.first().is_none_or(|first| first - period.epochs.start >= DAY) {
             let why = "no traffic is saved for the first day of the period; give a later --from";
             return Err(Error::NotFound(why.into()));
         }
         offload(move || {
-            let (mut all, edits) = learner.conclude(&period, &saved, terms, most(query.limit));
+            let (mut all, edits) = learner.conclude(&period, &saved.slices, terms, most(query.limit));
+            all.warnings.extend(saved.warning().into_iter().chain(habits_warning(&habits)));
             all.based_on = now.version;
             all.customers = edit_rows(&now.with(None, None)?.customers, edits)?;
             Ok(all)
@@ -182,34 +184,34 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or an alert for an attack, from the record of attacks.
-async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
+/// When each row had an automatic rule or an alert for an attack, from the record of attacks. Also the rows that
+/// had alerts which are taken for their own traffic.
+async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<(Floods, BTreeSet<IpNet>), Error> {
     let (mut floods, mut alerts) = (Floods::new(), HashMap::<RowId, Vec<Alert>>::new());
     let mut search =
         Search { from: Some(Time::start_of(period.epochs.start)), limit: FLOODS_A_PAGE, ..Search::default() };
     for _ in 0..MOST_PAGES {
         let page = api.attacks.search(search.clone()).await?.value;
         for record in page.iter().filter(|record| record.details.is_some()) {
-            let Rule { origin, target, detected_at, ended_at, protocols, signatures, .. } =
-                story_of(record)?.rule;
+            let Rule { origin, target, protocols, signatures, .. } = story_of(record)?.rule;
             let Some(row) = plan.customers.covering(target) else { continue };
-            let start = detected_at.epoch() - 1;
-            let end = match (record.head.totals.flood, ended_at) {
-                (_, None) if origin != Source::Alert => Epoch::MAX,
-                (Some((_, last)), _) => last + 2,
-                (None, Some(at)) => (at.epoch() - QUIET_SECONDS).max(start + 2),
-                (None, None) => Epoch::MAX,
-            };
+            let head = &record.head;
+            let measured = head.totals.flood.map(|(first, last)| first - 1..last + 2);
+            // A rule in force keeps its row out to the end.
+            let until = if origin == Source::Alert { period.epochs.end } else { Epoch::MAX };
+            let is_known = head.is_complete() && (origin == Source::Alert || head.ended_at.is_some());
+            let seconds = flooded(measured.clone(), head.began_at, head.ended_at, is_known, until);
             match origin {
                 Source::Alert => {
                     let is_signed =
                         |protocol: &Protocol| signatures.iter().any(|it| it.protocol() == *protocol);
                     let has_only_signatures = !protocols.is_empty() && protocols.iter().all(is_signed);
-                    alerts.entry(row).or_default().push(Alert { seconds: start..end, has_only_signatures });
+                    let length = measured.map_or(0, |measured| measured.end - measured.start);
+                    alerts.entry(row).or_default().push(Alert { seconds, length, has_only_signatures });
                 }
                 // Otherwise an operator has taken over an automatic rule.
                 Source::Operator if record.head.totals.flood.is_none() => {}
-                _ => floods.entry(row).or_default().push((start..end, Flood::Rule)),
+                _ => floods.entry(row).or_default().push((seconds, Flood::Rule)),
             }
         }
         search.before = page.get(FLOODS_A_PAGE - 1).map(|last| last.head.key());
@@ -217,11 +219,36 @@ async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error
             break;
         }
     }
+    let mut habits = BTreeSet::new();
     for (row, alerts) in alerts {
-        let attacks = attacks_among(&alerts, &period.epochs).map(|seconds| (seconds, Flood::Alert));
+        let attacks: Vec<_> = attacks_among(&alerts, &period.epochs).map(|it| (it, Flood::Alert)).collect();
+        habits.extend((attacks.len() < alerts.len()).then(|| plan.customers.row(row).prefix));
         floods.entry(row).or_default().extend(attacks);
     }
-    Ok(floods)
+    Ok((floods, habits))
+}
+
+/// The seconds in which an attack may have gone on. Unless its record has them all, it lasted as long as its rule or
+/// alert did, less their quiet minute, or `until` if they stand.
+fn flooded(
+    measured: Option<Range<Epoch>>,
+    began_at: Time,
+    ended_at: Option<Time>,
+    is_all_known: bool,
+    until: Epoch,
+) -> Range<Epoch> {
+    let start = began_at.epoch() - 1;
+    let end = ended_at.map_or(until, |at| at.epoch() - QUIET_SECONDS).max(start + 2);
+    match measured {
+        Some(measured) => measured.start.min(start)..measured.end.max(if is_all_known { 0 } else { end }),
+        None => start..end,
+    }
+}
+
+fn habits_warning(rows: &BTreeSet<IpNet>) -> Option<String> {
+    let rows: Vec<_> = rows.iter().map(IpNet::to_string).collect();
+    let why = "long alerts that recur cannot be told from a daily peak, and are learned as traffic; check";
+    (!rows.is_empty()).then(|| format!("{why} {}", some_of(&rows)))
 }
 
 impl Learner {
@@ -308,4 +335,17 @@ fn warnings(period: &Period, slices: usize) -> Vec<String> {
         format!("about {minutes} minutes of traffic are saved in the period, so a daily peak may be missing")
     });
     few.into_iter().chain(short).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attack_whose_record_has_gaps_is_left_out_for_as_long_as_its_alert_stood() {
+        let (began_at, ended_at) = (Time::start_of(110), Time::start_of(305));
+        assert_eq!(flooded(Some(99..102), began_at, Some(ended_at), false, 900), 99..245);
+        assert_eq!(flooded(Some(99..102), began_at, None, false, 900), 99..900);
+        assert_eq!(flooded(Some(99..237), began_at, Some(ended_at), true, 900), 99..237);
+    }
 }

@@ -1,0 +1,31 @@
+//! Whose attack the command line picks, against real processes.
+
+use floodwall_testkit::{Cluster, Spec, eventually};
+use serde_json::Value;
+
+#[test]
+fn an_address_or_a_network_stands_for_its_own_customers_latest_attack() {
+    let customers = "customer,prefix\nacme,198.18.0.0/16\nbolt,198.18.0.0/24\ncask,198.18.6.0/24\n".into();
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec { customers, ..Spec::default() });
+    let shown = |words: &[&str]| {
+        let output = cluster.command(&[&["attacks", "--json"], words].concat());
+        let attack: Value = serde_json::from_slice(&output.stdout).ok()?;
+        attack["target"].as_str().map(String::from)
+    };
+    for target in ["198.18.0.7/32", "198.18.0.0/16", "198.18.0.9/32"] {
+        eventually("the rule", || cluster.command(&["rules", "add", target]).status.success().then_some(()));
+        eventually("its record", || shown(&["show", target]).filter(|shown| shown == target));
+    }
+    assert_eq!(shown(&["show", "198.18.0.7"]).unwrap(), "198.18.0.7/32");
+    assert_eq!(shown(&["show", "198.18.0.0/16"]).unwrap(), "198.18.0.0/16");
+    assert_eq!(shown(&["show", "198.18.9.9"]).unwrap(), "198.18.0.0/16");
+    assert_eq!(shown(&["show", "198.18.6.1"]), None);
+    assert_eq!(shown(&["show", "198.0.0.0/8"]), None);
+    assert_eq!(shown(&["--customer=bolt", "show", "198.0.0.0/8"]).unwrap(), "198.18.0.9/32");
+    assert_eq!(shown(&["--to=1000", "show", "198.18.0.7"]), None);
+
+    let withdraw = ["rules", "withdraw", "198.18.0.0/16", "--suppress=10m"];
+    cluster.succeed(&withdraw);
+    assert!(cluster.succeed(&["explain", "198.18.9.9"]).contains("suppressed"));
+    assert!(!cluster.succeed(&["explain", "198.18.6.1"]).contains("suppressed"));
+}
