@@ -15,9 +15,12 @@ use ipnet::IpNet;
 
 use super::CollectorId;
 use super::visible::FLOODS_SAY;
+use crate::bits_of;
 
 const KEPT_MS: i64 = 10_000;
 const STRETCH_MS: i64 = 1000;
+/// Signs are thinned to at least this weight, which leaves forty for a second at a limit.
+const LEAST_WEIGHT: u32 = 16;
 
 /// The signs that came in one stretch of time.
 struct Stretch {
@@ -28,10 +31,14 @@ struct Stretch {
 }
 
 #[derive(Default)]
-pub(super) struct Carriers(VecDeque<Stretch>);
+pub(super) struct Carriers {
+    stretches: VecDeque<Stretch>,
+    /// The weight that has been passed over, for subnets and for rows.
+    carried: [u32; 2],
+}
 
 fn key(target: IpNet, collector: CollectorId) -> u32 {
-    FixedState::default().hash_one((target, collector)) as u32
+    FixedState::default().hash_one((bits_of(target.addr()), target.prefix_len(), collector)) as u32
 }
 
 impl Carriers {
@@ -39,23 +46,27 @@ impl Carriers {
     where
         IpAddr: From<[u8; N]>,
     {
-        while self.0.pop_front_if(|oldest| now.ms_since(oldest.start) > KEPT_MS).is_some() {}
-        if self.0.back().is_none_or(|newest| now.ms_since(newest.start) >= STRETCH_MS) {
-            self.0.push_back(Stretch {
+        while self.stretches.pop_front_if(|oldest| now.ms_since(oldest.start) > KEPT_MS).is_some() {}
+        if self.stretches.back().is_none_or(|newest| now.ms_since(newest.start) >= STRETCH_MS) {
+            self.stretches.push_back(Stretch {
                 start: now,
                 collectors: BTreeSet::new(),
                 weights: HashMap::default(),
             });
         }
-        let Some(stretch) = self.0.back_mut() else { return };
+        let Some(stretch) = self.stretches.back_mut() else { return };
         stretch.collectors.insert(collector);
         signs.for_each_wide(|Sign { host, weights: [_, of_subnet, of_row], row_length, .. }| {
-            let row = IpNet::new(host.into(), row_length).ok().map(|row| row.trunc());
-            for (target, weight) in [(Some(subnet_of(host.into())), of_subnet), (row, of_row)] {
-                if let Some(target) = target.filter(|_| weight > 0) {
-                    let sum = stretch.weights.entry(key(target, collector)).or_default();
-                    *sum = sum.saturating_add(weight.into());
+            let lengths = [subnet_of(host.into()).prefix_len(), row_length];
+            for ((carried, weight), length) in self.carried.iter_mut().zip([of_subnet, of_row]).zip(lengths) {
+                *carried += u32::from(weight);
+                if *carried >= LEAST_WEIGHT
+                    && let Ok(target) = IpNet::new(host.into(), length)
+                {
+                    let sum = stretch.weights.entry(key(target.trunc(), collector)).or_default();
+                    *sum = sum.saturating_add(*carried - *carried % LEAST_WEIGHT);
                 }
+                *carried %= LEAST_WEIGHT;
             }
         });
     }
@@ -63,7 +74,7 @@ impl Carriers {
     /// A collector's part of a target's traffic up to some time. If it `may_have_any`, it has an even part of a target
     /// that had next to no traffic.
     pub(super) fn part(&self, target: IpNet, collector: CollectorId, until: Time, may_have_any: bool) -> f64 {
-        let stretches = self.0.iter().filter(|it| it.start.plus_ms(STRETCH_MS) <= until);
+        let stretches = self.stretches.iter().filter(|it| it.start.plus_ms(STRETCH_MS) <= until);
         let (mut own, mut all, mut collectors) = (0.0, 0.0, 0);
         for stretch in stretches.filter(|stretch| stretch.collectors.contains(&collector)) {
             let weight =
