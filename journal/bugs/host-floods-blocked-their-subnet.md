@@ -12,7 +12,7 @@ the wide target waits until 2.3 s after the flood began to arrive. Then it is ju
 **A wrong guess.** The first version let a silent collector's records age, so a flood that came wholly through a collector that paused 0.3 s after its onset seemed to have stopped, and got the /24.
 Seed 123 of the reference showed it. While the wait lasts, each record's age now goes by its own collector's reading.
 
-**Cost.** A hash-map update for each sign that weighs on a subnet or row. A carpet can wait up to 2.3 s when a collector that carried much of its target has just died.
+**Cost.** Forty hash-map updates for each second that a subnet or row is at its limit. Counting every sign had doubled a replica's time in the example `steady`. A carpet can wait up to 2.3 s when a collector that carried much of its target has just died.
 
 **Tests.** `width::host_floods_that_arrive_later_than_their_subnets_ordinary_traffic_get_only_their_hosts` and `a_paused_collector_delays_host_floods_and_a_carpet_and_changes_the_width_of_neither`
 failed before. `flow_cache_host_floods_block_subnet`, `late_host_flood_blocks_subnet` and `paused_collector_widens_block` are right on real processes.

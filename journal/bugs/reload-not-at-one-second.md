@@ -1,7 +1,7 @@
 # A reload did not take effect at one second
 
 Found by an independent, model-run test of detection. One reload took a source off `trusted` and raised a limit, and traffic that was innocent under both plans was blocked. Another split a /16 under a blocked carpet
-into its two /17s, and the carpet had no filter for over 5 s. That test also guessed that two reloads in a row judge earlier traffic by the lower limit, and a new test confirmed it.
+into its two /17s, and the carpet had no filter for over 5 s. That test also guessed that two reloads in a row judge earlier traffic by the lower limit, and an independent, model-run test of the core showed it on real processes.
 
 **Causes.** A collector took the trusted list and the routers' settings from the newest plan at once, and replicas took its limits six seconds later. A rule ends when a plan that removes its row is committed,
 and replicas judged the new rows only from that plan's second. And a replica remembered only one earlier plan.

@@ -27,18 +27,18 @@ impl Detector {
         left: &Verdict,
         traffic: Option<Vec<Known>>,
     ) -> Option<Choice> {
-        let traffic = |onset| traffic.unwrap_or_else(|| self.known_traffic(case, Width::Expected(onset)));
+        let traffic = |flood| traffic.unwrap_or_else(|| self.known_traffic(case, Width::Expected(flood)));
         let (open, classes) = (case.track.choosing(case.test, self.now), matched.as_matched());
         let Some(proof) = &left.proof else {
             let is_due = |it: &&Choice| left.crossing.is_some() || it.is_unsettled(left, self.now);
             let choice = open.filter(|it| !it.waits && !matched.is_empty()).filter(is_due)?;
-            let traffic = traffic(choice.onset);
+            let traffic = traffic(&choice.proof.flood);
             let end = traffic.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
             let suspects = Suspects::new(&traffic, &(choice.onset..end), &choice.proof.limit);
             let taken = suspects.take(Taken { classes, ..choice.taken }, false);
             return (taken.classes != classes).then(|| Choice { taken, ..choice.clone() });
         };
-        let traffic = traffic(proof.flood.start);
+        let traffic = traffic(&proof.flood);
         let flood = classes::flood_span(&traffic, matched, proof);
         let taken =
             Suspects::new(&traffic, &flood, &proof.limit).take(Taken { classes, ..Taken::default() }, true);
@@ -52,7 +52,7 @@ impl Detector {
 
     /// A target's own traffic. A collector's past is known as far back as the backfill reached, or to the last break in
     /// its alarms.
-    pub(super) fn known_traffic(&self, case: Case<'_>, width: Width) -> Vec<Known> {
+    pub(super) fn known_traffic(&self, case: Case<'_>, width: Width<'_>) -> Vec<Known> {
         let Traffic { pieces, past } = self.cleared(case, width);
         let (filled_from, lags) = (self.slice(self.filled_from(case)), SteadyLags::of(&pieces));
         // The past names neither its lags nor its collectors, so no comparison may start inside it ahead of a break.

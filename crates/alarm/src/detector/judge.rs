@@ -42,16 +42,21 @@ const LEAST_WAIT_MS: i64 = 700;
 /// When that wait is over, it is judged on what arrived at least this long ago, so that a flood which has just begun on
 /// one more host is not taken for a part of it.
 const SETTLED_SECONDS: f64 = 0.5;
+/// A wide flood of this load must be blocked within three seconds. Slices lose a little of twice the limit.
+const URGENT_LOAD: f64 = 1.95;
 
 /// Which of a wide target's narrower ones are taken to be on course.
 #[derive(Clone, Copy)]
-pub(super) enum Width {
-    /// Those that may be, with what late routers and silent collectors have of a flood from this slice on.
-    Expected(Slice),
+pub(super) enum Width<'a> {
+    /// Those that may be, with what late routers and silent collectors have of a flood in these slices.
+    Expected(&'a Range<Slice>),
     /// Those that are, by what has arrived.
-    Arrived,
-    /// The same, and the newest traffic is left out.
-    Settled,
+    Arrived {
+        /// Only those that will be proved within the wide target's own deadline.
+        is_urgent: bool,
+        /// The newest traffic is left out.
+        is_settled: bool,
+    },
 }
 
 /// What a look at a target found, and what it cost.
@@ -233,20 +238,26 @@ impl Detector {
     /// is waited for, and then what has arrived decides.
     fn choose_width(&self, case: Case<'_>, matched: ClassSet, flood: &Range<Slice>, found: &mut Finding) {
         let (limits, work) = (case.test.limits(case.row, case.target), found.work);
-        let is_proved = |width: Width, found: &mut Finding| {
+        let proved_load = |width: Width<'_>, found: &mut Finding| {
             let known = self.known_traffic(case, width);
             found.shares = known.iter().map(|it| it.share).collect();
             found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
             (found.known, found.work) = (Some(known), found.work + CLEARING * work);
-            found.verdict.proof.is_some()
+            found.verdict.proof.as_ref().map(|proof| proof.load)
         };
-        if is_proved(Width::Expected(flood.start), found) || !is_proved(Width::Arrived, found) {
+        let is_owed = |is_settled: bool, found: &mut Finding| {
+            proved_load(Width::Arrived { is_urgent: true, is_settled }, found).is_some_and(|load| {
+                load >= URGENT_LOAD
+                    || proved_load(Width::Arrived { is_urgent: false, is_settled }, found).is_some()
+            })
+        };
+        if proved_load(Width::Expected(flood), found).is_some() || !is_owed(false, found) {
             return;
         }
         let deadline = || self.now.plus_ms((PROOF_MS - self.arriving_for(case, flood)).max(LEAST_WAIT_MS));
         let until = case.track.waits_until[case.test as usize].unwrap_or_else(deadline);
         let is_renewal = case.track.covered(case.test) != matched;
-        if !is_renewal && (self.now < until || !is_proved(Width::Settled, found)) {
+        if !is_renewal && (self.now < until || !is_owed(true, found)) {
             (found.verdict.proof, found.known, found.waits_until) = (None, None, Some(until));
         }
     }
@@ -266,7 +277,7 @@ impl Detector {
     }
 
     /// A target's own traffic, less that of the narrower targets that are flooded or on course to get a rule.
-    pub(super) fn cleared(&self, case: Case<'_>, width: Width) -> Traffic<'_> {
+    pub(super) fn cleared(&self, case: Case<'_>, width: Width<'_>) -> Traffic<'_> {
         let (Case { target, row, test, floor, .. }, mut traffic) = (case, Traffic::default());
         let Traffic { pieces, past } = &mut traffic;
         self.tree.own(
@@ -278,16 +289,21 @@ impl Detector {
         if target.prefix_len() < target.max_prefix_len() {
             let doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
             let visible = match width {
-                Width::Expected(onset) => self.expected(case, pieces, onset),
-                Width::Arrived | Width::Settled => self.arrived(),
+                Width::Expected(flood) => self.expected(case, pieces, flood),
+                Width::Arrived { .. } => self.arrived(),
             };
             for level in [Level::Host, Level::Subnet] {
                 let narrower = row.target(level, target.addr());
                 if narrower.prefix_len() > target.prefix_len() {
-                    traffic.remove_narrower(narrower, &test.limits(row, narrower), &visible);
+                    traffic.remove_narrower(
+                        narrower,
+                        &test.limits(row, narrower),
+                        &visible,
+                        !matches!(width, Width::Arrived { is_urgent: true, .. }),
+                    );
                 }
             }
-            if matches!(width, Width::Settled) {
+            if matches!(width, Width::Arrived { is_settled: true, .. }) {
                 traffic.pieces.retain(|piece| visible.age(piece) >= SETTLED_SECONDS);
             }
             traffic.pieces.extend(doubted);

@@ -3,7 +3,8 @@
 //! Many host floods that start together lift their subnet over its limit long before any of them has crossed its own.
 //! So each host's newest traffic is set aside as far back as it has arrived at a rate that would be proved a flood
 //! within [`PROOF_MS`] of its start, and then each subnet's. That goes by arrival, so it is the same behind a slow router
-//! as behind a prompt one, and a host that is not proved in that time hides nothing for longer.
+//! as behind a prompt one, and a host that stays under its limit hides nothing for over a second. One that has crossed
+//! it may have its proof a second later than that, or a second from now, unless the wide target has no time for it.
 
 use floodwall_model::{ClassLimit, chance};
 use foldhash::fast::FixedState;
@@ -30,7 +31,13 @@ pub(super) struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     /// Removes what goes to the targets that are flooded or on course, of those that are as wide as `like`.
-    pub(super) fn remove_narrower(&mut self, like: IpNet, limits: &[ClassLimit], visible: &Visible) {
+    pub(super) fn remove_narrower(
+        &mut self,
+        like: IpNet,
+        limits: &[ClassLimit],
+        visible: &Visible,
+        has_time: bool,
+    ) {
         let target_of = |address| bits_of(address) >> (like.max_prefix_len() - like.prefix_len());
         let mut sums = IndexMap::<u128, Amount, FixedState>::default();
         let mut add = |address, share: &Share| {
@@ -46,8 +53,9 @@ impl<'a> Traffic<'a> {
         // A piece is on course only if all of its target's traffic would be over the limit in the time since. That
         // spares most pieces of a carpet the sorting. A target that may have crossed is looked at whole.
         let load = |sum: Amount| limits.iter().map(|limit| sum.load(units(limit.limit))).fold(0.0, f64::max);
-        let reach =
-            |sum: &Amount| if load(*sum) > 1.0 { f64::INFINITY } else { load(sum.plus_deviations(1.0)) };
+        let reach = |sum: &Amount| {
+            if load(*sum) > 1.0 { f64::INFINITY } else { load(sum.plus_deviations(visible.deviations)) }
+        };
         let reaches = sums.values().map(reach).collect_vec();
         let mut suspects = IndexMap::<usize, Self, FixedState>::default();
         let (mut places, mut past_places) = (places.into_iter(), past_places.into_iter());
@@ -66,7 +74,7 @@ impl<'a> Traffic<'a> {
             let counts = grades.cartesian_product(limits).map(|(grade, limit)| {
                 let counts =
                     |share: &Share| share.grade <= grade && limit.classes.contains(share.tag.class());
-                on_course(&own.pieces, counts, units(limit.limit), has_crossed, visible)
+                on_course(&own.pieces, counts, units(limit.limit), [has_crossed, has_time], visible)
             });
             self.pieces.extend(&own.pieces[counts.max().unwrap_or(0)..]);
             self.past.append(&mut own.past);
@@ -92,21 +100,25 @@ fn on_course(
     pieces: &[&Piece],
     counts: impl Fn(&Share) -> bool,
     units: [f64; 2],
-    has_crossed: bool,
+    [has_crossed, has_time]: [bool; 2],
     visible: &Visible,
 ) -> usize {
     let (mut sum, mut count) = (Amount::default(), 0);
-    let lately = pieces.iter().take_while(|piece| visible.age(piece) < PROOF_SECONDS);
+    let has_longer = has_crossed && has_time;
+    let lately = pieces.iter().take_while(|piece| has_longer || visible.age(piece) < PROOF_SECONDS);
     for (place, piece) in lately.enumerate().filter(|(_, piece)| counts(&piece.share)) {
         sum += piece.share.amount() * f64::from(piece.share.part_in_a_second());
         let (age, seen) = (visible.age(piece), visible.seen(piece));
-        // What is yet to come may be a standard deviation more, since a flood's first samples can be few by chance.
-        let by = |seconds: f64| (sum * age + sum.plus_deviations(1.0) * (seconds - age)) * seen.recip();
+        // What is yet to come may be more, since a flood's first samples can be few by chance.
+        let by = |seconds: f64| {
+            (sum * age + sum.plus_deviations(visible.deviations) * (seconds - age)) * seen.recip()
+        };
         let crosses = match age < 1.0 {
             true => by(1.0).load(units) > 1.0,
             false => has_crossed || (seen < age && sum.load(units) > seen),
         };
-        if crosses && evidence(by(PROOF_SECONDS), [0.0; 2], units, PROOF_SECONDS) >= chance::THRESHOLD {
+        let seconds = if has_longer && age >= 1.0 { age.max(PROOF_SECONDS) + 1.0 } else { PROOF_SECONDS };
+        if crosses && evidence(by(seconds), [0.0; 2], units, seconds) >= chance::THRESHOLD {
             count = place + 1;
         }
     }

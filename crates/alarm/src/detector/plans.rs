@@ -116,8 +116,10 @@ impl Detector {
         {
             return 0;
         }
-        let (pieces, mut by_row) =
-            (self.cleared(case, Width::Arrived).pieces, BTreeMap::<_, Condensed<()>>::new());
+        let (pieces, mut by_row) = (
+            self.cleared(case, Width::Arrived { is_urgent: false, is_settled: false }).pieces,
+            BTreeMap::<_, Condensed<()>>::new(),
+        );
         for piece in &pieces {
             if let Some(id) =
                 coming.customers.owner(piece.host).filter(|id| is_new(coming.customers.row(*id)))

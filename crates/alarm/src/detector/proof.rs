@@ -26,6 +26,8 @@ pub(super) struct Proof {
     pub(super) limit: ClassLimit,
     /// The busiest of the newest seconds that are over the limit.
     pub(super) second: Range<Slice>,
+    /// That second's.
+    pub(super) load: f64,
     /// The span that is least likely to be chance.
     pub(super) flood: Range<Slice>,
 }
@@ -83,9 +85,9 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
                 (end, (evidence, flood)) = (found.1.end, found);
             }
         }
-        let proof = Proof { limit: *limit, second: end - SECOND..end, flood };
-        if evidence >= chance::THRESHOLD && trial.load(end) > best {
-            (best, verdict.proof) = (trial.load(end), Some(proof.clone()));
+        let proof = Proof { limit: *limit, second: end - SECOND..end, load: trial.load(end), flood };
+        if evidence >= chance::THRESHOLD && proof.load > best {
+            (best, verdict.proof) = (proof.load, Some(proof.clone()));
         }
         verdict.crossing = Some(proof);
         verdict.crossed_from =

@@ -28,6 +28,8 @@ pub(super) struct Visible {
     read: Vec<f64>,
     /// The first slice, and for each the seconds since its start that can have been seen, on average over the traffic.
     allowance: Option<(Slice, Vec<f64>)>,
+    /// How many standard deviations a narrower flood's first samples may be short by chance.
+    pub(super) deviations: f64,
 }
 
 impl Visible {
@@ -51,7 +53,7 @@ impl Detector {
         let read = self.collectors.each().map(|stream| {
             self.in_slices(stream.read_at.plus_ms((self.now.ms_since(stream.heard_at) - SILENT_MS).max(0)))
         });
-        Visible { read: read.collect(), allowance: None }
+        Visible { read: read.collect(), allowance: None, deviations: 1.0 }
     }
 
     /// About how many milliseconds ago the traffic of a span began to arrive. Its median keeps a late flood apart from
@@ -73,8 +75,9 @@ impl Detector {
         age_ms + age_ms.min(span.len() as i64 * SLICE_MS / 2)
     }
 
-    /// Allows for what may yet come of a flood from `onset` on. A router that is too slow to be waited for is left out.
-    pub(super) fn expected(&self, case: Case<'_>, pieces: &[&Piece], onset: Slice) -> Visible {
+    /// Allows for what may yet come of a `flood`. A router that is too slow to be waited for is left out.
+    pub(super) fn expected(&self, case: Case<'_>, pieces: &[&Piece], flood: &Range<Slice>) -> Visible {
+        let onset = flood.start;
         let behind = self.collectors_behind(case, onset);
         let read: Vec<f64> = self.collectors.each().map(|stream| self.in_slices(stream.read_at)).collect();
         let mut is_behind = vec![false; read.len()];
@@ -98,7 +101,10 @@ impl Detector {
         let start = pieces.iter().map(|piece| piece.share.first()).min().unwrap_or(0);
         let has_any = !behind.is_empty() || loads != [0.0; 2];
         let allowance = has_any.then(|| (start, seconds_seen(fronts, start)));
-        Visible { read, allowance }
+        // The heavier the flood, the fewer of its hosts need be unlucky for those to lift the wide target by themselves.
+        let all = pieces.iter().map(|piece| piece.share.within(flood).load(units)).sum::<f64>();
+        let deviations = (2.0 * (all / seconds(flood.len() as Slice) / 2.0).ln()).max(1.0).sqrt();
+        Visible { read, allowance, deviations }
     }
 
     /// Each collector that is behind the others, with how far its sums reach, and its part of a target's traffic.

@@ -179,3 +179,17 @@ fn late_export_does_not_shorten_the_time_that_a_mixed_floods_protocols_are_compa
     let first = &shard.play()[0];
     assert!(five.iter().all(|class| first.classes.contains(*class)), "{first:?}");
 }
+
+#[test]
+fn the_unluckiest_of_many_host_floods_of_low_worth_do_not_get_their_busy_subnet_blocked() {
+    for (worth, load, count) in [(20, 2.0, 10), (50, 1.5, 50)] {
+        for seed in 0..40 {
+            let mut shard = Shard::new(vec![row("10.1.0.0/16", [worth, 5 * worth, 1 << 20])]).seeded(seed);
+            let (victims, limit) = (&hosts("10.1.2.0/25")[..count], 1000.0 * worth as f64);
+            shard.sample_at_random(&hosts("10.1.2.128/25"), at_rate(RATE), 3.5 * limit, 0..8000);
+            shard.sample_at_random(victims, at_rate(RATE), load * limit * count as f64, 4000..8000);
+            let blocked = targets(&shard.play());
+            assert!(blocked.iter().all(|target| target.ends_with("/32")), "worth {worth}, seed {seed}");
+        }
+    }
+}
