@@ -26,6 +26,9 @@ const PLAIN: f64 = 13.0;
 /// A class with less evidence than this is a guess. One guess risks more than this ratio does, so after a guess the ratio
 /// is also enough to show that a flood is left.
 const LIKELY: f64 = 4.0;
+/// With this much evidence that a flood is left, an unusual class is taken if it was absent. Such a class is seldom a
+/// host's own, and its rise cannot become plain while most collectors' past is lost.
+const PROBABLE: f64 = 5.5;
 /// With this much, it is worth waiting for more.
 const POSSIBLE: f64 = 2.0;
 /// A class has risen if its rate has doubled, by this part of the limit or more.
@@ -107,6 +110,8 @@ struct Suspect {
     rank: f64,
     /// It is no everyday class, and more than a trickle.
     is_unusual: bool,
+    /// Some collectors' past is known, and there it had no more than a trickle.
+    was_absent: bool,
 }
 
 /// The span from a flood's onset to the end of its proof. The onset is where the traffic that a rule for `matched` leaves
@@ -168,6 +173,7 @@ impl Suspects {
             comparison.add(within, *from, flood);
             halves.add(known, flood);
         }
+        let has_past = traffic.iter().any(|it| it.from <= flood.start - SECOND);
         let mut this =
             Self { all: Vec::new(), units: units(limit.limit), seconds: seconds(flood.len() as Slice) };
         for (classes, (it, halves)) in compared.into_iter().filter(|(_, (it, _))| it.all != Amount::default())
@@ -190,6 +196,7 @@ impl Suspects {
                 evidence,
                 rank,
                 is_unusual: everyday.is_none() && this.load(it.all) >= LEAST_RISE,
+                was_absent: has_past && before < LEAST_RISE,
             });
         }
         this.all.sort_by(|a, b| b.rank.total_cmp(&a.rank));
@@ -224,6 +231,8 @@ impl Suspects {
             if (is_owed || leaves_flood) && !suspect.classes.without(taken.classes).is_empty() {
                 taken.classes = (taken.classes | suspect.classes).as_matched();
                 taken.has_guess |= suspect.evidence < LIKELY;
+            } else if suspect.is_unusual && suspect.was_absent && self.flood_left(taken.classes) >= PROBABLE {
+                taken.classes = (taken.classes | suspect.classes).as_matched();
             }
         }
         Taken { may_leave_flood: self.flood_left(taken.classes) >= POSSIBLE, ..taken }

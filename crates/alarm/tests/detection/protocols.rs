@@ -3,6 +3,7 @@
 use floodwall_model::Class::{self, Esp, Gre, Icmp, Other, Tcp, Udp};
 use floodwall_model::ClassSet;
 use floodwall_sketch::Sample;
+use rand::Rng;
 
 use crate::rig::*;
 
@@ -28,8 +29,19 @@ struct Outcome {
     stopped_ms: Vec<i64>,
 }
 
+impl Outcome {
+    fn slow(&self) -> usize {
+        self.stopped_ms.iter().filter(|ms| **ms > 3000).count()
+    }
+}
+
 impl Case {
     fn play(self, seeds: std::ops::Range<u64>) -> Outcome {
+        self.play_paced(seeds, false)
+    }
+
+    /// Each class is sampled at random, or evenly from a random phase.
+    fn play_paced(self, seeds: std::ops::Range<u64>, is_even: bool) -> Outcome {
         let (mut outcome, (own, own_load), (classes, load)) = (Outcome::default(), self.own, self.flood);
         let (limit, each) = ((self.worth * u64::from(RATE)) as f64, load / classes.len() as f64);
         let like = |class| Sample { class, ..sample(victim()[0], class, START) };
@@ -40,9 +52,16 @@ impl Case {
             let mut shard = Shard::new(vec![row("10.1.0.0/16", [self.worth, 1 << 20, 1 << 20])]).seeded(seed);
             let back = ONSET + (seed * 7919 % 2001) as i64 * self.restarted.1 / 1000 - self.restarted.1;
             shard.restarts = (0..self.restarted.0).map(|collector| (collector, 1000..back)).collect();
-            shard.sample_at_random(&victim(), like(own), own_load * limit, 0..ONSET + 9000);
-            for class in classes {
-                shard.sample_at_random(&victim(), like(*class), each * limit, ONSET..ONSET + 9000);
+            let flood = classes.iter().map(|class| (*class, each, ONSET));
+            for (class, load, from) in [(own, own_load, 0)].into_iter().chain(flood) {
+                if is_even {
+                    let (gap, phase) = (1000.0 / load / self.worth as f64, shard.random.random::<f64>());
+                    let times = (0..).map(|n| from + ((f64::from(n) + phase) * gap) as i64);
+                    let times = times.take_while(|ms| *ms < ONSET + 9000).map(|ms| START.plus_ms(ms));
+                    shard.samples.extend(times.map(|at| (at, sample(victim()[0], class, at))));
+                } else {
+                    shard.sample_at_random(&victim(), like(class), load * limit, from..ONSET + 9000);
+                }
             }
             let crossings = shard.play_until(ONSET + 9000);
             let from = if self.restarted.0 > 0 { back.max(ONSET) } else { ONSET };
@@ -133,47 +152,89 @@ fn with_no_known_past_a_burst_of_five_protocols_is_left_under_the_limit() {
     assert!(crossings[0].classes.protocols().count() >= 2, "{crossings:?}");
 }
 
+fn cases(restarted: usize) -> [Case; 13] {
+    [
+        (20, (Tcp, 0.05), (FIVE, 2.0)),
+        (20, (Tcp, 0.15), (FIVE, 2.0)),
+        (20, (Tcp, 0.15), (FIVE, 6.0)),
+        (20, (Tcp, 0.5), (FIVE, 2.0)),
+        (20, (Udp, 0.15), (&[Tcp, Icmp, Gre, Esp, Other][..], 2.0)),
+        (20, (Udp, 0.75), (&[Tcp], 2.0)),
+        (20, (Esp, 0.75), (&[Udp], 2.0)),
+        (100, (Tcp, 0.02), (FIVE, 2.0)),
+        (100, (Tcp, 0.1), (FIVE, 2.0)),
+        (100, (Tcp, 0.5), (FIVE, 2.0)),
+        (100, (Udp, 0.3), (&[Tcp, Icmp, Gre, Esp, Other], 2.0)),
+        (100, (Udp, 0.75), (&[Tcp], 1.3)),
+        (100, (Tcp, 0.75), (&[Udp], 0.6)),
+    ]
+    .map(|(worth, own, flood)| Case {
+        worth,
+        own,
+        flood,
+        restarted: (restarted, 1000 * i64::from(restarted > 0)),
+    })
+}
+
+/// An evenly paced flood is owed a rule that stops it within three seconds, and takes no innocent protocol.
+fn assert_stopped_when_evenly_paced(case: Case, seeds: std::ops::Range<u64>) {
+    let outcome = case.play_paced(seeds, true);
+    assert_eq!(outcome.innocent_taken, 0, "{case:?}");
+    assert_eq!(outcome.slow(), 0, "stopped late: {case:?}");
+}
+
+#[test]
+fn evenly_paced_mixed_floods_are_stopped_in_time_with_no_innocent_protocol() {
+    let all = [0, 2, 4, 6].into_iter().flat_map(cases);
+    for case in all.filter(|case| case.worth >= 100 || case.restarted.0 <= 2) {
+        assert_stopped_when_evenly_paced(case, 0..20);
+    }
+}
+
+#[test]
+fn a_mixed_flood_of_low_worth_is_stopped_in_time_though_most_collectors_have_lost_its_past() {
+    assert_stopped_when_evenly_paced(cases(4)[1], 0..100);
+}
+
+#[test]
+#[should_panic(expected = "stopped late")]
+fn known_issue_any_mixed_flood_of_low_worth_is_stopped_in_time_after_most_collectors_restart() {
+    [4, 6].into_iter().flat_map(cases).for_each(|case| assert_stopped_when_evenly_paced(case, 0..100));
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
+/// Under random sampling some floods are bound to go wrong, so it holds their numbers to the least that has been reached.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn table() {
-    let runs = std::env::var("RUNS").map_or(2000, |runs| runs.parse().unwrap());
-    let first = std::env::var("FIRST").map_or(0, |seed| seed.parse().unwrap());
-    let mut cases = Vec::new();
-    for restarted in [(0, 0), (2, 1000), (4, 1000), (6, 1000)] {
-        for (worth, own, flood) in [
-            (20, (Tcp, 0.05), (FIVE, 2.0)),
-            (20, (Tcp, 0.15), (FIVE, 2.0)),
-            (20, (Tcp, 0.15), (FIVE, 6.0)),
-            (20, (Tcp, 0.5), (FIVE, 2.0)),
-            (20, (Udp, 0.15), (&[Tcp, Icmp, Gre, Esp, Other][..], 2.0)),
-            (20, (Udp, 0.75), (&[Tcp], 2.0)),
-            (100, (Tcp, 0.02), (FIVE, 2.0)),
-            (100, (Tcp, 0.1), (FIVE, 2.0)),
-            (100, (Tcp, 0.5), (FIVE, 2.0)),
-            (100, (Udp, 0.3), (&[Tcp, Icmp, Gre, Esp, Other], 2.0)),
-            (100, (Udp, 0.75), (&[Tcp], 1.3)),
-            (100, (Tcp, 0.75), (&[Udp], 0.6)),
-        ] {
-            cases.push(Case { worth, own, flood, restarted });
-        }
-    }
+    // For each number of restarted collectors, at a worth of 20 and of 100: how many floods had an innocent protocol
+    // taken, a first filter that was too narrow, and no stop within three seconds.
+    let most = [
+        (0, [[0, 73, 5], [0, 0, 0]]),
+        (2, [[0, 138, 5], [0, 4, 0]]),
+        (4, [[2, 330, 42], [0, 83, 0]]),
+        (6, [[5, 341, 74], [4, 96, 5]]),
+    ];
     println!(
         "| restarted | worth | own | flood | innocent taken | first too narrow | stopped, p50 | p99 | over 3 s |"
     );
-    for cases in cases.chunks(6) {
-        let play = |case: &Case| case.play(first..first + runs);
-        let outcomes: Vec<Outcome> = std::thread::scope(|scope| {
-            let threads: Vec<_> = cases.iter().map(|case| scope.spawn(move || play(case))).collect();
-            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    for (restarted, most) in most {
+        let outcomes = std::thread::scope(|scope| {
+            let threads = cases(restarted).map(|case| scope.spawn(move || (case, case.play(0..300))));
+            threads.map(|thread| thread.join().unwrap())
         });
-        for (Case { worth, own, flood, restarted }, it) in cases.iter().zip(outcomes) {
+        let mut sums = [[0; 3]; 2];
+        for (Case { worth, own, flood, .. }, it) in outcomes {
             let [p50, p99] = [50, 99].map(|part| it.stopped_ms[it.stopped_ms.len() * part / 100].min(99_999));
-            let slow = it.stopped_ms.iter().filter(|ms| **ms > 3000).count();
+            let counts @ [innocent, narrow, slow] = [it.innocent_taken, it.first_too_narrow, it.slow()];
             let (own, flood) =
                 (format!("{:?} {}", own.0, own.1), format!("{} in {}", flood.1, flood.0.len()));
-            let counts = format!("{} | {}", it.innocent_taken, it.first_too_narrow);
-            println!("| {} | {worth} | {own} | {flood} | {counts} | {p50} | {p99} | {slow} |", restarted.0);
+            println!(
+                "| {restarted} | {worth} | {own} | {flood} | {innocent} | {narrow} | {p50} | {p99} | {slow} |"
+            );
+            sums[usize::from(worth >= 100)].iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
         }
+        let mut pairs = sums.as_flattened().iter().zip(most.as_flattened());
+        assert!(pairs.all(|(sum, most)| sum <= most), "{restarted} restarted: {sums:?}");
     }
 }
