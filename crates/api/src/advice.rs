@@ -43,9 +43,10 @@ impl std::fmt::Display for SlowLimit {
         let Self { name, sampling_rate, worth, .. } = self;
         let (limit, enough) = (rate::format(self.limit), rate::format(self.enough));
         let takes = self.seconds.map_or("would never be".into(), |it| format!("would take {it:.1} s to be"));
+        let frames = if name.ends_with(Unit::Bits.name()) { " and less in jumbo frames" } else { "" };
         write!(
             f,
-            "{name} = {limit} is worth {worth:.1} samples a second at 1:{sampling_rate} sampling, so a flood at \
+            "{name} = {limit} is worth {worth:.1} samples a second at 1:{sampling_rate} sampling{frames}, so a flood at \
              twice the limit {takes} detected; use {enough} or more"
         )
     }
@@ -180,5 +181,7 @@ mod tests {
         let slow =
             slow_limits(&plan.customers.rows()[0], 4000).map(|it| (it.name, it.seconds.map(f64::round)));
         assert_eq!(slow.collect::<Vec<_>>(), [("host_bps".into(), Some(14.0)), ("syn_pps".into(), None)]);
+        let notes = slow_limits(&plan.customers.rows()[0], 4000).map(|it| it.to_string().contains("jumbo"));
+        assert_eq!(notes.collect::<Vec<_>>(), [true, false]);
     }
 }

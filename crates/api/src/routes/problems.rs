@@ -60,6 +60,12 @@ fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
     nodes.filter(|node| !node.ready).map(words).collect()
 }
 
+/// The replicas that say that they have no time to spare.
+fn behind<'a>(replicas: impl Iterator<Item = &'a Node>) -> Vec<String> {
+    let is_behind = |node: &&Node| node.detail.as_ref().is_some_and(|detail| detail["behind"] == true);
+    replicas.filter(is_behind).map(|node| format!("{} is short of processor time", node.name)).collect()
+}
+
 pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add = |faults: Vec<String>, consequence: &str, hides_traffic| {
@@ -109,6 +115,11 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     if with_role(Role::Enforcer).next().is_none() {
         add(vec!["the cluster has no enforcer".into()], "no edge blocks any flood", false);
     }
+    add(
+        behind(with_role(Role::Aggregator)),
+        "those replicas detect floods late and may miss short ones, so add a shard if it lasts",
+        false,
+    );
     add(
         not_serving(with_role(Role::Enforcer)),
         "no filter is added or removed at those edges, and what they drop is unknown",
@@ -160,4 +171,22 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     add(spare, "the other replicas carry on, and a shard that loses another has no majority", false);
     add(elsewhere.into_iter().map(silence).collect(), "another collector still hears those routers", false);
     problems
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_that_reports_being_behind_is_named() {
+        let replica = |(name, detail)| -> Node {
+            let node = json!({ "name": name, "role": "aggregator", "http": "", "up": true, "ready": true, "detail": detail });
+            serde_json::from_value(node).unwrap()
+        };
+        let replicas =
+            [("a", json!({ "behind": false })), ("b", json!({ "behind": true })), ("c", json!(null))];
+        assert_eq!(behind(replicas.map(replica).iter()), ["b is short of processor time"]);
+    }
 }
