@@ -17,3 +17,5 @@ The new model found three more false blocks, which are fixed too:
 **What failed.** Asking only whether old flows had aged missed steps behind a one-second timer, where every burst spans a second. Measuring the front's gain for each datagram took an ordinary burst for a cache, and let 0.75 times be blocked. Both are now judged over a whole burst.
 
 **Limit.** Whole-second headers can hide a step back of under a second until their next tick, or for good on a one-second timer. Behind a cache it shortens a flow, and a flow of 0.35 s with a second's packets is the same bytes as a flood. The router is believed.
+
+In 2,000 new seeds of caches that step, four were blocked at 0.75 times in that way, all with flows of one second. One of 2,000 steady caches was blocked at 0.899 times in its first five seconds. One of each is in `rare.rs`, with the older mixes that still fail.

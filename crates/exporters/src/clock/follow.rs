@@ -94,7 +94,7 @@ impl Clock {
         };
         let rise = rise.clamp(0, late + STEADY);
         self.estimate.raise(rise, now);
-        if self.is_cache() {
+        if self.is_cache() && rise > HARMLESS {
             // The flows whose stamps repeat may still be in the cache.
             self.placement.raise(now - rise, 0);
         }

@@ -65,33 +65,36 @@ fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_ar
 
 #[test]
 fn under_nine_tenths_of_a_limit_is_never_blocked_behind_a_steady_cache() {
-    for_each_seed(0..100, |dice| {
-        let cache = Cache::draw(dice);
-        let export = cache.run(dice, WARM + 2 * cache.reach() + 20_000, |_| 200);
-        let at = crossed_at(evidence(&export.rig), 200.0 / 0.899);
-        at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
-    });
+    for_each_seed(0..100, check_steady_cache);
+}
+
+pub(crate) fn check_steady_cache(dice: &mut Dice) -> Result<(), String> {
+    let cache = Cache::draw(dice);
+    let export = cache.run(dice, WARM + 2 * cache.reach() + 20_000, |_| 200);
+    let at = crossed_at(evidence(&export.rig), 200.0 / 0.899);
+    at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
 }
 
 #[test]
 fn three_quarters_of_a_limit_is_never_blocked_behind_a_cache_whose_clock_steps() {
-    for_each_seed(0..200, |dice| {
-        let by =
-            dice.pick(&[-1, -1, 1]) * dice.pick(&[300, 1_000, 3_000, 3_600_000]) * dice.roll(60..100) / 100;
-        let cache = Cache { step: (WARM + dice.roll(0..20_000), by), ..Cache::draw(dice) };
-        // A whole-second header that is sent once a second need not show a step of under a second at all.
-        let cache = Cache {
-            scan: if cache.format == Format::Ipfix && by.abs() < 1_000 {
-                cache.scan.min(100)
-            } else {
-                cache.scan
-            },
-            ..cache
-        };
-        let export = cache.run(dice, cache.step.0 + 2 * cache.reach() + 10_000, |_| 200);
-        let at = crossed_at(evidence(&export.rig), 200.0 / 0.75);
-        at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
-    });
+    for_each_seed(0..200, check_cache_that_steps);
+}
+
+pub(crate) fn check_cache_that_steps(dice: &mut Dice) -> Result<(), String> {
+    let by = dice.pick(&[-1, -1, 1]) * dice.pick(&[300, 1_000, 3_000, 3_600_000]) * dice.roll(60..100) / 100;
+    let cache = Cache { step: (WARM + dice.roll(0..20_000), by), ..Cache::draw(dice) };
+    // A whole-second header that is sent once a second need not show a step of under a second at all.
+    let cache = Cache {
+        scan: if cache.format == Format::Ipfix && by.abs() < 1_000 {
+            cache.scan.min(100)
+        } else {
+            cache.scan
+        },
+        ..cache
+    };
+    let export = cache.run(dice, cache.step.0 + 2 * cache.reach() + 10_000, |_| 200);
+    let at = crossed_at(evidence(&export.rig), 200.0 / 0.75);
+    at.map_or(Ok(()), |at| Err(format!("blocked at {at}: {cache:?}")))
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use floodwall_flow::Format;
 
+use crate::caches::{check_cache_that_steps, check_steady_cache};
 use crate::mix::Dice;
 use crate::mixes::{
     check_disturbed_windows, check_lasting_when_disturbed, check_one_second, check_prompt_detection,
@@ -33,7 +34,7 @@ replay! {
     known_issue_two_seconds_are_blocked_9009857: check_two_seconds(9_009_857) => "blocked at None";
     known_issue_two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow) => "blocked at None";
     known_issue_two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow) => "blocked at None";
-    known_issue_two_seconds_are_blocked_2857: check_two_seconds(2_857) => "blocked at None";
+    two_seconds_are_blocked_2857: check_two_seconds(2_857);
     known_issue_one_second_is_blocked_12008201: check_one_second(12_008_201) => "blocked at None";
     known_issue_one_second_is_blocked_12019392: check_one_second(12_019_392) => "blocked at None";
     known_issue_one_second_is_blocked_10007409: check_one_second(10_007_409) => "blocked at None";
@@ -52,4 +53,6 @@ replay! {
     known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
     known_issue_steady_windows_are_complete_12007787: check_steady_windows(12_007_787) => "outside";
     known_issue_steady_windows_are_complete_12011377: check_steady_windows(12_011_377) => "outside";
+    known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172) => "blocked at";
+    known_issue_a_caches_first_seconds_block_nobody: check_steady_cache(21_578) => "blocked at";
 }

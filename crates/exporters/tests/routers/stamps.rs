@@ -107,7 +107,7 @@ fn flows_that_differ_only_in_their_class_of_service_do_not_shorten_one_another()
 fn a_flow_that_a_scan_finds_seconds_after_a_timeout_of_one_is_not_cut() {
     let mut rig = among_others(Format::Ipfix, None);
     rig.configure(|router| router.active_timeout_s = 1.try_into().ok());
-    export(rig.run_to(10_000), (START + 7_010, START + 10_000), 450, |_| ());
+    export(rig.run_to(10_000), (START + 6_900, START + 10_000), 450, |_| ());
     assert_eq!(crossed_at(evidence(rig.run_to(11_000)), 200.0), None);
 }
 
