@@ -2,6 +2,7 @@
 //!
 //! [`Replica`] makes every decision and does no I/O. [`run`] drives it on a node.
 
+mod absence;
 mod answers;
 mod counts;
 mod drafts;

@@ -7,6 +7,7 @@
 //! seconds of the proof may be long past, and the collector that brought them dead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::successors;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -123,8 +124,7 @@ pub(crate) struct Readings {
     unruled: BTreeMap<IpNet, (RuledFlood, Instant)>,
     /// The seconds in which floods were proved, until their shares have been noted.
     proofs: BTreeSet<(Epoch, IpNet)>,
-    /// Windows that end before this lack deltas that went to the replica's previous life.
-    whole_from: Instant,
+    started_at: Instant,
     read: BTreeMap<Epoch, Read>,
     turns: VecDeque<Turn>,
     per_poll: usize,
@@ -138,7 +138,7 @@ impl Readings {
             watches: BTreeMap::new(),
             unruled: BTreeMap::new(),
             proofs: BTreeSet::new(),
-            whole_from: now + READ_SETTLED,
+            started_at: now,
             read: BTreeMap::new(),
             turns: VecDeque::new(),
             per_poll: FEWEST_PER_POLL,
@@ -168,8 +168,15 @@ impl Readings {
     }
 
     pub(crate) fn handle_proofs<'a>(&mut self, crossings: impl Iterator<Item = &'a Crossing>) {
-        let unruled = crossings.filter(|crossing| crossing.matched.is_empty());
-        self.proofs.extend(unruled.map(|crossing| (crossing.span_end.plus_ms(-1).epoch(), crossing.target)));
+        let is_news = |crossing: &&Crossing| {
+            crossing.matched.is_empty()
+                || self.watches.get(&crossing.target).is_none_or(|it| !it.absences.is_informed())
+        };
+        self.proofs.extend(
+            crossings
+                .filter(is_news)
+                .map(|crossing| (crossing.span_end.plus_ms(-1).epoch(), crossing.target)),
+        );
     }
 
     /// Notes who carried each proof, once its second has come in.
@@ -185,8 +192,21 @@ impl Readings {
                 *until = now + UNRULED_FOR;
                 watch
             });
+            if !watch.absences.is_informed() {
+                watch.absences.handle_proof(windows.ledgers.get(&epoch).map_or(now, |window| window.ends_at));
+                watch.usual = detector.reading(target, epoch - 2).in_second;
+            }
             for second in [epoch - 1, epoch] {
                 watch.raise_peaks(&detector.reading(target, second).collectors);
+                watch.note_idle(windows.ledgers.get(&second).map_or(&[], |window| &window.lacks));
+            }
+            // A flood that has no rule of its own may have a cover, whose readings leave proved floods out.
+            if let Some((flood, _)) =
+                self.unruled.get(&target).filter(|_| !self.watches.contains_key(&target))
+                && let Some(around) =
+                    successors(target.supernet(), IpNet::supernet).find(|it| self.watches.contains_key(it))
+            {
+                self.watches.entry(around).and_modify(|cover| cover.inherit(flood));
             }
         }
         self.unruled.retain(|_, (_, until)| now < *until);
@@ -251,8 +271,10 @@ impl Readings {
 
     /// Lines up the newest seconds that are due.
     fn begin_turns(&mut self, windows: &Windows, sources: &Sources) {
+        // Earlier windows lack deltas that went to the replica's previous life.
+        let whole_from = self.started_at + READ_SETTLED;
         let is_due = |(epoch, window): &(&Epoch, &Window)| {
-            window.ends_at >= self.whole_from && self.is_due(**epoch, window, sources)
+            window.ends_at >= whole_from && self.is_due(**epoch, window, sources)
         };
         let due: Vec<_> = windows.ledgers.iter().rev().filter(is_due).collect();
         self.per_poll = (self.watches.len() * due.len()).div_ceil(POLLS).max(FEWEST_PER_POLL);
@@ -324,6 +346,7 @@ impl Readings {
             epoch,
             window,
             sources,
+            started_at: self.started_at,
             was_bounded,
             losses: if was_bounded { Vec::new() } else { sources.losses(&lacks) },
             lacks,
@@ -339,6 +362,7 @@ struct Sheet<'a> {
     window: &'a Window,
     lacks: Vec<Lack>,
     sources: &'a Sources<'a>,
+    started_at: Instant,
     was_bounded: bool,
     /// Empty if the second has had a bound.
     losses: Vec<CollectorId>,
@@ -356,7 +380,12 @@ impl Sheet<'_> {
         if watch.was_elsewhere_in(epoch) {
             return;
         }
-        watch.note_absences(epoch, &self.lacks);
+        watch.absences.handle_lacks(
+            epoch,
+            &self.lacks,
+            self.sources.streams,
+            [self.started_at, self.sources.now],
+        );
         self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
@@ -365,7 +394,7 @@ impl Sheet<'_> {
             target,
             seen,
             in_second,
-            usual: Vec::new(),
+            usual: watch.usual.clone(),
             allowance,
             missing_part,
             missing,

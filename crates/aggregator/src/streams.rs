@@ -77,7 +77,7 @@ impl DeltaStream {
 struct Collector {
     name: NodeName,
     streams: BTreeMap<Incarnation, DeltaStream>,
-    ever_heard: bool,
+    heard_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -93,7 +93,7 @@ impl Streams {
         }
         let id = CollectorId::try_from(self.collectors.len()).expect("fewer than 65,536 collectors");
         self.ids.insert(name.clone(), id);
-        self.collectors.push(Collector { name: name.clone(), streams: BTreeMap::new(), ever_heard: false });
+        self.collectors.push(Collector { name: name.clone(), streams: BTreeMap::new(), heard_at: None });
         id
     }
 
@@ -101,15 +101,16 @@ impl Streams {
         &self.collectors[usize::from(id)].name
     }
 
-    pub(crate) fn ever_heard(&self, id: CollectorId) -> bool {
-        self.collectors[usize::from(id)].ever_heard
+    /// When its last delta came.
+    pub(crate) fn heard_at(&self, id: CollectorId) -> Option<Instant> {
+        self.collectors[usize::from(id)].heard_at
     }
 
     /// Notes a delta. Returns false if it has been seen before.
     pub(crate) fn admit(&mut self, id: CollectorId, delta: &Delta, now: Now) -> bool {
         let Some(after) = delta.sequence.checked_add(1) else { return false };
         let collector = &mut self.collectors[usize::from(id)];
-        collector.ever_heard = true;
+        collector.heard_at = Some(now.instant);
         let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| DeltaStream {
             merged: RangeSet::new(),
             first_window: delta.first_window,

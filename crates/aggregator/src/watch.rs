@@ -5,15 +5,16 @@
 //! that a window lacks is worth the most that its exporter or collector has carried of this flood in a second,
 //! times the part of that second which is lacking.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 
-use floodwall_model::{Epoch, Volume};
+use floodwall_model::{Class, Epoch, Volume};
 use floodwall_wire::delta::Detail;
-use floodwall_wire::gap::Gap;
+use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::replica::{CollectorShare, FloodShares};
 use ipnet::IpNet;
 
+use crate::absence::Absences;
 use crate::streams::{CollectorId, Streams, Unclosed};
 use crate::window::{Lack, Window};
 
@@ -36,8 +37,11 @@ pub(crate) struct RuledFlood {
     /// No sibling has sent its shares since the last of those seconds was read.
     awaits_shares: bool,
     shares: BTreeMap<CollectorId, CollectorShare>,
-    /// The collectors that were away at the first reading, and the first second in which each was back.
-    away_until: BTreeMap<CollectorId, Epoch>,
+    pub(crate) absences: Absences,
+    /// The exporters that were silent in every second of its proofs, once there has been one.
+    idle: Option<BTreeSet<(CollectorId, IpAddr)>>,
+    /// The target's traffic in a second before the flood.
+    pub(crate) usual: Vec<(Class, Volume)>,
     /// The first reading of each second since the rule.
     first_readings: BTreeMap<Epoch, Volume>,
     /// For the last few settled seconds, how much arrived after the first reading.
@@ -107,7 +111,9 @@ impl RuledFlood {
             missed_until: BTreeMap::new(),
             awaits_shares: false,
             shares: BTreeMap::new(),
-            away_until: BTreeMap::new(),
+            absences: Absences::default(),
+            idle: None,
+            usual: Vec::new(),
             first_readings: BTreeMap::new(),
             late: VecDeque::new(),
             late_told: None,
@@ -174,18 +180,22 @@ impl RuledFlood {
         }
     }
 
-    /// Notes which collectors have been away from the first reading on.
-    pub(crate) fn note_absences(&mut self, epoch: Epoch, lacks: &[Lack]) {
-        let away = lacks.iter().filter_map(|lack| match lack {
-            Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening) => Some(*collector),
+    /// Notes what a second of the flood's proof lacks.
+    pub(crate) fn note_idle(&mut self, lacks: &[Lack]) {
+        let idle = lacks.iter().filter_map(|lack| match lack {
+            Lack::Gap(collector, Gap { exporter, reason: Reason::Silent | Reason::Absent, part })
+                if *part >= 1.0 =>
+            {
+                Some((*collector, (*exporter)?))
+            }
             _ => None,
         });
-        if self.first_read == Some(epoch) {
-            away.for_each(|collector| _ = self.away_until.entry(collector).or_insert(Epoch::MAX));
-        } else if self.first_read.is_some_and(|first| first < epoch) {
-            let back = self.away_until.iter_mut().filter(|(id, _)| away.clone().all(|other| other != **id));
-            back.for_each(|(_, until)| *until = epoch.min(*until));
-        }
+        self.keep_idle(idle.collect());
+    }
+
+    fn keep_idle(&mut self, mut idle: BTreeSet<(CollectorId, IpAddr)>) {
+        idle.retain(|exporter| self.idle.as_ref().is_none_or(|before| before.contains(exporter)));
+        self.idle = Some(idle);
     }
 
     /// Whether a second is from before this shard read the target, which another shard may have had then.
@@ -212,11 +222,7 @@ impl RuledFlood {
 
     /// Whether a collector's peak share is known, and is not zero merely because nobody was watching it.
     fn knows_peak(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> bool {
-        if self.away_until.get(&collector).is_some_and(|until| epoch < *until) {
-            let saw_flood = self.witnessed && self.shares.values().any(|share| share.peak != Volume::ZERO);
-            return saw_flood || self.collector_peak(collector) != Volume::ZERO;
-        }
-        self.witnessed || streams.ever_heard(collector)
+        !self.absences.doubts(collector, epoch) && (self.witnessed || streams.heard_at(collector).is_some())
     }
 
     /// The part of the flood that came through the collectors and the exporters which a window lacks.
@@ -310,9 +316,14 @@ impl RuledFlood {
         let peak = match (gap.exporter, self.shares.get(&collector)) {
             (Some(address), Some(share)) => {
                 // Collectors report by exporter only once they know of the rule. What the flood carried
-                // before that, and no longer does, could have come through any of them.
+                // before that, and no longer does, could have come through any that was exporting.
                 let own = share.exporters.iter().find(|(exporter, _)| *exporter == address);
-                let unexplained = share.peak.zip(attributed(share), u64::saturating_sub);
+                let was_idle = self.idle.as_ref().is_some_and(|idle| idle.contains(&(collector, address)));
+                let unexplained = if was_idle {
+                    Volume::ZERO
+                } else {
+                    share.peak.zip(attributed(share), u64::saturating_sub)
+                };
                 own.map_or(Volume::ZERO, |(_, volume)| *volume) + unexplained
             }
             _ => self.collector_peak(collector),
@@ -333,6 +344,8 @@ impl RuledFlood {
             witnessed: self.witnessed,
             late: self.late(),
             collectors: self.shares.iter().map(named).collect(),
+            absent: self.absences.export(streams),
+            usual: self.usual.clone(),
         }
     }
 
@@ -344,6 +357,10 @@ impl RuledFlood {
         if self.late.is_empty() {
             self.late.extend(theirs.late);
         }
+        if self.usual.is_empty() {
+            self.usual = theirs.usual;
+        }
+        self.absences.absorb(theirs.absent, streams);
         for (name, theirs) in theirs.collectors {
             self.raise_share(streams.id(&name), &theirs);
         }
@@ -352,6 +369,11 @@ impl RuledFlood {
     /// Takes over the shares of a flood that this watch's rule now stands for.
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         earlier.shares.iter().for_each(|(collector, share)| self.raise_share(*collector, share));
+        self.absences.inherit(&earlier.absences);
+        self.keep_idle(earlier.idle.clone().unwrap_or_default());
+        if self.usual.is_empty() {
+            self.usual.clone_from(&earlier.usual);
+        }
     }
 
     fn raise_share(&mut self, collector: CollectorId, to: &CollectorShare) {
