@@ -12,3 +12,4 @@ mod replication;
 mod rig;
 mod shares;
 mod start;
+mod truth;

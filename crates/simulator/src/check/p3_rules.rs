@@ -7,7 +7,6 @@ use floodwall_rules::Rule;
 use ipnet::IpNet;
 
 use crate::Outcome;
-use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
 use crate::script::Script;
 
@@ -39,27 +38,13 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
     edges_match_listings(record, outcome);
 }
 
-/// When a flood stops being knowable. That is its end, unless it changes to a vector that no edge drops while one of
-/// its collectors has never been heard to carry it: what is missing is worth its peak share, which is nothing.
-fn last_sign(script: &Script, record: &Record, target: IpNet) -> Option<Time> {
+/// The last moment at which a flood is surely over its limit on the wire.
+fn last_sign(script: &Script, target: IpNet) -> Option<Time> {
     let flood = script.flood_on(target)?;
     let span = script.span_of(flood);
     // Any second may be quiet if the traffic is under the limit, or within five standard deviations of it.
     let deviation = if flood.is_sampled_at_random() { (flood.times_limit / flood.worth).sqrt() } else { 0.0 };
-    if flood.times_limit - 5.0 * deviation <= 1.0 {
-        return Some(span.from);
-    }
-    let [_, second] = flood.vectors[..] else { return Some(span.to) };
-    let mut listed = record.rules().filter(|(at, _)| at.to <= span.to).flat_map(|(_, rules)| rules);
-    let is_dropped = listed.any(|rule| rule.target() == target && rule.filter.classes.contains(second));
-    let is_away = |member: &Member| {
-        let mut faults = record.faults.iter().filter(|(_, fault)| fault.disables(&member.name));
-        faults.any(|(during, fault)| {
-            during.from <= span.from && span.to <= during.to && !matches!(fault, Fault::Weather(_))
-        })
-    };
-    let is_lost = !is_dropped && record.with_role(Role::Collector).any(is_away);
-    Some(if is_lost { span.from.plus_ms(flood.duration_ms / 2) } else { span.to })
+    Some(if flood.times_limit - 5.0 * deviation <= 1.0 { span.from } else { span.to })
 }
 
 fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
@@ -67,7 +52,7 @@ fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
     let mut lives = BTreeMap::new();
     for (known_at, rule) in record.blocks.iter().map(|call| (call.span.to, &call.answer)).chain(listed) {
         lives.entry(rule.id().clone()).or_insert_with(|| {
-            let safe_until = match last_sign(script, record, rule.target()) {
+            let safe_until = match last_sign(script, rule.target()) {
                 Some(at) => at.plus_ms(HOLD_MS - LAST_SECOND_MS),
                 None => record.withdrawals_asked.get(rule.id()).copied().unwrap_or(Time(i64::MAX)),
             };

@@ -1,0 +1,23 @@
+//! Seeds in which a rule or a filter once went too early, or too late.
+
+use floodwall_simulator::run;
+
+#[track_caller]
+fn assert_holds(seed: u64) {
+    assert_eq!(run(seed).violations, [], "seed {seed}");
+}
+
+#[test]
+fn an_uncommitted_filter_stays_while_the_edge_that_drops_its_flood_is_cut_off() {
+    [12_000_822, 2_007_001_379].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn a_stall_in_an_edges_first_report_holds_no_rule() {
+    assert_holds(12_006_726);
+}
+
+#[test]
+fn an_edge_that_only_another_controller_has_met_holds_a_rule() {
+    assert_holds(12_003_553);
+}
