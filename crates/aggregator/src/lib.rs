@@ -8,6 +8,7 @@ mod counts;
 mod drafts;
 mod driver;
 mod dual;
+mod lateness;
 mod metrics;
 mod readings;
 mod replica;

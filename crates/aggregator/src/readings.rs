@@ -12,7 +12,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_alarm::{Detector, Seen};
-use floodwall_model::{Crossing, Epoch, Instant, ShardId, Volume};
+use floodwall_model::{Class, Crossing, Epoch, Instant, ShardId, Volume};
 use floodwall_wire::delta::Attribution;
 use floodwall_wire::evidence::{Evidence, Reading};
 use floodwall_wire::replica::FloodShares;
@@ -38,6 +38,8 @@ const SECONDS_PER_POLL: usize = 2;
 const POLLS: usize = 5;
 /// A replica that is behind makes no more than this.
 const FEWEST_PER_POLL: usize = 16;
+/// For how many seconds a shard still reads the earlier seconds of a target that has left it.
+const HAND_OVER: Epoch = 10;
 /// The most reasons that one reading gives for its allowance.
 const MAX_MISSING: usize = 8;
 
@@ -125,10 +127,12 @@ pub(crate) struct Readings {
     /// The seconds in which floods were proved, until their shares have been noted.
     proofs: BTreeSet<(Epoch, IpNet)>,
     started_at: Instant,
+    /// When it stops reading the targets that have moved to other shards.
+    let_go_in: Option<Epoch>,
     read: BTreeMap<Epoch, Read>,
     turns: VecDeque<Turn>,
     per_poll: usize,
-    /// Open seconds that were read while a target's late traffic was unknown, or far more than it is now.
+    /// Open seconds that were read while a target's late traffic was unknown.
     second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
 }
 
@@ -139,6 +143,7 @@ impl Readings {
             unruled: BTreeMap::new(),
             proofs: BTreeSet::new(),
             started_at: now,
+            let_go_in: None,
             read: BTreeMap::new(),
             turns: VecDeque::new(),
             per_poll: FEWEST_PER_POLL,
@@ -165,6 +170,31 @@ impl Readings {
         };
         self.watches =
             kept.into_iter().map(|(target, watch)| (target, watch.unwrap_or_else(|| new(target)))).collect();
+    }
+
+    /// From `epoch` on the shard has these targets. It goes on reading the others' earlier seconds for a while.
+    pub(crate) fn handle_move(&mut self, targets: &BTreeSet<IpNet>, epoch: Epoch) {
+        for (target, watch) in &mut self.watches {
+            match (targets.contains(target), watch.elsewhere.end == Epoch::MAX) {
+                (true, true) => watch.elsewhere.end = epoch,
+                (false, false) => watch.elsewhere = epoch..Epoch::MAX,
+                _ => {}
+            }
+        }
+        for target in targets {
+            self.watches.entry(*target).or_insert_with(|| RuledFlood::new(false).arriving_in(epoch));
+        }
+        self.let_go_in = Some(epoch + HAND_OVER);
+    }
+
+    /// Once the targets that have left are read to their ends, returns the others.
+    pub(crate) fn take_remaining(&mut self, now: Epoch) -> Option<BTreeSet<IpNet>> {
+        self.let_go_in.take_if(|epoch| *epoch <= now)?;
+        Some(self.targets().filter(|target| self.watches[target].elsewhere.end != Epoch::MAX).collect())
+    }
+
+    pub(crate) fn targets(&self) -> impl Iterator<Item = IpNet> {
+        self.watches.keys().copied()
     }
 
     pub(crate) fn handle_proofs<'a>(&mut self, crossings: impl Iterator<Item = &'a Crossing>) {
@@ -194,8 +224,15 @@ impl Readings {
             });
             if !watch.absences.is_informed() {
                 watch.absences.handle_proof(windows.ledgers.get(&epoch).map_or(now, |window| window.ends_at));
-                watch.usual = detector.reading(target, epoch - 2).in_second;
+                // A flood that was there well before its proof has come late.
+                let [earlier, before, proved] = [3, 2, 0].map(|ago| detector.reading(target, epoch - ago));
+                if 4 * total(&earlier.in_second).packets > 3 * total(&proved.classes).packets {
+                    watch.late.raise(Some(total(&earlier.in_second)));
+                } else {
+                    watch.usual = before.in_second;
+                }
             }
+            watch.late.handle_proof(epoch);
             for second in [epoch - 1, epoch] {
                 watch.raise_peaks(&detector.reading(target, second).collectors);
                 watch.note_idle(windows.ledgers.get(&second).map_or(&[], |window| &window.lacks));
@@ -254,7 +291,7 @@ impl Readings {
     /// Forgets which of the windows that are gone have been read.
     pub(crate) fn forget_gone(&mut self, windows: &Windows) {
         self.read.retain(|epoch, _| windows.ledgers.contains_key(epoch));
-        self.watches.values_mut().for_each(|watch| watch.forget_before(windows.horizon()));
+        self.watches.values_mut().for_each(|watch| watch.late.forget_before(windows.horizon()));
     }
 
     fn is_due(&self, epoch: Epoch, window: &Window, sources: &Sources) -> bool {
@@ -309,7 +346,10 @@ impl Readings {
                 read.was_bounded = sheet.losses.is_empty();
             }
             for target in &targets {
-                let Some(watch) = self.watches.get_mut(target) else { continue };
+                let Some(watch) = self.watches.get_mut(target).filter(|it| !it.elsewhere.contains(&epoch))
+                else {
+                    continue;
+                };
                 if watch.first_read.is_none() && first_time {
                     watch.first_read = Some(epoch);
                     watch.note_usual(&detector.reading(*target, epoch - LOOK_BACK - 1).collectors);
@@ -318,7 +358,7 @@ impl Readings {
                     }
                 }
                 sheet.add(*target, watch);
-                if watch.take_late_has_fallen() {
+                if watch.late.take_is_news() {
                     let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
                     for (epoch, _) in open {
                         self.second_looks.entry(*epoch).or_default().insert(*target);
@@ -332,7 +372,8 @@ impl Readings {
             let Some(window) = ledgers.get(&epoch) else { continue };
             let mut sheet = self.sheet(epoch, window, sources);
             for target in targets {
-                self.watches.get_mut(&target).into_iter().for_each(|watch| sheet.add(target, watch));
+                let watch = self.watches.get_mut(&target).filter(|it| !it.elsewhere.contains(&epoch));
+                watch.into_iter().for_each(|watch| sheet.add(target, watch));
             }
             evidence.extend(sheet.finish());
         }
@@ -376,7 +417,8 @@ impl Sheet<'_> {
         let Self { epoch, window, .. } = *self;
         let seen = self.sources.detector.reading(target, epoch);
         watch.raise_peaks(&seen.collectors);
-        watch.note_reading(epoch, seen.classes.iter().map(|(_, volume)| *volume).sum(), window);
+        let is_ruled = watch.first_read.is_some_and(|first| first <= epoch);
+        watch.late.handle_reading(epoch, total(&seen.classes), is_ruled, window);
         if watch.was_elsewhere_in(epoch) {
             return;
         }
@@ -407,7 +449,7 @@ impl Sheet<'_> {
         let Self { epoch, sources, .. } = *self;
         let mut sum = Some(Volume::ZERO);
         let mut missing = Vec::new();
-        let mut late = Some(watch.late());
+        let mut late = Some(watch.late.most);
         let is_valued = |collector: &CollectorId| self.was_bounded || watch.has_seen_peak(*collector, epoch);
         // A collector's gaps are listed together, and cannot be worth more than all of it.
         let mut left = (None, Volume::ZERO);
@@ -448,4 +490,8 @@ fn name(named: &mut Vec<usize>, place: usize) -> Option<u16> {
         named.len() - 1
     });
     index.try_into().ok()
+}
+
+fn total(traffic: &[(Class, Volume)]) -> Volume {
+    traffic.iter().map(|(_, volume)| *volume).sum()
 }

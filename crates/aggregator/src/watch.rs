@@ -5,8 +5,9 @@
 //! that a window lacks is worth the most that its exporter or collector has carried of this flood in a second,
 //! times the part of that second which is lacking.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use floodwall_model::{Class, Epoch, Volume};
 use floodwall_wire::delta::Detail;
@@ -15,13 +16,12 @@ use floodwall_wire::replica::{CollectorShare, FloodShares};
 use ipnet::IpNet;
 
 use crate::absence::Absences;
+use crate::lateness::Lateness;
 use crate::streams::{CollectorId, Streams, Unclosed};
-use crate::window::{Lack, Window};
+use crate::window::Lack;
 
 /// How many seconds around its first reading a new rule's flood is looked for.
 pub(crate) const LOOK_BACK: Epoch = 4;
-/// How many settled seconds the estimate of late traffic looks back on.
-const LATE_SAMPLES: usize = 5;
 /// The longest that each list in a reading's detail gets.
 const DETAIL_ENTRIES: usize = 8;
 /// How many seconds' attributions wait for their reading.
@@ -42,12 +42,9 @@ pub(crate) struct RuledFlood {
     idle: Option<BTreeSet<(CollectorId, IpAddr)>>,
     /// The target's traffic in a second before the flood.
     pub(crate) usual: Vec<(Class, Volume)>,
-    /// The first reading of each second since the rule.
-    first_readings: BTreeMap<Epoch, Volume>,
-    /// For the last few settled seconds, how much arrived after the first reading.
-    late: VecDeque<Volume>,
-    /// The highest estimate of late traffic that open seconds have been read with. `None` for unknown.
-    late_told: Option<Volume>,
+    pub(crate) late: Lateness,
+    /// The seconds in which the target was another shard's.
+    pub(crate) elsewhere: Range<Epoch>,
     details: BTreeMap<Epoch, Detail>,
     /// How many more times to ask the siblings for their shares.
     pub(crate) asks_left: u8,
@@ -114,13 +111,16 @@ impl RuledFlood {
             absences: Absences::default(),
             idle: None,
             usual: Vec::new(),
-            first_readings: BTreeMap::new(),
-            late: VecDeque::new(),
-            late_told: None,
+            late: Lateness::default(),
+            elsewhere: 0..0,
             details: BTreeMap::new(),
             asks_left: if witnessed { 0 } else { ASKS },
             first_read: None,
         }
+    }
+
+    pub(crate) fn arriving_in(self, epoch: Epoch) -> Self {
+        Self { elsewhere: Epoch::MIN..epoch, ..self }
     }
 
     /// `is_copy` tells the exporters that count at another collector.
@@ -244,48 +244,16 @@ impl RuledFlood {
         missing.sum::<f32>() / self.shares.values().map(flood).sum::<f32>().max(1.0)
     }
 
-    /// Notes a reading, to learn how much of this flood comes from slow exporters. A second from before the
-    /// rule tells that only if it is revised, as when an exporter has just turned slow.
-    pub(crate) fn note_reading(&mut self, epoch: Epoch, seen: Volume, window: &Window) {
-        let first = if self.first_read.is_some_and(|first| first <= epoch) {
-            *self.first_readings.entry(epoch).or_insert(seen)
-        } else if window.revised {
-            Volume::ZERO
-        } else {
-            return;
-        };
-        if window.is_pending() {
-            return;
-        }
-        self.late.push_back(seen.zip(first, u64::saturating_sub));
-        if self.late.len() > LATE_SAMPLES {
-            self.late.pop_front();
-        }
-    }
-
-    pub(crate) fn forget_before(&mut self, horizon: Epoch) {
-        self.first_readings = self.first_readings.split_off(&horizon);
-    }
-
-    /// How much more an open second may yet receive. `None` until one second under the rule has settled.
-    pub(crate) fn late(&self) -> Option<Volume> {
-        self.late.iter().copied().reduce(max)
-    }
-
-    /// Whether the estimate of late traffic has become known, or has halved, since this last said so. The open
-    /// seconds then deserve another reading.
-    pub(crate) fn take_late_has_fallen(&mut self) -> bool {
-        let Some(late) = self.late() else { return false };
-        let fallen =
-            self.late_told.is_none_or(|told| late.packets < told.packets / 2 || late.bytes < told.bytes / 2);
-        self.late_told = Some(self.late_told.filter(|_| !fallen).map_or(late, |told| max(told, late)));
-        fallen
-    }
-
     /// What a missing collector, or a gap at one, could have carried. `None` if this replica cannot tell.
     pub(crate) fn worth(&self, lack: &Lack, epoch: Epoch, streams: &Streams) -> Option<Volume> {
         match lack {
-            Lack::Gap(collector, gap) => self.worth_of_gap(*collector, gap),
+            Lack::Gap(collector, gap) => {
+                let whole = self.worth_of_gap(*collector, &Gap { part: 1.0, ..*gap }).unwrap_or_default();
+                Some(max(
+                    self.worth_of_gap(*collector, gap)?,
+                    whole.zip(self.late.in_one_record(epoch), u64::min),
+                ))
+            }
             Lack::Unclosed(_, Unclosed::Waiting) | Lack::Alone => Some(Volume::ZERO),
             Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
                 self.worth_of_collector(*collector, epoch, streams)
@@ -342,7 +310,7 @@ impl RuledFlood {
         FloodShares {
             target,
             witnessed: self.witnessed,
-            late: self.late(),
+            late: self.late.most,
             collectors: self.shares.iter().map(named).collect(),
             absent: self.absences.export(streams),
             usual: self.usual.clone(),
@@ -354,9 +322,7 @@ impl RuledFlood {
         if theirs.witnessed {
             (self.witnessed, self.awaits_shares, self.asks_left) = (true, false, 0);
         }
-        if self.late.is_empty() {
-            self.late.extend(theirs.late);
-        }
+        self.late.raise(theirs.late);
         if self.usual.is_empty() {
             self.usual = theirs.usual;
         }
@@ -369,6 +335,7 @@ impl RuledFlood {
     /// Takes over the shares of a flood that this watch's rule now stands for.
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         earlier.shares.iter().for_each(|(collector, share)| self.raise_share(*collector, share));
+        self.late.inherit(&earlier.late);
         self.absences.inherit(&earlier.absences);
         self.keep_idle(earlier.idle.clone().unwrap_or_default());
         if self.usual.is_empty() {

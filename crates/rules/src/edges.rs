@@ -22,6 +22,8 @@ const CONTACTS: usize = 64;
 pub(crate) struct Edge {
     /// Its place in each rule's list of shares. Never used for another edge.
     pub(crate) index: usize,
+    /// The second from which it is in the plan, if this controller has known a plan without it.
+    pub(crate) added_in: Option<Epoch>,
     installed: VecDeque<(u64, Time)>,
     /// The filters of its version that are not in effect.
     lacks: Lacks,
@@ -186,12 +188,13 @@ pub(crate) struct Edges {
 
 impl Edges {
     pub(crate) fn follow(&mut self, plan: &Plan) {
+        let added_in = self.plan_version.map(|_| plan.from);
         if self.plan_version.replace(plan.version) != Some(plan.version) {
             let mut known = std::mem::take(&mut self.by_name);
             for member in plan.with_role(Role::Enforcer) {
                 let edge = known.remove(&member.name).unwrap_or_else(|| {
                     self.indexes_used += 1;
-                    Edge { index: self.indexes_used - 1, ..Edge::default() }
+                    Edge { index: self.indexes_used - 1, added_in, ..Edge::default() }
                 });
                 self.by_name.insert(member.name.clone(), edge);
             }

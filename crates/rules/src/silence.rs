@@ -123,8 +123,7 @@ impl Listener<'_> {
         {
             return Some(Unshown::Unknown);
         }
-        let has_shown =
-            rule.installed_at.is_some_and(shows_share) || self.installed_at(silence).is_some_and(shows_share);
+        let has_shown = self.installed_at(silence).is_some_and(shows_share);
         let has_shown =
             has_shown && last_whole.is_some_and(|whole| !edge.has_lacked_since(rule.target(), whole - 1));
         if !self.is_inherited {
@@ -143,7 +142,8 @@ impl Listener<'_> {
     }
 
     fn installed_at(&self, silence: &Silence<'_>) -> Option<Time> {
-        silence.edge.installed_at(self.rule.first_version).into_iter().chain(self.rule.installed_at).min()
+        let at_all_edges = self.rule.installed_at.filter(|at| silence.edge.added_in <= Some(at.epoch()));
+        silence.edge.installed_at(self.rule.first_version).into_iter().chain(at_all_edges).min()
     }
 
     /// How an edge stands that has not shown its share, by what this controller has heard since the rule began.

@@ -38,6 +38,9 @@ impl Replica {
     /// Looks for crossings. Returns when to call it again, if that is before the next alarm.
     pub fn detect(&mut self, now: Now) -> Option<Time> {
         self.review_parcels(now);
+        if let Some(remaining) = self.readings.take_remaining(now.time.epoch()) {
+            self.set_read(remaining, true);
+        }
         self.detector.handle_time(now.time);
         let crossings = self.detector.poll_crossings();
         if !crossings.is_empty() {
@@ -61,8 +64,13 @@ impl Replica {
         self.detector.set_rules(&self.rules);
     }
 
-    /// Sets the ruled targets that this shard reads. Unless they are `newly_ruled`, it has not seen their floods start.
-    pub(super) fn set_read(&mut self, targets: BTreeSet<IpNet>, newly_ruled: bool) {
+    /// Sets the ruled targets that this shard reads. Unless they are `newly_ruled`, a plan has moved them, and it has not seen
+    /// their floods start.
+    pub(super) fn set_read(&mut self, mut targets: BTreeSet<IpNet>, newly_ruled: bool) {
+        if !newly_ruled {
+            self.readings.handle_move(&targets, self.reading_plan.from);
+            targets.extend(self.readings.targets());
+        }
         let witnessed = |target| newly_ruled && self.detector.has_proved_inside(target);
         self.readings.set_targets(targets.iter().copied().collect(), witnessed);
         self.detector.set_read(targets);

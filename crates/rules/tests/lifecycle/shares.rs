@@ -148,3 +148,15 @@ fn a_controller_that_comes_back_says_whether_it_can_have_given_a_dead_edge_the_f
         assert_eq!(rig.ledger.rules().len(), usize::from(is_held), "{met_ago:?}");
     }
 }
+
+#[test]
+fn an_enforcer_that_is_added_restarts_no_count() {
+    let (mut rig, without) = (Rig::new(), dropped([Some(0), None]));
+    let (both, from) = (rig.plan.members.clone(), rig.now.epoch() + 48);
+    rig.replan(|plan| plan.members.truncate(1));
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(45, &without);
+    rig.replan(|plan| (plan.members, plan.from) = (both, from));
+    rig.pass(2, &without);
+    assert!(matches!(rig.lasts(&Second::quiet()), Some(13..=17)));
+}
