@@ -1,0 +1,13 @@
+# An uncommitted filter left an edge in mid-flood
+
+**Found by:** The project's own simulator (seeds 12000822 and 2007001379).
+
+**How it showed:** A new leader dismissed a filter at an idle edge, while the edge that dropped the flood was cut off.
+
+**Cause:** An orphan with no drops was taken to have no flood, though another edge had not been heard.
+
+**Fix:** If an edge that may have the filter does not report, and the warrant is under ten minutes old, the orphan is committed. It is then listed within its 10 s, and ends like any rule.
+
+**Test:** `an_uncommitted_filter_is_not_dismissed_while_an_edge_that_may_be_dropping_its_flood_is_unheard` in `crates/rules/tests/lifecycle/shares.rs`, seed 12000822 in `crates/simulator/tests/rule_ends.rs`, and `regressions/history/uncommitted_filter_leaves_in_mid_flood.py`.
+
+Seed 2007001379 still fails, and is a known issue there. Its filter reached only one edge, and every collector was dead when the leader dismissed it. Keeping it would start a rule from a proof that is 39 s old, with no sign of the flood since.
