@@ -235,7 +235,8 @@ impl Readings {
             watch.late.handle_proof(epoch);
             for second in [epoch - 1, epoch] {
                 watch.raise_peaks(&detector.reading(target, second).collectors);
-                watch.note_idle(windows.ledgers.get(&second).map_or(&[], |window| &window.lacks));
+                let lacks = windows.ledgers.get(&second).map(|window| window.shown_lacks(window.status));
+                watch.note_idle(&lacks.unwrap_or_default());
             }
             // A flood that has no rule of its own may have a cover, whose readings leave proved floods out.
             if let Some((flood, _)) =
