@@ -6,7 +6,7 @@
 
 **Cause:** Shares lived only in memory. A quiet second after a restart passed for the edge's share, and an edge never heard was doubted only if the rule was installed everywhere.
 
-**Fix:** The ledger keeps each rule's 16 largest shares, a bound on the rest, and the edges that have shown none. A widening makes that list void. An unknown share is worth the flood's peak, and not its first proof, so raising the limit a little no longer frees the rule.
+**Fix:** The ledger keeps each rule's 16 largest shares, a bound on the rest, and the edges that have shown none. A widening makes that list void. An unknown share may be of any size, so raising the limit no longer frees the rule. Valuing it at the flood's peak was not enough, since a quick block hides that too.
 
 **Test:** `an_edges_share_outlives_a_restart_in_a_lull` and its neighbours in `crates/rules/tests/lifecycle/shares.rs`. `regressions/history/restart_in_a_lull_forgets_edges_share.py` and `regressions/rules/pending_rule_ends_in_mid_flood.py`.
 

@@ -11,3 +11,5 @@
 **Test:** `a_router_that_was_silent_throughout_the_proof_did_not_carry_what_no_router_is_named_for` in `crates/aggregator/tests/shard/evidence.rs`, and `regressions/history/unrelated_silent_router_holds_rule.py`.
 
 A router that falls silent after such a flood still holds it, since nothing shows that it carried none.
+
+The first fix passed its test and not the script. A silent router keeps its window open, so the gap is only in the collector's outlook when the proof is noted.

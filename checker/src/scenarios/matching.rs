@@ -185,6 +185,8 @@ pub(super) fn rate_limits(setting: &Setting) -> Result<Report> {
     let mut plan = plan(setting, 104.0);
     let [limited, six, held, own] = ["100.64.0.7", "2001:db9:1::7", "100.64.1.7", "100.64.2.7"].map(net);
     plan.customers.add("limited", net("100.64.0.0/23"), None).action = "rate-limit 2M";
+    // This is the rate of the 0.7 times that stay in the export, so those can be other packets than the drops.
+    plan.customers.add("limited", net("100.64.1.0/24"), None).action = "rate-limit 448M";
     plan.customers.add("limited", net("2001:db9:1::/48"), None).action = "rate-limit 2M";
     for target in [limited, six] {
         plan.flood(target, HOST_LIMIT * 2.05, 8.0..34.0).prompt = true;

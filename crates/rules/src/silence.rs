@@ -25,6 +25,8 @@ pub(crate) const SLACK: Epoch = 2;
 const LAST_ORDER: Epoch = SLACK + 1;
 /// For how long a silent edge whose share is unknown is taken to carry the whole flood.
 pub(crate) const BENEFIT_OF_DOUBT: Epoch = 600;
+/// What such an edge is worth. A quick block hides how large its flood is, so only a limit that is off has room for it.
+const ANY_FLOOD: Volume = Volume { packets: 1 << 48, bytes: 1 << 48 };
 /// An edge may have had a wider filter this many seconds before its commit.
 const WIDENED_AHEAD: Epoch = 5;
 /// How many silent edges are named as the reason why a rule is held.
@@ -105,7 +107,9 @@ impl Listener<'_> {
         let peak = own.peak.zip(kept.unwrap_or_default(), u64::max);
         let is_in_doubt =
             self.now - silence.last_word.unwrap_or(Epoch::MIN).max(self.known_since) < BENEFIT_OF_DOUBT;
-        if own.was_uncounted || (is_in_doubt && self.unshown(silence, tally) == Some(Unshown::Unknown)) {
+        if is_in_doubt && self.unshown(silence, tally) == Some(Unshown::Unknown) {
+            ANY_FLOOD
+        } else if own.was_uncounted {
             peak.zip(self.notes.peak(self.rule), u64::max)
         } else {
             peak

@@ -108,9 +108,9 @@ fn an_edge_that_returns_and_dies_before_its_first_drops_may_have_the_filter() {
 }
 
 #[test]
-fn an_edge_whose_share_is_unknown_may_carry_the_flood_at_its_peak() {
+fn an_edge_whose_share_is_unknown_may_carry_a_flood_of_any_size() {
     let mut rig = Rig::flooded();
-    rig.pass(10, &dropped([Some(10 * LIMIT), None]));
+    rig.pass(10, &dropped([Some(0), None]));
     let mut raised = row("acme", "10.0.0.0/16");
     raised.limits.host = limit(5 * LIMIT);
     rig.replan(|plan| plan.customers = vec![raised].into());
