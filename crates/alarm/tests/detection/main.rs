@@ -2,6 +2,7 @@
 
 mod chance;
 mod floods;
+mod known_issues;
 mod lane;
 mod network;
 mod pieces;

@@ -1,0 +1,48 @@
+//! What should hold, and does not yet.
+
+use floodwall_model::Class::{Tcp, Udp};
+
+use crate::rig::*;
+
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_starved_replica_proves_every_burst() {
+    for onset in (1000..2000).step_by(50) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.stale_ms = 600;
+        shard.detector.set_behind(true);
+        shard.send(&victim(), Udp, 150, onset..onset + 1000);
+        assert!(!shard.play().is_empty(), "missed from {onset}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_busy_shard_adds_up_a_burst_whose_halves_arrive_twenty_seconds_apart() {
+    let mut shard =
+        Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])]);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 220e6, 0..22_000);
+    shard.send(&victim(), Udp, 75, 1000..2000);
+    shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
+    assert!(!shard.play().is_empty(), "missed");
+}
+
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_flood_that_is_exported_three_minutes_late_is_reported() {
+    let mut shard = shard();
+    shard.send_late(&victim(), Udp, 1000, -180_000..-175_000, 180_000);
+    assert!(!shard.play().is_empty(), "missed");
+}
+
+#[test]
+#[should_panic(expected = "too wide")]
+fn known_issue_fifty_randomly_sampled_host_floods_of_low_worth_never_get_their_subnet() {
+    for seed in 0..200 {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 100, 1 << 20])]).seeded(seed);
+        let like = sample(victim()[0], Udp, START);
+        shard.sample_at_random(&hosts("10.1.2.128/25"), like, 70_000.0, 0..9000);
+        shard.sample_at_random(&hosts("10.1.2.0/25")[..50], like, 50.0 * 40_000.0, 4000..9000);
+        assert!(targets(&shard.play()).iter().all(|target| target.ends_with("/32")), "too wide: seed {seed}");
+    }
+}
