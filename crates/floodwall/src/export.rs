@@ -139,7 +139,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
     }
     out.flush()?;
-    ensure!(saved > 0, none_saved());
+    // Minutes that are saved, and are gaps for this customer, come with a remark.
+    ensure!(saved > 0 || !remarks.is_empty(), none_saved());
     eprintln!(
         "Exported {saved} of {minutes} minutes{}.",
         if saved < minutes { "; the others are not saved" } else { "" }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::network;
+use super::plans::owned;
 use super::traffic::span;
 use crate::offload::offload;
 use crate::traffic::Row;
@@ -57,7 +58,7 @@ pub struct SavedMinutes {
     /// The network that is counted, if `within` was given.
     #[schema(value_type = Option<String>)]
     pub network: Option<IpNet>,
-    /// Set if the saved minutes, or the first of them, hold nothing under the customer's name. It may have had another.
+    /// Set if some saved minutes are gaps, because the customer or network was not in the customer file then.
     pub note: Option<String>,
     /// Null if no minute is saved.
     pub summary: Option<Usage>,
@@ -127,8 +128,11 @@ pub(super) async fn minutes(
         )));
     }
     let mut minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
+    let (idle, busy) = minutes.keys().partition(|epoch| minutes[*epoch].1 == [Count::ZERO; 6]);
+    let uncounted = owned::uncounted(&api, subject.clone(), idle, busy).await?;
     let history = offload(move || {
-        let note = name_note(&subject, &minutes);
+        let note = (!uncounted.is_empty()).then(|| gap_note(&subject).into());
+        minutes.retain(|epoch, _| uncounted.binary_search(epoch).is_err());
         for (_, counts) in minutes.values_mut() {
             *counts = Protocol::ALL.map(|protocol| match query.protocol {
                 Some(only) if only != protocol => Count::ZERO,
@@ -165,15 +169,14 @@ fn subject(query: &MinutesQuery, plan: &Plan) -> Result<Subject, Error> {
     })
 }
 
-/// Minutes are kept under the name that a customer had then, so a renamed customer looks like an idle one.
-fn name_note(subject: &Subject, minutes: &Minutes) -> Option<String> {
-    let (Subject::Customer(_) | Subject::Row { .. }) = subject else { return None };
-    let is_empty = |(_, counts): &(Status, [Count; 6])| *counts == [Count::ZERO; 6];
-    minutes.values().next().filter(|first| is_empty(first))?;
-    let which = if minutes.values().all(is_empty) { "These minutes" } else { "The first of these minutes" };
-    Some(format!(
-        "{which} hold no traffic under this name. If the customer had another name then, look under that name or under its prefixes."
-    ))
+/// Minutes are kept under the name that a customer had then.
+fn gap_note(subject: &Subject) -> &'static str {
+    match subject {
+        Subject::Customer(_) | Subject::Row { .. } => {
+            "Some minutes hold no traffic under this name, and are gaps: it is not known to have been in the customer file. If the customer had another name then, look under that name or under its prefixes."
+        }
+        _ => "Some minutes are gaps, because this network is not known to have been any customer's then.",
+    }
 }
 
 fn minutes_in(epochs: &Range<Epoch>) -> usize {
@@ -267,13 +270,5 @@ mod tests {
             (Some(Status::Partial), 60, 1800)
         );
         assert_eq!((none.status, none.count), (None, None));
-    }
-
-    #[test]
-    fn minutes_with_nothing_under_a_name_say_so() {
-        let note = |rates: [u64; 2]| name_note(&Subject::Customer("new".into()), &saved((0..).zip(rates)));
-        assert!(note([0, 0]).unwrap().starts_with("These minutes hold no traffic under this name"));
-        assert!(note([0, 5]).unwrap().starts_with("The first of these minutes"));
-        assert_eq!(note([5, 0]), None);
     }
 }

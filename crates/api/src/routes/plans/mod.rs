@@ -2,6 +2,7 @@
 
 pub mod customer;
 pub mod diff;
+pub(super) mod owned;
 pub mod reload;
 pub(super) mod texts;
 
