@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use floodwall_attacks::{Attack, Attacks, Sources, WindowCounts};
 use floodwall_controller::Handle;
-use floodwall_model::{ClassLimit, ClassSet, Epoch, Plan, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
 use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
@@ -32,6 +32,8 @@ struct Known {
     /// The alerts beyond those that are followed. More can end at once than the ledger's history holds.
     unfollowed: HashMap<RuleId, Arc<Rule>>,
     last_ended: Option<RuleId>,
+    /// The version of the plan whose limits the recorder has.
+    plan: u64,
 }
 
 impl Known {
@@ -86,13 +88,30 @@ impl Known {
         }
         changes
     }
+
+    /// Everything that is followed, if its limits may have changed.
+    fn replanned(&mut self, plan: &Plan) -> Vec<(Arc<Rule>, Option<Time>)> {
+        let is_new = std::mem::replace(&mut self.plan, plan.version) != plan.version;
+        let followed = is_new.then(|| self.going_on.values()).into_iter().flatten();
+        followed.map(|rule| (rule.clone(), None)).collect()
+    }
 }
 
 fn attack(rule: &Rule, ended_at: Option<Time>, plan: &Plan) -> Attack {
-    let overall = || {
-        let row = plan.customers.row(plan.customers.covering(rule.target())?);
-        Some(ClassLimit { classes: ClassSet::ALL, limit: row.limit(rule.target()) })
-    };
+    let row = plan.customers.covering(rule.target()).map(|row| plan.customers.row(row));
+    let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(rule.target()) });
+    // The limit that was crossed, at the value that the plan gives it now.
+    let crossed = rule.evidence.as_ref().and_then(|Crossing { limit: crossed, level, built_in, .. }| {
+        let Some(row) = row else { return Some(*crossed) };
+        match crossed.classes {
+            ClassSet::ALL if *built_in => Some(ClassLimit { limit: row.limits.at(*level), ..*crossed }),
+            ClassSet::ALL => Some(ClassLimit { limit: row.limits.chosen(*level), ..*crossed }),
+            classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),
+        }
+    });
+    let kinds = crossed
+        .zip(overall)
+        .map(|(crossed, overall)| ClassLimit { classes: crossed.classes | rule.filter.stopped(), ..overall });
     Attack {
         id: rule.id().clone(),
         target: rule.target(),
@@ -100,7 +119,8 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plan: &Plan) -> Attack {
         began_at: rule.detected_at,
         ended_at,
         has_filter: !rule.is_alert(),
-        limit: rule.evidence.as_ref().map(|crossing| crossing.limit).or_else(overall),
+        limit: crossed.or(overall),
+        kinds,
         proof: rule.evidence.as_ref().map(|crossing| (crossing.span_end, crossing.traffic.clone())),
         story: serde_json::to_string(&Story::recorded(rule)).expect("a story has a JSON form"),
     }
@@ -126,7 +146,8 @@ impl Sources for LedgerAndWindows {
         // Until the controller has caught up, its ledger may be an old one.
         let Some(plans) = self.controller.plans() else { return Vec::new() };
         let now = self.controller.now();
-        let changes = self.controller.peek(|ledger| self.known.lock().unwrap().changes(ledger, now));
+        let mut changes = self.controller.peek(|ledger| self.known.lock().unwrap().changes(ledger, now));
+        changes.extend(self.known.lock().unwrap().replanned(plans.newest()));
         changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, plans.newest())).collect()
     }
 
@@ -150,7 +171,7 @@ mod tests {
     use std::collections::HashSet;
     use std::net::{IpAddr, Ipv4Addr};
 
-    use floodwall_model::{Crossing, Level, Limit, Policy};
+    use floodwall_model::{Level, Limit, Policy};
     use floodwall_rules::{Command, Decision, Decisions, Unblocked};
 
     use super::*;

@@ -3,7 +3,7 @@
 //! It names no other customer, no operator and no router's address, and it holds nobody's remarks.
 
 use floodwall_config::rate::scaled;
-use floodwall_model::{Mitigation, Time, Volume};
+use floodwall_model::{Customers, Mitigation, Time, Volume};
 use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -45,19 +45,55 @@ fn amounts(volume: Volume) -> String {
     format!("{}, {} packets", scaled(volume.bytes as f64, "B"), scaled(packets(volume), "").trim_end())
 }
 
+/// Leaves out the source networks that overlap another customer's row.
+pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
+    let customer = &record.attack.rule.customer;
+    record.source_networks.retain(|share| {
+        share.key.parse().is_ok_and(|network| {
+            let around = customers.covering(network).map(|row| customers.row(row));
+            around.into_iter().chain(customers.inside(network)).all(|row| row.customer == *customer)
+        })
+    });
+}
+
+/// What was done about the flood. Only a rule that every edge confirmed is said to have worked.
+fn response(record: &Record) -> String {
+    let (rule, matches) = (&record.attack.rule, record.attack.rule.matches().replace(',', ", "));
+    if rule.origin == Source::Alert {
+        return "The flood was reported and not blocked.".into();
+    }
+    let (done, meant) = match (rule.mitigation, rule.rate_limit_bps) {
+        (Mitigation::Blackhole, _) => (
+            "All traffic to the target was dropped at the edge (blackhole).".into(),
+            "drop all traffic to the target (blackhole)".into(),
+        ),
+        (Mitigation::Divert, _) => (
+            "Traffic to the target was diverted to a scrubbing centre.".into(),
+            "divert traffic to the target to a scrubbing centre".into(),
+        ),
+        (Mitigation::Filter, None) => (
+            format!("The edge routers filtered this traffic: {matches}."),
+            format!("filter this traffic: {matches}"),
+        ),
+        (Mitigation::Filter, Some(_)) => (
+            format!("Each edge dropped this traffic, and let the rest of it through: {matches}."),
+            format!("drop this traffic at each edge: {matches}"),
+        ),
+    };
+    match (rule.installed_at, record.edges.is_empty()) {
+        (Some(_), _) => done,
+        (None, false) => format!("A rule was made to {meant}. Only some edges are known to have applied it."),
+        (None, true) => format!(
+            "A rule was made to {meant}. It was never confirmed at every edge, and none reported a drop."
+        ),
+    }
+}
+
 pub fn render(record: &Record, now: Time) -> String {
     let (rule, totals) = (&record.attack.rule, &record.attack.totals);
     let at_least = if totals.complete { "" } else { "at least " };
     let known = |volume: Option<Volume>, show: fn(Volume) -> String| {
         volume.map_or("unknown".into(), |volume| format!("{at_least}{}", show(volume)))
-    };
-    let action = match (rule.origin, rule.mitigation) {
-        (Source::Alert, _) => "The flood was reported and not blocked.".into(),
-        (_, Mitigation::Blackhole) => "All traffic to the target was dropped at the edge (blackhole).".into(),
-        (_, Mitigation::Divert) => "Traffic to the target was diverted to a scrubbing centre.".into(),
-        (_, Mitigation::Filter) => {
-            format!("The edge routers filtered this traffic: {}.", rule.matches().replace(',', ", "))
-        }
     };
     let limit =
         rule.crossed.filter(|_| matches!(rule.crossed_limit.as_deref(), Some("host" | "subnet" | "prefix")));
@@ -82,7 +118,12 @@ pub fn render(record: &Record, now: Time) -> String {
                 p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
                 dl {
                     dt { "Peak" } dd { (known(totals.peak, rates)) }
-                    dt { "Volume" } dd { (known(totals.volume, amounts)) }
+                    dt { "Volume" } dd {
+                        (known(totals.volume, amounts))
+                        @if let Some(most) = totals.volume_at_most {
+                            br; (amounts(most)) ", if the routers do not export what they drop"
+                        }
+                    }
                     dt { "Duration" }
                     dd {
                         @match totals.flood_from.zip(totals.flood_seconds) {
@@ -92,7 +133,7 @@ pub fn render(record: &Record, now: Time) -> String {
                     }
                     dt { "Response" }
                     dd {
-                        (action)
+                        (response(record))
                         @for step in record.timeline.iter().filter(|step| step.mitigation.is_some()) {
                             br; (moment(step.at)) ": " (step.what)
                         }

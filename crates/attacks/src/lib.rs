@@ -13,6 +13,7 @@ mod driver;
 mod peers;
 mod record;
 mod recorder;
+mod search;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -23,3 +24,4 @@ pub use driver::{Sources, WindowCounts, run};
 pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};
 pub use recorder::{Attack, Present};
+pub use search::{is_found_by, network_in};

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::curve::{Curve, larger};
+use crate::search::is_found_by;
 
 /// A rule's last seconds are never read, and the newest seconds of one in force have yet to be.
 const UNREAD_SECONDS: i64 = 6;
@@ -181,19 +182,16 @@ pub struct Search {
     pub customer: Option<String>,
     /// Only those whose target overlaps this.
     pub within: Option<IpNet>,
-    /// Part of a customer's name or of a target, in lower case.
+    /// As for [`is_found_by`].
     pub text: String,
     pub limit: usize,
 }
 
 impl Search {
     pub(crate) fn matches(&self, head: &Head) -> bool {
-        let has_text = || {
-            head.customer.to_lowercase().contains(&self.text) || head.target.to_string().contains(&self.text)
-        };
         self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
-            && (self.text.is_empty() || has_text())
+            && is_found_by(&self.text, &head.customer, head.target)
     }
 }

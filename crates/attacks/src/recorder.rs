@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassLimit, Epoch, NodeName, RuleId, Time, Volume};
+use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, Limit, NodeName, RuleId, Time, Volume};
 use floodwall_wire::edge::Drops;
 use foldhash::HashMap;
 use indexmap::IndexSet;
@@ -38,6 +38,9 @@ pub struct Attack {
     pub has_filter: bool,
     /// The limit that tells the flood from ordinary traffic.
     pub limit: Option<ClassLimit>,
+    /// The kinds of traffic that the flood is of, and the limit on all kinds together. While the target is under
+    /// that, its other kinds are the customer's own.
+    pub kinds: Option<ClassLimit>,
     /// The end of the span that proved the flood, and its traffic.
     pub proof: Option<(Time, Vec<(Class, Volume)>)>,
     pub story: String,
@@ -50,6 +53,8 @@ pub struct Present {
     pub dropping: Figure,
     /// The larger of the two as a multiple of the limit.
     pub load: Option<f64>,
+    /// The limit that `load` is a multiple of.
+    pub limit: Option<Limit>,
 }
 
 #[derive(Debug)]
@@ -63,6 +68,7 @@ struct Open {
     curve: Curve,
     has_filter: bool,
     limit: Option<ClassLimit>,
+    kinds: Option<ClassLimit>,
     /// The drops of earlier seconds may have been reported before the recorder knew of the attack.
     listening_from: Epoch,
     /// For each recent second, what the edges dropped, and how many of them could not count.
@@ -86,6 +92,14 @@ impl Open {
         self.curve.merge([(epoch, second)]);
     }
 
+    /// A second's traffic without the customer's own, where the two can be told apart.
+    fn flood_in(&self, by_class: &[(Class, Volume)]) -> Vec<(Class, Volume)> {
+        let all = by_class.iter().map(|(_, volume)| *volume).sum();
+        let kinds = self.kinds.filter(|kinds| kinds.limit.load(all) < 1.0);
+        let classes = kinds.map_or(ClassSet::ALL, |kinds| kinds.classes);
+        by_class.iter().copied().filter(|(class, _)| classes.contains(*class)).collect()
+    }
+
     fn add_seen(
         &mut self,
         epoch: Epoch,
@@ -93,6 +107,7 @@ impl Open {
         is_complete: bool,
         is_confirmed: bool,
     ) {
+        let by_class = self.flood_in(by_class);
         let load = self.limit.map(|ClassLimit { classes, limit }| {
             let limited = by_class.iter().filter(|(class, _)| classes.contains(*class));
             limit.load(limited.map(|(_, volume)| *volume).sum())
@@ -113,7 +128,7 @@ impl Open {
             },
         );
         if is_flood {
-            self.details.raise_vectors(by_class.iter().copied());
+            self.details.raise_vectors(by_class);
         }
         if epoch > self.seen.0 {
             self.seen = (epoch, seen, load);
@@ -178,7 +193,8 @@ impl Recorder {
 
     /// Takes an attack that is new, has changed or has ended.
     pub(crate) fn handle_attack(&mut self, attack: Attack, now: Time) {
-        let Attack { id, target, customer, began_at, ended_at, has_filter, limit, proof, story } = attack;
+        let Attack { id, target, customer, began_at, ended_at, has_filter, limit, kinds, proof, story } =
+            attack;
         let on_target = self.open.entry(target).or_default();
         let index = on_target.iter().position(|open| open.head.id == id).unwrap_or_else(|| {
             let mut edges = Vec::new();
@@ -193,6 +209,7 @@ impl Recorder {
                 curve: Curve::default(),
                 has_filter,
                 limit,
+                kinds,
                 listening_from: now.epoch(),
                 drops: BTreeMap::new(),
                 unconfirmed: BTreeSet::new(),
@@ -203,9 +220,10 @@ impl Recorder {
             on_target.len() - 1
         });
         let open = &mut on_target[index];
-        (open.head.customer, open.head.ended_at, open.limit) = (customer, ended_at, limit);
+        (open.head.customer, open.head.ended_at, open.limit, open.kinds) = (customer, ended_at, limit, kinds);
         (open.details.story, open.details_saved_at) = (story, None);
         if let Some((span_end, traffic)) = proof {
+            let traffic = open.flood_in(&traffic);
             open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
             open.details.raise_vectors(traffic);
             open.add(span_end.plus_ms(-1).epoch(), CurveSecond { is_flood: true, ..CurveSecond::default() });
@@ -312,6 +330,7 @@ impl Recorder {
             seen: Figure { is_complete: seen.is_complete && !self.is_lacking, ..seen },
             dropping: open.dropping,
             load,
+            limit: open.limit.map(|limit| limit.limit),
         }
     }
 

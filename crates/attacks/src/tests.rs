@@ -26,6 +26,7 @@ fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
         ended_at: ended.map(Time::start_of),
         has_filter: true,
         limit: Some(ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, bps: u64::MAX } }),
+        kinds: None,
         proof: Some((Time::start_of(began).plus_ms(400), vec![(Class::Ntp, packets(1001))])),
         story: format!("{ended:?}"),
     }

@@ -229,8 +229,15 @@ fn load(load: Option<f64>, rule: &Rule) -> Option<String> {
     Some(format!("{:.1}× {}", load?, rule.crossed_limit.as_deref().unwrap_or("limit")))
 }
 
-fn review(Review { target, owner, except, existing }: Review) -> Result<()> {
+fn review(Review { target, owner, mitigation, except, existing }: Review) -> Result<()> {
     output::line(format!("{target} belongs to {} by {}, and can be blocked.", owner.customer, owner.prefix))?;
+    match mitigation {
+        Mitigation::Filter => {}
+        Mitigation::Divert => output::line("The block would divert its traffic to a scrubbing centre.")?,
+        Mitigation::Blackhole => {
+            output::line("The block would be a blackhole, which drops all of its traffic.")?
+        }
+    }
     spares(&except)?;
     existing.map_or(Ok(()), |rule| {
         output::line(format!("The block would take over rule {}, which matches {}.", rule.id, rule.matches()))

@@ -136,7 +136,7 @@ pub(super) struct AuditQuery {
     by: Option<String>,
     /// Only this action, such as `block`, `withdraw`, `pause` or `reload`.
     action: Option<String>,
-    /// Only entries whose subject or comment holds this text.
+    /// Only entries whose action, subject or comment holds this text, in any letter case.
     q: Option<String>,
     /// Only entries from this Unix second on.
     from: Option<Epoch>,
@@ -165,13 +165,13 @@ pub(super) async fn audit(
 ) -> Result<Json<Audit>, Error> {
     api.controller.catch_up().await?;
     let all: Vec<_> = api.controller.access(|access| access.log().cloned().collect());
+    let text = query.q.unwrap_or_default().to_lowercase();
     let mut found = all.into_iter().filter(|entry| {
         query.by.as_ref().is_none_or(|by| entry.by == *by)
             && query.action.as_ref().is_none_or(|action| entry.action == *action)
-            && query
-                .q
-                .as_ref()
-                .is_none_or(|text| entry.subject.contains(text) || entry.comment.contains(text))
+            && [&entry.action, &entry.subject, &entry.comment]
+                .iter()
+                .any(|it| it.to_lowercase().contains(&text))
             && (query.from.unwrap_or(Epoch::MIN)..query.to.unwrap_or(Epoch::MAX)).contains(&entry.at.epoch())
             && query.before.is_none_or(|before| entry.number < before)
     });

@@ -133,7 +133,7 @@ pub(super) struct SearchQuery {
     customer: Option<String>,
     /// Only those whose target overlaps this network or address.
     within: Option<String>,
-    /// Part of a customer's name or of a target.
+    /// Part of a customer's name or of a target, or an address or network that the target overlaps.
     q: Option<String>,
     /// The `next` of the page before.
     before: Option<String>,
@@ -181,6 +181,7 @@ pub(super) async fn search(
 /// Goes by this controller's own ledger, so that it needs no leader.
 fn note_still_dropped(api: &Api, attacks: &mut [Attack]) {
     let Some(moment) = api.controller.glance(Moment::new) else { return };
+    attacks.iter_mut().for_each(|attack| moment.revise_suppression(&mut attack.rule));
     let mut by_id: std::collections::HashMap<_, _> =
         attacks.iter_mut().map(|attack| (attack.rule.id.clone(), &mut attack.rule)).collect();
     api.controller.peek(|ledger| {

@@ -146,8 +146,7 @@ pub(super) async fn search(
     let (plan, is_long) = (api.plan()?, most(query.limit) > SHORT_LIST);
     let search = move || {
         let text = query.q.unwrap_or_default().trim().to_lowercase();
-        // An address with a length, as an interface has, stands for its network.
-        let network = parse_network(&text).ok().or_else(|| text.parse().ok().as_ref().map(IpNet::trunc));
+        let network = parse_network(&text).ok().or_else(|| floodwall_attacks::network_in(&text));
         let may_be_prefix = text.contains(['.', ':']);
         // The best match has the lowest rank: the owner before wider and nested rows, a whole name before a part.
         let rank = |row: &Row| match network {

@@ -1,12 +1,14 @@
 //! How rules fare now: their traffic, their edges, and what stays dropped without them.
 
+use std::collections::HashMap;
+
 use floodwall_attacks::{Attacks, Figure, Present};
 use floodwall_controller::Handle;
 use floodwall_model::{NodeName, Time, Volume};
 use floodwall_rules::{Context, Decider, Ledger, RuleView, State};
 use ipnet::IpNet;
 
-use super::rule::{Live, Rate, Rule, Stage};
+use super::rule::{Live, Rate, Rule, Stage, rate_limit};
 
 /// Until a rule is this old, its readings are of seconds that the flood did not fill.
 const FIRST_READING_MS: i64 = 4000;
@@ -25,11 +27,19 @@ pub(crate) struct Moment {
     now: Time,
     /// Each with the version of the rule set that it last reported.
     unreachable: Vec<(NodeName, Option<u64>)>,
+    suppressions: HashMap<IpNet, Time>,
 }
 
 impl Moment {
     pub(crate) fn new(decider: &Decider, context: Context<'_>) -> Self {
-        Self { now: context.now, unreachable: decider.unreachable_edges(context) }
+        let suppressions = context.ledger.suppressions(context.now).collect();
+        Self { now: context.now, unreachable: decider.unreachable_edges(context), suppressions }
+    }
+
+    /// Forgets a withdrawn rule's suppression if it has been lifted or replaced.
+    pub(crate) fn revise_suppression(&self, rule: &mut Rule) {
+        let in_force = self.suppressions.get(&rule.target);
+        rule.suppressed_until.take_if(|until| *until > self.now && in_force != Some(until));
     }
 
     pub(crate) fn present(&self, rule: &floodwall_rules::Rule, attacks: &Attacks) -> Present {
@@ -41,6 +51,9 @@ impl Moment {
             (present.seen, present.load) =
                 (Figure { volume: Some(rule.measured()), is_complete: false }, Some(load));
         }
+        // What passes a rate limit and what it drops may be different packets, or the routers may export both.
+        let is_dropping = present.dropping.volume.is_some_and(|dropped| dropped != Volume::ZERO);
+        present.seen.is_complete &= !(is_dropping && rate_limit(rule.filter.action).is_some());
         if rule.is_alert() {
             present.dropping = Figure { volume: Some(Volume::ZERO), is_complete: true };
         }
@@ -56,7 +69,7 @@ impl Moment {
             State::Alert => Stage::Alert,
         };
         let live = rule.ending.is_none().then(|| {
-            let Present { seen, dropping, load } = self.present(rule, attacks);
+            let Present { seen, dropping, load, limit } = self.present(rule, attacks);
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
             Live {
                 limit: view.limit.map(Rate::from),
@@ -65,6 +78,7 @@ impl Moment {
                 dropping: dropping.volume,
                 dropping_complete: dropping.is_complete,
                 load,
+                load_limit: limit.map(Rate::from),
                 dropped: (dropping.volume.is_some() || view.dropped != Volume::ZERO).then_some(view.dropped),
                 quiet_seconds: view.quiet_seconds,
                 hold_seconds: rule.hold_seconds,

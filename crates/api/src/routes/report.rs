@@ -11,7 +11,8 @@ use crate::{Api, Error, report};
 #[utoipa::path(get, path = "/attacks/{id}/report", tag = "attacks", params(("id" = String, Path)),
     responses((status = OK, content_type = "text/html", body = String)))]
 pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
-    let record = must_find(&api, &id, CurveQuery::whole(report::POINTS)).await?;
+    let mut record = must_find(&api, &id, CurveQuery::whole(report::POINTS)).await?;
+    report::hide_other_customers(&mut record, &api.plan()?.customers);
     let headers = [
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_SECURITY_POLICY, report::POLICY),

@@ -2,7 +2,8 @@
 
 use axum::Json;
 use axum::extract::{Query, State};
-use floodwall_rules::{Refusal, policy};
+use floodwall_model::{Mitigation, Volume};
+use floodwall_rules::{Context, Refusal, policy};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -25,6 +26,9 @@ pub struct Review {
     pub target: IpNet,
     /// The narrowest row that holds all of the target.
     pub owner: Prefix,
+    /// How the rule would begin, given what the row accepts and the edges can do: `filter`, `divert` or `blackhole`.
+    #[schema(value_type = String)]
+    pub mitigation: Mitigation,
     /// The ranges inside the target that the rule would spare: other customers' and never-block ones.
     #[schema(value_type = Vec<String>)]
     pub except: Vec<IpNet>,
@@ -39,9 +43,11 @@ pub(super) async fn review(
     Query(query): Query<ReviewQuery>,
 ) -> Result<Json<Review>, Error> {
     let target = network(&query.target)?;
-    let (existing, rules) = api
+    let (existing, rules, abilities) = api
         .controller
-        .read(|_, context| (context.ledger.rule(target).cloned(), context.ledger.rules().len()))
+        .read(|_, Context { ledger, .. }| {
+            (ledger.rule(target).cloned(), ledger.rules().len(), ledger.abilities())
+        })
         .await?;
     let plans = api.controller.plans().ok_or_else(Error::catching_up)?;
     let (plan, refuse) = (plans.newest(), |why: Refusal| Error::Refused(why.to_string()));
@@ -49,6 +55,9 @@ pub(super) async fn review(
     if existing.is_none() && rules >= plan.policy.budget as usize {
         return Err(refuse(Refusal::Budget(plan.policy.budget)));
     }
+    // A rule that is taken over keeps the step that its flood has brought it to.
+    let first = permit.row.escalation.for_action(permit.row.action).within(abilities).step_for(Volume::ZERO);
+    let mitigation = existing.as_ref().map_or(first, |rule| rule.filter.step());
     let (owner, existing) = (Prefix::new(permit.row, plan), existing.map(|rule| Rule::recorded(&rule)));
-    Ok(Json(Review { target, owner, except: permit.except, existing }))
+    Ok(Json(Review { target, owner, mitigation, except: permit.except, existing }))
 }

@@ -114,15 +114,17 @@ pub struct Live {
     /// The traffic seen in the latest second. Null if no replica has said.
     #[schema(value_type = Option<schema::Volume>)]
     pub seen: Option<Volume>,
-    /// False if `seen` lacks some router's records, and is a lower bound.
+    /// False if `seen` is a lower bound: it lacks some router's records, or may be only what a rate limit lets through.
     pub seen_complete: bool,
     /// What the edges dropped in the latest second. Null if none has counted it.
     #[schema(value_type = Option<schema::Volume>)]
     pub dropping: Option<Volume>,
     /// False if some edge has not counted it, so that `dropping` is a lower bound.
     pub dropping_complete: bool,
-    /// The larger of the two as a multiple of the limit that was crossed, or of `limit` if none was.
+    /// The larger of the two as a multiple of `load_limit`.
     pub load: Option<f64>,
+    /// The limit that was crossed, at its value in the plan in force, or `limit` if none was.
+    pub load_limit: Option<Rate>,
     /// What the edges have dropped since this controller started. Null if none has counted.
     #[schema(value_type = Option<schema::Volume>)]
     pub dropped: Option<Volume>,
@@ -325,6 +327,10 @@ pub struct Totals {
     /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume: Option<Volume>,
+    /// Behind a rate limit, what was seen and what was dropped together. That is the whole flood if the routers do not
+    /// export what they drop. Null for other rules, and if some second lacks a router or an edge.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub volume_at_most: Option<Volume>,
     /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
     #[schema(value_type = Option<schema::Volume>)]
     pub dropped: Option<Volume>,
@@ -332,7 +338,7 @@ pub struct Totals {
     pub flood_from: Option<i64>,
     /// For how long from then it was over the limit, any pauses included.
     pub flood_seconds: Option<u64>,
-    /// False if some second lacks a router or an edge, so that the figures are lower bounds.
+    /// False if the figures are lower bounds: some second lacks a router or an edge, or `volume_at_most` is set.
     pub complete: bool,
 }
 
@@ -340,13 +346,15 @@ impl Totals {
     pub(super) fn new(head: &Head, rule: &Rule) -> Self {
         let (totals, complete) = (&head.totals, head.is_complete());
         let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
+        let is_split = rule.rate_limit_bps.is_some() && totals.dropped != Volume::ZERO;
         Self {
+            volume_at_most: (is_split && complete).then(|| totals.seen + totals.dropped),
             peak: known(totals.peak),
             volume: known(totals.volume()),
             dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
             flood_from: totals.flood.map(|(first, _)| first),
             flood_seconds: totals.flood_seconds(),
-            complete,
+            complete: complete && !is_split,
         }
     }
 }

@@ -159,7 +159,11 @@ pub(super) async fn history(
     let moment = api.controller.read(Moment::new).await?;
     let mut ended: Vec<_> = api.controller.peek(|ledger| ledger.history().cloned().collect());
     ended.retain(|rule| is_wanted(rule));
-    let rules = ended.iter().take(most(filters.limit)).map(|rule| moment.ended(rule, &api.controller));
+    let rules = ended.iter().take(most(filters.limit)).map(|rule| {
+        let mut rule = moment.ended(rule, &api.controller);
+        moment.revise_suppression(&mut rule);
+        rule
+    });
     Ok(Json(History { rules: rules.collect() }))
 }
 
@@ -186,6 +190,7 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
     let reasons = api.controller.peek(|ledger| moment.still_dropped(&record, ledger));
     *(if record.ending.is_some() { &mut story.rule.still_dropped } else { &mut story.would_still_drop }) =
         reasons;
+    moment.revise_suppression(&mut story.rule);
     Ok(Some(story))
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use floodwall_attacks::Present;
+use floodwall_attacks::{Present, is_found_by};
 use floodwall_model::{Epoch, Volume};
 use floodwall_rules::{Origin, RuleView, State as Stage};
 use floodwall_sketch::Scope;
@@ -123,7 +123,7 @@ pub(super) enum Only {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Selection {
     pub(super) scope: Scope,
-    /// Part of a customer's name or of a target, in lower case.
+    /// As for [`is_found_by`].
     pub(super) text: String,
     pub(super) only: Option<Only>,
     pub(super) order: Order,
@@ -157,9 +157,7 @@ impl Selection {
     }
 
     fn has_text(&self, customer: &str, target: ipnet::IpNet) -> bool {
-        self.text.is_empty()
-            || customer.to_lowercase().contains(&self.text)
-            || target.to_string().contains(&self.text)
+        is_found_by(&self.text, customer, target)
     }
 
     /// The page, without its rules, and their places among the entries.

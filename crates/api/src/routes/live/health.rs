@@ -50,6 +50,8 @@ pub(super) struct Pulse {
     nodes_ready: usize,
     exporters: usize,
     exporters_live: usize,
+    /// The plan in force blocks no flood.
+    alert_only: bool,
     /// Null while the rules cannot be read.
     tally: Option<RuleCounts>,
     /// Each with its faults in one sentence.
@@ -65,6 +67,7 @@ pub(super) async fn pulse(api: &Api) -> Pulse {
     problems.iter_mut().for_each(|problem| problem.faults = vec![some_of(&problem.faults)]);
     Pulse {
         problems,
+        alert_only: api.plan().is_ok_and(|plan| plan.policy.alert_only),
         controllers: controllers.map(|node| (node.name.clone(), node.http.clone())).collect(),
         nodes: status.nodes.len(),
         nodes_ready: status.nodes.iter().filter(|node| node.ready).count(),

@@ -40,6 +40,9 @@ use crate::{Api, Error};
 const TICK_MS: i64 = 150;
 /// The most rows in a second of a chart.
 const ROWS: usize = 40;
+/// How long a glance lasts, and how long its feeds are kept for the viewer's next.
+const GLANCE: Duration = Duration::from_millis(300);
+const KEPT_AFTER_GLANCE: Duration = Duration::from_secs(3);
 
 /// What the viewers of one controller share.
 pub(crate) struct Live {
@@ -123,6 +126,9 @@ pub(super) struct LiveQuery {
     page: Option<usize>,
     /// For `rule`: its id.
     id: Option<String>,
+    /// End the stream after a moment, for a browser that has no connection to spare.
+    #[serde(default)]
+    glance: bool,
 }
 
 impl LiveQuery {
@@ -159,10 +165,22 @@ pub(super) async fn watch(
     Query(query): Query<LiveQuery>,
 ) -> Result<Response, Error> {
     let topics = query.topics.split(',').map(|name| query.topic(name));
-    let feeds = topics.collect::<Result<BTreeSet<_>, _>>()?.into_iter().map(|topic| {
-        api.live.feeds.watch(topic.clone(), |feed| topic.produce(api.clone(), feed)).map(StreamExt::boxed)
-    });
-    let feeds = stream::select_all(feeds.collect::<Result<Vec<_>, _>>()?);
+    let topics = topics.collect::<Result<BTreeSet<_>, _>>()?;
+    let subscribe = || {
+        let feeds = topics.iter().cloned().map(|topic| {
+            api.live.feeds.watch(topic.clone(), |feed| topic.produce(api.clone(), feed)).map(StreamExt::boxed)
+        });
+        feeds.collect::<Result<Vec<_>, _>>().map(stream::select_all)
+    };
+    let mut feeds = subscribe()?.boxed();
+    if query.glance {
+        let kept = subscribe()?;
+        tokio::spawn(async {
+            tokio::time::sleep(KEPT_AFTER_GLANCE).await;
+            drop(kept);
+        });
+        feeds = feeds.take_until(tokio::time::sleep(GLANCE)).boxed();
+    }
     let hello =
         event("hello", api.controller.now(), Ok(json!({ "operator": privilege >= Privilege::Responder })));
     let headers = [

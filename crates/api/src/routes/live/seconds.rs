@@ -1,6 +1,7 @@
 //! The feed of one breakdown: an event for each of the last two minutes' seconds.
 //!
-//! The newest few seconds are followed on every tick. A new chart wants 120 more, which are filled in one at a time
+//! The newest few seconds are followed on every tick, and so is the next to settle, however late its routers export.
+//! A new chart wants 120 more, which are filled in one at a time
 //! across all feeds, with a rest after each. A second is looked at again whenever its age has doubled: even a
 //! complete one may be revised.
 
@@ -57,11 +58,29 @@ impl Seconds {
                             self.look_at(epoch).await;
                         }
                     }
+                    self.follow_settling(newest - FOLLOWED, now.epoch()).await;
                 }
                 Err(error) => self.feed.put(now.epoch() - 1, event(self.name, now, Err::<(), _>(error))),
             }
             next_tick(&self.api, now).await;
         }
+    }
+
+    /// Looks at the open seconds after the newest settled one, up to `last`, until one is still open or `tick` is over.
+    async fn follow_settling(&self, last: Epoch, tick: Epoch) {
+        let mut looked_at = None;
+        while self.api.traffic.now().epoch() == tick
+            && let Some(epoch) = self.next_to_settle().filter(|epoch| *epoch <= last)
+            && looked_at.replace(epoch) != Some(epoch)
+        {
+            self.look_at(epoch).await;
+        }
+    }
+
+    fn next_to_settle(&self) -> Option<Epoch> {
+        let due = self.due.lock().unwrap();
+        let sent = due.iter().filter_map(|(epoch, (_, sent))| Some((*epoch, sent.as_ref()?.status)));
+        sent.rev().take_while(|(_, status)| *status == Status::Open).last().map(|(epoch, _)| epoch)
     }
 
     async fn newest(&self) -> Result<Epoch, Error> {

@@ -135,9 +135,12 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         )));
     }
     let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
+    let alert_only = draft.plan().policy.alert_only;
     let subject = match differences.total() {
         0 => "only notes or settings outside the plan".into(),
-        _ => differences.to_string(),
+        _ if alert_only == now.plan.policy.alert_only => differences.to_string(),
+        _ if alert_only => format!("blocking turned off (alert_only); {differences}"),
+        _ => format!("blocking turned on; {differences}"),
     };
     let reloaded = commit(&api, Deed::new(&actor, action, subject), draft, differences).await?;
     if let (Some(own), Ok(digest)) = (own, u64::from_str_radix(&reloaded.digest, 16)) {
