@@ -46,7 +46,13 @@ type Prefix = {
   shard: number;
 };
 type Prefixes = { rows: Prefix[]; more: boolean; matching: number; network: string | null };
-type Review = { target: string; owner: Prefix; except: string[]; existing: Rule | null };
+type Review = {
+  target: string;
+  owner: Prefix;
+  mitigation: Rule["mitigation"];
+  except: string[];
+  existing: Rule | null;
+};
 type Explanation = { blocked: boolean; verdict: string; notes: string[] };
 
 type Rule = {
@@ -81,6 +87,7 @@ type Rule = {
     dropping: Volume | null;
     dropping_complete: boolean;
     load: number | null;
+    load_limit: Rate | null;
     dropped: Volume | null;
     quiet_seconds: number;
     hold_seconds: number | null;
@@ -112,6 +119,7 @@ type Story = Rule & {
 type Totals = {
   peak: Volume | null;
   volume: Volume | null;
+  volume_at_most: Volume | null;
   dropped: Volume | null;
   flood_from: number | null;
   flood_seconds: number | null;
@@ -175,6 +183,7 @@ type Exporter = {
   loss_known: boolean;
   lost: number;
   warnings: string[];
+  faults: string[];
 };
 type Health = {
   leader: string | null;
@@ -192,6 +201,7 @@ type Pulse = {
   nodes_ready: number;
   exporters: number;
   exporters_live: number;
+  alert_only: boolean;
   tally: Tally | null;
   problems: Problem[];
 };

@@ -66,6 +66,9 @@ export const follow = (page, name) =>
   page.locator("td").getByRole("link", { name, exact: true }).first().click();
 /** @param {Page} page @param {string} name */
 export const press = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
+/** @param {Page} page @param {string} name */
+export const agree = (page, name) =>
+  page.locator("dialog").getByRole("button", { name, exact: true }).click();
 /** @param {Page} page */
 export const isLive = (page) => see(page, /^Live · /, "#freshness");
 /** One of the figures at the top of a view. @param {Page} page @param {string} label @param {string | RegExp} value */

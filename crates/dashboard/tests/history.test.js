@@ -16,6 +16,7 @@ acme,198.18.0.0/16,200k
 tenant,198.18.64.0/24,200k
 left,198.19.0.0/25,200k
 right,198.19.0.128/25,200k
+idle,198.19.2.0/24,200k
 ${MARKUP},198.19.1.0/24,200k
 `;
 const VICTIM = "198.19.1.7";
@@ -147,6 +148,12 @@ test("a shared /24 has a history", async () => {
   await seeFigure(page, "Busiest minute", "30.0 kpps");
 });
 
+test("an address is not given the usage of its whole prefix", async () => {
+  const page = await signedIn(`?within=198.18.3.7&range=1h&end=${minute + 60}`);
+  await see(page, "The charts show all of 198.18.0.0/16");
+  for (const label of ["95th percentile", "Mean", "Volume"]) await seeFigure(page, label, /^–$/);
+});
+
 test("a month is drawn with its 95th percentile and its attacks, zooms, and is exported", async () => {
   const page = await signedIn("?range=30d");
   await seeFigure(page, "95th percentile", /\d Mbit\/s/);
@@ -195,6 +202,17 @@ test("a renamed customer has no history under its new name, and says so, but its
   await seeFigure(await signedIn(`?within=198.18.64.0/24&${range}`), "Busiest minute", "50.0 kpps");
   const { error } = await cluster.command("export", "--customer", "lodger", "--to", `${minute + 60}`);
   assert.match(error, /no traffic under this name/);
+});
+
+test("the time before a prefix was added is a gap, and an idle customer's is zero", async () => {
+  await cluster.output("customer", "set", "newcomer", "203.0.113.0/24");
+  const range = `range=1h&end=${minute + 60}`;
+  const page = await signedIn(`?within=203.0.113.0/24&${range}`);
+  await see(page, "not known to have been any customer's then", ".notice");
+  for (const label of ["Packets", "95th percentile"]) await seeFigure(page, label, /^–$/);
+  const idle = await signedIn(`?customer=idle&${range}`);
+  await seeFigure(idle, "Busiest minute", /0 pps$/);
+  assert.equal(await idle.getByText("another name").count(), 0);
 });
 
 test("with a shard away, the history gives the real cause", async () => {

@@ -17,6 +17,9 @@ export class Router {
   /** The addresses that get SYNs. The others get UDP. @type {Set<string>} */
   syns = new Set();
   isSilent = false;
+  /** How long after its packets a record is exported. */
+  lagMs = 0;
+  source = "192.0.2.1";
   /** Adds 12,000 records a second, scattered over the even addresses of 198.18.128.0/17. */
   isScattering = false;
 
@@ -33,7 +36,7 @@ export class Router {
     this.#exporting = setInterval(() => {
       for (; sentAt + DATAGRAM_MS <= Date.now(); sentAt += DATAGRAM_MS)
         for (const traffic of this.isSilent ? [] : [this.traffic, ...(this.isScattering ? scatter() : [])])
-          this.#socket.send(this.#datagram(traffic, sentAt + DATAGRAM_MS), Number(port), host);
+          this.#socket.send(this.#datagram(traffic, sentAt + DATAGRAM_MS - this.lagMs), Number(port), host);
     }, DATAGRAM_MS / 2);
   }
 
@@ -59,7 +62,7 @@ export class Router {
     bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
     [...traffic].forEach(([address, packets], index) => {
       const record = bytes.subarray(24 + 48 * index);
-      record.set([192, 0, 2, 1, ...address.split(".").map(Number)]);
+      record.set(`${this.source}.${address}`.split(".").map(Number));
       [packets, 500 * packets, uptime - now + flowsAt, uptime - now + flowsAt].forEach((word, index) =>
         record.writeUInt32BE(word, 16 + 4 * index),
       );

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { si } from "../web/format.js";
 import { subnetOf } from "../web/scope.js";
-import { Palette, current, rest, trend } from "../web/series.js";
+import { Palette, current, explain, rest, trend } from "../web/series.js";
 
 /** @param {Record<string, number>} packets @param {Status} status @returns {Point} */
 function point(packets, status = "complete", total = 100) {
@@ -48,11 +48,17 @@ test("a newcomer takes the lightest key's colour, and the others keep theirs", (
   assert.deepEqual(colors("abcdeg"), before);
 });
 
-test("figures come from a settled second only while it is recent", () => {
-  const [settled, older, newer] = [point({}), point({}, "open"), point({}, "open")];
-  assert.equal(current(span(settled, older, newer)), settled);
-  assert.equal(current(span(settled, older, newer, undefined)), older);
-  assert.equal(current(span(settled, older, newer, undefined, undefined, undefined)), newer);
+test("figures come from the newest settled second, unless an open one already holds clearly more", () => {
+  const [settled, empty, half, surge] = [point({}), ...[0, 55, 300].map((total) => point({}, "open", total))];
+  assert.equal(current(span(point({}), settled, half, empty)), settled);
+  assert.equal(current(span(settled, half, empty, empty, empty, undefined)), settled);
+  assert.equal(current(span(settled, half, surge, empty)), surge);
+  assert.equal(current(span(half, empty, undefined)), half);
+  assert.equal(current(span(undefined)), undefined);
+});
+
+test("a complete second does not claim the routers that have been given up", () => {
+  assert.match(explain(point({}))[0], /but for any that had been silent for ten minutes/);
 });
 
 test("a rate has three figures, and rounds up into the next prefix", () => {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { SERVER, follow, press, see, withBrowser } from "./browser.js";
+import { SERVER, agree, follow, press, see, withBrowser } from "./browser.js";
 import { Cluster, MINUTE_PATIENCE_MS, eventually } from "./cluster.js";
 
 const cluster = new Cluster(7);
@@ -12,9 +12,6 @@ router.traffic.set("198.18.0.7", 40);
 const { open, signedIn } = withBrowser(cluster, () =>
   cluster.start("customer,prefix\ncache,198.18.0.0/24\nidle,198.18.1.0/24\n"),
 );
-
-/** @param {import("playwright-core").Page} page @param {string} name */
-const agree = (page, name) => page.locator("dialog").getByRole("button", { name, exact: true }).click();
 
 test("alert only, learn, preview and go live end with the busy cache open and an idle row protected", async () => {
   const page = await signedIn("settings");
@@ -58,7 +55,7 @@ test("alert only, learn, preview and go live end with the busy cache open and an
   );
 });
 
-test("a customer is added, and an edit of an older version is refused", async () => {
+test("a customer is added, and an edit is refused only if the same customer has changed meanwhile", async () => {
   const page = await signedIn(`settings?tab=customer&name=${encodeURIComponent("<b>New & Co")}`);
   await press(page, "Add a row…");
   await page.getByLabel("prefix", { exact: true }).fill("203.0.113.0/24");
@@ -70,7 +67,16 @@ test("a customer is added, and an edit of an older version is refused", async ()
   await cluster.output("customer", "set", "idle", "198.18.1.0/24", "host_bps=9G");
   await page.getByLabel("host_bps").fill("6G");
   await agree(page, "Save");
-  await see(page, /not based on plan \d/, "dialog");
+  await see(page, "6G", "table");
+  assert.equal((await cluster.get(SERVER, "customers/idle")).rows[0].host_bps, "9G");
+
+  await press(page, "Change…");
+  await cluster.output("customer", "set", "<b>New & Co", "203.0.113.0/24", "host_bps=7G");
+  await page.getByLabel("host_bps").fill("8G");
+  await agree(page, "Save");
+  await see(page, "Somebody has changed this customer meanwhile", "dialog");
+  await see(page, "7G", "table");
+  assert.equal(await page.getByText("Saved as plan").count(), 0);
 });
 
 test("a downloaded file does not undo a change that was made since", async () => {

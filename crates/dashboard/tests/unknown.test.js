@@ -127,7 +127,9 @@ test("a light address's count is shown as an upper end", async (t) => {
       (/** @type {Point} */ point) => point.status === "complete" && point.count?.packets,
     )?.epoch;
   });
-  await seeFigure(await signedIn(`?within=198.18.200.201&at=${epoch}`), "Packets", /^≤ /);
+  const page = await signedIn(`?within=198.18.200.201&at=${epoch}`);
+  await seeFigure(page, "Packets", /^≤ /);
+  assert.doesNotMatch(`${await page.locator(".panel.main tbody").first().textContent()}`, /%/);
   assert.match(
     await cluster.output("top", "--by", "protocol", "--within", "198.18.200.201", "--at", `${epoch}`),
     /udp +≤ /,

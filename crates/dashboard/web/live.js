@@ -3,7 +3,9 @@
 // Age is judged here and not by the server, which cannot report its own death. The page keeps the server's
 // time running on its own timers, so the clock of the viewer's machine may be set to anything.
 
-import { describe, send } from "./api.js";
+import { Refusal, describe, send } from "./api.js";
+import { Crowd } from "./crowd.js";
+import { current, span } from "./series.js";
 
 /** Under five seconds, by enough for a busy browser to draw the flag. */
 const STALE_AFTER_MS = 4000;
@@ -13,6 +15,8 @@ const SILENCE_MS = 2500;
 const RETRY_MS = 500;
 /** A new connection sets the clock again, so drift never adds up. */
 const LONGEST_CONNECTION_MS = 600_000;
+/** It is also set again if it may be out by this much. */
+const CLOCK_DOUBT_MS = 500;
 
 /** @typedef {Map<number, Point>} Points */
 
@@ -27,6 +31,8 @@ class Live {
   seconds = { traffic: new Map(), protocols: new Map() };
   /** Why a topic, or under `stream` the connection, brings no news. @type {Map<string, string>} */
   errors = new Map();
+  /** Why the controller will not serve the view as its link describes it. */
+  refusal = "";
 
   /** The server's time that each topic's newest data describes. @type {Map<string, number>} */
   #asOf = new Map();
@@ -37,7 +43,10 @@ class Live {
   #heardAt = 0;
   #filledFrom = Infinity;
   #clock = { server: Date.now(), steady: performance.now(), wall: Date.now() };
+  /** How long the last hello took, and whether that was unusually long. */
+  #hello = { tookMs: 0, wasSlow: false };
   #stop = new AbortController();
+  #crowd = new Crowd();
 
   /** The server's time. The steady clock can stand still while a laptop sleeps, and the wall clock does not. */
   now() {
@@ -77,6 +86,20 @@ class Live {
     );
   }
 
+  /** The pushed seconds of a topic, up to the newest that should have come. @param {string} topic */
+  span(topic) {
+    const points = this.seconds[topic];
+    // A second is pushed a moment after it ends, and is no gap until it is overdue.
+    const to = Math.max(Math.floor(this.now() / 1000) - 1, ...[...points.keys()].map((epoch) => epoch + 1));
+    return span(points, to - KEPT_SECONDS, to, 1);
+  }
+
+  /** The time since the second ended that the figures of traffic describe. Late routers make it more than `ageMs`. */
+  figureAgeMs() {
+    const point = current(this.span("traffic"));
+    return Math.max(this.ageMs(), point ? this.now() - 1000 * (point.epoch + 1) : 0);
+  }
+
   /** @param {string[]} topics @param {Query} query */
   watch(topics, query) {
     this.stop();
@@ -85,15 +108,17 @@ class Live {
     if (this.#wanted !== JSON.stringify(parameters)) {
       this.#wanted = JSON.stringify(parameters);
       this.#watchedSince = performance.now();
-      this.latest = {};
+      [this.latest, this.refusal] = [{}, ""];
       this.#filledFrom = Infinity;
       Object.values(this.seconds).forEach((points) => points.clear());
       for (const topic of topics) [this.#asOf, this.errors].forEach((known) => known.delete(topic));
     }
+    this.#crowd.join();
     this.#keepConnected(parameters, this.#stop.signal);
   }
 
   stop() {
+    this.#crowd.leave();
     this.#stop.abort();
     this.#stop = new AbortController();
   }
@@ -102,12 +127,19 @@ class Live {
   async #keepConnected(parameters, stopped) {
     while (!stopped.aborted) {
       try {
-        await this.#listen(parameters, stopped);
+        const isGlance = !this.#crowd.mayHoldStream;
+        await this.#listen({ ...parameters, glance: isGlance ? "true" : null }, stopped);
+        if (!isGlance) continue;
       } catch (error) {
         if (stopped.aborted) return;
+        if (error instanceof Refusal && error.status === 400 && parameters.topics !== "pulse") {
+          this.watch([], {});
+          this.refusal = error.message;
+          return;
+        }
         this.errors.set("stream", describe(error));
-        await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
       }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
   }
 
@@ -119,8 +151,9 @@ class Live {
     try {
       const { body } = await send("live", parameters, { signal: AbortSignal.any([stopped, hangUp.signal]) });
       const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
-      while (performance.now() - asked.steady < LONGEST_CONNECTION_MS) {
+      do {
         const { value, done } = await reader.read();
+        if (done && parameters.glance) return;
         if (done || stopped.aborted) throw new Error("the stream has ended");
         clearTimeout(watchdog);
         watchdog = expectWord();
@@ -131,21 +164,34 @@ class Live {
           this.#handle(name, JSON.parse(data), asked);
         }
         dispatchEvent(new Event("news"));
-      }
+      } while (parameters.glance || (this.#crowd.mayHoldStream && this.#isClockGood(asked)));
     } finally {
       clearTimeout(watchdog);
       hangUp.abort();
     }
   }
 
+  /** A wall clock that has run ahead may have been set, or the machine may have slept. @param {{ steady: number, wall: number }} asked */
+  #isClockGood({ steady, wall }) {
+    const passed = performance.now() - steady;
+    return (
+      passed < LONGEST_CONNECTION_MS && Date.now() - wall - passed < CLOCK_DOUBT_MS && !this.#hello.wasSlow
+    );
+  }
+
   /** @param {string} topic @param {{ at: number, value?: any, error?: string }} data @param {{ steady: number, wall: number }} asked */
   #handle(topic, { at, value, error }, asked) {
+    const hadTime = this.hasTime;
     this.#heardAt = performance.now();
     // True time has stepped forward, or this machine's timers run slow.
     this.#clock.server += Math.max(0, at - this.now());
     if (topic === "hello") {
-      // The server read its clock after it was asked, so this errs on the side of calling data old.
-      this.#clock = { server: at, ...asked };
+      // The server read its clock at some time since it was asked. To take the earliest errs on the side of calling
+      // data old, by as long as the server was frozen, so the time known so far stands unless it is later still.
+      const tookMs = performance.now() - asked.steady;
+      const server = Math.min(at + tookMs, hadTime ? this.now() : Infinity);
+      this.#clock = { server, steady: performance.now(), wall: Date.now() };
+      this.#hello = { tookMs, wasSlow: tookMs > Math.max(CLOCK_DOUBT_MS, 2 * this.#hello.tookMs) };
       this.operator = value.operator;
       this.errors.delete("stream");
     } else if (error !== undefined) {

@@ -46,7 +46,7 @@ function open() {
   draw();
 }
 
-/** A browser allows six connections to a server, so a tab that is out of sight gives up its own. */
+/** A tab that is out of sight gives up its connection. */
 function connect() {
   if (view && !document.hidden) live.watch(view.topics, view.query);
   else live.stop();
@@ -56,6 +56,7 @@ function draw() {
   [drawnAt, isDrawDue] = [performance.now(), false];
   if (!view) return;
   drawFrame(view.title);
+  view.element.hidden = !!live.refusal;
   view.draw();
 }
 
@@ -89,6 +90,7 @@ setInterval(() => {
   else if (view) drawFrame(view.title);
 }, CHECK_MS);
 
-startThemes(open);
+// Only charts are painted in the theme's colours, and settings hold what cannot be fetched again.
+startThemes(() => current().path === "settings" || open());
 startSearch();
 open();

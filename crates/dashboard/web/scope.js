@@ -54,12 +54,25 @@ export class Scope {
     );
   }
 
+  /** Whether it is a network that no row overlaps. */
+  get isUnowned() {
+    return !!this.within && this.rows.value?.rows.length === 0;
+  }
+
   /** The narrowest row that holds all of a network. */
   get owner() {
     const { within } = this;
     if (!within) return undefined;
     const holding = this.rows.value?.rows.filter((row) => length(row.prefix) <= length(within));
     return holding?.sort((a, b) => length(b.prefix) - length(a.prefix))[0];
+  }
+
+  /** The narrower rows inside a network that is itself in a row, each with its customer. */
+  get nested() {
+    const { owner, within = "" } = this;
+    const inside =
+      (owner && this.rows.value?.rows.filter((row) => length(row.prefix) > length(within))) ?? [];
+    return inside.map((row) => `${row.prefix} (${row.customer})`);
   }
 
   /** The limit that applies to exactly this network, if one does. @returns {Rate | undefined} */

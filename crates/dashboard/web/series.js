@@ -3,8 +3,8 @@
 export const PROTOCOLS = ["tcp", "udp", "icmp", "gre", "esp", "other"];
 export const COLORS = PROTOCOLS.map((_, index) => `var(--series-${index})`);
 export const REST_COLOR = "var(--series-rest)";
-/** An undisturbed second settles within this many more. */
-const SETTLING_SECONDS = 3;
+/** An open second with this many times the traffic of the last settled one is news, and not chance. */
+const SURGE = 1.25;
 
 /**
  * A run of seconds or minutes. `points[i]` starts at `from + i * step`, and is undefined in a gap.
@@ -24,17 +24,30 @@ export function span(points, from, to, step) {
 }
 
 /**
- * The point that figures and tables describe. An open second is still filling, and would read low, so a
- * recent settled one is better, or else the fullest. None is so old as to be stale while a newer one is not.
+ * The point that figures and tables describe. An open second is still filling, and may hold next to nothing, so it
+ * is the newest settled one, however old. An open one is better only if it already holds clearly more.
  * @param {Span} span
  */
 export function current({ points }) {
-  const recent = points.slice(-SETTLING_SECONDS);
-  return (
-    recent.findLast((point) => point && point.status !== "open") ??
-    recent.find(Boolean) ??
-    points.findLast(Boolean)
-  );
+  const known = points.filter((point) => point !== undefined);
+  const last = known.findLastIndex((point) => point.status !== "open");
+  const packets = (/** @type {Point} */ point) => point.count?.packets ?? 0;
+  const open = known.slice(last + 1);
+  const fullest = Math.max(0, ...open.map(packets));
+  if (last >= 0 && fullest <= SURGE * packets(known[last])) return known[last];
+  return open.findLast((point) => SURGE * packets(point) >= fullest);
+}
+
+/**
+ * For each step, the step to draw in its place: the highest of each `width` of them.
+ * @param {number[]} heights @param {number} width
+ */
+export function highestOf(heights, width) {
+  return heights.map((_, index) => {
+    const start = index - (index % width);
+    const group = heights.slice(start, start + width);
+    return start + group.indexOf(Math.max(...group));
+  });
 }
 
 /** Gives the heaviest keys a colour each, and lets each keep it for as long as it stays among them. */
@@ -106,7 +119,7 @@ export function trend({ points }, key) {
     const hadNone = () =>
       status === "complete" && rows.reduce((sum, row) => sum + row.packets, 0) === count.packets;
     const packets = rows.find((row) => row.key === key)?.packets ?? (hadNone() ? 0 : undefined);
-    return packets === undefined ? undefined : { packets, isLacking: isLacking(point) };
+    return packets === undefined ? undefined : { packets, isLacking: mayGrow(point) };
   });
 }
 
@@ -131,12 +144,17 @@ export function isLacking(point) {
   return point?.status === "partial" || !!point?.missing.length;
 }
 
+/** Whether the truth may be more than a point's count. @param {Pick<Point, "status" | "missing"> | undefined} point */
+export function mayGrow(point) {
+  return point?.status === "open" || isLacking(point);
+}
+
 /** What a status means, and what is missing. @param {Pick<Point, "status" | "missing"> | undefined} point @returns {string[]} */
 export function explain(point) {
   const missing = point?.missing.map(({ kind, name, reason }) => `${kind} ${name}: ${reason}`) ?? [];
   const listed = missing.length > 4 ? [...missing.slice(0, 3), `and ${missing.length - 3} more`] : missing;
   const meaning = {
-    complete: "Complete: every exporter is counted.",
+    complete: "Complete: every exporter is counted, but for any that had been silent for ten minutes.",
     open: isLacking(point)
       ? "Open, and held up: the real traffic may be higher."
       : "Open: more records may arrive.",

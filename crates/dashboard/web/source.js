@@ -26,12 +26,10 @@ const [SHORTEST_SECONDS, LONGEST_SECONDS] = [300, 366 * DAY];
 export const [PUSHED_ROWS, ROWS] = [40, 500];
 const HISTORY_LIFE_MS = 15_000;
 
-/** The pushed seconds of a topic, up to the newest that should have come. @param {string} topic */
-function liveSpan(topic) {
-  const points = live.seconds[topic];
-  // A second is pushed a moment after it ends, and is no gap until it is overdue.
-  const to = Math.max(Math.floor(live.now() / 1000) - 1, ...[...points.keys()].map((epoch) => epoch + 1));
-  return span(points, to - KEPT_SECONDS, to, 1);
+/** The two topics of a second settle apart, and the rows of an open one do not describe a settled one. @param {Point} point */
+function protocolsOf({ epoch, status }) {
+  const protocols = live.seconds.protocols.get(epoch);
+  return (protocols?.status !== "open" || status === "open" ? protocols?.rows : null) ?? [];
 }
 
 export class Source {
@@ -111,9 +109,9 @@ export class Source {
 
   /** @returns {Span} */
   span() {
-    return this.isLive
-      ? liveSpan("traffic")
-      : (this.history()?.span ?? span(new Map(), ...this.#bounds(), this.#step));
+    if (!this.isLive) return this.history()?.span ?? span(new Map(), ...this.#bounds(), this.#step);
+    const pushed = live.span("traffic");
+    return this.scope.isUnowned ? { ...pushed, points: pushed.points.map(() => undefined) } : pushed;
   }
 
   /** Whether the charts show exactly the scope. Series of minutes go no narrower than a row. */
@@ -139,16 +137,19 @@ export class Source {
 
   #whyNoMinute() {
     if (this.#history.error) return `The saved minutes cannot be read: ${this.#history.error}.`;
+    if (this.history()?.note) return "It was not counted in this range.";
     return this.history() ? "No minute is saved in this range." : "Loading…";
   }
 
   /** @returns {Moment} */
   moment() {
+    if (this.isLive && this.scope.isUnowned)
+      return { step: 1, protocols: [], error: "It is no customer's, so its traffic is not counted." };
     const epoch =
       this.at ?? (this.isLive ? current(this.span())?.epoch : this.history()?.summary?.last_minute);
     if (epoch === undefined) return { step: 1, protocols: [], error: this.isLive ? "" : this.#whyNoMinute() };
     const pushed = live.seconds.traffic.get(epoch);
-    if (pushed) return { step: 1, point: pushed, protocols: live.seconds.protocols.get(epoch)?.rows ?? [] };
+    if (pushed) return { step: 1, point: pushed, protocols: protocolsOf(pushed) };
     if (this.#fetched?.epoch !== epoch)
       this.#fetched = { epoch, answer: new Answer(() => this.#loadMoment(epoch), HISTORY_LIFE_MS) };
     return this.#fetched.answer.value ?? { step: 1, protocols: [], error: this.#fetched.answer.error };

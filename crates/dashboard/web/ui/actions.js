@@ -2,12 +2,14 @@
 
 import { Refusal, call, describe } from "../api.js";
 import { h } from "../dom.js";
-import { target } from "../format.js";
+import { si, target } from "../format.js";
+import { live } from "../live.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { matched } from "./rules.js";
 
 const MOST_SPARED = 5;
+const UNLESS = "unless the plan or the budget allows only an alert";
 const SUPPRESSIONS = {
   300: "5 minutes",
   3600: "1 hour",
@@ -18,8 +20,11 @@ const SUPPRESSIONS = {
 /**
  * @param {string} title @param {string} verb the confirming button's label
  * @param {Child} content @param {(form: FormData) => Promise<unknown>} act
+ * @param {boolean} [isReading] `act` changes nothing
  */
-export function confirm(title, verb, content, act) {
+export function confirm(title, verb, content, act, isReading = false) {
+  // A double click asks twice.
+  if ([...document.querySelectorAll("dialog")].some((open) => open.open && open.ariaLabel === title)) return;
   const [failure, submit] = [h("p.bad", { role: "alert" }), h("button.danger", null, verb)];
   const cancel = h("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const form = /** @type {HTMLFormElement} */ (
@@ -35,9 +40,10 @@ export function confirm(title, verb, content, act) {
       dialog.close();
     } catch (error) {
       const isRefused = error instanceof Refusal && error.status < 500;
-      failure.textContent = isRefused
-        ? error.message
+      const doubt = isReading
+        ? `Nothing was changed: ${describe(error)}.`
         : "The controllers did not confirm it. It may still take effect: check before trying again.";
+      failure.textContent = isRefused ? error.message : doubt;
       submit.toggleAttribute("disabled", false);
     }
   };
@@ -63,40 +69,37 @@ export function askToBlock(network) {
     h("fieldset", null, h("legend", null, "Protocols"), PROTOCOLS.map(box)),
     reasonField(),
   ];
-  confirm("Block by hand", "Review…", content, async (form) => {
+  /** @param {FormData} form */
+  const review = async (form) => {
     const rule = {
       target: `${form.get("target")}`.trim(),
       protocols: form.getAll("protocol"),
       comment: `${form.get("comment")}`,
     };
+    if (!rule.target) throw new Refusal(400, "Enter an address or a network.");
     if (rule.protocols.length === 0) throw new Refusal(400, "Choose at least one protocol.");
     /** @type {Review} */
-    const { owner, except, existing } = await call("GET", "rules/review", { target: rule.target });
+    const reviewed = await call("GET", "rules/review", { target: rule.target });
+    const { owner, mitigation, except, existing } = reviewed;
     const what = rule.protocols.length === PROTOCOLS.length ? "all" : rule.protocols.join(", ");
-    const verb = owner.rate_limit_bps ? "limit" : "drop";
     const spared = [
       ...except.slice(0, MOST_SPARED).map(target),
       ...(except.length > MOST_SPARED ? [`${except.length - MOST_SPARED} more`] : []),
     ];
     const warnings = [
       h(
-        "p",
+        mitigation === "blackhole" ? "p.bad" : "p",
         null,
-        `Every edge will ${verb} ${what} traffic to ${rule.target}, which belongs to `,
+        `${effectOf(reviewed, what, rule.target)}, which belongs to `,
         h("strong", null, owner.customer),
         ". The rule stays until it is withdrawn.",
       ),
       except.length > 0 &&
         h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),
-      owner.blackhole &&
-        !owner.blackhole_above &&
-        !owner.rate_limit_bps &&
-        h(
-          "p.bad",
-          null,
-          "This customer's rules are blackholes, which drop all traffic whatever its protocol.",
-        ),
       existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
+      existing &&
+        existing.origin !== "operator" &&
+        h("p.warn", null, "That traffic stays blocked as well, until its flood is over."),
       existing?.origin === "operator" &&
         h(
           "label",
@@ -114,7 +117,26 @@ export function askToBlock(network) {
         id: (await call("POST", "rules", {}, { ...rule, replace: form.has("replace") || undefined })).id,
       });
     });
-  });
+  };
+  confirm("Block by hand", "Review…", content, review, true);
+}
+
+/** What a block by hand will do. @param {Review} review @param {string} what its protocols @param {string} network */
+function effectOf({ mitigation, owner: { rate_limit_bps } }, what, network) {
+  const filter = rate_limit_bps
+    ? `let through at most ${si(rate_limit_bps, "bit/s")} of ${what} traffic to ${network}`
+    : `drop ${what} traffic to ${network}`;
+  return {
+    filter: `Every edge will ${filter}`,
+    divert: `Traffic will be diverted to a scrubbing centre. Edges that cannot divert will ${filter}`,
+    blackhole: `A blackhole will drop all traffic, whatever its protocol, to ${network}`,
+  }[mitigation];
+}
+
+/** Why no flood would be blocked now, if none would. */
+function hindrance(isPaused = live.pulse?.tally?.paused) {
+  if (live.pulse?.alert_only) return "Nothing will be blocked yet, because the plan is set to alert only.";
+  return isPaused ? "Nothing will be blocked yet, because blocking is paused." : undefined;
 }
 
 /** @param {Rule} rule */
@@ -132,7 +154,8 @@ export async function askToWithdraw(rule) {
       "p",
       null,
       remaining.length > 0 ? "This ends the rule for " : "Every edge will let traffic to ",
-      h("strong", null, rule.customer),
+      h("strong", null, target(rule.target)),
+      ` of ${rule.customer}`,
       remaining.length > 0
         ? ", but not all of its traffic will flow again:"
         : " through again, flood or no flood.",
@@ -151,7 +174,7 @@ export async function askToWithdraw(rule) {
 
 /** @param {string} network */
 export function askToUnsuppress(network) {
-  const content = h("p", null, "If it is flooded, it will be blocked at once.");
+  const content = h("p", null, hindrance() ?? `A flood on it will be blocked at once, ${UNLESS}.`);
   confirm(`Allow blocking of ${target(network)}?`, "Allow", content, () =>
     call("DELETE", "suppressions", { target: network }),
   );
@@ -162,7 +185,7 @@ export function askToPause(paused) {
   const verb = paused ? "Pause" : "Resume";
   const effect = paused
     ? "New floods on any customer will only raise alerts. The rules in force stay."
-    : "Floods that are going on will be blocked at once.";
+    : (hindrance(false) ?? `Floods that are going on will be blocked at once, ${UNLESS}.`);
   confirm(`${verb} automatic blocking?`, verb, h("p", null, effect), () =>
     call("PUT", "pause", {}, { paused }),
   );

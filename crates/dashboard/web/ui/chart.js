@@ -2,7 +2,7 @@
 
 import { h, patch } from "../dom.js";
 import { UNITS, UNKNOWN, bounded, day, minute, period, rate, si, time } from "../format.js";
-import { explain, isLacking } from "../series.js";
+import { explain, highestOf, isLacking, mayGrow } from "../series.js";
 import { swatch } from "./parts.js";
 
 /** @import { Layer, Span } from "../series.js" */
@@ -31,6 +31,9 @@ const TICK_SECONDS = [
 /** A shorter drag is a click, and a pointer this near to a mark is on it. */
 const NEAR_PIXELS = 5;
 const MOST_MARKS_IN_TIP = 3;
+/** A narrower column may fall between two pixels, and not be drawn. */
+const LEAST_COLUMN_PIXELS = 2;
+const AXIS_REMS = 4;
 
 const rem = () => parseFloat(getComputedStyle(document.documentElement).fontSize);
 /** A canvas knows nothing of CSS variables. @param {string} variable such as `var(--text)` */
@@ -106,19 +109,32 @@ class Chart {
     this.#drawTip();
   }
 
-  /** Each step is two points, its start and its end, so that a gap is exactly as wide as what is unknown. */
+  /**
+   * Each step is two points, its start and its end, so that a gap is as wide as what is unknown. Steps that are too
+   * narrow to be seen are drawn as the highest of their neighbours.
+   */
   #data() {
     const { span, layers, overlaid } = this.#picture;
     const times = span.points.flatMap((_, index) =>
       [index, index + 0.9999].map((at) => span.from + at * span.step),
     );
+    /** @param {number} layer @param {number} index */
+    const heightOf = (layer, index) =>
+      ((layers[layer]?.volumes[index]?.[this.#unit] ?? 0) * UNITS[this.#unit].scale) /
+      (span.points[index]?.seconds ?? span.step);
+    const pixels = Math.max(1, this.#box.clientWidth - (AXIS_REMS + 1) * this.#rem);
+    const drawn = highestOf(
+      span.points.map((point, index) =>
+        point ? layers.reduce((sum, _, layer) => sum + heightOf(layer, index), 0) : -1,
+      ),
+      Math.ceil((LEAST_COLUMN_PIXELS * span.points.length) / pixels),
+    );
     const heights = span.points.map(() => 0);
     const series = Array.from({ length: MOST_LAYERS }, (_, layer) =>
-      span.points.flatMap((point, index) => {
-        const volume = layers[layer]?.volumes[index];
+      drawn.flatMap((source, index) => {
+        const [point, volume] = [span.points[source], layers[layer]?.volumes[source]];
         if (overlaid ? !volume : !point || !layers[layer]) return [null, null];
-        const height =
-          ((volume?.[this.#unit] ?? 0) * UNITS[this.#unit].scale) / (point?.seconds ?? span.step);
+        const height = heightOf(layer, source);
         heights[index] = overlaid ? height : heights[index] + height;
         return [heights[index], heights[index]];
       }),
@@ -164,7 +180,7 @@ class Chart {
         {
           ...axis,
           grid: line,
-          size: 4 * this.#rem,
+          size: AXIS_REMS * this.#rem,
           space: 2.4 * this.#rem,
           values: (_, ticks) => ticks.map((tick) => si(tick).replace(/\.0+\b|(\.\d)0\b/, "$1")),
         },
@@ -301,7 +317,7 @@ class Chart {
         h(
           "strong",
           null,
-          bounded(rate(point?.count, this.#unit, seconds), isLacking(point), point?.exact === false),
+          bounded(rate(point?.count, this.#unit, seconds), mayGrow(point), point?.exact === false),
         ),
       ),
       point && layers.toReversed().map(line),

@@ -6,10 +6,12 @@ import { duration, whole, zonedTime } from "../format.js";
 import { live } from "../live.js";
 import { current } from "../route.js";
 import { askToPause } from "./actions.js";
-import { chip } from "./parts.js";
+import { chip, state } from "./parts.js";
 
 const THEME = "floodwall.theme";
 const MOST_BANNERS = 2;
+/** Figures that are older are not called live. It is under five seconds, by enough for a busy browser to say so. */
+const DELAYED_AFTER_MS = 4500;
 
 /** @param {string} title */
 export function drawFrame(title) {
@@ -22,15 +24,25 @@ export function drawFrame(title) {
     byId("freshness"),
     h("span.muted", null, pulse && `${pulse.controller} · ${zonedTime(live.now())}`),
     live.hasTime && !live.operator && chip("plain", "Read-only", "This token cannot change anything"),
-    isStale
-      ? h("span.state.bad", null, "Stale")
-      : h(
-          `span.state.${!pulse ? "plain" : live.isBlind ? "warn" : "good"}`,
-          { title: "The time since the newest second ended" },
-          pulse ? `${live.isBlind ? "Incomplete" : "Live"} · ${(age / 1000).toFixed(1)} s` : "Connecting",
-        ),
+    isStale ? state("bad", "Stale") : pulse ? freshness() : state("plain", "Connecting"),
   );
-  patch(byId("banners"), isStale && staleBanner(age), pulse && !live.isSilent && clusterBanners(pulse));
+  patch(
+    byId("banners"),
+    isStale && staleBanner(age),
+    live.refusal &&
+      h(".banner.bad", null, h("strong", null, "This link is wrong"), h("span", null, `${live.refusal}.`)),
+    pulse && !live.isSilent && clusterBanners(pulse),
+  );
+}
+
+function freshness() {
+  const age = live.figureAgeMs();
+  const word = live.isBlind ? "Incomplete" : age > DELAYED_AFTER_MS ? "Delayed" : "Live";
+  return h(
+    `span.state.${word === "Live" ? "good" : "warn"}`,
+    { title: "The age of the figures. A second settles once the slowest router has exported it." },
+    `${word} · ${(age / 1000).toFixed(1)} s`,
+  );
 }
 
 /** @param {Pulse | undefined} pulse */
@@ -82,7 +94,7 @@ function staleBanner(age) {
 }
 
 /** @param {Pulse} pulse */
-function clusterBanners({ tally, problems }) {
+function clusterBanners({ tally, problems, alert_only }) {
   const isOnHealth = current().path === "health";
   return [
     problems
@@ -97,6 +109,13 @@ function clusterBanners({ tally, problems }) {
             problems.length > MOST_BANNERS &&
             h("a", { href: "#/health" }, `${problems.length - MOST_BANNERS} more`),
         ),
+      ),
+    alert_only &&
+      h(
+        ".banner.warn",
+        null,
+        h("strong", null, "Blocking is off"),
+        h("span", null, "The plan is set to alert only, so no flood is blocked automatically."),
       ),
     tally?.paused &&
       h(

@@ -126,7 +126,7 @@ function curve(rule, record) {
   return {
     span: { from: steps[0]?.epoch ?? 0, step: record?.step ?? 1, points },
     layers: layers.slice(0, rule.origin === "alert" ? 1 : 2),
-    limit: rule.crossed ?? rule.live?.limit,
+    limit: rule.live?.load_limit ?? rule.crossed,
     overlaid: true,
   };
 }
@@ -153,10 +153,7 @@ function title(rule) {
 /** @param {Story} rule @param {Totals | undefined} totals */
 function headline(rule, totals) {
   const { live: now, detected_at, installed_at, origin } = rule;
-  const [bound, total] = [
-    rule.crossed ?? now?.limit,
-    (/** @type {string} */ text) => bounded(text, !totals?.complete),
-  ];
+  const [bound, total] = [now?.load_limit, (/** @type {string} */ text) => bounded(text, !totals?.complete)];
   const lasted = totals?.flood_seconds ? duration(1000 * totals.flood_seconds) : UNKNOWN;
   return [
     now && [
@@ -168,7 +165,9 @@ function headline(rule, totals) {
       figure(
         "Volume",
         total(si(totals?.volume?.bytes, "B")),
-        `${total(si(totals?.volume?.packets))} packets`,
+        totals?.volume_at_most
+          ? `${si(totals.volume_at_most.bytes, "B")} unless routers export drops`
+          : `${total(si(totals?.volume?.packets))} packets`,
       ),
     origin !== "alert" && [
       figure(

@@ -202,6 +202,15 @@ function currentPanel(tabs, page, order) {
   );
 }
 
+/** @param {Attack} attack */
+function stopped(attack) {
+  if (attack.origin === "alert") return h("span.bad", null, "not blocked");
+  if (attack.installed_at !== null) return matched(attack);
+  return attack.totals.dropped?.packets
+    ? h("span.warn", null, `${matched(attack)}, at only some edges`)
+    : h("span.bad", null, "never confirmed at every edge");
+}
+
 /** @param {Child} tabs @param {Answer<Attacks>} past @param {boolean} isLaterPage */
 function pastPanel(tabs, past, isLaterPage) {
   const found = past.value;
@@ -220,11 +229,7 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Began", (attack) => `${day(attack.detected_at)} ${time(attack.detected_at)}`],
       ["Target", ruleLink],
       ["Customer", (attack) => customerLink(attack.customer), "name"],
-      [
-        "Stopped",
-        (attack) => (attack.origin === "alert" ? h("span.bad", null, "not blocked") : matched(attack)),
-        "text",
-      ],
+      ["Stopped", stopped, "text"],
       [
         "Flood lasted",
         total(({ flood_seconds }) => (flood_seconds ? duration(1000 * flood_seconds) : UNKNOWN)),

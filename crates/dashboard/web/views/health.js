@@ -52,6 +52,10 @@ export function healthView({ q = "" }) {
   return { title: "Health", element, topics: ["health"], query: {}, draw };
 }
 
+/** Without a sampling rate, what a router sends cannot be counted. @param {Exporter} exporter */
+const isUncounted = ({ state, sampling_rates, faults }) =>
+  state === "live" && sampling_rates.length === 0 && faults.length > 0;
+
 /** @param {Health} health */
 function headline({ nodes, exporters, leader, plan, unheard }) {
   /** @param {string} role @param {string} label @param {Child} note */
@@ -65,7 +69,7 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
       count === all.length ? "plain" : count > all.length / 2 ? "warn" : "bad",
     );
   };
-  const active = exporters.filter((exporter) => exporter.state === "live");
+  const active = exporters.filter((exporter) => exporter.state === "live" && !isUncounted(exporter));
   const records = active.reduce((sum, exporter) => sum + exporter.records_per_second, 0);
   const warned = exporters.filter((exporter) => exporter.warnings.length > 0).length;
   const enforcers = nodes.filter((node) => node.role === "enforcer");
@@ -93,8 +97,8 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
 }
 
 /** @param {Member} node @returns {[Tone, string]} */
-function condition({ up, ready, detail }) {
-  if (!up) return ["bad", "down"];
+function condition({ up, ready, since, detail }) {
+  if (!up) return ["bad", since === null ? "not heard" : "down"];
   if (detail?.trouble || detail?.archive?.failure) return ["bad", "failing"];
   return ready ? ["good", "ready"] : ["warn", "catching up"];
 }
@@ -193,12 +197,15 @@ function exportersPanel({ exporters, unheard }, text) {
       : one.state.replace("_", " ");
   const content = table(matching.slice(0, MOST_EXPORTERS), [
     ["Router", (one) => [one.address, one.warnings.map((warning) => h(".warn", null, warning))], "wrap"],
-    ["State", (one) => state(EXPORTER_TONES[one.state], word(one))],
+    [
+      "State",
+      (one) => (isUncounted(one) ? state("bad", "not counted") : state(EXPORTER_TONES[one.state], word(one))),
+    ],
     ["Collector", (one) => h("span.muted", null, one.collector)],
     ["Format", (one) => one.formats.join(", ")],
     ["Sampling", (one) => one.sampling_rates.map((rate) => `1:${rate}`).join(", ") || "unknown", "num"],
     ["Records/s", (one) => whole(one.records_per_second), "num"],
-    ["Lag", (one) => delay(one.export_lag_ms), "num"],
+    ["Lag", (one) => (one.state === "live" ? delay(one.export_lag_ms) : UNKNOWN), "num"],
     ["Clock", (one) => offset(one.clock_error_ms), "num"],
     [
       "Lost",

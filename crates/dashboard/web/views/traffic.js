@@ -2,11 +2,11 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, bounded, limit, percent, period, rate, si, target, whole } from "../format.js";
+import { UNKNOWN, bounded, duration, limit, percent, period, rate, si, target, whole } from "../format.js";
 import { live } from "../live.js";
 import { changed, link } from "../route.js";
 import { Scope } from "../scope.js";
-import { PROTOCOLS, Palette, explain, isLacking, rest, trend } from "../series.js";
+import { PROTOCOLS, Palette, explain, isLacking, mayGrow, rest, trend } from "../series.js";
 import { PUSHED_ROWS, RANGES, ROWS, Source } from "../source.js";
 import { chartPair } from "../ui/chart.js";
 import {
@@ -39,6 +39,7 @@ const NOUNS = {
 };
 const TONES = /** @type {const} */ ({ complete: "good", open: "plain", partial: "warn" });
 const SHOWN_RULES = 30;
+const MOST_NAMED = 3;
 
 /** @param {Record<string, string | undefined>} query @returns {View} */
 export function trafficView(query) {
@@ -89,7 +90,7 @@ export function trafficView(query) {
     );
     const note = source.history()?.note;
     figures.draw(headline(source, moment));
-    notice.draw(note);
+    notice.draw(note ?? nestedNote(scope));
     charts.draw(
       { ...picture, limit: source.isOfScope() && !protocol ? scope.limit : null },
       legend,
@@ -118,6 +119,15 @@ export function trafficView(query) {
     draw,
     close: charts.close,
   };
+}
+
+/** A row's line in its customer's table leaves these out. @param {Scope} scope */
+function nestedNote({ nested }) {
+  const more = nested.length > MOST_NAMED ? " and others" : "";
+  const names = nested.slice(0, MOST_NAMED).join(", ");
+  return (
+    nested.length > 0 && `These figures include the rows that are nested in this network: ${names}${more}.`
+  );
 }
 
 /** A link to another scope, over the same time and protocol. @param {Query} scope */
@@ -183,22 +193,22 @@ function controls(source, protocol) {
 
 /** A router's silence shows in the cluster's health before it shows in a window. @param {Source} source @param {Moment} moment */
 function mayBeLow(source, { point }) {
-  return isLacking(point) || (source.isLive && source.at === undefined && live.isBlind);
+  return mayGrow(point) || (source.isLive && source.at === undefined && live.isBlind);
 }
 
 /** @param {Source} source @param {Moment} moment */
 function headline(source, moment) {
   const [{ point, step }, history] = [moment, source.history()];
-  const count = history?.note && !point?.count?.packets ? undefined : point?.count;
+  const count = point?.count;
   const shown = (/** @type {Unit} */ unit) =>
     bounded(rate(count, unit, step), mayBeLow(source, moment), point?.exact === false);
-  const when = point && `${period(point.epoch, step)}, ${count ? point.status : "none under this name"}`;
+  const status = point?.status === "open" ? "still growing" : point?.status;
+  const age = source.isLive && point && `, ${duration(live.now() - 1000 * (point.epoch + step))} ago`;
+  const when = point && `${period(point.epoch, step)}, ${status}${age || ""}`;
   return [
     figure("Packets", shown("packets"), when),
     figure("Bits", shown("bytes"), count && `from ${si(count.records / step)} records a second`),
-    source.isLive
-      ? presentFigures()
-      : usageFigures(history?.note && !history.summary?.total.packets ? null : history?.summary),
+    source.isLive ? presentFigures() : usageFigures(source.isOfScope() ? history?.summary : null),
   ];
 }
 
@@ -274,7 +284,7 @@ function rowsPanel(source, by, moment, palette) {
         (row) => (row.packets ? `${whole(Math.round(row.bytes / row.packets))} B` : UNKNOWN),
         "num",
       ],
-      ["Share", (row) => percent(Math.min(row.packets / total, 1)), "num"],
+      ["Share", (row) => share(row, total, point?.exact !== false), "num"],
       [
         "",
         (row) => bar(row.packets / (rows[0].packets || 1), isCharted ? palette.color(row.key) : undefined),
@@ -292,7 +302,9 @@ function rowsPanel(source, by, moment, palette) {
   const nothing =
     by === "host" && point?.count?.packets
       ? "No address here is heavy enough to be listed. Search for one to see its count."
-      : (source.history()?.note && "No traffic was counted under this name.") || "No traffic was counted.";
+      : point?.status === "open"
+        ? "The routers have yet to export any traffic for this second."
+        : "No traffic was counted.";
   return mainPanel(
     choice(
       "by",
@@ -304,6 +316,11 @@ function rowsPanel(source, by, moment, palette) {
       h(".notice.warn", null, meaning, " Missing: ", missing.join("; ") || "the rest of the minute"),
     rows.length > 0 ? [content, more] : empty(point ? nothing : error || "No data yet."),
   );
+}
+
+/** A share of a total that is only an upper end is unknown. @param {Row} row @param {number} total @param {boolean} isTotalExact */
+function share({ packets, exact }, total, isTotalExact) {
+  return isTotalExact ? bounded(percent(Math.min(packets / total, 1)), false, exact === false) : UNKNOWN;
 }
 
 /** @param {Source} source @param {Moment} moment @returns {import("../ui/parts.js").Column<Row>[]} */
@@ -321,12 +338,13 @@ function rateColumns(source, moment) {
 function protocolsPanel(source, moment, chosen) {
   const { protocols } = moment;
   const total = protocols.reduce((sum, row) => sum + row.packets, 0) || 1;
+  const isExact = protocols.every((row) => row.exact !== false);
   /** @param {Row} row */
   const name = ({ key }) => h("a", { href: changed({ protocol: key === chosen ? null : key }) }, key);
   const content = table(protocols, [
     ["Protocol", name, "fill"],
     ...rateColumns(source, moment),
-    ["Share", (row) => percent(row.packets / total), "num"],
+    ["Share", (row) => share(row, total, isExact), "num"],
     ["", (row) => bar(row.packets / total), "meter"],
   ]);
   return protocols.length > 0 && h("section.panel", null, content);

@@ -41,11 +41,20 @@ export const customerTab = ({ name }) => {
   }
 
   /** @param {Customer} edited */
-  async function save(edited) {
-    const saving =
-      edited.rows.length > 0
-        ? callPatiently("PUT", path, {}, edited)
-        : callPatiently("DELETE", path, { based_on: edited.based_on });
+  const write = (edited) =>
+    edited.rows.length > 0
+      ? callPatiently("PUT", path, {}, edited)
+      : callPatiently("DELETE", path, { based_on: edited.based_on });
+
+  /** A change to the rest of the plan is no reason to refuse an edit. @param {Customer} before @param {Cells[]} rows */
+  async function save(before, rows) {
+    outcome = "";
+    const saving = write({ based_on: before.based_on, rows }).catch(async (error) => {
+      if (!(error instanceof Refusal && error.status === 409)) throw error;
+      const { based_on, rows: theirs } = await load();
+      if (JSON.stringify(theirs) === JSON.stringify(before.rows)) return write({ based_on, rows });
+      throw new Refusal(409, "Somebody has changed this customer meanwhile. Cancel, and edit its new rows.");
+    });
     // After a refusal too, so that the next try starts from the plan in force.
     const { changed, version } = await saving.finally(() => customer.run(load));
     outcome = changed
@@ -54,8 +63,8 @@ export const customerTab = ({ name }) => {
   }
 
   /** @param {Customer} now @param {Cells} [row] */
-  function askToEdit({ based_on, rows }, row) {
-    const fields = headings(rows).map((heading) =>
+  function askToEdit(now, row) {
+    const fields = headings(now.rows).map((heading) =>
       h(
         "label",
         null,
@@ -69,19 +78,22 @@ export const customerTab = ({ name }) => {
     ];
     confirm(row ? `Change ${row.prefix}` : `Add a row for ${name}`, "Save", content, (form) => {
       const cells = /** @type {Cells} */ (Object.fromEntries(form));
-      return save({ based_on, rows: [...rows.filter((other) => other !== row), cells] });
+      return save(now, [...now.rows.filter((other) => other !== row), cells]);
     });
   }
 
   /** @param {Customer} now @param {Cells} row */
-  function askToRemove({ based_on, rows }, row) {
+  function askToRemove(now, row) {
     const effect = h(
       "p",
       null,
       "Its addresses fall to the next wider row, or are no longer counted or protected.",
     );
     confirm(`Remove ${row.prefix}?`, "Remove", effect, () =>
-      save({ based_on, rows: rows.filter((other) => other !== row) }),
+      save(
+        now,
+        now.rows.filter((other) => other !== row),
+      ),
     );
   }
 

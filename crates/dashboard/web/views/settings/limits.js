@@ -1,6 +1,6 @@
 // Learning limits from saved traffic, trying them against it, and applying them.
 
-import { call } from "../../api.js";
+import { Refusal, call } from "../../api.js";
 import { h } from "../../dom.js";
 import { duration, limit, rate, target, whole } from "../../format.js";
 import { confirm } from "../../ui/actions.js";
@@ -53,7 +53,12 @@ export const limitsTab = () => {
 
   function learn() {
     const terms = { headroom: entered("headroom"), lower: entered("lower") };
-    propose((from) => callPatiently("GET", "suggestions", { from, ...terms }));
+    propose((from) =>
+      callPatiently("GET", "suggestions", { from, ...terms }).catch((error) => {
+        error.message = error.message.replace("give a later --from", "choose a shorter period");
+        throw error;
+      }),
+    );
   }
 
   function chooseFile() {
@@ -61,7 +66,7 @@ export const limitsTab = () => {
     picker.onchange = () =>
       propose(async () => {
         const [file] = picker.files ?? [];
-        return splitBase(await file.text());
+        return splitBase(await textOf(file));
       });
     picker.click();
   }
@@ -138,6 +143,17 @@ export const limitsTab = () => {
     ];
   };
 };
+
+/** Reads UTF-8, or UTF-16 that has a byte-order mark, as the command line does. @param {File} file */
+async function textOf(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[`${bytes.subarray(0, 2)}`] ?? "utf-8";
+  try {
+    return new TextDecoder(encoding, { fatal: true }).decode(bytes);
+  } catch {
+    throw new Refusal(400, `${file.name} is not UTF-8 text; save the file as UTF-8 ("CSV UTF-8")`);
+  }
+}
 
 /** @param {Volume} second */
 const traffic = (second) => `${rate(second, "packets")} · ${rate(second, "bytes")}`;

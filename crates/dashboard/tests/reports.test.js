@@ -1,0 +1,110 @@
+// An attack's figures, on its page and in the customer's report, against floods whose true size is known.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SERVER, see, seeFigure, withBrowser } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
+
+const CUSTOMERS = `customer,prefix,host_pps,syn_pps,action
+acme,198.18.0.0/24,100k,,
+web,198.18.1.0/24,1M,30k,
+limited,198.18.2.0/24,100k,,rate-limit 300M
+bolt,198.19.0.0/24,100k,,
+`;
+
+const cluster = new Cluster(6, 2);
+const [first, second] = cluster.routers;
+first.traffic.set("198.18.0.1", 1);
+second.traffic.set("198.18.1.7", 5);
+const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
+
+/** @param {import("node:test").TestContext} t @param {string} address @param {number} packets @returns {Promise<string>} its rule's id */
+async function flood(t, address, packets) {
+  first.traffic.set(address, packets);
+  t.after(() => first.traffic.delete(address));
+  const find = async () =>
+    (await cluster.get(SERVER, "rules")).rules?.find(
+      (/** @type {Rule} */ rule) => rule.target === `${address}/32`,
+    );
+  return (await eventually(`${address} has a rule`, find)).id;
+}
+
+/** @param {string} id */
+const report = (id) =>
+  eventually("there is a report", async () => {
+    const headers = { authorization: `Bearer ${cluster.token}` };
+    const answer = await fetch(`${cluster.url(SERVER)}api/v1/attacks/${id}/report`, { headers });
+    return answer.ok ? answer.text() : null;
+  });
+
+test("a SYN flood's figures leave out the customer's own traffic", async (t) => {
+  first.syns.add("198.18.1.7");
+  const id = await flood(t, "198.18.1.7", 6);
+  const page = await signedIn(`attack?id=${id}`);
+  await seeFigure(page, "Traffic now", /^60\.0 kpps/);
+  await seeFigure(page, "Peak", /6\d\.\d kpps/);
+  assert.doesNotMatch(await report(id), /<td>udp/);
+});
+
+test("after a limit is raised, a rule's traffic is measured against the new one", async (t) => {
+  const page = await signedIn(`attack?id=${await flood(t, "198.18.0.7", 30)}`);
+  await seeFigure(page, "Against the limit", "3.0×");
+  await cluster.output("customer", "set", "acme", "198.18.0.0/24", "host_pps=600k");
+  await seeFigure(page, "Against the limit", "0.5×");
+  await seeFigure(page, "Against the limit", "of 600 kpps");
+});
+
+test("behind a rate limit, what passes is not taken for the whole flood", async (t) => {
+  const id = await flood(t, "198.18.2.7", 15);
+  const page = await signedIn(`attack?id=${id}`);
+  await see(page, "1 of 1 have it");
+  const drops = [{ target: "198.18.2.7/32", packets: 10_000, bytes: 5_000_000 }];
+  const dropping = setInterval(() => cluster.get("enforcer-0", "drops", { drops }), 100);
+  t.after(() => clearInterval(dropping));
+  await seeFigure(page, "Dropped at the edge", /^[1-9].* kpps/);
+  await seeFigure(page, "Traffic now", /^≥ 150 kpps/);
+  await seeFigure(page, "Against the limit", /^≥ 1\.5×/);
+  const html = await report(id);
+  assert.match(html, /<dt>Volume<\/dt><dd>at least /);
+  assert.match(html, /let the rest of it through/);
+});
+
+test("a report names no other customer's range as a source", async (t) => {
+  first.source = "198.19.0.9";
+  t.after(() => (first.source = "192.0.2.1"));
+  const id = await flood(t, "198.18.0.8", 150);
+  await eventually("the sources are on record", async () =>
+    (await cluster.get(SERVER, `attacks/${id}`)).source_networks?.some(
+      (/** @type {Share} */ share) => share.key === "198.19.0.0/24",
+    ),
+  );
+  assert.doesNotMatch(await report(id), /198\.19\.0\./);
+});
+
+test("a router that has fallen silent has no lag", async (t) => {
+  second.isSilent = true;
+  t.after(() => (second.isSilent = false));
+  const row = (await signedIn("health")).locator("tr", { hasText: /127\.0\.0\.2.*silent/ });
+  assert.equal(await row.locator("td").nth(6).textContent(), "–");
+});
+
+test("a rule that reached no edge is not said to have stopped anything", async (t) => {
+  await cluster.kill("enforcer-0");
+  const id = await flood(t, "198.18.0.9", 150);
+  await cluster.output("rules", "withdraw", id);
+  assert.match(await report(id), /never confirmed at every edge, and none reported a drop/);
+  await see(await signedIn("attacks?show=past&q=198.18.0.9"), "never confirmed at every edge", "tbody");
+});
+
+test("a controller that has just started says which nodes it has not heard, and not that they are down", async () => {
+  await cluster.kill("enforcer-0");
+  await cluster.kill(SERVER);
+  cluster.run(SERVER);
+  await eventually("it serves", () =>
+    cluster.get(SERVER, "whoami").then(
+      ({ role }) => role,
+      () => null,
+    ),
+  );
+  await see(await signedIn("health"), /^enforcer-0\s*not heard/, "table");
+});
