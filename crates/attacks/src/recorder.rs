@@ -330,7 +330,7 @@ impl Recorder {
             seen: Figure { is_complete: seen.is_complete && !self.is_lacking, ..seen },
             dropping: open.dropping,
             load,
-            limit: open.limit.map(|limit| limit.limit),
+            limit: load.and(open.limit).map(|limit| limit.limit),
         }
     }
 
