@@ -167,8 +167,11 @@ pub(super) async fn watch(
     let topics = query.topics.split(',').map(|name| query.topic(name));
     let topics = topics.collect::<Result<BTreeSet<_>, _>>()?;
     let subscribe = || {
-        let feeds = topics.iter().cloned().map(|topic| {
-            api.live.feeds.watch(topic.clone(), |feed| topic.produce(api.clone(), feed)).map(StreamExt::boxed)
+        let feeds = topics.iter().map(|topic| {
+            api.live
+                .feeds
+                .watch(topic.clone(), |feed| topic.clone().produce(api.clone(), feed))
+                .map(StreamExt::boxed)
         });
         feeds.collect::<Result<Vec<_>, _>>().map(stream::select_all)
     };
