@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { SERVER, agree, press, see, withBrowser } from "./browser.js";
+import { SERVER, agree, press, see, seeFigure, withBrowser } from "./browser.js";
 import { Cluster } from "./cluster.js";
+import { Router } from "./router.js";
 
 const CUSTOMERS = `customer,prefix,host_pps,action,divert
 acme,198.18.0.0/16,200k,,
@@ -153,4 +154,17 @@ test("an address that nobody owns has no figure", async () => {
   const page = await signedIn("?within=203.0.113.9");
   await see(page, "no customer's, so its traffic is not counted");
   assert.equal(await page.locator(".figure .value").first().textContent(), "–");
+});
+
+test("a router with no sampling rate makes the page incomplete, and is not among the live ones", async (t) => {
+  const router = Object.assign(new Router("127.0.0.9"), { announcesRate: false });
+  router.traffic.set("198.18.3.8", 1);
+  router.start(
+    JSON.parse(await cluster.output("nodes", "--json")).find((/** @type {any} */ node) => node.flows).flows,
+  );
+  t.after(() => router.stop());
+  const page = await signedIn("health");
+  await see(page, /^not counted$/, "table");
+  await seeFigure(page, "Exporters live", "1 / 2");
+  await see(page, /^Incomplete · /, "#freshness");
 });

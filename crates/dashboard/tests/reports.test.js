@@ -18,6 +18,8 @@ first.traffic.set("198.18.0.1", 1);
 second.traffic.set("198.18.1.7", 5);
 const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
 
+let limitedLoad = 0;
+
 /** @param {import("node:test").TestContext} t @param {string} address @param {number} packets @returns {Promise<string>} its rule's id */
 async function flood(t, address, packets) {
   first.traffic.set(address, packets);
@@ -64,10 +66,17 @@ test("behind a rate limit, what passes is not taken for the whole flood", async 
   await seeFigure(page, "Dropped at the edge", /^[1-9].* kpps/);
   await seeFigure(page, "Traffic now", /^≥ 150 kpps/);
   await seeFigure(page, "Against the limit", /^≥ 1\.5×/);
+  limitedLoad = (await cluster.get(SERVER, `rules/${id}`)).live.load;
   const html = await report(id);
   assert.match(html, /<dt>Volume<\/dt><dd>at least /);
   assert.match(html, /let the rest of it through/);
 });
+
+test(
+  "behind a rate limit, the load counts both what passes and what is dropped",
+  { todo: "it is not known whether routers export what they drop, so it is only a lower bound" },
+  () => assert.ok(limitedLoad > 1.6, `${limitedLoad}`),
+);
 
 test("a report names no other customer's range as a source", async (t) => {
   first.source = "198.19.0.9";

@@ -20,6 +20,7 @@ export class Router {
   /** How long after its packets a record is exported. */
   lagMs = 0;
   source = "192.0.2.1";
+  announcesRate = true;
   /** Adds 12,000 records a second, scattered over the even addresses of 198.18.128.0/17. */
   isScattering = false;
 
@@ -59,7 +60,7 @@ export class Router {
     [uptime, Math.floor(now / 1000), (now % 1000) * 1e6, this.#sequence].forEach((word, index) =>
       bytes.writeUInt32BE(word, 4 + 4 * index),
     );
-    bytes.writeUInt16BE(0x4000 | SAMPLING, 22);
+    bytes.writeUInt16BE(this.announcesRate ? 0x4000 | SAMPLING : 0, 22);
     [...traffic].forEach(([address, packets], index) => {
       const record = bytes.subarray(24 + 48 * index);
       record.set(`${this.source}.${address}`.split(".").map(Number));

@@ -101,7 +101,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let period = (epoch, status, (step > 60).then_some(seconds));
         Ok(out.write_all(&lines(period, rows, args.json, &mut header_due)?)?)
     };
-    let mut is_indexed = false;
+    let (mut is_indexed, mut has_note) = (false, false);
     for Range { start: from, end: to } in pieces(first..args.to, step) {
         let customer = args.filters.customer.as_ref().filter(|_| args.filters.by == "customer");
         let history = if args.filters.by == "protocol" || customer.is_some() {
@@ -111,6 +111,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         };
         if let Some(history) = history.filter(|history| history.network == args.filters.within) {
             is_indexed = true;
+            has_note |= history.note.is_some();
             for Interval { epoch, status, seconds, count, rows, .. } in history.points {
                 let (Some(status), Some(count), Some(mut rows)) = (status, count, rows) else { continue };
                 rows.sort_by_key(|row| std::cmp::Reverse(row.packets));
@@ -139,8 +140,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
     }
     out.flush()?;
-    // Minutes that are saved, and are gaps for this customer, come with a remark.
-    ensure!(saved > 0 || !remarks.is_empty(), none_saved());
+    // Minutes that are saved, and are gaps for this customer, come with a note.
+    ensure!(saved > 0 || has_note, none_saved());
     eprintln!(
         "Exported {saved} of {minutes} minutes{}.",
         if saved < minutes { "; the others are not saved" } else { "" }

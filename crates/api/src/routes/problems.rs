@@ -148,14 +148,15 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         "any traffic through those routers is neither counted nor protected",
         true,
     );
-    let faults = exporters.iter().filter(|one| is_live(one)).flat_map(|Exporter { health, .. }| {
+    let faulty = exporters.iter().filter(|one| is_live(one) && !one.health.faults.is_empty());
+    let faults = faulty.clone().flat_map(|Exporter { health, .. }| {
         let verdict = if health.sampling_rates.is_empty() { " is not counted" } else { "" };
         health.faults.iter().map(move |fault| format!("router {}{verdict}: {fault}", health.address))
     });
     add(
         faults.collect(),
         "some traffic through those routers is not counted, or could not be blocked",
-        false,
+        faulty.clone().any(|one| one.health.sampling_rates.is_empty()),
     );
     add(reported(Role::Aggregator, "/archive/failure"), "those replicas save no minutes", false);
     let ignored: Vec<_> = api.controller.registry(|registry| registry.ignored().cloned().collect());
