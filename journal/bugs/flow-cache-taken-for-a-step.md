@@ -19,3 +19,5 @@ The new model found three more false blocks, which are fixed too:
 **Limit.** Whole-second headers can hide a step back of under a second until their next tick, or for good on a one-second timer. Behind a cache it shortens a flow, and a flow of 0.35 s with a second's packets is the same bytes as a flood. The router is believed.
 
 In 2,000 new seeds of caches that step, four were blocked at 0.75 times in that way, all with flows of one second. One of 2,000 steady caches was blocked at 0.899 times in its first five seconds. One of each is in `rare.rs`, with the older mixes that still fail.
+
+The first version of the fix caused a false block, which the checker's `bursty-steps` showed. A real burst's datagrams arrive milliseconds apart, where the model's came together, so each passed for a burst of its own and the router for a cache. A burst now ends only at a quarter of the usual pause. The test is `a_timers_burst_that_takes_some_milliseconds_to_arrive_is_no_cache_and_its_steps_are_no_flood`.

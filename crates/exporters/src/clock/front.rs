@@ -175,7 +175,7 @@ impl Front {
     pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms, late: Option<Ms>) {
         let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
-        if pause > 0 {
+        if 4 * pause > usual_pause {
             self.end_burst(pause <= usual_pause + STEADY);
         }
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_flow::Format;
 
-use crate::detector::{blocked_at, evidence};
+use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::rig::{Rig, Router};
 
 const STEPS: [i64; 15] =
@@ -294,5 +294,21 @@ fn a_step_back_just_after_traffic_has_begun_is_no_burst() {
             rig.run_to(at).router().wall -= 600;
             rig.run_to(20_000).assert_innocent();
         }
+    }
+}
+
+#[test]
+fn a_timers_burst_that_takes_some_milliseconds_to_arrive_is_no_cache_and_its_steps_are_no_flood() {
+    for (step, at) in
+        [-1_000, -400].into_iter().flat_map(|step| (20_000..21_000).step_by(100).map(move |at| (step, at)))
+    {
+        let mut rig = Rig::with(Format::Ipfix, |router| (router.period, router.per_second) = (970, Some(60)));
+        let mut last = (0, 0);
+        rig.network(move |sent| {
+            last = (sent, if last.0 == sent { last.1 + 2 } else { 1 });
+            vec![last.1]
+        });
+        rig.run_to(at).router().wall += step;
+        assert_eq!(crossed_at(evidence(rig.run_to(30_000)), 80.0), None, "{step} at {at}");
     }
 }
