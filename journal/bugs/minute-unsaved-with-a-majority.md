@@ -6,7 +6,9 @@
 
 **Cause.** A restarted replica may have saved the minute with the absent one, and come back on an old disk. So its promise counts only among all three.
 
-**Fix.** A replica that misses one sibling pledges to the other that it will give the absent one no say for ten seconds. If its next life is heard within those, the holder of the pledge vouches for it. A sibling that returns therefore has no say for up to ten seconds, and no replica vouches for itself in its first ten.
+**Fix.** A replica that misses one sibling pledges to the other that it will give the absent one no say for ten seconds. If its next life is heard within those, the holder of the pledge vouches for it. No replica vouches for itself in its first ten seconds.
+
+At first a sibling that returned had no say for the rest of the ten seconds. In the simulator's seeds 5103 and 5163 that kept a wiped replica unready for too long. So a holder that hears the third again gives its pledges up.
 
 **Still open** for a replica that is down for longer. Take a, which lost touch with b, and now finds b restarted and c silent. Either b was simply down, or b and c saved the minute and b came back on a copy of its disk. All that a and b can see is the same in both. Saving within 15 s would change a saved minute in the second case. A pledge cannot last longer either, since b and c must save in time when a is the one that died. So the minute waits for c, in a's memory, and raises the alert.
 

@@ -6,6 +6,7 @@
 //!
 //! A pledge names a moment on its holder's own clock, so neither a delay nor a step of true time lengthens it. A life in
 //! between would know nothing of it, so no life vouches for itself until any pledge of an earlier one has run out.
+//! A holder that hears the third replica again gives its pledges up, so that all three can agree at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,14 +24,17 @@ struct Sibling {
     last: Option<(Greeting, Instant)>,
     /// The newest minute that it has had a say in here.
     dealt_through: Option<Epoch>,
-    shunned_until: Option<Instant>,
+    /// The newest pledge against it, and when that runs out.
+    shunned: Option<(Pledge, Instant)>,
+    /// Its pledges that name an earlier moment have been given up.
+    released_at: Option<i64>,
     /// The first minute that the pledge of its last life covers, if that lasted until the present life.
     covered_from: Option<Epoch>,
 }
 
 impl Sibling {
     fn is_shunned(&self, now: Instant) -> bool {
-        self.shunned_until.is_some_and(|until| now < until)
+        self.shunned.is_some_and(|(_, until)| now < until)
     }
 }
 
@@ -46,9 +50,16 @@ impl Pledges {
     }
 
     pub(crate) fn handle_greeting(&mut self, from: &NodeName, greeting: Greeting, now: Instant) {
+        for third in self.siblings.values_mut().filter(|_| greeting.releases) {
+            third.shunned.take_if(|(pledge, _)| pledge.to == greeting.life && pledge.at < greeting.at);
+        }
         let sibling = self.siblings.entry(from.clone()).or_default();
         if let Some((last, _)) = sibling.last.filter(|(last, _)| last.life != greeting.life) {
-            let holds = |pledge: &Pledge| pledge.to == self.life && now < Instant(pledge.at) + PLEDGED_FOR;
+            let holds = |pledge: &Pledge| {
+                pledge.to == self.life
+                    && Some(pledge.at) >= sibling.released_at
+                    && now < Instant(pledge.at) + PLEDGED_FOR
+            };
             sibling.covered_from = last.pledge.filter(holds).map(|pledge| pledge.from);
         }
         sibling.last = Some((greeting, now));
@@ -68,11 +79,15 @@ impl Pledges {
         let third = self.siblings.entry(third.clone()).or_default();
         let is_absent = !is_present(third.last.map_or(self.started, |(_, at)| at));
         let pledge = holder.filter(|_| is_absent).map(|(theirs, _)| {
-            third.shunned_until = Some(now + PLEDGED_FOR);
             let from = third.dealt_through.map_or(remembers_from, |minute| remembers_from.max(minute + 60));
-            Pledge { to: theirs.life, at: theirs.at, from }
+            let pledge = Pledge { to: theirs.life, at: theirs.at, from };
+            third.shunned = Some((pledge, now + PLEDGED_FOR));
+            pledge
         });
-        Greeting { life: self.life, at: now.0, pledge }
+        if !is_absent {
+            self.siblings.entry(to.clone()).or_default().released_at = Some(now.0);
+        }
+        Greeting { life: self.life, at: now.0, pledge, releases: !is_absent }
     }
 
     /// Whether a sibling may have a say in a minute now, in which case it has had one.

@@ -29,6 +29,8 @@ pub struct Greeting {
     /// The sender's monotonic clock.
     pub at: i64,
     pub pledge: Option<Pledge>,
+    /// The sender hears the third replica, and gives up the pledges that name an earlier moment.
+    pub releases: bool,
 }
 
 /// The sender has given the third replica no say in any minute `from` this one on, and will not for some seconds.

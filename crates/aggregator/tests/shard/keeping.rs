@@ -320,3 +320,16 @@ async fn clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it() {
 async fn known_issue_clocks_that_run_ahead_for_minutes_save_no_later_minute() {
     assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(120.0).await, "saved ahead");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_that_needs_all_three_does_not_wait_for_pledges_to_run_out() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(40).await;
+    ["b", "c"].into_iter().for_each(|name| shard.kill(name));
+    shard.run(30.0).await;
+    shard.restart("b");
+    shard.run(15.0).await;
+    shard.restart("c");
+    shard.run(8.0).await;
+    assert!(is_saved(&mut shard, "a", start).await);
+}
