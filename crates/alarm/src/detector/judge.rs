@@ -201,12 +201,11 @@ impl Detector {
 
     /// A target's own traffic, and how many shares were read for it.
     fn shares(&self, case: Case<'_>, from: Slice) -> (Vec<Share>, usize) {
-        let (mut recent, mut shares) = (Condensed::default(), Vec::new());
+        let (mut recent, mut past) = (Condensed::default(), Condensed::default());
         let own = (case.target, case.row, case.test);
-        self.tree.own(own, from, |piece| recent.add((), &piece.share), |_, share| shares.push(*share));
-        let read = recent.count + shares.len();
-        shares.extend(recent.into_shares().map(|((), share)| share));
-        (shares, read)
+        self.tree.own(own, from, |piece| recent.add((), &piece.share), |_, share| past.add((), share));
+        let read = recent.count + past.count;
+        (past.into_shares().chain(recent.into_shares()).map(|((), share)| share).collect(), read)
     }
 
     /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.

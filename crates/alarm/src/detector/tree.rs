@@ -39,6 +39,8 @@ pub(super) struct Node {
 pub(super) struct Tree {
     pub(super) nodes: IndexMap<IpNet, Node, RandomState>,
     order: BTreeSet<IpNet>,
+    /// Those that have been tracked, which in a wide row are few of all.
+    promoted: BTreeSet<IpNet>,
     /// The prefixes whose nodes have been made since this was last emptied.
     pub(super) new: Vec<IpNet>,
     /// What each rule in force matches. A lifted one matches nothing.
@@ -131,6 +133,7 @@ impl Tree {
         let inside = self.order.range(target..).take_while(|prefix| target.contains(*prefix));
         inside.filter(|prefix| **prefix != target).for_each(|prefix| self.nodes[prefix].has_wider = true);
         let place = self.place(target, row);
+        self.promoted.insert(target);
         let node = &mut self.nodes[place];
         pieces.into_iter().for_each(|piece| node.log.push(piece));
         node
@@ -146,6 +149,7 @@ impl Tree {
     pub(super) fn remove(&mut self, prefix: IpNet) {
         self.nodes.swap_remove(&prefix);
         self.order.remove(&prefix);
+        self.promoted.remove(&prefix);
     }
 
     pub(super) fn prefixes(&self) -> Vec<IpNet> {
@@ -168,13 +172,13 @@ impl Tree {
     }
 
     /// What is set aside inside a target: whatever a narrower rule matches or will, and the never-block ranges.
-    fn aside(&self, target: IpNet, row: &Row, test: Test) -> Aside {
+    fn aside(&self, target: IpNet, test: Test) -> Aside {
         if target.prefix_len() == target.max_prefix_len() {
             return Aside::default();
         }
-        let narrower = self.logs(target, row).filter(|(prefix, _)| prefix.prefix_len() > target.prefix_len());
-        let proved =
-            narrower.filter_map(|(prefix, node)| Some((prefix, node.track.as_ref()?.explained(test))));
+        let narrower = self.promoted.range(target..).take_while(|prefix| target.contains(*prefix));
+        let proved = (narrower.filter(|prefix| **prefix != target))
+            .filter_map(|prefix| Some((*prefix, self.nodes[prefix].track.as_ref()?.explained(test))));
         match test {
             Test::Spared => proved.collect(),
             _ => proved.chain(inside(&self.rules, target)).chain(inside(&self.spared, target)).collect(),
@@ -190,7 +194,7 @@ impl Tree {
         mut recent: impl FnMut(&'a Piece),
         mut past: impl FnMut(IpNet, &'a Share),
     ) {
-        let aside = self.aside(target, row, test);
+        let aside = self.aside(target, test);
         let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
         let has_node = self.nodes.contains_key(&target);
         for (prefix, node) in self.logs(target, row) {
