@@ -6,7 +6,7 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Cause.** The page paired the time in `hello` with the moment of its request, so a wait for a frozen controller put it ahead by that wait. It also takes a jump of the wall clock for a laptop's sleep. Either error lasted until the next connection, up to ten minutes.
 
-**Fix.** A hello bounds the time from both sides, and the time known so far stands if it is within those bounds. The page connects again after a hello that was unusually slow, or a jump of the wall clock.
+**Fix.** A hello bounds the time from both sides, and the time known so far stands if it is within those bounds. The page connects again ten seconds after a slow hello, and at once after a jump of the wall clock. A first version tried only once more, which left the error in place if that hello was slow too.
 
 Pairing the hello with its arrival would have been simpler, but would call data young behind a slow link. A clock that is put forward still raises the stale flag for about a second, because until the controller answers it cannot be told from sleep.
 

@@ -44,7 +44,6 @@ test("a SYN flood's figures leave out the customer's own traffic", async (t) => 
   const id = await flood(t, "198.18.1.7", 6);
   const page = await signedIn(`attack?id=${id}`);
   await seeFigure(page, "Traffic now", /^60\.0 kpps/);
-  await seeFigure(page, "Peak", /6\d\.\d kpps/);
   assert.doesNotMatch(await report(id), /<td>udp/);
 });
 

@@ -15,8 +15,8 @@ const SILENCE_MS = 2500;
 const RETRY_MS = 500;
 /** A new connection sets the clock again, so drift never adds up. */
 const LONGEST_CONNECTION_MS = 600_000;
-/** It is also set again if it may be out by this much. */
-const CLOCK_DOUBT_MS = 500;
+/** It is set again sooner if it may be out by this much. */
+const [CLOCK_DOUBT_MS, DOUBTED_CONNECTION_MS] = [500, 10_000];
 
 /** @typedef {Map<number, Point>} Points */
 
@@ -43,8 +43,7 @@ class Live {
   #heardAt = 0;
   #filledFrom = Infinity;
   #clock = { server: Date.now(), steady: performance.now(), wall: Date.now() };
-  /** How long the last hello took, and whether that was unusually long. */
-  #hello = { tookMs: 0, wasSlow: false };
+  #helloTookMs = 0;
   #stop = new AbortController();
   #crowd = new Crowd();
 
@@ -174,9 +173,8 @@ class Live {
   /** A wall clock that has run ahead may have been set, or the machine may have slept. @param {{ steady: number, wall: number }} asked */
   #isClockGood({ steady, wall }) {
     const passed = performance.now() - steady;
-    return (
-      passed < LONGEST_CONNECTION_MS && Date.now() - wall - passed < CLOCK_DOUBT_MS && !this.#hello.wasSlow
-    );
+    const lifeMs = this.#helloTookMs > CLOCK_DOUBT_MS ? DOUBTED_CONNECTION_MS : LONGEST_CONNECTION_MS;
+    return passed < lifeMs && Date.now() - wall - passed < CLOCK_DOUBT_MS;
   }
 
   /** @param {string} topic @param {{ at: number, value?: any, error?: string }} data @param {{ steady: number, wall: number }} asked */
@@ -188,10 +186,9 @@ class Live {
     if (topic === "hello") {
       // The server read its clock at some time since it was asked. To take the earliest errs on the side of calling
       // data old, by as long as the server was frozen, so the time known so far stands unless it is later still.
-      const tookMs = performance.now() - asked.steady;
-      const server = Math.min(at + tookMs, hadTime ? this.now() : Infinity);
+      this.#helloTookMs = performance.now() - asked.steady;
+      const server = Math.min(at + this.#helloTookMs, hadTime ? this.now() : Infinity);
       this.#clock = { server, steady: performance.now(), wall: Date.now() };
-      this.#hello = { tookMs, wasSlow: tookMs > Math.max(CLOCK_DOUBT_MS, 2 * this.#hello.tookMs) };
       this.operator = value.operator;
       this.errors.delete("stream");
     } else if (error !== undefined) {
