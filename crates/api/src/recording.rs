@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use floodwall_attacks::{Attack, Attacks, Sources, WindowCounts};
 use floodwall_controller::Handle;
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, Row, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
 use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
@@ -32,7 +32,7 @@ struct Known {
     /// The alerts beyond those that are followed. More can end at once than the ledger's history holds.
     unfollowed: HashMap<RuleId, Arc<Rule>>,
     last_ended: Option<RuleId>,
-    /// The version of the plan whose limits the recorder has.
+    /// The version of the plan whose owners and limits the recorder has.
     plan: u64,
 }
 
@@ -89,7 +89,7 @@ impl Known {
         changes
     }
 
-    /// Everything that is followed, if its limits may have changed.
+    /// Everything that is followed, if its owner or its limits may have changed.
     fn replanned(&mut self, plan: &Plan) -> Vec<(Arc<Rule>, Option<Time>)> {
         let is_new = std::mem::replace(&mut self.plan, plan.version) != plan.version;
         let followed = is_new.then(|| self.going_on.values()).into_iter().flatten();
@@ -97,8 +97,17 @@ impl Known {
     }
 }
 
-fn attack(rule: &Rule, ended_at: Option<Time>, plan: &Plan) -> Attack {
-    let row = plan.customers.covering(rule.target()).map(|row| plan.customers.row(row));
+fn row_of(plan: &Plan, target: IpNet) -> Option<&Row> {
+    Some(plan.customers.row(plan.customers.covering(target)?))
+}
+
+fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans) -> Attack {
+    let row = row_of(plans.newest(), rule.target());
+    let owned_since = |row: &Row| {
+        let has_owner =
+            |plan: &&Arc<Plan>| row_of(plan, rule.target()).is_some_and(|it| it.customer == row.customer);
+        Some((row.prefix, Time::start_of(plans.iter().rev().take_while(has_owner).last()?.from)))
+    };
     let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(rule.target()) });
     // The limit that was crossed, at the value that the plan gives it now.
     let crossed = rule.evidence.as_ref().and_then(|Crossing { limit: crossed, level, built_in, .. }| {
@@ -115,7 +124,9 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plan: &Plan) -> Attack {
     Attack {
         id: rule.id().clone(),
         target: rule.target(),
-        customer: rule.customer.clone(),
+        // An alert keeps the customer that it began with.
+        customer: row.filter(|_| ended_at.is_none()).map_or(&rule.customer, |row| &row.customer).clone(),
+        row: row.and_then(owned_since),
         began_at: rule.detected_at,
         ended_at,
         has_filter: !rule.is_alert(),
@@ -148,7 +159,7 @@ impl Sources for LedgerAndWindows {
         let now = self.controller.now();
         let mut changes = self.controller.peek(|ledger| self.known.lock().unwrap().changes(ledger, now));
         changes.extend(self.known.lock().unwrap().replanned(plans.newest()));
-        changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, plans.newest())).collect()
+        changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, &plans)).collect()
     }
 
     async fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> Option<WindowCounts> {

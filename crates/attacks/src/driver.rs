@@ -1,11 +1,10 @@
 //! The loops that feed the recorder and save its records.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_controller::Tap;
-use floodwall_model::{Class, Epoch, NodeName, Role, Time, Volume};
+use floodwall_model::{Epoch, NodeName, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::Evidence;
 use ipnet::IpNet;
@@ -13,22 +12,13 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::Attack;
+use crate::windows::WindowCounts;
 use crate::{store, upkeep};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 /// Adding up the drops takes a pass over all attacks, so it is done at every fifth turn of listening.
 const TURNS_TO_A_SUM: u32 = 5;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// A window is looked at at this age, and again at the second age if it was not complete.
-const WINDOW_AGES: [i64; 2] = [3, 7];
-
-/// Some targets' traffic in one window.
-pub struct WindowCounts {
-    pub is_complete: bool,
-    /// Something is known to be missing from it.
-    pub is_lacking: bool,
-    pub targets: Vec<(IpNet, Vec<(Class, Volume)>)>,
-}
 
 /// Where the recorder learns what the tap does not carry.
 pub trait Sources {
@@ -87,7 +77,7 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
         Message::Evidence(Evidence::Readings { epoch, readings, .. }) if *epoch <= now.epoch() => {
             for reading in readings {
                 let is_complete = reading.missing.is_empty() && reading.allowance.is_some();
-                recorder.handle_seen((reading.target, true), *epoch, &reading.in_second, is_complete);
+                recorder.handle_reading(reading.target, *epoch, &reading.in_second, is_complete);
             }
         }
         Message::Edge(report) | Message::PassedEdge(_, report) => {
@@ -97,44 +87,18 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
     }
 }
 
-/// Each window says whether its second lacks anything, and holds the alerts' traffic, of which aggregators send no
-/// readings. With no attack, none is asked about.
+/// Each window says whether its second lacks anything, and holds the traffic of which aggregators send no readings:
+/// that of alerts, and that before a detection.
 async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
-    let look_at = async |epoch, is_first_look: bool| {
-        if attacks.recorder().is_idle() {
-            return false;
-        }
-        let targets = attacks.recorder().unread_targets(epoch);
-        let window = sources.count(epoch, targets).await;
-        let mut recorder = attacks.recorder();
-        if is_first_look {
-            recorder.is_lacking = window.as_ref().is_none_or(|window| window.is_lacking);
-        }
-        let Some(WindowCounts { is_complete, is_lacking, targets }) = window else { return false };
-        // Behind flow caches a window stays open for a minute, and the readings allow for what is yet to come.
-        if is_complete || !(is_first_look || is_lacking) {
-            recorder.handle_whole_window(epoch);
-        }
-        targets
-            .iter()
-            .for_each(|(target, seen)| recorder.handle_seen((*target, false), epoch, seen, is_complete));
-        is_complete
-    };
-    let (mut last, mut again) = (0, VecDeque::new());
+    let now = || attacks.controller.now().epoch();
     loop {
-        let now = attacks.controller.now().epoch();
-        let epoch = now - WINDOW_AGES[0];
-        if epoch != last {
-            // Seconds that a slow answer made this loop skip get the second look too.
-            again.extend((last + 1).max(now - WINDOW_AGES[1])..epoch);
-            last = epoch;
-            again.extend((!look_at(epoch, true).await).then_some(epoch));
-            again.retain(|epoch| (now - 4 * WINDOW_AGES[1]..now).contains(epoch));
-        } else if let Some(epoch) = again.pop_front_if(|epoch| now - *epoch >= WINDOW_AGES[1]) {
-            look_at(epoch, false).await;
-        } else {
+        let due = attacks.recorder().poll_window(now());
+        let Some((epoch, targets)) = due else {
             sleep(LISTEN_EVERY).await;
-        }
+            continue;
+        };
+        let window = sources.count(epoch, targets).await;
+        attacks.recorder().handle_window(epoch, window, now());
     }
 }
 

@@ -5,11 +5,13 @@
 //! with more news. Two records of one attack therefore merge by taking the larger of each figure, in any order and any
 //! number of times. That one operation saves new seconds, joins the controllers' answers, and refills a lost disk.
 //!
-//! [`recorder`] turns messages into records, [`store`] keeps them, [`peers`] asks the other controllers,
-//! [`upkeep`] copies what is lacking and deletes what is old, and [`run`] drives them.
+//! [`recorder`] turns messages into records, [`windows`] says which windows it reads, [`store`] keeps the records,
+//! [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old, and [`run`] drives
+//! them.
 
 mod curve;
 mod driver;
+mod open;
 mod peers;
 mod record;
 mod recorder;
@@ -18,10 +20,12 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod windows;
 
 pub use curve::{Curve, CurveSecond, Figure, Steps};
-pub use driver::{Sources, WindowCounts, run};
+pub use driver::{Sources, run};
 pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};
 pub use recorder::{Attack, Present};
 pub use search::{is_found_by, network_in};
+pub use windows::WindowCounts;

@@ -18,8 +18,9 @@ use tokio::sync::oneshot;
 
 use crate::curve::Steps;
 use crate::record::{Head, Record, Search};
-use crate::recorder::{LEAD_SECONDS, Present, Recorder};
+use crate::recorder::{Present, Recorder};
 use crate::store;
+use crate::windows::LEAD_SECONDS;
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -228,6 +229,6 @@ impl Attacks {
 
 /// The seconds that an attack's curve spans. The newest seconds of one that goes on are still being reported.
 pub(crate) fn span(head: &Head) -> std::ops::Range<i64> {
-    let (start, last) = (head.began_at.epoch() - LEAD_SECONDS, head.last_known().epoch());
+    let (start, last) = (head.first_second() - LEAD_SECONDS, head.last_known().epoch());
     start..(last + if head.ended_at.is_some() { 1 } else { -2 }).max(head.began_at.epoch() + 1)
 }

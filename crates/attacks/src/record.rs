@@ -1,5 +1,6 @@
 //! What is kept of one attack, and how two records of it merge.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use floodwall_model::{Class, Epoch, NodeName, RuleId, Time, Volume};
@@ -81,6 +82,25 @@ impl Head {
             && self.totals.flood.is_none_or(is_over)
     }
 
+    /// Behind late export a flood begins well before it is detected.
+    pub fn first_second(&self) -> Epoch {
+        self.totals.flood.map_or(Epoch::MAX, |(first, _)| first).min(self.began_at.epoch())
+    }
+
+    /// The id of its rule or alert. If the target changes hands, each later owner has a record with a longer id.
+    pub(crate) fn rule(&self) -> &str {
+        self.id.split_once('.').map_or(&*self.id, |(rule, _)| rule)
+    }
+
+    /// Ends it, and returns the head for the target's next owner.
+    pub(crate) fn hand_over(&mut self, customer: String, at: Time) -> Self {
+        let began_at = at.max(self.began_at.plus_ms(1));
+        let id = format!("{}.{}", self.rule(), began_at.epoch()).into();
+        let next = Self { id, customer, began_at, totals: Totals::default(), ..self.clone() };
+        self.ended_at = Some(began_at.plus_ms(-1));
+        next
+    }
+
     pub(crate) fn last_known(&self) -> Time {
         self.ended_at.unwrap_or(self.updated_at)
     }
@@ -90,8 +110,13 @@ impl Head {
         (self.began_at, self.id.clone())
     }
 
+    /// An end is final, and the earlier of two stands: a controller may not know that the target changed hands.
+    fn ending(&self) -> Option<Reverse<Time>> {
+        self.ended_at.map(Reverse)
+    }
+
     fn is_newer_than(&self, other: &Self) -> bool {
-        (self.ended_at.is_some(), self.updated_at) >= (other.ended_at.is_some(), other.updated_at)
+        (self.ending(), self.updated_at) >= (other.ending(), other.updated_at)
     }
 
     pub(crate) fn merge(&mut self, mut other: Self) {
@@ -105,7 +130,7 @@ impl Head {
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let mut totals = self.totals.clone();
         totals.merge(other.totals.clone());
-        totals != self.totals || self.ended_at < other.ended_at
+        totals != self.totals || self.ending() < other.ending()
     }
 }
 

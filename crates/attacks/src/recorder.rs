@@ -3,24 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, Limit, NodeName, RuleId, Time, Volume};
+use floodwall_model::{Class, ClassLimit, Epoch, Limit, NodeName, RuleId, Time, Volume};
 use floodwall_wire::edge::Drops;
 use foldhash::HashMap;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
 use crate::curve::{Curve, CurveSecond, Figure, larger};
-use crate::record::{AtEdge, Details, Head, Record, Totals};
+use crate::open::Open;
+use crate::record::{AtEdge, Head, Record, Totals};
+use crate::windows::{ByClass, LEAD_SECONDS, Lead, Schedule, WindowCounts};
 
-/// A curve begins this many seconds before the detection, to show the onset.
-pub(crate) const LEAD_SECONDS: i64 = 2;
 /// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
 const DROP_AGES: Range<i64> = 2..6;
 /// A second older than this no longer describes the present.
 const PRESENT_SECONDS: i64 = 6;
 /// A second may be read again for as long as its window is kept.
 const REVISED_SECONDS: i64 = 140;
-/// An ended attack waits this long for the news of its last seconds.
+/// An ended attack waits this long for the news of its last seconds, and then for its windows.
 const LINGER_MS: i64 = 7000;
 /// How often a curve is saved, and how often the details, which name every edge.
 const SAVE_CURVE_MS: i64 = 10_000;
@@ -32,6 +32,8 @@ pub struct Attack {
     pub id: RuleId,
     pub target: IpNet,
     pub customer: String,
+    /// The row that has the target, and since when its customer has had it.
+    pub row: Option<(IpNet, Time)>,
     pub began_at: Time,
     pub ended_at: Option<Time>,
     /// False for an alert, of which the aggregators send no readings and the edges drop nothing.
@@ -57,107 +59,6 @@ pub struct Present {
     pub limit: Option<Limit>,
 }
 
-#[derive(Debug)]
-struct Open {
-    head: Head,
-    /// Without its edges.
-    details: Details,
-    /// By each edge's place in `Recorder::edges`. Hundreds of edges report on every rule each second.
-    edges: Vec<AtEdge>,
-    /// The seconds that have yet to be saved.
-    curve: Curve,
-    has_filter: bool,
-    limit: Option<ClassLimit>,
-    kinds: Option<ClassLimit>,
-    /// The drops of earlier seconds may have been reported before the recorder knew of the attack.
-    listening_from: Epoch,
-    /// For each recent second, what the edges dropped, and how many of them could not count.
-    drops: BTreeMap<Epoch, (Volume, usize)>,
-    /// The recent seconds whose readings named nothing missing, until their windows are known to agree.
-    unconfirmed: BTreeSet<Epoch>,
-    /// The newest second that was seen, and its load.
-    seen: (Epoch, Figure, Option<f64>),
-    dropping: Figure,
-    /// `None` if the ledger has changed since.
-    details_saved_at: Option<Time>,
-}
-
-impl Open {
-    fn covers(&self, epoch: Epoch) -> bool {
-        epoch >= self.head.began_at.epoch() - LEAD_SECONDS
-            && self.head.ended_at.is_none_or(|ended_at| epoch <= ended_at.epoch())
-    }
-
-    fn add(&mut self, epoch: Epoch, second: CurveSecond) {
-        self.curve.merge([(epoch, second)]);
-    }
-
-    /// A second's traffic without the customer's own, where the two can be told apart.
-    fn flood_in(&self, by_class: &[(Class, Volume)]) -> Vec<(Class, Volume)> {
-        let all = by_class.iter().map(|(_, volume)| *volume).sum();
-        let kinds = self.kinds.filter(|kinds| kinds.limit.load(all) < 1.0);
-        let classes = kinds.map_or(ClassSet::ALL, |kinds| kinds.classes);
-        by_class.iter().copied().filter(|(class, _)| classes.contains(*class)).collect()
-    }
-
-    fn add_seen(
-        &mut self,
-        epoch: Epoch,
-        by_class: &[(Class, Volume)],
-        is_complete: bool,
-        is_confirmed: bool,
-    ) {
-        let by_class = self.flood_in(by_class);
-        let load = self.limit.map(|ClassLimit { classes, limit }| {
-            let limited = by_class.iter().filter(|(class, _)| classes.contains(*class));
-            limit.load(limited.map(|(_, volume)| *volume).sum())
-        });
-        let seen = Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete };
-        let is_flood = load.is_some_and(|load| load >= 1.0);
-        if is_complete && !is_confirmed {
-            self.unconfirmed.insert(epoch);
-        }
-        // Nothing is dropped without a filter, or before there is one.
-        let is_unfiltered = !self.has_filter || epoch < self.head.began_at.epoch();
-        self.add(
-            epoch,
-            CurveSecond {
-                seen: Figure { is_complete: is_complete && is_confirmed, ..seen },
-                dropped: Figure { volume: None, is_complete: is_unfiltered },
-                is_flood,
-            },
-        );
-        if is_flood {
-            self.details.raise_vectors(by_class);
-        }
-        if epoch > self.seen.0 {
-            self.seen = (epoch, seen, load);
-        } else if epoch == self.seen.0 {
-            self.seen = (epoch, seen.merge(self.seen.1), load.zip(self.seen.2).map(|(a, b)| a.max(b)));
-        }
-    }
-
-    fn load_of_drops(&self, dropped: Figure) -> Option<f64> {
-        Some(self.limit?.limit.load(dropped.volume?))
-    }
-
-    fn record(&self, now: Time, has_details: bool, names: &IndexSet<NodeName>) -> Record {
-        let mut head = Head { updated_at: now, ..self.head.clone() };
-        head.totals.dropped = self.edges.iter().map(|edge| edge.dropped).sum();
-        head.totals.extend(&self.curve);
-        let edges = names
-            .iter()
-            .cloned()
-            .zip(self.edges.iter().copied())
-            .filter(|(_, edge)| *edge != AtEdge::default());
-        Record {
-            head,
-            details: has_details.then(|| Details { edges: edges.collect(), ..self.details.clone() }),
-            curve: self.curve.clone(),
-        }
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Recorder {
     /// A target has two for a moment when one follows the other.
@@ -165,8 +66,9 @@ pub(crate) struct Recorder {
     edges: IndexSet<NodeName>,
     /// The edges that have reported each recent second.
     reported: BTreeMap<Epoch, BTreeSet<usize>>,
-    /// What the edges had dropped of unfinished attacks before this controller restarted.
-    earlier_drops: HashMap<RuleId, BTreeMap<NodeName, AtEdge>>,
+    /// By rule, the records that were unfinished when this controller restarted.
+    resumed: HashMap<RuleId, Record>,
+    schedule: Schedule,
     /// The recent windows that are known to lack nothing.
     whole_windows: BTreeSet<Epoch>,
     /// The newest window that was looked at lacked something, or could not be had.
@@ -177,14 +79,24 @@ pub(crate) struct Recorder {
 impl Recorder {
     /// Takes the saved records of attacks that may still be going on, since their drops are running sums.
     pub(crate) fn resume(&mut self, unfinished: Vec<Record>) {
-        let edges = |record: Record| Some((record.head.id, record.details?.edges));
-        self.earlier_drops = unfinished.into_iter().filter_map(edges).collect();
+        // They come newest first, and a rule's newest is to stay.
+        let oldest_first = unfinished.into_iter().rev();
+        self.resumed = oldest_first.map(|record| (record.head.rule().into(), record)).collect();
     }
 
     /// Takes another controller's running sums for an attack that began before this one listened.
     pub(crate) fn raise_drops(&mut self, theirs: &Record) {
-        let on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
-        for open in on_target.filter(|open| open.head.id == theirs.head.id) {
+        let mut on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
+        if let Some(open) = on_target.rfind(|open| open.head.rule() == theirs.head.rule()) {
+            // The target changed hands before this controller listened.
+            if theirs.head.began_at > open.head.began_at {
+                let head =
+                    Head { totals: Totals::default(), ended_at: open.head.ended_at, ..theirs.head.clone() };
+                (open.head, open.lead, open.details_saved_at) = (head, None, None);
+                open.details.vectors.clear();
+            } else if open.head.id != theirs.head.id {
+                return;
+            }
             for (name, theirs) in theirs.details.iter().flat_map(|details| &details.edges) {
                 at(&mut open.edges, self.edges.insert_full(name.clone()).0).raise(*theirs);
             }
@@ -193,73 +105,116 @@ impl Recorder {
 
     /// Takes an attack that is new, has changed or has ended.
     pub(crate) fn handle_attack(&mut self, attack: Attack, now: Time) {
-        let Attack { id, target, customer, began_at, ended_at, has_filter, limit, kinds, proof, story } =
+        let Attack { id, target, customer, row, began_at, ended_at, has_filter, limit, kinds, proof, story } =
             attack;
+        let proved_in = proof.as_ref().map(|(span_end, _)| span_end.plus_ms(-1).epoch());
         let on_target = self.open.entry(target).or_default();
-        let index = on_target.iter().position(|open| open.head.id == id).unwrap_or_else(|| {
+        let mut index = on_target.iter().rposition(|open| *open.head.rule() == *id).unwrap_or_else(|| {
+            let (customer, totals) = (customer.clone(), Totals::default());
+            let mut head = Head { id, target, customer, began_at, ended_at, updated_at: now, totals };
             let mut edges = Vec::new();
-            for (name, earlier) in self.earlier_drops.remove(&id).unwrap_or_default() {
-                *at(&mut edges, self.edges.insert_full(name).0) = earlier;
+            if let Some(earlier) = self.resumed.remove(&head.id) {
+                head = Head { ended_at, totals: Totals::default(), ..earlier.head };
+                for (name, earlier) in earlier.details.unwrap_or_default().edges {
+                    *at(&mut edges, self.edges.insert_full(name).0) = earlier;
+                }
             }
-            let (customer, totals) = (String::new(), Totals::default());
-            on_target.push(Open {
-                head: Head { id, target, customer, began_at, ended_at, updated_at: now, totals },
-                details: Details::default(),
-                edges,
-                curve: Curve::default(),
-                has_filter,
-                limit,
-                kinds,
-                listening_from: now.epoch(),
-                drops: BTreeMap::new(),
-                unconfirmed: BTreeSet::new(),
-                seen: Default::default(),
-                dropping: Figure::default(),
-                details_saved_at: None,
-            });
+            let mut open = Open::new(head, has_filter, edges, now);
+            if open.is_followed {
+                let owned_from = row.map_or(Epoch::MIN, |(_, since)| since.epoch().min(began_at.epoch()));
+                let proved_in = proved_in.filter(|_| !open.is_inherited());
+                open.lead = proved_in.map(|epoch| Lead::new(epoch, began_at.epoch(), owned_from));
+                let first = proved_in.unwrap_or(Epoch::MAX).min(open.head.began_at.epoch());
+                self.schedule.want(first - LEAD_SECONDS..=now.epoch());
+            }
+            on_target.push(open);
             on_target.len() - 1
         });
+        // What a customer got stays its own, so the target's next owner has a record of its own.
         let open = &mut on_target[index];
-        (open.head.customer, open.head.ended_at, open.limit, open.kinds) = (customer, ended_at, limit, kinds);
+        if let Some((_, since)) = row.filter(|_| ended_at.is_none() && open.head.customer != customer) {
+            let next = Open::new(open.head.hand_over(customer, since), has_filter, Vec::new(), now);
+            open.details_saved_at = None;
+            if open.details.story.is_empty() {
+                open.details.story.clone_from(&story);
+            }
+            self.schedule.want(since.epoch()..=now.epoch());
+            index = on_target.len();
+            on_target.push(next);
+        }
+        let open = &mut on_target[index];
+        (open.head.ended_at, open.row) = (ended_at, row.map(|(row, _)| row));
+        (open.limit, open.kinds) = (limit, kinds);
         (open.details.story, open.details_saved_at) = (story, None);
-        if let Some((span_end, traffic)) = proof {
+        if let Some((epoch, (_, traffic))) = proved_in.zip(proof).filter(|_| !open.is_inherited()) {
             let traffic = open.flood_in(&traffic);
             open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
             open.details.raise_vectors(traffic);
-            open.add(span_end.plus_ms(-1).epoch(), CurveSecond { is_flood: true, ..CurveSecond::default() });
+            open.add(epoch, CurveSecond { is_flood: true, ..CurveSecond::default() });
         }
     }
 
-    /// Takes a second's traffic to a target: from a reading if `has_filter`, and otherwise from the window.
-    pub(crate) fn handle_seen(
+    /// Takes a second's traffic to a target that has a rule.
+    pub(crate) fn handle_reading(
         &mut self,
-        (target, has_filter): (IpNet, bool),
+        target: IpNet,
         epoch: Epoch,
         by_class: &[(Class, Volume)],
         is_complete: bool,
     ) {
-        let is_confirmed = !has_filter || self.whole_windows.contains(&epoch);
-        for open in self.on(target, epoch).filter(|open| open.has_filter == has_filter) {
+        let is_confirmed = self.whole_windows.contains(&epoch);
+        for open in self.on(target, epoch).filter(|open| open.has_filter) {
             // A target is watched only from its flood on, so a reading of an earlier second may lack any of it.
-            let is_watched = !has_filter || epoch >= open.head.began_at.epoch();
+            let is_watched = epoch >= open.head.began_at.epoch();
             open.add_seen(epoch, by_class, is_complete && is_watched, is_confirmed);
         }
     }
 
-    /// Takes word that a window lacks nothing. A reading cannot say that: it may be made before a router is missed.
-    pub(crate) fn handle_whole_window(&mut self, epoch: Epoch) {
-        self.whole_windows.insert(epoch);
+    /// A window that is due to be read, and the targets to count in it. With no attack, none is.
+    pub(crate) fn poll_window(&mut self, now: Epoch) -> Option<(Epoch, Vec<IpNet>)> {
+        self.schedule.advance(now);
+        if self.open.is_empty() {
+            self.schedule.clear();
+            return None;
+        }
+        let epoch = self.schedule.poll(now)?;
+        let wanted = self.open.values().flatten().filter(|open| open.wants_window(epoch));
+        let narrower = self.standing_in(epoch);
+        let targets = wanted.flat_map(|open| widest_inside(&narrower, open).chain([open.head.target]));
+        Some((epoch, Vec::from_iter(targets.collect::<BTreeSet<_>>())))
+    }
+
+    /// Takes the window that was due. `None` if it could not be had.
+    pub(crate) fn handle_window(&mut self, epoch: Epoch, window: Option<WindowCounts>, now: Epoch) {
+        let is_complete = window.as_ref().is_some_and(|window| window.is_complete);
+        self.schedule.handle_read(epoch, is_complete, now);
+        if epoch == self.schedule.newest {
+            self.is_lacking = window.as_ref().is_none_or(|window| window.is_lacking);
+        }
+        // A reading cannot say that it lacks nothing: it may be made before a router is missed, or has exported.
+        self.whole_windows.extend(is_complete.then_some(epoch));
+        let narrower = self.standing_in(epoch);
         for open in self.open.values_mut().flatten() {
-            if open.unconfirmed.remove(&epoch) {
-                open.add(
-                    epoch,
-                    CurveSecond {
-                        seen: Figure { volume: None, is_complete: true },
-                        ..CurveSecond::default()
-                    },
-                );
+            if is_complete && open.unconfirmed.remove(&epoch) {
+                open.confirm(epoch);
+            }
+            if open.wants_window(epoch) {
+                let seen = window.as_ref().and_then(|window| own_traffic(window, &narrower, open));
+                if window.is_some() && seen.is_none() {
+                    // An attack began while the window was being read.
+                    self.schedule.want(epoch..=epoch);
+                    continue;
+                }
+                open.handle_window(epoch, seen.map(|seen| (seen, is_complete)), &mut self.schedule);
             }
         }
+    }
+
+    /// The targets of the attacks that had not ended by a second, with their rows.
+    fn standing_in(&self, epoch: Epoch) -> Standing {
+        let all = self.open.values().flatten();
+        let standing = all.filter(|open| open.head.ended_at.is_none_or(|at| epoch <= at.epoch()));
+        standing.map(|open| (open.head.target, open.row)).collect()
     }
 
     /// A report that comes twice, directly and through another controller, counts once.
@@ -308,18 +263,8 @@ impl Recorder {
         }
     }
 
-    pub(crate) fn is_idle(&self) -> bool {
-        self.open.is_empty()
-    }
-
-    /// The targets whose traffic must be looked up in the windows.
-    pub(crate) fn unread_targets(&self, epoch: Epoch) -> Vec<IpNet> {
-        let is_unread = |open: &Open| !open.has_filter && open.covers(epoch);
-        self.open.iter().filter(|(_, all)| all.iter().any(is_unread)).map(|(target, _)| *target).collect()
-    }
-
     pub(crate) fn present(&self, target: IpNet, id: &str, now: Epoch) -> Present {
-        let Some(open) = self.open.get(&target).into_iter().flatten().find(|open| *open.head.id == *id)
+        let Some(open) = self.open.get(&target).into_iter().flatten().rfind(|open| open.head.rule() == id)
         else {
             return Present::default();
         };
@@ -353,10 +298,15 @@ impl Recorder {
         let mut records = Vec::new();
         self.open.retain(|_, on_target| {
             on_target.retain_mut(|open| {
-                let is_over = open.head.ended_at.is_some_and(|at| now.ms_since(at) >= LINGER_MS);
+                let first =
+                    open.lead.as_ref().map_or(open.head.began_at.epoch(), |lead| *lead.epochs.start());
+                let is_over = open.head.ended_at.is_some_and(|at| {
+                    now.ms_since(at) >= LINGER_MS
+                        && !(open.is_followed && self.schedule.awaits(first..=at.epoch()))
+                });
                 if is_over || are_curves_due || open.details_saved_at.is_none() {
-                    let has_details =
-                        is_over || open.details_saved_at.is_none_or(|at| is_due(at, SAVE_DETAILS_MS));
+                    let has_details = open.head.ended_at.is_some()
+                        || open.details_saved_at.is_none_or(|at| is_due(at, SAVE_DETAILS_MS));
                     records.push(open.record(now, has_details, &self.edges));
                     open.curve = Curve::default();
                     open.details_saved_at = if has_details { Some(now) } else { open.details_saved_at };
@@ -371,6 +321,31 @@ impl Recorder {
     fn on(&mut self, target: IpNet, epoch: Epoch) -> impl DoubleEndedIterator<Item = &mut Open> {
         self.open.get_mut(&target).into_iter().flatten().filter(move |open| open.covers(epoch))
     }
+}
+
+type Standing = BTreeMap<IpNet, Option<IpNet>>;
+
+/// The widest of its row's other targets that lie inside an attack's.
+fn widest_inside<'a>(standing: &'a Standing, open: &Open) -> impl Iterator<Item = IpNet> + use<'a> {
+    let (target, row, mut last) = (open.head.target, open.row, None::<IpNet>);
+    let inside = standing.range(target..).take_while(move |(inner, _)| target.contains(*inner));
+    inside.filter_map(move |(inner, its_row)| {
+        let is_widest = *inner != target && *its_row == row && last.is_none_or(|last| !last.contains(inner));
+        is_widest.then(|| *last.insert(*inner))
+    })
+}
+
+/// As in a reading, the floods on narrower targets are not this attack's. `None` if any of them was not counted.
+fn own_traffic(window: &WindowCounts, standing: &Standing, open: &Open) -> Option<ByClass> {
+    let mut seen = window.targets.get(&open.head.target)?.clone();
+    for inner in widest_inside(standing, open) {
+        for (class, theirs) in window.targets.get(&inner)? {
+            if let Some((_, own)) = seen.iter_mut().find(|(own, _)| own == class) {
+                *own = own.zip(*theirs, u64::saturating_sub);
+            }
+        }
+    }
+    Some(seen)
 }
 
 fn at(edges: &mut Vec<AtEdge>, place: usize) -> &mut AtEdge {

@@ -4,7 +4,9 @@ use ipnet::IpNet;
 use redb::Database;
 
 use crate::recorder::Recorder;
-use crate::{Attack, Figure, Record, Search, Steps, store};
+use crate::{Attack, Figure, Record, Search, Steps, WindowCounts, store};
+
+mod late;
 
 /// Not on a minute's boundary, so that the curves span two.
 const START: Epoch = 1_800_000_050;
@@ -22,6 +24,7 @@ fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
         id: id.into(),
         target: target(),
         customer: "Acme".into(),
+        row: Some(("198.18.0.0/16".parse().unwrap(), Time(0))),
         began_at: Time::start_of(began).plus_ms(400),
         ended_at: ended.map(Time::start_of),
         has_filter: true,
@@ -36,6 +39,11 @@ fn drops(epoch: Epoch, count: u64) -> Drops {
     let dropped =
         Dropped { target: target(), rate: packets(count), backlog: packets(0), added: packets(count) };
     Drops { epoch, filters: vec![dropped], uncounted: Vec::new() }
+}
+
+/// A complete window, in which the routers saw nothing of the target.
+fn whole() -> Option<WindowCounts> {
+    Some(WindowCounts { is_complete: true, is_lacking: false, targets: [(target(), Vec::new())].into() })
 }
 
 struct Controller {
@@ -56,6 +64,7 @@ impl Controller {
         self.recorder = Recorder::default();
         self.recorder.resume(store::open(&self.database).unwrap());
         self.recorder.handle_attack(attack("r1", START, None), Time::start_of(now));
+        (START - 2..START).for_each(|epoch| self.recorder.handle_window(epoch, whole(), now));
     }
 
     /// A flood of 5,000 packets a second for twenty seconds. Two edges drop it, and do not export what they drop.
@@ -64,11 +73,11 @@ impl Controller {
             let flood = if epoch < START + 20 { 2500 } else { 0 };
             for _copy in 0..3 {
                 let seen = [(Class::Udp, packets(10))];
-                self.recorder.handle_seen((target(), true), epoch, &seen, true);
+                self.recorder.handle_reading(target(), epoch, &seen, true);
                 self.recorder.handle_drops(&"edge-0".into(), &drops(epoch, flood));
                 self.recorder.handle_drops(&"edge-1".into(), &drops(epoch, flood));
             }
-            self.recorder.handle_whole_window(epoch);
+            self.recorder.handle_window(epoch, whole(), START);
             self.recorder.handle_tick(epoch + 2, 2);
             self.save(epoch + 2);
         }
@@ -117,7 +126,7 @@ fn a_flood_of_four_seconds_is_recorded_as_four_seconds_of_traffic() {
     let mut controller = Controller::new();
     controller.restart(START);
     for epoch in START..START + 4 {
-        controller.recorder.handle_seen((target(), true), epoch, &[(Class::Udp, packets(3000))], true);
+        controller.recorder.handle_reading(target(), epoch, &[(Class::Udp, packets(3000))], true);
     }
     controller.end(START + 80);
     let totals = controller.get(1).head.totals;
@@ -168,13 +177,9 @@ fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old
     let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 100, bps: u64::MAX } };
     let alert = Attack { has_filter: false, limit: Some(syn), ..attack("a1", START, None) };
     recorder.handle_attack(alert, Time::start_of(START));
-    assert_eq!(recorder.unread_targets(START), [target()]);
-    recorder.handle_seen(
-        (target(), false),
-        START,
-        &[(Class::Syn, packets(320)), (Class::Udp, packets(900))],
-        true,
-    );
+    assert_eq!(recorder.poll_window(START + 3), Some((START, vec![target()])));
+    let targets = [(target(), vec![(Class::Syn, packets(320)), (Class::Udp, packets(900))])].into();
+    recorder.handle_window(START, whole().map(|window| WindowCounts { targets, ..window }), START + 3);
     assert_eq!(recorder.present(target(), "a1", START + 3).load, Some(3.2));
     assert_eq!(recorder.present(target(), "a1", START + 10), Default::default());
 }
@@ -183,11 +188,11 @@ fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old
 fn a_reading_that_names_nothing_missing_is_complete_only_once_its_window_is() {
     let mut controller = Controller::new();
     controller.restart(START);
-    controller.recorder.handle_whole_window(START);
+    controller.recorder.handle_window(START, whole(), START);
     for epoch in START..START + 3 {
-        controller.recorder.handle_seen((target(), true), epoch, &[], true);
+        controller.recorder.handle_reading(target(), epoch, &[], true);
     }
-    controller.recorder.handle_whole_window(START + 1);
+    controller.recorder.handle_window(START + 1, whole(), START);
     controller.recorder.is_lacking = true;
     assert!(!controller.recorder.present(target(), "r1", START + 4).seen.is_complete);
     controller.end(START + 3);

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use floodwall_attacks::{Merged, Search, Steps, Unanswered};
+use floodwall_attacks::{Head, Merged, Search, Steps, Unanswered};
 use floodwall_model::{Epoch, NodeName, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
@@ -119,7 +119,32 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
     if record.head.ended_at.is_some() {
         (story.rule.state, story.rule.ended_at) = (Stage::Ended, record.head.ended_at);
     }
-    Ok(story)
+    story.rule.customer.clone_from(&record.head.customer);
+    Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
+}
+
+/// A rule's story for a later owner of its target, who is told nothing of the flood that an earlier one got.
+fn inherited(story: Story, head: &Head) -> Story {
+    let rule = Rule {
+        id: head.id.clone(),
+        measured: None,
+        measured_load: None,
+        detected_at: head.began_at,
+        acknowledged_at: head.began_at,
+        installed_at: story.rule.installed_at.map(|at| at.max(head.began_at)),
+        ..story.rule
+    };
+    Story {
+        rule,
+        span_end: None,
+        timeline: story.timeline.into_iter().filter(|step| step.at >= head.began_at).collect(),
+        classes: Vec::new(),
+        exporters: Vec::new(),
+        source_ports: Vec::new(),
+        destination_ports: Vec::new(),
+        source_networks: Vec::new(),
+        ..story
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -196,7 +221,7 @@ fn note_still_dropped(api: &Api, attacks: &mut [Attack]) {
 #[derive(Clone, Copy, Default, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CurveQuery {
-    /// The curve's first Unix second. By default two seconds before the detection.
+    /// The curve's first Unix second. By default two seconds before the flood.
     from: Option<Epoch>,
     /// The second after its last. By default the rule's end.
     to: Option<Epoch>,

@@ -287,6 +287,18 @@ mod tests {
     }
 
     #[test]
+    fn a_targets_classes_leave_out_the_narrower_rows_inside_it() {
+        let cell = |(prefix, subnet, amount): (&str, &str, u64)| {
+            let cell = Cell::new(prefix.into(), prefix.parse().unwrap(), subnet.parse().unwrap());
+            Cell { lines: vec![Line { host: None, class: Class::Udp, count: packets(amount) }], ..cell }
+        };
+        let cells = [("10.0.0.0/16", "10.0.1.0/24", 3), ("10.0.5.0/24", "10.0.5.0/24", 50)].map(cell);
+        let question = Question::classes(["10.0.0.0/16", "10.0.5.0/24"].map(|it| it.parse().unwrap()).into());
+        let classes = Summary::new(1, cells.into()).answer(&question).classes;
+        assert_eq!(classes, [[(Class::Udp, packets(3))], [(Class::Udp, packets(50))]]);
+    }
+
+    #[test]
     fn a_host_whose_row_moved_gets_what_its_other_shard_may_hold_of_it() {
         let shards = [summary(1, 0, 100_000), summary(2, 50, 0)];
         let question =

@@ -1,0 +1,129 @@
+//! Which windows the recorder reads, and when.
+//!
+//! Routers may export a second's traffic a minute later, so a window is read again until it is complete. For the same
+//! reason a flood may have begun long before it was detected, so its [`Lead`] is followed back through the windows.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use floodwall_model::{Class, Epoch, Volume};
+use ipnet::IpNet;
+
+/// A curve begins this many seconds before the flood, to show the onset.
+pub(crate) const LEAD_SECONDS: i64 = 2;
+/// The ages at which a window is read. Windows are kept for two minutes.
+const AGES: [i64; 6] = [3, 7, 20, 35, 70, 110];
+const OLDEST: i64 = 118;
+
+pub(crate) type ByClass = Vec<(Class, Volume)>;
+
+/// Some targets' traffic in one window, each without the narrower rows inside it.
+#[derive(Debug, Default)]
+pub struct WindowCounts {
+    pub is_complete: bool,
+    /// Something is known to be missing from it.
+    pub is_lacking: bool,
+    pub targets: BTreeMap<IpNet, ByClass>,
+}
+
+/// The windows that have yet to be read.
+#[derive(Debug, Default)]
+pub(crate) struct Schedule {
+    /// The second at which each is due.
+    due: BTreeMap<Epoch, Epoch>,
+    /// The newest that is old enough.
+    pub(crate) newest: Epoch,
+    being_read: Option<Epoch>,
+}
+
+impl Schedule {
+    /// Has these read at once, or as soon as they are old enough.
+    pub(crate) fn want(&mut self, epochs: RangeInclusive<Epoch>) {
+        let (first, last) = ((self.newest - OLDEST).max(*epochs.start()), self.newest.min(*epochs.end()));
+        self.due.extend((first..=last).map(|epoch| (epoch, Epoch::MIN)));
+    }
+
+    pub(crate) fn advance(&mut self, now: Epoch) {
+        let last = std::mem::replace(&mut self.newest, now - AGES[0]);
+        self.want(last + 1..=now);
+        self.due.retain(|epoch, _| (now - OLDEST..now).contains(epoch));
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.due.clear();
+    }
+
+    /// The newest window that is due. The present thus never waits for the past.
+    pub(crate) fn poll(&mut self, now: Epoch) -> Option<Epoch> {
+        let epoch = *self.due.iter().rfind(|(_, due)| **due <= now)?.0;
+        self.due.remove(&epoch);
+        self.being_read = Some(epoch);
+        self.being_read
+    }
+
+    pub(crate) fn handle_read(&mut self, epoch: Epoch, is_complete: bool, now: Epoch) {
+        self.being_read = None;
+        if let Some(age) = AGES.into_iter().find(|age| epoch + age > now).filter(|_| !is_complete) {
+            self.due.entry(epoch).or_insert(epoch + age);
+        }
+    }
+
+    pub(crate) fn awaits(&self, epochs: RangeInclusive<Epoch>) -> bool {
+        self.due.keys().chain(&self.being_read).any(|epoch| epochs.contains(epoch))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LeadSecond {
+    pub(crate) seen: ByClass,
+    pub(crate) is_flood: bool,
+    pub(crate) is_complete: bool,
+}
+
+/// An attack's seconds up to its detection.
+///
+/// They count only once quiet seconds are found before them. A window also has the traffic that detection leaves out,
+/// such as that of trusted sources, and traffic with no onset in sight may be that.
+#[derive(Debug)]
+pub(crate) struct Lead {
+    /// The seconds that have been asked for.
+    pub(crate) epochs: RangeInclusive<Epoch>,
+    proved_in: Epoch,
+    /// Before this the target was somebody else's.
+    owned_from: Epoch,
+    seconds: BTreeMap<Epoch, LeadSecond>,
+}
+
+impl Lead {
+    pub(crate) fn new(proved_in: Epoch, detected_in: Epoch, owned_from: Epoch) -> Self {
+        let proved_in = proved_in.min(detected_in);
+        let epochs = (proved_in - LEAD_SECONDS).max(owned_from)..=detected_in;
+        Self { epochs, proved_in, owned_from, seconds: BTreeMap::new() }
+    }
+
+    pub(crate) fn wants(&self, epoch: Epoch) -> bool {
+        self.epochs.contains(&epoch) && !self.seconds.get(&epoch).is_some_and(|second| second.is_complete)
+    }
+
+    /// Takes a second, or `None` if its window could not be had. Returns all seconds from before the onset, if that is
+    /// in sight, and otherwise asks for an earlier one.
+    pub(crate) fn handle_second(
+        &mut self,
+        epoch: Epoch,
+        second: Option<LeadSecond>,
+        schedule: &mut Schedule,
+    ) -> Option<Vec<(Epoch, LeadSecond)>> {
+        let held = self.seconds.entry(epoch).or_default();
+        *held = second.unwrap_or_else(|| held.clone());
+        let (mut first, mut quiet) = (*self.epochs.end() + 1, 0);
+        while quiet < LEAD_SECONDS && first > self.owned_from {
+            first -= 1;
+            if first < *self.epochs.start() {
+                self.epochs = first..=*self.epochs.end();
+                schedule.want(first..=first);
+            }
+            quiet = if self.seconds.get(&first)?.is_flood || first >= self.proved_in { 0 } else { quiet + 1 };
+        }
+        Some(self.seconds.range(first..).map(|(epoch, second)| (*epoch, second.clone())).collect())
+    }
+}
