@@ -52,7 +52,7 @@ enum Action {
         /// Its id or its target
         rule: String,
         /// For how long floods on the target raise only an alert [default: 5m]
-        #[arg(long, value_name = "DURATION")]
+        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
         suppress: Option<SignedDuration>,
         /// Why, for the history
         #[arg(long)]

@@ -192,6 +192,15 @@ mod tests {
         assert_eq!([attacks(&[0], false, 1), attacks(&[0], true, 1)], [0, 1], "one day shows no habit");
     }
 
+    /// An evening peak leaves the same alerts, and must be learned.
+    #[test]
+    #[should_panic(expected = "learned as traffic")]
+    fn known_issue_a_plain_udp_flood_that_comes_on_three_days_is_an_attack() {
+        let flood =
+            |day: i64| Alert { seconds: day * DAY..day * DAY + 600, length: 600, has_only_signatures: false };
+        assert_eq!(attacks_among(&[0, 2, 5].map(flood), &(0..7 * DAY)).count(), 3, "learned as traffic");
+    }
+
     #[test]
     fn a_flood_under_a_rule_is_never_learned_however_long_it_lasts() {
         let (mut history, second) = (History::default(), |packets| [Volume { packets, bytes: 1 }; 3]);

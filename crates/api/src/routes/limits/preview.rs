@@ -309,7 +309,24 @@ fn busy_subnets(plan: &Plan, subnets: &[traffic::Row], found: &BTreeSet<IpNet>) 
 
 #[cfg(test)]
 mod tests {
+    use floodwall_config::{LimitTable, SourceFile, parse_customers};
+    use floodwall_model::Policy;
+
     use super::*;
+
+    /// Saved peaks are of all protocols together.
+    #[test]
+    #[should_panic(expected = "not tried")]
+    fn known_issue_saved_udp_traffic_is_tried_against_a_limit_on_udp() {
+        let text = "customer,prefix,host_pps,udp_pps\nacme,10.0.0.0/24,1M,100k".into();
+        let file = SourceFile { path: "customers.csv".into(), text };
+        let (customers, policy) =
+            (parse_customers(&file, &LimitTable::default()).unwrap(), Policy::default());
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let mut replay = Replay { plan, found: BTreeMap::new() };
+        replay.handle_peaks(0, &(0..60), [Volume { packets: 150_000, bytes: 0 }; 3]);
+        assert_eq!(replay.found.len(), 1, "not tried");
+    }
 
     #[tokio::test]
     async fn the_present_is_a_settled_second_and_a_late_or_an_open_one_is_warned_of() {
