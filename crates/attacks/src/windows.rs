@@ -11,8 +11,8 @@ use ipnet::IpNet;
 
 /// A curve begins this many seconds before the flood, to show the onset.
 pub(crate) const LEAD_SECONDS: i64 = 2;
-/// The ages at which a window is read. Windows are kept for two minutes.
-const AGES: [i64; 6] = [3, 7, 20, 35, 70, 110];
+/// The ages at which a window is read. With prompt routers it has settled by the second, and it is kept for two minutes.
+const AGES: [i64; 7] = [3, 5, 8, 20, 35, 70, 110];
 const OLDEST: i64 = 118;
 
 pub(crate) type ByClass = Vec<(Class, Volume)>;
