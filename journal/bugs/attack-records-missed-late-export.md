@@ -10,4 +10,6 @@ Windows hold trusted traffic too, which readings leave out. So the earlier secon
 
 **Tests.** crates/attacks/src/tests/late.rs has routers that are 2 to 60 s late. With the old two ages an alert had one second of 90. Without the way back a rule had 410,000 of 450,000 packets, as complete. The scripts are suggest_learns_flood_behind_cache.py and record_loses_flood_behind_cache.py in regressions/api/.
 
-**Cost.** While an attack stands, a controller reads up to six windows a second and not two. Behind flow caches a record has `≥` until its last window is complete.
+**Cost.** While an attack stands, a controller reads up to seven windows a second and not two. Behind flow caches a record has `≥` until its last window is complete.
+
+**What failed.** The first version kept the ages of 3 and 7 s. A standing rule's record is judged up to the age of 6 s, so it was never complete where a window took longer than the first look, and crates/floodwall/tests/attack_records.rs failed. The second look is now at 5 s.
