@@ -87,6 +87,12 @@ test("a SYN flood is measured against the SYN limit, and an edge that cannot cou
 });
 
 test("an alert whose flood has ended shows the present rate", async (t) => {
+  // A flood that begins just after partial seconds may have begun in them, and its figures are lower bounds.
+  await eventually("the router has warmed up", async () => {
+    const { points } = await cluster.get(SERVER, `series/seconds?from=${Math.floor(Date.now() / 1000) - 6}`);
+    const statuses = points?.map((/** @type {Point} */ point) => point.status) ?? [];
+    return statuses.includes("complete") && !statuses.includes("partial");
+  });
   flood(t, "198.19.0.5", 96);
   const page = await signedIn(`attack?id=${(await listed("alerts", "198.19.0.5")).id}`);
   await seeFigure(page, "Against the limit", /^4\.8×/);
