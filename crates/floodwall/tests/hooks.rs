@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::{AppendHeaders, IntoResponse};
 use floodwall_testkit::{Cluster, Spec, eventually};
 use serde_json::{Value, json};
 
@@ -28,10 +29,14 @@ struct Heard {
 
 impl Listener {
     fn answering(status: u16) -> Self {
-        async fn hear(State(heard): State<Arc<Heard>>, headers: HeaderMap, body: String) -> StatusCode {
+        async fn hear(
+            State(heard): State<Arc<Heard>>,
+            headers: HeaderMap,
+            body: String,
+        ) -> impl IntoResponse {
             let status = StatusCode::from_u16(heard.status.load(Ordering::SeqCst)).unwrap();
             heard.requests.lock().unwrap().push((status, headers, serde_json::from_str(&body).unwrap()));
-            status
+            (status, AppendHeaders((status == StatusCode::TOO_MANY_REQUESTS).then_some(("Retry-After", "5"))))
         }
         let heard = Arc::new(Heard { status: status.into(), requests: Mutex::default() });
         let runtime =
@@ -320,6 +325,8 @@ fn slack_and_pagerduty_hear_the_customer_the_rate_the_blackhole_and_a_link() {
     let (id, rule) = (start["rule"]["id"].as_str().unwrap(), &start["rule"]);
     assert_eq!((&rule["mitigation"], rule["protocols"].as_array().unwrap().len()), (&json!("blackhole"), 6));
     assert!(start["text"].as_str().unwrap().contains("(blackhole)"), "{start}");
+    let has_heard = |listener: &&Listener| !listener.heard.requests.lock().unwrap().is_empty();
+    eventually("the first messages", || [&slack, &pagerduty].iter().all(has_heard).then_some(()));
     withdraw(&cluster, "controller-0", id);
 
     let rate = floodwall_config::rate::traffic(serde_json::from_value(rule["measured"].clone()).unwrap());
@@ -375,6 +382,46 @@ fn the_end_of_an_attack_gives_its_recorded_peak_and_not_the_rate_that_proved_it(
     };
     let (first, last) = (peak("Blocked").unwrap(), eventually("the end", || peak("Ended")));
     assert!(last > 2.0 * first, "a peak of {last} pps, after a first message of {first}");
+}
+
+#[test]
+fn a_receiver_is_left_alone_for_as_long_as_it_asks_and_every_controller_lists_it_meanwhile() {
+    let listener = Listener::answering(429);
+    let mut cluster = init(Spec::default(), &format!("[[hook]]\nname = 'chat'\nurl = '{}'", listener.url));
+    cluster.start_all();
+    let began = std::time::Instant::now();
+    block(&cluster, "controller-0", json!({"target": "198.18.0.1"}));
+    let calls = || listener.heard.requests.lock().unwrap().len();
+    eventually("a third call", || (calls() >= 3).then_some(()));
+    assert!(calls() <= leaders(&cluster) + began.elapsed().as_secs() as usize / 5);
+
+    let lists = |name: &&str| {
+        cluster.get(name, "/api/v1/problems").1.to_string().contains("hook chat: it answered 429")
+    };
+    eventually("the problem", || CONTROLLERS.iter().all(lists).then_some(()));
+    listener.heard.status.store(200, Ordering::SeqCst);
+    eventually("the problem's end", || (!CONTROLLERS.iter().any(lists)).then_some(()));
+}
+
+#[test]
+fn the_pager_is_not_told_that_a_flood_is_blocked_while_no_edge_has_its_rule() {
+    let pagerduty = Listener::answering(202);
+    let hook = format!(
+        "[[hook]]\nname = 'pager'\nformat = 'pagerduty'\nurl = '{}'\ntoken_file = 'key'",
+        pagerduty.url
+    );
+    let mut cluster = init(Spec::default(), &hook);
+    fs::write(cluster.dir().join("secrets/key"), "k".repeat(32)).unwrap();
+    cluster.start_all();
+    cluster.kill("enforcer-0");
+    block(&cluster, "controller-0", json!({"target": "198.18.0.1"}));
+    let page = eventually("the page", || {
+        Some(pagerduty.heard.requests.lock().unwrap().first()?.2["payload"].clone())
+    });
+    assert!(
+        page["summary"].as_str().unwrap().starts_with("Not blocked") && page["severity"] == "critical",
+        "{page}"
+    );
 }
 
 fn flood_until_heard(cluster: &Cluster, listener: &Listener) {

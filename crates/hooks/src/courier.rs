@@ -1,37 +1,42 @@
 //! Takes each hook through the ledger's events in order, and commits how far they have got.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_controller::Handle;
-use floodwall_rules::{Command, Event, Ledger, Progress};
-use tokio::time::sleep;
+use floodwall_rules::{Command, Event, HookNews, Ledger, Progress};
+use tokio::time::{Instant, sleep};
 
 use crate::metrics::Metrics;
-use crate::{Failure, Receiver, Sender};
+use crate::{Failure, Receiver, Sender, banning};
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// What was delivered in this long before a failover may be delivered again.
 const COMMIT_EVERY: Duration = Duration::from_millis(250);
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
+/// The longest wait that a receiver can ask for.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(3600);
+/// A call that is given up counts as trouble for this long.
+const GIVEN_UP_FOR: Duration = Duration::from_secs(600);
 
 pub(crate) struct Courier {
-    name: String,
+    pub(crate) name: String,
     receiver: Receiver,
     metrics: Metrics,
     sender: Arc<Sender>,
-    place: Mutex<Position>,
+    /// The last event that this process has dealt with, committed or not.
+    place: AtomicU64,
+    trouble: Mutex<Trouble>,
 }
 
-/// How far this process has got, committed or not.
 #[derive(Default)]
-struct Position {
-    /// The last event that it has taken from the ledger.
-    read: u64,
-    /// Those that it has taken and not delivered, by sequence.
-    waiting: BTreeMap<u64, Event>,
+struct Trouble {
+    /// Why the call that is being repeated fails.
+    failing: Option<String>,
+    given_up: Option<(String, Instant)>,
 }
 
 pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
@@ -40,82 +45,122 @@ pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
     }
     loop {
         sleep(COMMIT_EVERY).await;
-        if let Some(progress) = controller.peek(|ledger| news(ledger, &couriers))
-            && leads(&controller)
-            && let Err(error) = controller.command(Command::Delivered(progress)).await
-        {
-            tracing::debug!(%error, "the hooks' progress is not committed yet");
+        for news in controller.peek(|ledger| news(ledger, &controller, &couriers)) {
+            if let Err(error) = controller.command(news).await {
+                tracing::debug!(%error, "the hooks' progress is not committed yet");
+            }
         }
     }
 }
 
-/// The couriers' positions, unless the ledger has them already.
-fn news(ledger: &Ledger, couriers: &[Arc<Courier>]) -> Option<Progress> {
-    let mut hooks = BTreeMap::new();
+/// What the ledger lacks of this controller's hooks, and if it leads, of their positions and their trouble.
+fn news(ledger: &Ledger, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<Command> {
+    let (mut hooks, mut trouble) = (BTreeMap::new(), BTreeMap::new());
     for courier in couriers {
         let position = courier.position(ledger);
         courier.metrics.backlog.set(ledger.events_after(position).len() as i64);
         hooks.insert(courier.name.clone(), position);
+        trouble.extend(courier.trouble().map(|why| (courier.name.clone(), why)));
     }
-    let others = hooks.values().copied().min().unwrap_or(ledger.last_event());
-    let known = ledger.progress();
+    let (me, mut news) = (controller.name(), Vec::new());
+    let names: BTreeSet<_> = hooks.keys().cloned().collect();
+    if controller.leader().is_some() && ledger.hooks().configured.get(me) != Some(&names) {
+        news.push(Command::Hooked(HookNews::Configured(me.clone(), names)));
+    }
+    if !leads(controller) {
+        return news;
+    }
+    if ledger.hooks().trouble != trouble {
+        news.push(Command::Hooked(HookNews::Trouble(trouble)));
+    }
+    news.extend(progress(ledger, hooks).map(Command::Delivered));
+    news
+}
+
+/// The hooks' positions, unless the ledger has them already.
+pub(crate) fn progress(ledger: &Ledger, hooks: BTreeMap<String, u64>) -> Option<Progress> {
+    // A hook that is added later begins here, however far behind the present ones are.
+    let (others, known) = (ledger.last_event(), ledger.progress());
     let is_news =
         others > known.others || hooks.iter().any(|(name, position)| known.hooks.get(name) != Some(position));
     is_news.then_some(Progress { hooks, others })
 }
 
-fn leads(controller: &Handle) -> bool {
+pub(crate) fn leads(controller: &Handle) -> bool {
     controller.leader().as_ref() == Some(controller.name())
 }
 
 impl Courier {
     pub(crate) fn new(name: &str, receiver: Receiver, sender: Arc<Sender>, metrics: Metrics) -> Arc<Self> {
-        Arc::new(Self { name: name.into(), receiver, metrics, sender, place: Mutex::default() })
+        let (place, trouble) = Default::default();
+        Arc::new(Self { name: name.into(), receiver, metrics, sender, place, trouble })
     }
 
-    /// Its place, less what another leader has delivered.
-    fn place(&self, ledger: &Ledger) -> MutexGuard<'_, Position> {
-        let (mut place, committed) = (self.lock(), ledger.progress().of(&self.name));
-        place.read = place.read.max(committed);
-        place.waiting = place.waiting.split_off(&(committed + 1));
-        place
+    /// The last event that this or another leader has dealt with.
+    pub(crate) fn position(&self, ledger: &Ledger) -> u64 {
+        self.place.load(Ordering::Relaxed).max(ledger.progress().of(&self.name))
     }
 
-    fn lock(&self) -> MutexGuard<'_, Position> {
-        self.place.lock().expect("a panic ends the process")
+    pub(crate) fn advance_to(&self, sequence: u64) {
+        self.place.fetch_max(sequence, Ordering::Relaxed);
     }
 
-    /// The last event up to which all have been dealt with.
-    fn position(&self, ledger: &Ledger) -> u64 {
-        let place = self.place(ledger);
-        place.waiting.first_key_value().map_or(place.read, |(sequence, _)| sequence - 1)
+    /// Counts an attempt. If it should be made again, waits first, and longer with each of the `failures` in a row.
+    pub(crate) async fn handle_outcome(&self, outcome: Result<(), Failure>, failures: &mut u32) {
+        let hook = &self.name;
+        let (cause, asked) = match outcome {
+            Ok(()) => {
+                self.metrics.delivered.inc();
+                (self.lock().failing, *failures) = (None, 0);
+                return;
+            }
+            Err(Failure::Rejected(cause)) => {
+                self.metrics.rejected.inc();
+                tracing::warn!(hook, cause, "a hook rejected an event");
+                (self.lock().failing, *failures) = (None, 0);
+                return self.give_up(cause);
+            }
+            Err(Failure::Undelivered(cause)) => (cause, Duration::ZERO),
+            Err(Failure::Deferred(cause, wait)) => (cause, wait.min(LONGEST_DEFERRAL)),
+        };
+        let wait = LONGEST_RETRY.min(FIRST_RETRY * 2u32.pow((*failures).min(16))).max(asked);
+        self.metrics.failed.inc();
+        tracing::warn!(hook, cause, retry_in = ?wait, "a hook failed");
+        (self.lock().failing, *failures) = (Some(cause), *failures + 1);
+        sleep(wait).await;
+    }
+
+    fn give_up(&self, cause: String) {
+        self.lock().given_up = Some((format!("a call was given up: {cause}"), Instant::now()));
+    }
+
+    fn trouble(&self) -> Option<String> {
+        let mut trouble = self.lock();
+        trouble.given_up.take_if(|(_, at)| at.elapsed() >= GIVEN_UP_FOR);
+        trouble.failing.clone().or_else(|| Some(trouble.given_up.as_ref()?.0.clone()))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Trouble> {
+        self.trouble.lock().expect("a panic ends the process")
     }
 
     async fn run(self: Arc<Self>, controller: Handle) {
-        let mut wait = FIRST_RETRY;
+        if let Receiver::Script(script) = &self.receiver
+            && let Some(takes_cidr) = script.takes_cidr()
+        {
+            return banning::run(&self, script, takes_cidr, &controller).await;
+        }
+        let mut failures = 0;
         loop {
             let Some(event) = self.next(&controller).await else {
-                wait = FIRST_RETRY;
+                (self.lock().failing, failures) = (None, 0);
                 sleep(LOOK_EVERY).await;
                 continue;
             };
-            let (hook, sequence) = (&self.name, event.sequence);
-            match self.receiver.deliver(&event, &self.sender).await {
-                Ok(()) => drop(self.metrics.delivered.inc()),
-                Err(Failure::Rejected(cause)) => {
-                    self.metrics.rejected.inc();
-                    tracing::warn!(hook, sequence, cause, "a hook rejected an event");
-                }
-                Err(Failure::Undelivered(cause)) => {
-                    self.metrics.failed.inc();
-                    tracing::warn!(hook, sequence, cause, retry_in = ?wait, "a hook failed");
-                    sleep(wait).await;
-                    wait = LONGEST_RETRY.min(wait * 2);
-                    continue;
-                }
+            self.handle_outcome(self.receiver.deliver(&event, &self.sender).await, &mut failures).await;
+            if failures == 0 {
+                self.advance_to(event.sequence);
             }
-            self.lock().waiting.remove(&sequence);
-            wait = FIRST_RETRY;
         }
     }
 
@@ -126,28 +171,26 @@ impl Courier {
         }
         // A read needs a majority. So a leader that wakes from a pause learns here that it is deposed, and
         // does not announce a start whose end its successor has delivered.
-        let next = controller.read(|_, context| leads(controller).then(|| self.advance(context.ledger)));
+        let next = controller.read(|_, context| leads(controller).then(|| self.first_kept(context.ledger)));
         next.await.ok()??
     }
 
-    /// The first event that can be delivered now. Moves past those that are lost or not wanted.
-    fn advance(&self, ledger: &Ledger) -> Option<Event> {
-        let mut place = self.place(ledger);
-        let kept = ledger.events_after(0).next().map_or(ledger.last_event() + 1, |event| event.sequence);
-        let waiting = place.waiting.split_off(&kept);
-        let lost = std::mem::replace(&mut place.waiting, waiting).len() as u64
-            + (kept - 1).saturating_sub(place.read);
+    /// The next event that the ledger still has.
+    fn first_kept(&self, ledger: &Ledger) -> Option<Event> {
+        let position = self.position(ledger);
+        let next = ledger.events_after(position).next().cloned();
+        let lost =
+            next.as_ref().map_or(ledger.last_event(), |next| next.sequence - 1).saturating_sub(position);
         if lost > 0 {
+            self.advance_to(position + lost);
             self.metrics.lost.inc_by(lost);
             tracing::error!(
                 hook = self.name,
                 lost,
                 "a hook is so far behind that its oldest events are gone"
             );
+            self.give_up("it is so far behind that its oldest events are gone".into());
         }
-        let wanted = ledger.events_after(place.read).filter(|event| self.receiver.wants(event));
-        place.waiting.extend(wanted.map(|event| (event.sequence, event.clone())));
-        place.read = place.read.max(ledger.last_event());
-        self.receiver.first_ready(place.waiting.values()).cloned()
+        next
     }
 }

@@ -4,11 +4,13 @@
 //! just then. So events are part of the replicated ledger, in one numbered sequence, beside the number that
 //! each hook has reached. On the leader, a courier for each hook reads on from that number, and the
 //! couriers' positions are committed a few times a second. A new leader starts from the last commit, which
-//! may repeat a few events and skips none.
+//! may repeat a few events and skips none. A FastNetMon script is told of no events, but [kept in line](bans).
 //!
 //! Hooks come from the controller's own files and never from a plan, so that the API's token cannot make a
 //! controller run a program.
 
+mod banning;
+mod bans;
 mod courier;
 mod message;
 mod metrics;
@@ -18,16 +20,21 @@ mod webhook;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_attacks::Attacks;
 use floodwall_config::{Config, Hook, HookKind};
 use floodwall_controller::Handle;
 use floodwall_node::Monitor;
-use floodwall_rules::{Event, EventKind};
+use floodwall_rules::{EdgeState, Event, EventKind};
 
+use crate::message::Reach;
 pub use crate::notice::Describe;
 use crate::script::Script;
 use crate::webhook::Webhook;
+
+/// A message for people waits this long for the edges to confirm its rule.
+const INSTALLED_WITHIN_MS: i64 = 3000;
 
 /// Starts delivering whenever this controller leads. That has a thread and a runtime to itself, so a
 /// stuck hook holds nothing that a rule needs.
@@ -40,7 +47,7 @@ pub fn start(
 ) -> io::Result<()> {
     let families = metrics::Families::register(monitor);
     let dashboard = config.node(controller.name()).map_err(io::Error::other)?.member().http;
-    let sender = Arc::new(Sender { describe, dashboard, attacks });
+    let sender = Arc::new(Sender { describe, dashboard, attacks, controller: controller.clone() });
     let courier = |hook: &Hook| {
         courier::Courier::new(
             &hook.name,
@@ -73,6 +80,7 @@ struct Sender {
     /// The base URL at which it serves the dashboard.
     dashboard: String,
     attacks: Arc<Attacks>,
+    controller: Handle,
 }
 
 impl Sender {
@@ -88,6 +96,36 @@ impl Sender {
         }
         event
     }
+
+    /// How many edges have an event's rule, once all do or they have had their time.
+    async fn reach(&self, event: &Event) -> Reach {
+        let id = event.rule.id();
+        loop {
+            let reach = self.controller.glance(|decider, context| {
+                let Some(rule) = context.ledger.rule(event.rule.target()).filter(|rule| rule.id() == id)
+                else {
+                    let ended = context.ledger.history().find(|rule| rule.id() == id);
+                    return if ended.is_some_and(|rule| rule.installed_at.is_some()) {
+                        Reach::All
+                    } else {
+                        Reach::Unknown
+                    };
+                };
+                let edges = decider.edges(rule, context);
+                match edges.iter().filter(|edge| edge.state == EdgeState::Installed).count() {
+                    0 => Reach::None,
+                    having if having == edges.len() => Reach::All,
+                    having => Reach::Some(having, edges.len()),
+                }
+            });
+            let reach = reach.unwrap_or(Reach::Unknown);
+            let may_wait = (0..INSTALLED_WITHIN_MS).contains(&self.controller.now().ms_since(event.at));
+            if matches!(reach, Reach::All | Reach::Unknown) || !may_wait {
+                return reach;
+            }
+            tokio::time::sleep(courier::LOOK_EVERY).await;
+        }
+    }
 }
 
 enum Receiver {
@@ -100,21 +138,6 @@ impl Receiver {
         match &hook.kind {
             HookKind::Webhook(settings) => Self::Webhook(Webhook::new(settings.clone(), config.secrets())),
             HookKind::Script(settings) => Self::Script(Script::new(settings.clone(), config.dir())),
-        }
-    }
-
-    fn wants(&self, event: &Event) -> bool {
-        match self {
-            Self::Webhook(_) => true,
-            Self::Script(script) => script.wants(event),
-        }
-    }
-
-    /// The first of these events that need not wait for a call that is still running.
-    fn first_ready<'a>(&self, mut events: impl Iterator<Item = &'a Event>) -> Option<&'a Event> {
-        match self {
-            Self::Webhook(_) => events.next(),
-            Self::Script(script) => script.first_ready(events),
         }
     }
 
@@ -134,4 +157,7 @@ enum Failure {
     Rejected(String),
     #[error("{0}")]
     Undelivered(String),
+    /// The receiver has said when to try again.
+    #[error("{0}")]
+    Deferred(String, Duration),
 }

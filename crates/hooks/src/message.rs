@@ -7,10 +7,21 @@ use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
 
+/// How many of the edges have a rule in effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    All,
+    /// So many, of so many.
+    Some(usize, usize),
+    None,
+    /// It has ended, and not every edge had confirmed it.
+    Unknown,
+}
+
 /// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
-pub(crate) fn slack(event: &Event, dashboard: &str) -> Value {
+pub(crate) fn slack(event: &Event, reach: Reach, dashboard: &str) -> Value {
     let plain = |text: String| json!({ "type": "plain_text", "text": text, "emoji": false });
-    let headline = headline(event);
+    let headline = headline(event, reach);
     let fields: Vec<_> = facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
     let link = format!("<{}|{LINK_TEXT}>", link(&event.rule, dashboard));
     json!({
@@ -24,9 +35,10 @@ pub(crate) fn slack(event: &Event, dashboard: &str) -> Value {
 }
 
 /// An event for the Events API v2. A rule is one incident, which its end resolves.
-pub(crate) fn pagerduty(event: &Event, dashboard: &str, routing_key: &str) -> Value {
+pub(crate) fn pagerduty(event: &Event, reach: Reach, dashboard: &str, routing_key: &str) -> Value {
     let rule = &event.rule;
     let severity = match (&rule.origin, rule.filter.step()) {
+        _ if reach == Reach::None => "critical",
         (Origin::Alert(_), _) | (_, Mitigation::Blackhole) => "critical",
         (_, Mitigation::Divert) => "error",
         (Origin::Operator { .. }, Mitigation::Filter) => "info",
@@ -41,7 +53,7 @@ pub(crate) fn pagerduty(event: &Event, dashboard: &str, routing_key: &str) -> Va
         "client_url": link(rule, dashboard),
         "links": [{ "href": link(rule, dashboard), "text": LINK_TEXT }],
         "payload": {
-            "summary": headline(event),
+            "summary": headline(event, reach),
             "severity": severity,
             "source": rule.target(),
             "group": rule.customer,
@@ -56,12 +68,14 @@ fn link(rule: &Rule, dashboard: &str) -> String {
 }
 
 /// For example `Blocked: 198.18.0.7/32 (acme), peak 412 kpps, 3.30 Gbps`.
-fn headline(event: &Event) -> String {
+fn headline(event: &Event, reach: Reach) -> String {
     let rule = &event.rule;
     let state = match (rule.filter.step(), rule.filter.action) {
         _ if event.kind == EventKind::End => "Ended",
         _ if rule.is_alert() => "Flood not blocked",
         _ if rule.is_lifted() => "Block lifted, to see whether the flood goes on",
+        _ if reach == Reach::None => "Not blocked, since no edge has its rule yet",
+        _ if reach == Reach::Unknown => "Rule made, and not confirmed by the edges",
         (Mitigation::Blackhole, _) => "Blackholed",
         (Mitigation::Divert, _) => "Diverted",
         (Mitigation::Filter, Action::RateLimit { .. }) => "Rate-limited",
@@ -69,7 +83,12 @@ fn headline(event: &Event) -> String {
     };
     let customer = if rule.customer.is_empty() { "no customer" } else { &rule.customer };
     let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
-    format!("{state}: {} ({customer}){rate}", rule.target())
+    let part = if let Reach::Some(having, all) = reach {
+        format!(" at {having} of {all} edges")
+    } else {
+        String::new()
+    };
+    format!("{state}{part}: {} ({customer}){rate}", rule.target())
 }
 
 fn peak(rule: &Rule) -> Option<String> {

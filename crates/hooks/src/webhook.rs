@@ -1,11 +1,14 @@
 //! Posts an event to a URL.
 
+use std::time::Duration;
+
 use floodwall_config::{HookFormat, HookUrl, Secrets};
-use floodwall_rules::Event;
+use floodwall_rules::{Event, EventKind};
 use ureq::Agent;
 use ureq::http::{HeaderValue, Request, StatusCode, Uri, header, request};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
+use crate::message::Reach;
 use crate::notice::Notice;
 use crate::{Failure, Sender, message};
 
@@ -66,28 +69,33 @@ impl Webhook {
     pub(crate) async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
         let (notice, (request, token)) = (Notice::of(event, sender.describe), self.request()?);
         let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
-        let body = match self.settings.format {
-            HookFormat::Slack => {
-                message::slack(&sender.with_recorded_peak(event).await, dashboard).to_string()
+        let body = if self.settings.format == HookFormat::Json {
+            notice.json()
+        } else {
+            let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
+            let reach = if blocks { sender.reach(event).await } else { Reach::All };
+            let event = sender.with_recorded_peak(event).await;
+            match self.settings.format {
+                HookFormat::Slack => message::slack(&event, reach, dashboard).to_string(),
+                _ => message::pagerduty(&event, reach, dashboard, &token).to_string(),
             }
-            HookFormat::Pagerduty => {
-                message::pagerduty(&sender.with_recorded_peak(event).await, dashboard, &token).to_string()
-            }
-            _ => notice.json(),
         };
         let request = request.header("Idempotency-Key", &notice.id).body(body);
         let agent = self.agent.clone();
         let post = tokio::task::spawn_blocking(move || {
             let mut answer = agent.run(request?)?;
             let _ = answer.body_mut().with_config().limit(MOST_READ_BYTES).read_to_vec();
-            Ok(answer.status())
+            let wait =
+                answer.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+            Ok((answer.status(), wait.map(Duration::from_secs)))
         });
         match post.await.map_err(|panic| Failure::Undelivered(panic.to_string()))? {
-            Ok(status) if status.is_success() => Ok(()),
-            Ok(status) if REJECTIONS.contains(&status) => {
+            Ok((status, _)) if status.is_success() => Ok(()),
+            Ok((status, _)) if REJECTIONS.contains(&status) => {
                 Err(Failure::Rejected(format!("it answered {status}")))
             }
-            Ok(status) => Err(Failure::Undelivered(format!("it answered {status}"))),
+            Ok((status, Some(wait))) => Err(Failure::Deferred(format!("it answered {status}"), wait)),
+            Ok((status, None)) => Err(Failure::Undelivered(format!("it answered {status}"))),
             Err(ureq::Error::BadUri(_)) => Err(Failure::Undelivered("its URL cannot be used".into())),
             Err(error) => Err(Failure::Undelivered(error.to_string())),
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::policy::Forbidden;
-use crate::{Progress, SealKey, Shares, Unblocked};
+use crate::{HookNews, Progress, SealKey, Shares, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 ///
@@ -68,6 +68,7 @@ pub enum Command {
     Narrow(Vec<(IpNet, RuleId, u64, ClassSet)>),
     /// Ends these alerts, whose floods rules have come to block.
     Answered(Vec<(IpNet, RuleId)>),
+    Hooked(HookNews),
 }
 
 /// A rule, named by its target, id and version, and its next step.

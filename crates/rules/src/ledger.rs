@@ -6,11 +6,13 @@
 
 mod automatic;
 mod escalation;
+mod hooks;
 mod notes;
 mod operator;
 pub mod v030;
 
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
+pub use hooks::{Ban, HookNews, Hooks};
 pub use notes::Shares;
 pub(crate) use notes::{NAMED, Notes, Unshown};
 use std::collections::BTreeMap;
@@ -100,6 +102,7 @@ impl Ledger {
                 self.paused = *paused;
                 self.raise_barrier(self.version);
             }
+            Command::Hooked(news) => self.hooked(news, plan),
             Command::Delivered(progress) => self.journal.delivered(progress),
             Command::Outrank(other) => self.raise_barrier(*other),
         }
@@ -257,7 +260,7 @@ impl Ledger {
     }
 
     /// The rule that stands for floods on a target: its own, or else a cover that does not spare it.
-    pub(crate) fn answering(&self, target: IpNet) -> Option<&Arc<Rule>> {
+    pub fn answering(&self, target: IpNet) -> Option<&Arc<Rule>> {
         let mut around = target;
         loop {
             let (nearest, rule) = self.rules.range(..=around).next_back()?;

@@ -47,7 +47,7 @@ pub struct Rule {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifting {
     pub is_lifted: bool,
-    /// It was lifted until the rule's latest change.
+    /// It was lifted until the rule's latest change. Nothing reads this, but stored rules have it.
     pub was_lifted: bool,
     /// How often it has been lifted. The long hold doubles each time.
     pub times: u32,
@@ -122,10 +122,6 @@ impl Rule {
 
     pub fn is_lifted(&self) -> bool {
         self.lifting.is_lifted
-    }
-
-    pub fn was_lifted(&self) -> bool {
-        self.lifting.was_lifted
     }
 
     /// What the edges drop for it now.

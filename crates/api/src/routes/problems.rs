@@ -125,6 +125,9 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         "no filter is added or removed at those edges, and what they drop is unknown",
         false,
     );
+    let hook = |(name, why): (&String, &String)| format!("hook {name}: {why}");
+    let hooks = api.controller.peek(|ledger| ledger.hooks().trouble.iter().map(hook).collect());
+    add(hooks, "those hooks have not heard of every rule and alert", false);
     add(reported(Role::Enforcer, "/trouble"), "those edges may not hold the filters that they should", false);
     add(
         not_serving(with_role(Role::Collector)),

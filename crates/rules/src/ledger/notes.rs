@@ -7,7 +7,7 @@ use floodwall_model::{ClassSet, NodeName, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Ledger, Rule, SealKey};
+use crate::{Change, Hooks, Ledger, Rule, SealKey};
 
 /// How many edges' shares of a flood are kept by name.
 pub(crate) const NAMED: usize = 16;
@@ -76,6 +76,7 @@ impl Shares {
 pub(super) struct Tail {
     pub(super) seal_key: Option<SealKey>,
     pub(super) notes: BTreeMap<IpNet, Notes>,
+    pub(super) hooks: Hooks,
 }
 
 /// Version 0.4.0 ended with `Option<SealKey>`, whose two tags are the first two here.
@@ -83,7 +84,7 @@ pub(super) struct Tail {
 enum StoredTail {
     Keyless,
     Key(SealKey),
-    Noted(Option<SealKey>, BTreeMap<IpNet, Notes>),
+    Noted(Option<SealKey>, BTreeMap<IpNet, Notes>, Hooks),
 }
 
 impl From<StoredTail> for Tail {
@@ -91,14 +92,14 @@ impl From<StoredTail> for Tail {
         match stored {
             StoredTail::Keyless => Self::default(),
             StoredTail::Key(key) => Self { seal_key: Some(key), ..Self::default() },
-            StoredTail::Noted(seal_key, notes) => Self { seal_key, notes },
+            StoredTail::Noted(seal_key, notes, hooks) => Self { seal_key, notes, hooks },
         }
     }
 }
 
 impl From<Tail> for StoredTail {
-    fn from(Tail { seal_key, notes }: Tail) -> Self {
-        Self::Noted(seal_key, notes)
+    fn from(Tail { seal_key, notes, hooks }: Tail) -> Self {
+        Self::Noted(seal_key, notes, hooks)
     }
 }
 

@@ -1,0 +1,71 @@
+//! What the ledger keeps for the hooks, beside their events, so that any leader can go on where the last one stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::{NodeName, Plan, Role, Time};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hooks {
+    /// The hooks in each controller's files.
+    pub configured: BTreeMap<NodeName, BTreeSet<String>>,
+    /// Why each failing hook fails.
+    pub trouble: BTreeMap<String, String>,
+    /// For each script that bans, the targets that it has or may have banned.
+    pub bans: BTreeMap<String, BTreeMap<IpNet, Ban>>,
+}
+
+/// A script's last call for a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ban {
+    /// It was a `ban`, and not an `unban`.
+    pub is_on: bool,
+    pub called_at: Time,
+    pub has_ended: bool,
+    /// The rate that the script was given.
+    pub packets: u64,
+    /// An earlier call whose end nobody saw: whether it was a `ban`, and when it began.
+    pub stray: Option<(bool, Time)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HookNews {
+    Configured(NodeName, BTreeSet<String>),
+    Trouble(BTreeMap<String, String>),
+    /// A script's calls. `None` forgets a target.
+    Calls(String, Vec<(IpNet, Option<Ban>)>),
+}
+
+impl Ledger {
+    pub fn hooks(&self) -> &Hooks {
+        &self.tail.hooks
+    }
+
+    pub(super) fn hooked(&mut self, news: &HookNews, plan: &Plan) {
+        let hooks = &mut self.tail.hooks;
+        match news {
+            HookNews::Configured(controller, names) => {
+                hooks.configured.insert(controller.clone(), names.clone());
+                // A hook that every controller has dropped loses its place, so one that is put back starts afresh.
+                let each =
+                    || plan.with_role(Role::Controller).map(|member| hooks.configured.get(&member.name));
+                let may_be_configured =
+                    |hook: &String| each().any(|names| names.is_none_or(|names| names.contains(hook)));
+                self.journal.progress.hooks.retain(|hook, _| may_be_configured(hook));
+            }
+            HookNews::Trouble(trouble) => hooks.trouble.clone_from(trouble),
+            HookNews::Calls(hook, calls) => {
+                let bans = hooks.bans.entry(hook.clone()).or_default();
+                for (target, ban) in calls {
+                    match ban {
+                        Some(ban) => bans.insert(*target, *ban),
+                        None => bans.remove(target),
+                    };
+                }
+            }
+        }
+    }
+}
