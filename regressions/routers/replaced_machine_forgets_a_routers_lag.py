@@ -8,7 +8,14 @@ Right: no window is called complete while it lacks that flow. In the control the
 import time
 
 from cache_rig import Cache
-from history_rig import Cluster, broken, finish, is_control, private_network, sleep_until, wait_for
+from history_rig import (
+    Cluster,
+    finish,
+    is_control,
+    private_network,
+    sleep_until,
+    wait_for,
+)
 
 private_network()
 with Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\nacme,198.18.0.0/16,2M,10M,20M\n") as cluster:

@@ -11,7 +11,7 @@ import time
 
 import rig
 import routers_rig
-from routers_rig import CONTROL, HOST, OTHER
+from routers_rig import CONTROL, HOST
 
 with routers_rig.Cluster() as cluster:
     sock, before = None, []
