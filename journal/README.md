@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and what went wrong. Start with
 the sketch. The files follow the data's path.
 
+[bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
+
 - [The sketch](sketch.md)
 - [Counting in a lane of its own](counting-lane.md)
 - [A window is a sum of sketches](window-sums.md)
