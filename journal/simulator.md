@@ -288,3 +288,9 @@ Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be an
 | partial marking | 8 | P2: a complete window was low |
 | the quiet timer | 10 | P3: a rule went early |
 | the sync before a save | 2 | P4: a saved minute was lost |
+
+## A case that was met only by luck
+
+The test asks that each check applies at least ten times in 200 seeds. "A window names a shard that lacks its majority" fell to four, though no seed broke a promise. The drawn faults crash one replica or all three, so that check applied only where two single crashes met. And the faults are redrawn by any change of timing, because the draw of a victim uses the random numbers differently while there is no leader. Four more runs now stage that outage beside their drawn faults. The 200 seeds and the count of ten are as they were.
+
+For the same reason, a seed that once failed does not replay its old faults on a later version.

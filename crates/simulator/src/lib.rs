@@ -49,22 +49,34 @@ pub struct Outcome {
 
 /// Plays one seed and judges it. A panic in any node is passed on.
 pub fn run(seed: u64) -> Outcome {
+    run_with(seed, false)
+}
+
+/// The same, with two of a shard's replicas down for a while. The drawn faults do that only when two crashes happen to meet.
+pub fn run_without_a_majority(seed: u64) -> Outcome {
+    run_with(seed, true)
+}
+
+fn run_with(seed: u64, loses_majority: bool) -> Outcome {
     let mut rng = StdRng::seed_from_u64(seed);
     let script = Script::draw(Climate::of(seed), &mut rng);
     let mut runtime = seeded_runtime(seed);
     #[cfg(tokio_unstable)]
     runtime.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
     let runtime = runtime.start_paused(true).build().expect("a runtime without I/O needs no resources");
-    check::all(&script, &runtime.block_on(play(&script, rng)))
+    check::all(&script, &runtime.block_on(play(&script, rng, loses_majority)))
 }
 
-async fn play(script: &Script, mut rng: StdRng) -> Record {
+async fn play(script: &Script, mut rng: StdRng, loses_majority: bool) -> Record {
     let world = World::new(rng.random(), script.plan.members.clone());
     tracing::info!("{script}");
     sleep(Duration::from_millis(script.boot.ms_since(world.now()) as u64)).await;
 
     let mut cluster = Cluster::new(world.clone(), script);
     let mut nemesis = Nemesis::new(script, &mut cluster, StdRng::from_rng(&mut rng));
+    if loses_majority {
+        nemesis.stage_lost_majority(script);
+    }
     let mut routers = Routers::new(script, StdRng::from_rng(&mut rng));
     let mut clients = Clients::new(script, StdRng::from_rng(&mut rng));
     while !clients.are_done(&cluster) {

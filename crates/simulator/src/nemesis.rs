@@ -26,6 +26,7 @@ const BACKUP_EVERY_MS: i64 = 15_000;
 /// No fault begins later than this before the calm.
 const LAST_FAULT_MS: i64 = 100;
 const RELOAD_RETRY_MS: i64 = 3000;
+const LOST_MAJORITY_MS: i64 = 12_000;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -53,6 +54,8 @@ pub(crate) struct Nemesis {
     calm: Time,
     network: Conditions,
     active: Vec<(Span, Fault)>,
+    /// A fault that is not drawn.
+    staged: Option<(Span, Fault)>,
     /// Nodes that will lose power during their next sync.
     doomed: BTreeSet<NodeName>,
     bad_clock: NodeName,
@@ -88,6 +91,7 @@ impl Nemesis {
             calm: script.calm,
             network: script.network,
             active: Vec::new(),
+            staged: None,
             doomed: BTreeSet::new(),
             bad_clock,
             backups: BTreeMap::new(),
@@ -97,6 +101,13 @@ impl Nemesis {
         };
         nemesis.impose(cluster);
         nemesis
+    }
+
+    pub(crate) fn stage_lost_majority(&mut self, script: &Script) {
+        let nodes = script.plan.replicas(0).take(2).map(|member| member.name.clone()).collect();
+        let span = Span::at(script.routers_start.plus_ms(BACKUP_EVERY_MS)).widened(0, LOST_MAJORITY_MS);
+        let fault = Fault::Crash { nodes, power_cut: false, first_disk: Disk::Intact };
+        self.staged = Some((Span { to: span.to.min(self.calm), ..span }, fault));
     }
 
     pub(crate) fn datagram_faults(&self) -> DatagramFaults {
@@ -129,6 +140,9 @@ impl Nemesis {
         if now.plus_ms(LAST_FAULT_MS) >= self.calm {
             std::mem::take(&mut self.doomed).iter().for_each(|name| cluster.world.set_tearing(name, false));
         }
+        if let Some((span, fault)) = self.staged.take_if(|(span, _)| span.from <= now) {
+            self.inflict_for(span, fault, cluster);
+        }
         while self.moments.pop_if(|moment| *moment <= now).is_some() {
             match self.draw(cluster) {
                 Fault::Crash { nodes, first_disk: Disk::Torn, .. } => {
@@ -153,6 +167,10 @@ impl Nemesis {
         let now = cluster.world.now();
         let longest = pick(&mut self.rng, &[300, 3000, 3000, 12_000, 12_000, 40_000, 90_000]);
         let span = Span { from: now, to: now.plus_ms(self.rng.random_range(10..longest)).min(self.calm) };
+        self.inflict_for(span, fault, cluster);
+    }
+
+    fn inflict_for(&mut self, span: Span, fault: Fault, cluster: &mut Cluster) {
         tracing::info!("{span}: {fault:?}");
         self.begin(&fault, cluster);
         cluster.log.lock().faults.push((span, fault.clone()));

@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use floodwall_simulator::{run, run_many};
+use floodwall_simulator::{run, run_many, run_without_a_majority};
 
 const SEEDS: u64 = 200;
 
@@ -45,7 +45,11 @@ const EXERCISED: &[&str] = &[
 
 #[test]
 fn every_promise_holds_under_every_seed() {
-    let batch = run_many(0..SEEDS, available_parallelism().map_or(1, usize::from));
+    let staged =
+        (SEEDS..SEEDS + 4).map(|seed| (seed, std::thread::spawn(move || run_without_a_majority(seed))));
+    let staged: Vec<_> = staged.collect();
+    let mut batch = run_many(0..SEEDS, available_parallelism().map_or(1, usize::from));
+    staged.into_iter().for_each(|(seed, outcome)| batch.add(seed, outcome.join().unwrap()));
     assert!(batch.failures.is_empty(), "{batch}");
     for name in EXERCISED {
         assert!(
