@@ -291,6 +291,6 @@ Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be an
 
 ## A case that was met only by luck
 
-The test asks that each check applies at least ten times in 200 seeds. "A window names a shard that lacks its majority" fell to four, though no seed broke a promise. The drawn faults crash one replica or all three, so that check applied only where two single crashes met. And the faults are redrawn by any change of timing, because the draw of a victim uses the random numbers differently while there is no leader. Four more runs now stage that outage beside their drawn faults. The 200 seeds and the count of ten are as they were.
+The test asks that each check applies at least ten times in 200 seeds. "A window names a shard that lacks its majority" fell to four, though no seed broke a promise. The drawn faults crash one replica or all three, so that check applied only where two single crashes met. And the faults are redrawn by any change of timing, because the draw of a victim uses the random numbers differently while there is no leader. That cause is from reading the code and from a listing of the crashes, and the drop was not bisected. Four more runs now stage that outage beside their drawn faults, and must meet the count of ten by themselves. The 200 seeds and their other counts are as they were. An independent, model-run review asked for that separation.
 
 For the same reason, a seed that once failed does not replay its old faults on a later version.

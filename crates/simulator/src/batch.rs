@@ -41,7 +41,7 @@ pub fn run_many(seeds: Range<u64>, threads: usize) -> SeedBatch {
 }
 
 impl SeedBatch {
-    pub fn add(&mut self, seed: u64, outcome: Outcome) {
+    fn add(&mut self, seed: u64, outcome: Outcome) {
         self.seeds += 1;
         for (name, count) in outcome.counters {
             *self.counters.entry(name).or_default() += count;

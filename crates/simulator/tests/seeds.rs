@@ -24,7 +24,6 @@ const EXERCISED: &[&str] = &[
     "P2: an undisturbed window is complete within 4 s",
     "P2: complete windows owed after a stall",
     "P2: a window lists a silent router at once",
-    "P2: a window names a shard that lacks its majority",
     "P2: windows that were low, and said so",
     "P3: an edge keeps a filter while its rule must stand",
     "P3: orphans go within 10 s",
@@ -45,11 +44,7 @@ const EXERCISED: &[&str] = &[
 
 #[test]
 fn every_promise_holds_under_every_seed() {
-    let staged =
-        (SEEDS..SEEDS + 4).map(|seed| (seed, std::thread::spawn(move || run_without_a_majority(seed))));
-    let staged: Vec<_> = staged.collect();
-    let mut batch = run_many(0..SEEDS, available_parallelism().map_or(1, usize::from));
-    staged.into_iter().for_each(|(seed, outcome)| batch.add(seed, outcome.join().unwrap()));
+    let batch = run_many(0..SEEDS, available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty(), "{batch}");
     for name in EXERCISED {
         assert!(
@@ -57,6 +52,17 @@ fn every_promise_holds_under_every_seed() {
             "too few of \"{name}\":\n{batch}"
         );
     }
+}
+
+#[test]
+fn every_promise_holds_while_a_shard_lacks_its_majority() {
+    let runs = [0, 1, 2, 3].map(|index| std::thread::spawn(move || run_without_a_majority(SEEDS + index)));
+    let mut named = 0;
+    for outcome in runs.map(|run| run.join().unwrap()) {
+        assert_eq!(outcome.violations, []);
+        named += outcome.counters.get("P2: a window names a shard that lacks its majority").unwrap_or(&0);
+    }
+    assert!(named >= 10, "only {named} windows were asked for meanwhile");
 }
 
 #[test]
