@@ -54,7 +54,7 @@ trait Edge {
     fn is_empty(&self) -> bool;
 
     /// How much of the budget a filter takes here.
-    fn routes(&self, _filter: &Filter, _trusted: &[IpNet]) -> usize {
+    fn routes(&self, _filter: &Filter, _beside: &Filters, _trusted: &[IpNet]) -> usize {
         0
     }
 
@@ -207,7 +207,7 @@ impl Keeper {
         };
         let held = self.handle.installed().filters();
         let (filters, free) = {
-            let routes = |filter: &Filter| edge.routes(filter, &order.trusted);
+            let routes = |filter: &Filter| edge.routes(filter, &self.filters, &order.trusted);
             let room = Room { budget: order.budget, large: &self.large, routes };
             (room.fit(&self.filters, &held), room.free(&self.filters, order.rules))
         };

@@ -57,8 +57,7 @@ impl Speaker {
     /// For a former edge, whose settings are no longer known.
     pub(super) async fn withdraw_all_but(&mut self, kept: &Filters) -> Result<(), EdgeError> {
         self.inspect().await?;
-        let may_go =
-            |route: &Route| !kept.keys().any(|it| it.contains(&route.target) || route.target.contains(it));
+        let may_go = |route: &Route| !kept.keys().any(|it| it.contains(&route.target));
         self.update(changes::between(&self.held, &Routes::new(), 0, may_go)).await
     }
 
@@ -122,11 +121,11 @@ impl Edge for Speaker {
     }
 
     /// Diversions and blackholes are ordinary routes, of which routers hold a million.
-    fn routes(&self, filter: &Filter, trusted: &[IpNet]) -> usize {
+    fn routes(&self, filter: &Filter, beside: &Filters, trusted: &[IpNet]) -> usize {
         self.settings
             .flowspec
             .as_ref()
-            .map_or(0, |flowspec| routes::flowspec_count(filter, trusted, flowspec))
+            .map_or(0, |flowspec| routes::flowspec_count(filter, beside, trusted, flowspec))
     }
 
     fn obstacle(&self, filter: &Filter) -> Option<String> {

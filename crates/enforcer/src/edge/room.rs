@@ -39,7 +39,9 @@ impl<R: Fn(&Filter) -> usize> Room<'_, R> {
         kept.sort_by_cached_key(|it| (self.routes)(it).saturating_sub((self.routes)(&held[&it.target])));
         let mut chosen = Chosen::default();
         for filter in kept {
-            self.admit(&mut chosen, filter, wanted, true);
+            if wanted.contains_key(&filter.target) || cover_of(&filter, &chosen.filters).is_none() {
+                self.admit(&mut chosen, filter, wanted, true);
+            }
         }
         let (large, ordinary): (Vec<_>, Vec<_>) = wanted.values().partition(|it| self.is_large(it));
         // A cover frees routes for those that were waiting, wherever it sorts.
@@ -79,10 +81,9 @@ impl<R: Fn(&Filter) -> usize> Room<'_, R> {
             let is_smaller = !narrower.classes.is_empty() && (self.routes)(&narrower) < (self.routes)(new);
             return Some(if is_smaller { Arc::new(narrower) } else { new.clone() });
         }
-        let mut wider = std::iter::successors(old.target.supernet(), IpNet::supernet);
-        let cover = wider.find_map(|net| wanted.get(&net).filter(|cover| covers(cover, old)))?;
+        let cover = cover_of(old, wanted)?;
         let except = cover.except.iter().copied().filter(|spared| old.target.contains(spared)).collect();
-        Some(Arc::new(Filter { except, action: cover.action, ..old.clone() }))
+        Some(Arc::new(Filter { except, action: cover.action, mitigation: cover.mitigation, ..old.clone() }))
     }
 
     /// Adds a filter if it fits in place of those that it replaces.
@@ -106,6 +107,11 @@ impl<R: Fn(&Filter) -> usize> Room<'_, R> {
         (chosen.used, chosen.used_by_large) = (used, chosen.used_by_large + of_large(&filter));
         chosen.filters.insert(filter.target, filter);
     }
+}
+
+fn cover_of<'a>(filter: &Filter, among: &'a Filters) -> Option<&'a Arc<Filter>> {
+    let mut wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
+    wider.find_map(|net| among.get(&net).filter(|cover| covers(cover, filter)))
 }
 
 #[cfg(test)]
@@ -178,6 +184,13 @@ mod tests {
         cover.except = ["10.0.0.2/32", "10.0.0.4/32"].map(|spared| spared.parse().unwrap()).into();
         assert_eq!(fit_in(3, &wanted, &held), held);
         assert_eq!(fit_in(4, &wanted, &held), wanted);
+    }
+
+    #[test]
+    fn a_filter_whose_rule_has_ended_goes_though_a_wider_one_covers_it() {
+        let held = filters(&[("10.0.0.0/24", ONE), ("10.0.0.7/32", ONE)]);
+        let wanted = filters(&[("10.0.0.0/24", ONE)]);
+        assert_eq!(fit_in(10, &wanted, &held), wanted);
     }
 
     #[test]

@@ -169,3 +169,16 @@ async fn a_route_whose_update_timed_out_is_announced_again() {
         expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn repeated_routes_count_against_the_budget_and_leave_its_last_tenth() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.replan(|policy| policy.budget = 20);
+    let limited =
+        hosts(4, 12).into_iter().map(|host| Filter { action: Action::RateLimit { bps: 8000 }, ..host });
+    rig.commit(1, &[filter("10.0.4.0/24", &[Class::Udp])].into_iter().chain(limited).collect::<Vec<_>>());
+    let waiting = ["10.0.4.8/32", "10.0.4.9/32", "10.0.4.10/32", "10.0.4.11/32"];
+    until(((Some(1), only(&waiting)), 17), || (rig.lacks(), speakers.received().len())).await;
+}

@@ -39,7 +39,10 @@ pub(super) fn routes(
 ) -> Routes {
     let mut routes = BTreeMap::new();
     if let Some(flowspec) = &settings.flowspec {
-        for filter in adding_up(filters, flowspec) {
+        let mut all: Vec<_> = filters.values().flat_map(|filter| parts(filter, filters, flowspec)).collect();
+        // Of two with a route in common, the later one wins.
+        all.sort_by_key(|filter| (!is_redirected(filter, flowspec), filter.action == Action::Drop));
+        for filter in all {
             add_flowspec(&mut routes, &filter, trusted, flowspec, in_doubt);
         }
     }
@@ -88,14 +91,23 @@ pub(super) fn essential(filter: &Filter, settings: &Bgp) -> Vec<Key> {
     }
 }
 
-/// How many FlowSpec routes a filter takes, if it shares none with another. A redirected one keeps its places, so
+/// How many FlowSpec routes a filter takes, with those of others that it must repeat. A redirected one keeps its places, so
 /// that there is room for it to step back down.
-pub(super) fn flowspec_count(filter: &Filter, trusted: &[IpNet], flowspec: &Flowspec) -> usize {
-    matching(filter, flowspec).len() + spared(filter, trusted).count()
+pub(super) fn flowspec_count(
+    filter: &Filter,
+    beside: &Filters,
+    trusted: &[IpNet],
+    flowspec: &Flowspec,
+) -> usize {
+    let mut keys = BTreeSet::new();
+    for part in parts(filter, beside, flowspec) {
+        keys.extend(matching(&part, flowspec).into_iter().map(|(_, key)| key).chain(spared(&part, trusted)));
+    }
+    keys.len()
 }
 
-/// The filters, and their repetitions where another would hide them. Of two with a route in common, the later one wins.
-fn adding_up(filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
+/// A filter, and the repetitions of those among `filters` that it would hide.
+fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
     let around = |range: IpNet| {
         let wider =
             std::iter::successors(range.supernet(), IpNet::supernet).filter_map(|net| filters.get(&net));
@@ -103,24 +115,27 @@ fn adding_up(filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
     };
     let repeated =
         |wider: &Filter, target, classes| Filter { target, classes, except: Vec::new(), ..wider.clone() };
-    let is_redirected = |filter: &Filter| flowspec.redirect.is_some() && filter.step() == Mitigation::Divert;
-    let mut all = Vec::new();
-    for filter in filters.values() {
-        let mut own = Filter::clone(filter);
-        if filter.action != Action::Drop || is_redirected(filter) {
-            let opened = if is_redirected(filter) { ClassSet::ALL } else { filter.classes };
-            for wider in around(filter.target).filter(|it| it.action == Action::Drop && !is_redirected(it)) {
+    let is_redirected = |filter: &Filter| is_redirected(filter, flowspec);
+    let (mut own, mut parts) = (filter.clone(), Vec::new());
+    if filter.action != Action::Drop || is_redirected(filter) {
+        let opened = if is_redirected(filter) { ClassSet::ALL } else { filter.classes };
+        for wider in around(filter.target).filter(|it| it.action == Action::Drop && !is_redirected(it)) {
+            // Routers try a route for all protocols last in any case.
+            if own.classes != ClassSet::ALL {
                 own.classes = own.classes.without(wider.classes);
-                all.push(repeated(wider, filter.target, opened & wider.classes));
             }
-        }
-        all.push(own);
-        for spared in &filter.except {
-            all.extend(around(*spared).map(|wider| repeated(wider, *spared, wider.classes)));
+            parts.push(repeated(wider, filter.target, opened & wider.classes));
         }
     }
-    all.sort_by_key(|filter| (!is_redirected(filter), filter.action == Action::Drop));
-    all
+    for spared in &filter.except {
+        parts.extend(around(*spared).map(|wider| repeated(wider, *spared, wider.classes)));
+    }
+    parts.push(own);
+    parts
+}
+
+fn is_redirected(filter: &Filter, flowspec: &Flowspec) -> bool {
+    flowspec.redirect.is_some() && filter.step() == Mitigation::Divert
 }
 
 fn add_flowspec(
