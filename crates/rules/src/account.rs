@@ -160,16 +160,17 @@ pub(crate) struct Terms<'a> {
     limits: Vec<ClassLimit>,
     /// What the edges' drops may be.
     stopped: ClassSet,
+    own: ClassSet,
     edges: usize,
 }
 
 impl<'a> Terms<'a> {
     /// `own` is what an operator's rule matches for good, and so is no part of a flood that has widened it.
     pub(crate) fn new(rule: &'a Rule, own: Option<ClassSet>, plan: &Plan, edges: usize) -> Self {
-        let mut limits = limits(rule, plan);
-        limits.iter_mut().for_each(|limit| limit.classes = limit.classes.without(own.unwrap_or_default()));
+        let (mut limits, own) = (limits(rule, plan), own.unwrap_or_default());
+        limits.iter_mut().for_each(|limit| limit.classes = limit.classes.without(own));
         let stopped = if rule.is_lifted() || is_cover(rule) { rule.matched() } else { rule.filter.stopped() };
-        Self { rule, limits, stopped, edges }
+        Self { rule, limits, stopped, own, edges }
     }
 
     /// The drops that are surely a flood, whatever was seen.
@@ -215,7 +216,8 @@ impl<'a> Terms<'a> {
                 rooms.whole.narrow(closed, open);
                 continue;
             }
-            let is_crossed = self.rule.crossed.iter().any(|crossed| crossed.classes == classes);
+            let is_crossed =
+                self.rule.crossed.iter().any(|crossed| crossed.classes.without(self.own) == classes);
             let (shown, usual) = match is_crossed {
                 true => (seen(others), Volume::ZERO),
                 // No flood of these classes is known, so the others get the benefit of sampling and of their past.

@@ -28,8 +28,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::{Counted, Rooms, Terms, sum};
 
-/// For how long a second's verdict can change. Flow records come up to two minutes late.
-pub(crate) const REVISABLE_SECONDS: Epoch = 140;
+/// For how long a second's verdict can change. A window waits up to 150 s for flow records, and is then read.
+pub(crate) const REVISABLE_SECONDS: Epoch = 170;
 /// A second's readings and drops have normally arrived this long after its start.
 pub(crate) const DUE_SECONDS: Epoch = 5;
 /// Each second's drops are kept as long as its window, to be shown beside it.

@@ -11,6 +11,9 @@ use crate::{Origin, Rule};
 const LONG_HOLD_FACTOR: u32 = 30;
 const LONGEST_HOLD_SECONDS: u32 = 4 * 3600;
 
+/// A lifted filter whose flood cannot be seen is put back this long after its hold.
+const LIFTED_BLIND_SECONDS: Epoch = 140;
+
 impl Tally {
     pub(crate) fn recount(&mut self, listener: &Listener<'_>, terms: &Terms<'_>, plan: &Plan) {
         let &Listener { rule, now, hold, .. } = listener;
@@ -80,7 +83,7 @@ impl Tally {
         (self.quiet_seconds, self.look) = (quiet, (run >= long_hold).then_some(Look::Due));
         if let Some(since) = self.lifted_at {
             // Late records can hold the count up for so long, and anything longer is a fault.
-            let is_overdue = now - since > Epoch::from(hold) + REVISABLE_SECONDS;
+            let is_overdue = now - since > Epoch::from(hold) + LIFTED_BLIND_SECONDS;
             self.look = (is_overdue || self.held == Some(Held::NoReading)).then_some(Look::Blind);
         } else if run > 0 && quiet == 0 {
             let seconds_left = long_hold.saturating_sub(run);

@@ -206,3 +206,23 @@ fn a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert() {
     assert_eq!(rig.targets(), ["10.0.0.4/30"]);
     assert_eq!(rig.ledger.alerts().map(|alert| alert.target()).collect::<Vec<_>>(), [net("10.0.0.6/32")]);
 }
+
+#[test]
+fn a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_rules_own_protocol() {
+    let mut rig = Rig::flooded();
+    let (classes, (by, comment)) = (Protocol::Tcp.classes(), Default::default());
+    rig.apply(Command::Block(Block { target: net(VICTIM), classes, action: None, by, comment })).unwrap();
+    let usual = vec![(Class::Tcp, LIMIT * 3 / 4)];
+    rig.pass(100, &Second { usual, ..Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]) });
+    assert!(rig.rule(VICTIM).filter.classes.contains(Class::Udp));
+}
+
+#[test]
+fn a_rule_ends_though_each_second_is_shown_quiet_only_after_the_longest_wait() {
+    let mut rig = Rig::flooded();
+    for _ in 0..300 {
+        rig.pass(1, &Second::quiet().missing(2 * LIMIT));
+        rig.send_readings(rig.now.epoch() - 155, &Second::quiet());
+    }
+    assert_eq!(rig.targets(), [""; 0]);
+}
