@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_api::report;
 use floodwall_api::routes::attacks::{Attack, Attacks, Record};
 use floodwall_api::routes::customers::{Prefix, Prefixes};
 use floodwall_config::parse_network;
@@ -73,8 +72,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         Some(Action::Report { attack, output }) => {
             let id = id_of(&client, attack, args.search)?;
-            let record = client.get(Route::new("attacks").item(&id).with("points", report::POINTS))?;
-            let report = report::render(&record, Time(jiff::Timestamp::now().as_millisecond()));
+            let report = client.get_text(Route::new("attacks").item(&id).item("report"))?;
             match output.unwrap_or_else(|| format!("attack-{id}.html").into()) {
                 path if path.as_os_str() == "-" => output::line(report),
                 path => {

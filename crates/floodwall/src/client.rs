@@ -140,9 +140,19 @@ impl Client {
         self.call(method, &route, &serde_json::to_string(body)?)
     }
 
+    pub(crate) fn get_text(&self, route: Route) -> Result<String> {
+        Ok(String::from_utf8(self.call_for_bytes(Method::GET, &route, "")?)?)
+    }
+
+    fn call<T: DeserializeOwned>(&self, method: Method, route: &Route, body: &str) -> Result<T> {
+        let answer = self.call_for_bytes(method, route, body)?;
+        serde_json::from_slice(&answer)
+            .with_context(|| format!("{}'s answer", self.controllers[self.current.get()].name))
+    }
+
     /// Every change that the API offers is harmless if made twice, so any request may be tried again. But the second
     /// try may be refused because the first was made.
-    fn call<T: DeserializeOwned>(&self, method: Method, route: &Route, body: &str) -> Result<T> {
+    fn call_for_bytes(&self, method: Method, route: &Route, body: &str) -> Result<Vec<u8>> {
         let (first, mut excuses) = (self.current.get(), Vec::new());
         let mut may_be_made = false;
         for index in (first..self.controllers.len()).chain(0..first) {
@@ -158,8 +168,7 @@ impl Client {
             };
             self.current.set(index);
             if status.is_success() {
-                return serde_json::from_slice(&answer)
-                    .with_context(|| format!("{}'s answer", controller.name));
+                return Ok(answer);
             }
             let why = serde_json::from_slice(&answer).map_or(status.to_string(), |Failure { error }| error);
             may_be_made |= why.contains(&Unavailable::Interrupted.to_string());
