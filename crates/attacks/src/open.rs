@@ -23,6 +23,10 @@ pub(crate) struct Open {
     pub(crate) limit: Option<ClassLimit>,
     pub(crate) kinds: Option<ClassLimit>,
     pub(crate) row: Option<IpNet>,
+    /// The traffic that proved the flood. Unlike a window, it has nothing from trusted sources.
+    pub(crate) proof: ByClass,
+    /// Earlier seconds belong to the target's previous record.
+    pub(crate) free_from: Epoch,
     /// False for one that was over when the recorder heard of it. No window is read for that.
     pub(crate) is_followed: bool,
     /// `None` once it is complete.
@@ -55,6 +59,8 @@ impl Open {
             limit: None,
             kinds: None,
             row: None,
+            proof: Vec::new(),
+            free_from: Epoch::MIN,
             lead: None,
             is_completeness_held: false,
             listening_from: now.epoch(),
@@ -73,6 +79,7 @@ impl Open {
 
     pub(crate) fn covers(&self, epoch: Epoch) -> bool {
         epoch >= self.head.began_at.epoch() - if self.is_inherited() { 0 } else { LEAD_SECONDS }
+            && epoch >= self.free_from
             && self.head.ended_at.is_none_or(|ended_at| epoch <= ended_at.epoch())
     }
 
@@ -103,11 +110,7 @@ impl Open {
         if let Some((seen, is_complete)) = seen.as_ref().filter(|_| !self.has_filter && self.covers(epoch)) {
             self.add_seen(epoch, seen, *is_complete, true);
         }
-        let second = seen.map(|(seen, is_complete)| LeadSecond {
-            is_flood: self.load(&seen).is_some_and(|load| load >= 1.0),
-            seen,
-            is_complete,
-        });
+        let second = seen.map(|(seen, is_complete)| self.lead_second(seen, is_complete));
         let lead = self.lead.as_mut().filter(|lead| lead.wants(epoch));
         let Some(seconds) = lead.and_then(|lead| lead.handle_second(epoch, second, schedule)) else { return };
         // A window that could not be had is unknown, and not empty.
@@ -120,6 +123,19 @@ impl Open {
                 self.confirm(self.head.began_at.epoch() + 1);
             }
         }
+    }
+
+    /// Kinds that are over the limit in a window, and made under a tenth of a rule's proof, may be from trusted sources
+    /// or an earlier vector. They are left out, and the second is a lower bound.
+    fn lead_second(&self, seen: ByClass, is_complete: bool) -> LeadSecond {
+        let is_flood = |seen: &[(Class, Volume)]| self.load(seen).is_some_and(|load| load >= 1.0);
+        let least = self.load(&self.proof).map(|load| load / 10.0);
+        let (proved, others): (ByClass, ByClass) = seen.iter().partition(|(class, _)| {
+            self.proof.iter().any(|part| part.0 == *class && self.load(&[*part]) >= least)
+        });
+        let is_in_doubt = self.has_filter && is_flood(&others);
+        let seen = if is_in_doubt { proved } else { seen };
+        LeadSecond { is_flood: is_flood(&seen), seen, is_complete: is_complete && !is_in_doubt }
     }
 
     fn load(&self, by_class: &[(Class, Volume)]) -> Option<f64> {

@@ -63,6 +63,8 @@ pub struct Present {
 pub(crate) struct Recorder {
     /// A target has two for a moment when one follows the other.
     open: HashMap<IpNet, Vec<Open>>,
+    /// The last second of each target's newest ended record, for as long as its window is kept.
+    ended_in: HashMap<IpNet, Epoch>,
     edges: IndexSet<NodeName>,
     /// The edges that have reported each recent second.
     reported: BTreeMap<Epoch, BTreeSet<usize>>,
@@ -121,7 +123,10 @@ impl Recorder {
             }
             let mut open = Open::new(head, has_filter, edges, now);
             if open.is_followed {
+                let previous = self.ended_in.get(&target);
+                open.free_from = previous.map_or(Epoch::MIN, |last| began_at.epoch().min(last + 1));
                 let owned_from = row.map_or(Epoch::MIN, |(_, since)| since.epoch().min(began_at.epoch()));
+                let owned_from = owned_from.max(open.free_from);
                 let proved_in = proved_in.filter(|_| !open.is_inherited());
                 open.lead = proved_in.map(|epoch| Lead::new(epoch, began_at.epoch(), owned_from));
                 let first = proved_in.unwrap_or(Epoch::MAX).min(open.head.began_at.epoch());
@@ -130,6 +135,10 @@ impl Recorder {
             on_target.push(open);
             on_target.len() - 1
         });
+        if let Some(epoch) = ended_at.map(Time::epoch) {
+            let last = self.ended_in.entry(target).or_insert(epoch);
+            *last = epoch.max(*last);
+        }
         // What a customer got stays its own, so the target's next owner has a record of its own.
         let open = &mut on_target[index];
         if let Some((_, since)) = row.filter(|_| ended_at.is_none() && open.head.customer != customer) {
@@ -147,10 +156,11 @@ impl Recorder {
         (open.limit, open.kinds) = (limit, kinds);
         (open.details.story, open.details_saved_at) = (story, None);
         if let Some((epoch, (_, traffic))) = proved_in.zip(proof).filter(|_| !open.is_inherited()) {
-            let traffic = open.flood_in(&traffic);
+            open.proof = traffic;
+            let traffic = open.flood_in(&open.proof);
             open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
             open.details.raise_vectors(traffic);
-            open.add(epoch, CurveSecond { is_flood: true, ..CurveSecond::default() });
+            open.add(epoch.max(open.free_from), CurveSecond { is_flood: true, ..CurveSecond::default() });
         }
     }
 
@@ -242,6 +252,7 @@ impl Recorder {
         let is_recent = |epoch: &Epoch| (now - REVISED_SECONDS..=now + 1).contains(epoch);
         self.reported.retain(|epoch, _| is_recent(epoch));
         self.whole_windows.retain(is_recent);
+        self.ended_in.retain(|_, epoch| *epoch >= now - REVISED_SECONDS);
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
             while open.unconfirmed.first().is_some_and(|epoch| !is_recent(epoch)) {

@@ -89,7 +89,7 @@ pub(crate) struct Lead {
     /// The seconds that have been asked for.
     pub(crate) epochs: RangeInclusive<Epoch>,
     proved_in: Epoch,
-    /// Before this the target was somebody else's.
+    /// Before this the target was somebody else's, or had another record.
     owned_from: Epoch,
     seconds: BTreeMap<Epoch, LeadSecond>,
 }

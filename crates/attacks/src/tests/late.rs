@@ -74,7 +74,8 @@ fn a_record_has_all_of_a_flood_that_is_exported_late_and_is_complete_only_then()
 fn a_flood_is_followed_back_from_the_second_that_proved_it_to_its_onset_if_that_is_in_sight() {
     for (onset, expected) in [(START - 30, (Some(40), 200_000, true)), (0, (Some(10), 50_000, false))] {
         let (mut controller, floods) = (Controller::new(), [(target(), onset..START + 10, 5000)]);
-        let attack = attack("r1", START, None);
+        let proof = Some((Time::start_of(START).plus_ms(400), vec![(Class::Udp, packets(1001))]));
+        let attack = Attack { proof, ..attack("r1", START, None) };
         controller.tell(&attack, START);
         controller.run(START..START + 70, 1, &floods);
         controller.tell(&ended(&attack, START + 70), START + 70);
@@ -119,5 +120,39 @@ fn each_owner_of_a_target_keeps_what_it_got_through_a_restart() {
             Vec::from_iter(totals),
             [("Bolt".into(), Some(30), 60_000), ("Acme".into(), Some(10), 80_000)]
         );
+    }
+}
+
+#[test]
+fn a_rules_record_does_not_begin_with_a_trusted_transfer_of_another_kind() {
+    let mut controller = Controller::new();
+    controller.tell(&attack("r1", START, None), START);
+    for now in START..START + 20 {
+        while let Some((epoch, _)) = controller.recorder.poll_window(now) {
+            let backup = (epoch >= START - 20).then_some((Class::Tcp, packets(8000)));
+            let flood = (epoch >= START - 3).then_some((Class::Ntp, packets(3000)));
+            let targets = [(target(), backup.into_iter().chain(flood).collect())].into();
+            let window = WindowCounts { is_complete: true, is_lacking: false, targets };
+            controller.recorder.handle_window(epoch, Some(window), now);
+        }
+        controller.save(now);
+    }
+    assert_eq!(controller.totals(), [("Acme".into(), Some(4), 12_000, false)]);
+}
+
+#[test]
+fn a_record_leaves_the_seconds_of_its_targets_previous_record_alone() {
+    // After the longer pause the first record has been closed.
+    for pause in [1, 30] {
+        let (mut controller, floods) = (Controller::new(), [(target(), START..START + 60, 5000)]);
+        let (rule, next) = (attack("r1", START, None), START + 15 + pause);
+        controller.tell(&rule, START);
+        controller.run(START..START + 15, 1, &floods);
+        controller.tell(&ended(&rule, START + 15), START + 15);
+        controller.run(START + 15..next, 1, &floods);
+        controller.tell(&Attack { has_filter: false, ..attack("r2", next, None) }, next);
+        controller.run(next..START + 90, 1, &floods);
+        let totals = controller.totals().into_iter().map(|(_, seconds, packets, _)| (seconds, packets));
+        assert_eq!(Vec::from_iter(totals), [(Some(44), 220_000), (Some(16), 80_000)], "{pause} s");
     }
 }
