@@ -8,11 +8,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::replace::{PUBLIC, replace_file};
-use crate::{Config, Error};
+use crate::{Config, Error, SourceFile};
 
 const BASE_FILE: &str = "based-on";
 /// The base of files that only the first plan can have had.
 const FIRST: &str = "first";
+const NO_PLAN: u64 = 0;
 
 /// A folder's `based-on`, as it was before its other files were read.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +37,7 @@ impl Base {
         // A damaged file matches no plan, so the folder counts as stale and its controller still starts.
         let words: Vec<_> = text.split_whitespace().collect();
         let name = words.first().copied().unwrap_or_default();
-        let digest = (name != FIRST).then(|| u64::from_str_radix(name, 16).unwrap_or_default());
+        let digest = (name != FIRST).then(|| u64::from_str_radix(name, 16).unwrap_or(NO_PLAN));
         Self { digest, stamp: format!("{}+{}", words.join("+"), written_at(&path)) }
     }
 }
@@ -46,7 +47,7 @@ impl Config {
     pub fn load(dir: &Path) -> Result<Self, Error> {
         let base = Base::read(dir);
         let note = fs::read_to_string(note_path(dir)).unwrap_or_default();
-        let config = Self::parse(crate::SourceFile::read(&dir.join(crate::CONFIG_FILE))?)?;
+        let config = Self::parse(SourceFile::read(&dir.join(crate::CONFIG_FILE))?)?;
         let digest = config.noted_base(&note, &base).or(base.digest);
         Ok(Self { base: Base { digest, ..base }, ..config })
     }
@@ -63,8 +64,18 @@ impl Config {
         self.base.digest
     }
 
+    /// The base under which to offer the configuration and this customer file. An older copy's matches no plan.
+    pub fn base_with(&self, customers: &SourceFile) -> Option<u64> {
+        if self.older_copy(customers).is_some() { Some(NO_PLAN) } else { self.base() }
+    }
+
     /// Records that the cluster has, or had, the folder's files under this digest. The caller has the [`Turn`].
     pub fn set_base(&mut self, digest: u64) -> Result<(), Error> {
+        self.forget_undone_pulls()?;
+        self.move_base(digest)
+    }
+
+    pub(crate) fn move_base(&mut self, digest: u64) -> Result<(), Error> {
         write_base(&self.dir, Some(digest), "")?;
         _ = fs::remove_file(note_path(&self.dir));
         self.base = Base::read(&self.dir);

@@ -147,7 +147,8 @@ impl Config {
             return Ok(None);
         }
         self.check_shippable(&BTreeMap::new())?;
-        let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?.text);
+        let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?);
+        let (base, customers) = (self.base_with(&customers), customers.text);
         let files = floodwall_keys::token_digest(&format!("{}{customers}", self.source.text));
         for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
             let bundle = bundles.join(host);
@@ -168,7 +169,7 @@ impl Config {
             replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"), PUBLIC)?;
             replace_file(&bundle.join(CONFIG_FILE), &document.to_string(), PUBLIC)?;
             if here.iter().any(|node| node.role == Role::Controller) {
-                write_base(&bundle, self.base(), &files[..16])?;
+                write_base(&bundle, base, &files[..16])?;
             }
         }
         Ok(Some(bundles))

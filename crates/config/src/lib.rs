@@ -4,6 +4,7 @@
 //! floodwall.toml    limits, policy, settings and nodes
 //! customers.csv     a row for each prefix
 //! based-on          the plan that those two were edited from
+//! pulled            what pulls changed in them, by which an older copy is known
 //! secrets/          the certificate authority, the nodes' keys and the API tokens
 //! data/NODE/        what a node stores; it can be lost
 //! hosts/HOST/       with several machines: the folder to copy to each
@@ -21,6 +22,7 @@ mod limits;
 mod network;
 mod node;
 mod pull;
+mod pulled;
 pub mod rate;
 mod replace;
 mod secrets;

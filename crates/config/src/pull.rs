@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use toml_edit::value;
 
+use crate::pulled::{Kind, Pulled};
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Config, Error, SourceFile};
 
@@ -21,7 +22,7 @@ impl Config {
     /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers, and `old` those
     /// of the plan that the folder is based on, if they are known.
     ///
-    /// A file that only this folder has changed stays. One that has changed on both sides is replaced, and the
+    /// A file that only this folder has changed stays. An older copy, or one that has changed on both sides, is replaced, and the
     /// folder's own version is kept beside it. Returns the paths of those. The caller has the [`Turn`](crate::Turn).
     pub fn pull(
         &mut self,
@@ -51,18 +52,25 @@ impl Config {
         let (old, new) = (old.map(localize).transpose()?, localize(new)?);
         let own = localize([self.source.text.clone(), self.customers_source()?.text])?;
         let own = [self.source.path.clone(), self.customers_path()].into_iter().zip(own);
-        let mut set_aside = Vec::new();
-        for (index, ((path, own), new)) in own.zip(new).enumerate() {
-            let old = old.as_ref().map(|old| &old[index]);
-            if own == new || old == Some(&new) {
+        let (mut set_aside, mut pulled) = (Vec::new(), Pulled::read(&self.dir));
+        for (kind, ((path, own), new)) in Kind::BOTH.into_iter().zip(own.zip(new)) {
+            let old = old.as_ref().map(|old| &old[kind as usize]);
+            if own == new {
+                pulled.forget_undone(kind, &new, &self.dir)?;
                 continue;
             }
+            if old == Some(&new) && pulled.missed_by(kind, &own).is_none() {
+                continue;
+            }
+            pulled.note(kind, old.unwrap_or(&own), &new);
+            pulled.write(&self.dir)?;
+            pulled.forget_undone(kind, &new, &self.dir)?;
             if old != Some(&own) {
                 set_aside.push(copy_aside(&path)?);
             }
             replace_file(&path, &new, PUBLIC)?;
         }
-        self.set_base(digest)?;
+        self.move_base(digest)?;
         *self = Self::load(&self.dir)?;
         Ok(set_aside)
     }

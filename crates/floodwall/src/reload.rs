@@ -65,11 +65,12 @@ fn files(config: &Config) -> Result<NewFiles> {
     // The controller checks them too, but its errors could not name these files.
     config.plan_with(&customers)?;
     check::warn_of_unread_columns(&customers)?;
+    config.older_copy(&customers).into_iter().for_each(|why| eprintln!("warning: {why}"));
     Ok(NewFiles {
         config: Some(config.source().text.clone()),
+        based_on: Some(PlanName::base_of(config, &customers)),
         customers: Some(customers.text),
         alert_only: None,
-        based_on: Some(PlanName::base_of(config)),
     })
 }
 

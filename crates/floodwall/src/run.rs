@@ -107,7 +107,7 @@ fn tokens(config: &Config, node: &Node) -> Result<http::Tokens> {
 fn files(config: &Config) -> Result<Files> {
     let customers = config.customers_source()?;
     let texts = Some(PackedTexts::new(&config.source().text, &customers.text));
-    let base = config.base().map_or(Base::Version(1), Base::Digest);
+    let base = config.base_with(&customers).map_or(Base::Version(1), Base::Digest);
     Ok(Files { plan: config.plan_with(&customers)?, base, texts })
 }
 

@@ -99,6 +99,26 @@ fn a_change_that_leaves_the_plan_alone_reaches_every_folder_and_no_older_one_und
 }
 
 #[test]
+fn an_older_copy_of_a_file_does_not_borrow_the_base_of_the_folder_that_it_is_saved_in() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let copy = read(cluster.dir(), "customers.csv") + "dune,192.0.2.0/24\n";
+    let save_copy = || fs::write(cluster.dir().join("customers.csv"), &copy).unwrap();
+    add_customer(&cluster, "cirrus", "203.0.113.0/24");
+    cluster.succeed(&["plan", "pull"]);
+    save_copy();
+    fail_in(cluster.dir(), &["reload"], "customers.csv may be an older copy");
+    assert_eq!(cluster.request("POST", "controller-1", "/api/v1/reload", &Value::Null).0, 409);
+
+    cluster.succeed(&["plan", "pull"]);
+    assert!(read(cluster.dir(), "customers.csv").contains("cirrus"));
+    assert_eq!(read(cluster.dir(), "customers.csv.mine1"), copy);
+    save_copy();
+    cluster.succeed(&["reload", "--force"]);
+    append(cluster.dir(), "customers.csv", "elm,198.51.100.0/24\n");
+    cluster.succeed(&["reload"]);
+}
+
+#[test]
 fn a_folder_that_lacks_a_new_hook_neither_gets_it_by_a_pull_nor_removes_it() {
     let cluster = Cluster::start(BINARY, Spec::default());
     let second = copy_of(cluster.dir());

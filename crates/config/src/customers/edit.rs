@@ -26,12 +26,30 @@ pub fn rows_of(source: &SourceFile, customer: &str) -> Result<Vec<Cells>, Error>
         let (_, record) = record?;
         let name = record.get(place).and_then(|cell| parse_name(cell.trim()).ok());
         if name.is_some_and(|name| name == customer) && !is_filler(&record, &header) {
-            let cells = names.iter().zip(record.iter().map(str::trim));
-            let cells = cells.filter(|(name, cell)| *name != "customer" && !cell.is_empty());
-            rows.push(cells.map(|(name, cell)| (name.clone(), from_text_cell(cell).into())).collect());
+            rows.push(filled_cells(&names, &record).filter(|(name, _)| name != "customer").collect());
         }
     }
     Ok(rows)
+}
+
+/// The cells that are not empty in every row, apart from its prefix.
+pub(crate) fn cells_by_prefix(source: &SourceFile) -> Result<BTreeMap<String, Cells>, Error> {
+    let (header, records) = Header::find(source)?;
+    let (names, mut rows) = (header.names(), BTreeMap::new());
+    for record in records {
+        let (_, record) = record?;
+        let mut cells: Cells = filled_cells(&names, &record).collect();
+        let prefix = cells.remove("prefix").and_then(|cell| parse_network(&cell).ok());
+        rows.extend(
+            prefix.filter(|_| !is_filler(&record, &header)).map(|prefix| (prefix.to_string(), cells)),
+        );
+    }
+    Ok(rows)
+}
+
+fn filled_cells(names: &[String], record: &StringRecord) -> impl Iterator<Item = (String, String)> {
+    let cells = names.iter().zip(record.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
+    cells.map(|(name, cell)| (name.clone(), from_text_cell(cell).into()))
 }
 
 /// Whether a heading is that of a setting, and not of the operator's notes.

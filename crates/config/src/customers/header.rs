@@ -10,7 +10,7 @@ use crate::limits::LimitName;
 use crate::rate::Unit;
 use crate::{Error, SourceFile};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many rows of titles and notes may stand above the header.
 const MOST_TITLE_ROWS: usize = 50;
 

@@ -14,6 +14,7 @@ use std::collections::HashMap;
 use csv::StringRecord;
 use floodwall_model::{Action, Customers, Row};
 
+pub(crate) use self::edit::cells_by_prefix;
 pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
 use self::escalation::StepCells;
 use self::header::{Column, Header};
@@ -42,7 +43,7 @@ pub(crate) fn parse_at_most(
         let (span, record) = record?;
         let offset = span.start;
         if is_filler(&record, &header) {
-            unread::check_quotes(source, &header, span, None)?;
+            unread::check_quotes(source, &header, span, &record)?;
             continue;
         }
         if rows.len() == most_rows {
@@ -55,12 +56,7 @@ pub(crate) fn parse_at_most(
             });
         match row {
             Ok(row) => {
-                unread::check_quotes(
-                    source,
-                    &header,
-                    span,
-                    Some(record[header.place(Column::Prefix)].trim()),
-                )?;
+                unread::check_quotes(source, &header, span, &record)?;
                 rows.push(row);
             }
             Err(cause) => problems.push((source.line(offset), cause)),

@@ -188,3 +188,38 @@ fn a_limit_that_could_be_a_thousand_times_higher_is_refused() {
         read(format!("customer,prefix,host_pps,host_bps,Notes\na,10.0.0.0/8,{text}\n")).unwrap();
     }
 }
+
+#[test]
+fn a_faulty_row_is_not_lost_inside_a_quote_or_above_the_header() {
+    let faulty = [
+        "Bolt, Inc,198.19.0.0/16,",
+        "b,11.0.0.0/8 12.0.0.0/8",
+        "b,11.0.0.0/33",
+        "b;11.0.0.0/8",
+        "b,11.0.0.256",
+    ];
+    for row in faulty {
+        for (text, line) in [
+            (format!("customer,prefix,Notes\nacme,198.18.0.0/16,\"rack 4\n{row}\n"), 3),
+            (format!("customer,prefix,Notes\nacme,198.18.0.0/16,\"rack 4\n{row}\nc,13.0.0.0/8,\"\n"), 3),
+            (format!("{row}\ncustomer,prefix\nacme,198.18.0.0/16\n"), 1),
+        ] {
+            let error = read(&text).expect_err(&text);
+            assert!(error.starts_with(&format!("FILE: line {line}: this could be a customer")), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_quote_that_is_never_closed_hides_no_line() {
+    let text = "customer,prefix,Notes\nacme,198.18.0.0/16,\"rack 4\nbolt,to be assigned\n";
+    assert!(read(text).unwrap_err().starts_with("FILE: line 2: a quote is left open"));
+}
+
+#[test]
+fn notes_of_several_lines_may_name_addresses() {
+    let text = "Customers of 10.0.0.0/8, at 12:30:00\ncustomer,prefix,Was,Notes\n\
+                acme,198.18.0.0/16,10.1.0.0/16,\"moved from 10.1.0.0/16, in May\n10.2.0.0/16\n\
+                peers, in order, 10.0.0.1\nfiled, 1/2/2027\"\nbolt,198.19.0.0/16,,\"5\"\" rack\n\"";
+    assert_eq!(read(text).unwrap().rows().len(), 2);
+}

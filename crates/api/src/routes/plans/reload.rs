@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use floodwall_config::Config;
+use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Actor, Base, Deed, Draft, Route};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -25,8 +25,8 @@ pub enum PlanName {
 
 impl PlanName {
     /// The plan that a folder's files were edited from.
-    pub fn base_of(config: &Config) -> Self {
-        config.base().map_or(Self::Version(1), |digest| Self::Digest(digest_text(digest)))
+    pub fn base_of(config: &Config, customers: &SourceFile) -> Self {
+        config.base_with(customers).map_or(Self::Version(1), |digest| Self::Digest(digest_text(digest)))
     }
 
     fn base(&self) -> Result<Base, Error> {
@@ -165,8 +165,9 @@ pub(super) async fn commit(
 fn own_files(own: &Config) -> Result<(Texts, Option<PlanName>), Error> {
     let config = Config::load(own.dir())?;
     config.check_hooks()?;
-    let base = PlanName::base_of(&config);
-    Ok((Texts { customers: config.customers_source()?, config }, Some(base)))
+    let customers = config.customers_source()?;
+    let base = PlanName::base_of(&config, &customers);
+    Ok((Texts { customers, config }, Some(base)))
 }
 
 fn posted_files(now: &InForce, body: Bytes) -> Result<(Texts, Option<PlanName>), Error> {

@@ -1,0 +1,220 @@
+//! Tells an older copy of a file from an edit of the folder's own, by its contents.
+//!
+//! `based-on` speaks for the files that were beside it when it was written, and a copy that is saved over one of them
+//! would borrow it. So the folder notes what each pull changed. A copy from before a pull lacks those changes and all
+//! later ones, which an edit does not, unless it takes them back on purpose.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::customers::cells_by_prefix;
+use crate::replace::{PUBLIC, replace_file};
+use crate::{Cells, Config, Error, SourceFile};
+
+const MOST_PULLS: usize = 100;
+/// Of a larger pull, this many changes are as telling as all.
+const MOST_CHANGES: usize = 100;
+/// The name of a cell that every row has, which stands for the row as a whole.
+const ROW: &str = "";
+
+/// What a file says, whatever its layout: a customer file's rows by prefix, or a configuration's nodes and tables.
+type Rows = BTreeMap<String, Cells>;
+
+/// The changes of each pull, oldest first, to the configuration and to the customer file.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Pulled {
+    config: Vec<Vec<Change>>,
+    customers: Vec<Vec<Change>>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Change {
+    row: String,
+    cell: String,
+    before: String,
+    after: String,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Config,
+    Customers,
+}
+
+impl Kind {
+    pub(crate) const BOTH: [Self; 2] = [Self::Config, Self::Customers];
+
+    /// `None` for a file that cannot be read, which the cluster refuses anyway.
+    fn rows(self, text: &str) -> Option<Rows> {
+        let source = SourceFile { path: PathBuf::new(), text: text.into() };
+        let mut rows = match self {
+            Self::Config => config_rows(source.toml().ok()?),
+            Self::Customers => cells_by_prefix(&source).ok()?,
+        };
+        rows.values_mut().for_each(|cells| drop(cells.insert(ROW.into(), "listed".into())));
+        Some(rows)
+    }
+}
+
+impl Pulled {
+    pub(crate) fn read(dir: &Path) -> Self {
+        fs::read_to_string(path(dir)).ok().and_then(|text| toml::from_str(&text).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn write(&self, dir: &Path) -> Result<(), Error> {
+        let text = toml::to_string(self).map_err(|error| Error::in_file(&path(dir), error))?;
+        replace_file(&path(dir), &text, PUBLIC)
+    }
+
+    /// Notes that a pull takes a file from one text to another.
+    pub(crate) fn note(&mut self, kind: Kind, old: &str, new: &str) {
+        let Some((old, new)) = kind.rows(old).zip(kind.rows(new)) else { return };
+        let mut changes = Vec::new();
+        for row in BTreeSet::from_iter(old.keys().chain(new.keys())) {
+            let cells = [&old, &new].into_iter().filter_map(|rows| rows.get(row)).flat_map(Cells::keys);
+            changes.extend(BTreeSet::from_iter(cells).into_iter().filter_map(|cell| {
+                let (before, after) =
+                    (value(&old, row, cell)?.to_owned(), value(&new, row, cell)?.to_owned());
+                (before != after).then(|| Change { row: row.clone(), cell: cell.clone(), before, after })
+            }));
+        }
+        changes.truncate(MOST_CHANGES);
+        let pulls = self.pulls(kind);
+        if !changes.is_empty() && pulls.last() != Some(&changes) {
+            pulls.push(changes);
+            pulls.drain(..pulls.len().saturating_sub(MOST_PULLS));
+        }
+    }
+
+    /// If a text is from before some pull: that pull's place, and a row that the text would put back.
+    pub(crate) fn missed_by(&mut self, kind: Kind, text: &str) -> Option<(usize, String)> {
+        let pulls = Some(self.pulls(kind)).filter(|pulls| !pulls.is_empty())?;
+        let (rows, mut missed) = (kind.rows(text)?, None);
+        for (place, changes) in pulls.iter().enumerate().rev() {
+            let now = |change: &Change| value(&rows, &change.row, &change.cell);
+            let lacks: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.before)).collect();
+            let has = changes.iter().filter(|it| now(it) == Some(&it.after)).count();
+            if lacks.len() > has {
+                missed = Some((place, lacks[0].row.clone()));
+            } else if has > 0 {
+                break;
+            }
+        }
+        missed
+    }
+
+    /// This text is in force, so the pulls that it takes back were taken back on purpose.
+    pub(crate) fn forget_undone(&mut self, kind: Kind, text: &str, dir: &Path) -> Result<(), Error> {
+        let Some((place, _)) = self.missed_by(kind, text) else { return Ok(()) };
+        self.pulls(kind).truncate(place);
+        self.write(dir)
+    }
+
+    fn pulls(&mut self, kind: Kind) -> &mut Vec<Vec<Change>> {
+        match kind {
+            Kind::Config => &mut self.config,
+            Kind::Customers => &mut self.customers,
+        }
+    }
+}
+
+impl Config {
+    /// Says why, if the configuration or this customer file lacks what a pull has brought into the folder.
+    pub fn older_copy(&self, customers: &SourceFile) -> Option<String> {
+        let mut pulled = Pulled::read(&self.dir);
+        Kind::BOTH.into_iter().zip([&self.source, customers]).find_map(|(kind, file)| {
+            let (_, row) = pulled.missed_by(kind, &file.text)?;
+            let path = file.path.display();
+            Some(format!(
+                "{path} may be an older copy: it takes back a change to {row} that was made elsewhere"
+            ))
+        })
+    }
+
+    /// For when the folder's files have come into force.
+    pub(crate) fn forget_undone_pulls(&self) -> Result<(), Error> {
+        let (mut pulled, Ok(customers)) = (Pulled::read(&self.dir), self.customers_source()) else {
+            return Ok(());
+        };
+        pulled.forget_undone(Kind::Config, &self.source.text, &self.dir)?;
+        pulled.forget_undone(Kind::Customers, &customers.text, &self.dir)
+    }
+}
+
+fn path(dir: &Path) -> PathBuf {
+    dir.join("pulled")
+}
+
+/// Empty for an empty cell. The cells of a row that is not there say nothing.
+fn value<'a>(rows: &'a Rows, row: &str, cell: &str) -> Option<&'a str> {
+    match rows.get(row) {
+        Some(cells) => Some(cells.get(cell).map_or("", String::as_str)),
+        None => (cell == ROW).then_some(""),
+    }
+}
+
+/// Hooks and the customer file's name are each folder's own, and are left out.
+fn config_rows(mut file: toml::Table) -> Rows {
+    let nodes = file.remove("node").and_then(|nodes| nodes.try_into::<Vec<toml::Value>>().ok());
+    let nodes = nodes.into_iter().flatten().filter_map(|it| Some((it.get("name")?.as_str()?.to_owned(), it)));
+    let empty = || toml::Table::new().into();
+    let tables = ["limits", "policy", "exporters"]
+        .map(|it| (format!("[{it}]"), file.remove(it).unwrap_or_else(empty)));
+    let cells = |table: toml::Value| {
+        let mut cells = Cells::new();
+        for (key, value) in table.as_table().into_iter().flatten() {
+            match value.as_array() {
+                Some(list) => {
+                    cells.extend(list.iter().map(|item| (format!("{key} {item}"), "listed".into())))
+                }
+                None => drop(cells.insert(key.clone(), value.to_string())),
+            }
+        }
+        cells
+    };
+    nodes.chain(tables).map(|(name, table)| (name, cells(table))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(rows: &str) -> String {
+        format!("customer,prefix,host_pps,host_bps\n{}", rows.replace(' ', "\n"))
+    }
+
+    fn after_pulls(versions: &[&str]) -> impl FnMut(&str) -> bool + use<> {
+        let mut pulled = Pulled::default();
+        versions.windows(2).for_each(|pair| pulled.note(Kind::Customers, &file(pair[0]), &file(pair[1])));
+        move |rows| pulled.missed_by(Kind::Customers, &file(rows)).is_some()
+    }
+
+    #[test]
+    fn a_copy_from_before_any_pull_is_known_however_it_was_edited() {
+        let mut is_older = after_pulls(&["a,10.0.0.1,1k,", "a,10.0.0.1,2k,", "a,10.0.0.1,3k,"]);
+        for rows in ["a,10.0.0.1,1k,", "a,10.0.0.1,2k,", "a,10.0.0.1,1k,9G", "b,10.0.0.2,, a,10.0.0.1,1k,"] {
+            assert!(is_older(rows), "{rows}");
+        }
+        assert!(after_pulls(&["a,10.0.0.1 b,10.0.0.2", "a,10.0.0.1"])("a,10.0.0.1,5k b,10.0.0.2"));
+    }
+
+    #[test]
+    fn an_edit_of_the_newest_file_is_not_taken_for_a_copy() {
+        let mut is_older = after_pulls(&["a,10.0.0.1", "a,10.0.0.1 b,10.0.0.2", "a,10.0.0.1,3k b,10.0.0.2"]);
+        for rows in ["a,10.0.0.1,3k b,10.0.0.2", "a,10.0.0.1,4k b,10.0.0.2", "a,10.0.0.1,3k", "b,10.0.0.2"] {
+            assert!(!is_older(rows), "{rows}");
+        }
+    }
+
+    #[test]
+    fn an_older_configuration_is_known_too() {
+        let [old, new] = ["[]", "['10.0.0.53']"].map(|list| format!("[policy]\nnever_block = {list}\n"));
+        let mut pulled = Pulled::default();
+        pulled.note(Kind::Config, &old, &new);
+        assert_eq!(pulled.missed_by(Kind::Config, &(old + "budget = 9")), Some((0, "[policy]".into())));
+        assert_eq!(pulled.missed_by(Kind::Config, &(new + "budget = 9")), None);
+    }
+}
