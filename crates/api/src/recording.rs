@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_attacks::{Attack, Attacks, Sources, WindowCounts};
+use floodwall_attacks::{Attack, Attacks, Owner, Sources, WindowCounts};
 use floodwall_controller::Handle;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, Row, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
@@ -101,14 +101,29 @@ fn row_of(plan: &Plan, target: IpNet) -> Option<&Row> {
     Some(plan.customers.row(plan.customers.covering(target)?))
 }
 
-fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans) -> Attack {
-    let row = row_of(plans.newest(), rule.target());
-    let owned_since = |row: &Row| {
-        let has_owner =
-            |plan: &&Arc<Plan>| row_of(plan, rule.target()).is_some_and(|it| it.customer == row.customer);
-        Some((row.prefix, Time::start_of(plans.iter().rev().take_while(has_owner).last()?.from)))
-    };
-    let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(rule.target()) });
+/// The customers who had a target from one second to another, in order. The first may have had it for longer.
+fn owners(plans: &Plans, target: IpNet, first: Epoch, last: Epoch) -> Vec<Owner> {
+    let mut owners = Vec::<Owner>::new();
+    // A plan can be replaced before its first second.
+    for plan in plans.iter().filter(|plan| plan.from <= last && plans.at(plan.from).version == plan.version) {
+        let customer = row_of(plan, target).map(|row| &row.customer);
+        if customer != owners.last().map(|owner| &owner.customer) {
+            owners.retain(|_| plan.from > first);
+            let since = Time::start_of(plan.from);
+            owners.extend(customer.map(|customer| Owner { customer: customer.clone(), since }));
+        }
+    }
+    owners
+}
+
+fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Attack {
+    let (target, last) = (rule.target(), ended_at.unwrap_or(now).epoch());
+    let span_end = rule.evidence.as_ref().map(|crossing| crossing.span_end.plus_ms(-1));
+    let proved_at = span_end.map_or(rule.detected_at, |at| at.min(rule.detected_at));
+    let first = proved_at.epoch();
+    let mut owners = owners(plans, target, first, last).into_iter();
+    let (row, policy) = (row_of(plans.at(last), target), &plans.at(last).policy);
+    let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) });
     // The limit that was crossed, at the value that the plan gives it now.
     let crossed = rule.evidence.as_ref().and_then(|Crossing { limit: crossed, level, built_in, .. }| {
         let Some(row) = row else { return Some(*crossed) };
@@ -123,16 +138,20 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans) -> Attack {
         .map(|(crossed, overall)| ClassLimit { classes: crossed.classes | rule.filter.stopped(), ..overall });
     Attack {
         id: rule.id().clone(),
-        target: rule.target(),
-        // An alert keeps the customer that it began with.
-        customer: row.filter(|_| ended_at.is_none()).map_or(&rule.customer, |row| &row.customer).clone(),
-        row: row.and_then(owned_since),
+        target,
+        owner: owners.next().unwrap_or_else(|| Owner { customer: rule.customer.clone(), since: Time(0) }),
+        later_owners: owners.collect(),
+        are_owners_known: plans.at(first).from <= first,
+        row: row.map(|row| row.prefix),
         began_at: rule.detected_at,
         ended_at,
         has_filter: !rule.is_alert(),
+        has_exempt_traffic: !policy.trusted.is_empty()
+            || policy.never_block.iter().any(|range| range.contains(&target) || target.contains(range)),
         limit: crossed.or(overall),
         kinds,
-        proof: rule.evidence.as_ref().map(|crossing| (crossing.span_end, crossing.traffic.clone())),
+        proved_at,
+        proof: rule.evidence.as_ref().map(|crossing| crossing.traffic.clone()),
         story: serde_json::to_string(&Story::recorded(rule)).expect("a story has a JSON form"),
     }
 }
@@ -158,8 +177,8 @@ impl Sources for LedgerAndWindows {
         let Some(plans) = self.controller.plans() else { return Vec::new() };
         let now = self.controller.now();
         let mut changes = self.controller.peek(|ledger| self.known.lock().unwrap().changes(ledger, now));
-        changes.extend(self.known.lock().unwrap().replanned(plans.newest()));
-        changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, &plans)).collect()
+        changes.extend(self.known.lock().unwrap().replanned(plans.at(now.epoch())));
+        changes.iter().map(|(rule, ended_at)| attack(rule, *ended_at, &plans, now)).collect()
     }
 
     async fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> Option<WindowCounts> {
@@ -182,10 +201,30 @@ mod tests {
     use std::collections::HashSet;
     use std::net::{IpAddr, Ipv4Addr};
 
-    use floodwall_model::{Level, Limit, Policy};
+    use floodwall_model::{Action, Level, Limit, Limits, Policy};
     use floodwall_rules::{Command, Decision, Decisions, Unblocked};
 
     use super::*;
+
+    #[test]
+    fn a_targets_owners_are_those_of_the_plans_that_were_in_force() {
+        let plan = |version, from, customer: &str| {
+            let (prefix, limits, action) = ("198.18.0.0/24".parse().unwrap(), Limits::NONE, Action::Drop);
+            let (customer, escalation) = (customer.into(), Default::default());
+            let row = Row { customer, prefix, limits, action, alert_only: false, escalation };
+            let (customers, policy) = (vec![row].into(), Policy::default());
+            Arc::new(Plan { version, from, customers, shards: 1, members: Vec::new(), policy })
+        };
+        let mut plans = Plans::new(plan(1, 0, "first"));
+        for (version, (from, customer)) in
+            (2..).zip([(10, "acme"), (20, "acme"), (40, "typo"), (40, "bolt"), (90, "next")])
+        {
+            plans.push(plan(version, from, customer));
+        }
+        let owners = owners(&plans, "198.18.0.7/32".parse().unwrap(), 30, 89);
+        let owners = owners.iter().map(|owner| (&*owner.customer, owner.since.epoch()));
+        assert_eq!(Vec::from_iter(owners), [("acme", 10), ("bolt", 40)]);
+    }
 
     #[test]
     fn every_alert_is_recorded_though_more_end_at_once_than_the_history_holds() {

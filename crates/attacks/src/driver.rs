@@ -1,6 +1,7 @@
 //! The loops that feed the recorder and save its records.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use floodwall_controller::Tap;
@@ -53,7 +54,12 @@ async fn listen(attacks: &Arc<Attacks>, mut tap: Tap, sources: &impl Sources) {
             _ = ticker.tick() => {
                 let (changes, now) = (sources.changes().await, attacks.controller.now());
                 let mut recorder = attacks.recorder();
-                changes.into_iter().for_each(|attack| recorder.handle_attack(attack, now));
+                changes.iter().for_each(|attack| recorder.handle_attack(attack, now));
+                if recorder.take_needs_peers() {
+                    attacks.has_caught_up.store(false, Ordering::Relaxed);
+                } else if attacks.has_caught_up() {
+                    recorder.handle_caught_up();
+                }
                 drop(recorder);
                 messages.drain(..).for_each(|(from, message)| handle(attacks, &from, message, now));
                 turn = (turn + 1) % TURNS_TO_A_SUM;
@@ -88,7 +94,7 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
 }
 
 /// Each window says whether its second lacks anything, and holds the traffic of which aggregators send no readings:
-/// that of alerts, and that before a detection.
+/// that of alerts, that before a detection, and that which is exported after a rule has ended.
 async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
     let now = || attacks.controller.now().epoch();
     loop {

@@ -26,6 +26,6 @@ pub use curve::{Curve, CurveSecond, Figure, Steps};
 pub use driver::{Sources, run};
 pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};
-pub use recorder::{Attack, Present};
+pub use recorder::{Attack, Owner, Present};
 pub use search::{is_found_by, network_in};
 pub use windows::WindowCounts;

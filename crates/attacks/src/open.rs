@@ -8,6 +8,7 @@ use ipnet::IpNet;
 
 use crate::curve::{Curve, CurveSecond, Figure};
 use crate::record::{AtEdge, Details, Head, Record};
+use crate::recorder::Attack;
 use crate::windows::{ByClass, LEAD_SECONDS, Lead, LeadSecond, Schedule};
 
 #[derive(Debug)]
@@ -20,19 +21,22 @@ pub(crate) struct Open {
     /// The seconds that have yet to be saved.
     pub(crate) curve: Curve,
     pub(crate) has_filter: bool,
+    pub(crate) detected_in: Epoch,
+    /// It is not saved or shown until the other controllers have said whose it is.
+    pub(crate) awaits_peers: bool,
     pub(crate) limit: Option<ClassLimit>,
     pub(crate) kinds: Option<ClassLimit>,
     pub(crate) row: Option<IpNet>,
-    /// The traffic that proved the flood. Unlike a window, it has nothing from trusted sources.
-    pub(crate) proof: ByClass,
+    has_exempt_traffic: bool,
+    /// The readings of the seconds up to the detection. Unlike windows they have no exempt traffic, but may be short.
+    early_readings: BTreeMap<Epoch, ByClass>,
     /// Earlier seconds belong to the target's previous record.
     pub(crate) free_from: Epoch,
     /// False for one that was over when the recorder heard of it. No window is read for that.
     pub(crate) is_followed: bool,
     /// `None` once it is complete.
     pub(crate) lead: Option<Lead>,
-    /// The first second after the detection is complete. It is recorded so only once the lead is, since the record's
-    /// totals are judged from that second on.
+    /// The first second by which the record's totals are judged is complete. It is recorded so only once the lead is.
     is_completeness_held: bool,
     /// The drops of earlier seconds may have been reported before the recorder knew of the attack.
     pub(crate) listening_from: Epoch,
@@ -48,7 +52,13 @@ pub(crate) struct Open {
 }
 
 impl Open {
-    pub(crate) fn new(head: Head, has_filter: bool, edges: Vec<AtEdge>, now: Time) -> Self {
+    pub(crate) fn new(
+        head: Head,
+        has_filter: bool,
+        detected_in: Epoch,
+        edges: Vec<AtEdge>,
+        now: Time,
+    ) -> Self {
         Self {
             is_followed: head.ended_at.is_none(),
             head,
@@ -56,10 +66,13 @@ impl Open {
             edges,
             curve: Curve::default(),
             has_filter,
+            detected_in,
+            awaits_peers: false,
             limit: None,
             kinds: None,
             row: None,
-            proof: Vec::new(),
+            has_exempt_traffic: false,
+            early_readings: BTreeMap::new(),
             free_from: Epoch::MIN,
             lead: None,
             is_completeness_held: false,
@@ -72,9 +85,31 @@ impl Open {
         }
     }
 
-    /// Whether it began as its target changed hands.
     pub(crate) fn is_inherited(&self) -> bool {
-        *self.head.id != *self.head.rule()
+        self.head.is_inherited()
+    }
+
+    /// Takes what the ledger says of it now.
+    pub(crate) fn follow(&mut self, attack: &Attack) {
+        (self.head.ended_at, self.row) = (attack.ended_at, attack.row);
+        (self.limit, self.kinds) = (attack.limit, attack.kinds);
+        self.has_exempt_traffic = attack.has_exempt_traffic;
+        (self.details.story, self.details_saved_at) = (attack.story.clone(), None);
+        if let Some(traffic) = attack.proof.as_ref().filter(|_| !self.is_inherited()) {
+            let traffic = self.flood_in(traffic);
+            self.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
+            self.details.raise_vectors(traffic);
+            let epoch = attack.proved_at.epoch().max(self.free_from);
+            self.add(epoch, CurveSecond { is_flood: true, ..CurveSecond::default() });
+        }
+    }
+
+    /// Ends it, and returns the record of the target's next owner.
+    pub(crate) fn hand_over(&mut self, customer: String, at: Time, now: Time) -> Self {
+        let head = self.head.hand_over(customer, at);
+        self.lead.iter_mut().for_each(|lead| lead.end_before(at.epoch()));
+        let next = Self::new(head, self.has_filter, self.detected_in, Vec::new(), now);
+        Self { awaits_peers: self.awaits_peers, ..next }
     }
 
     pub(crate) fn covers(&self, epoch: Epoch) -> bool {
@@ -84,7 +119,7 @@ impl Open {
     }
 
     pub(crate) fn add(&mut self, epoch: Epoch, mut second: CurveSecond) {
-        if self.lead.is_some() && epoch == self.head.began_at.epoch() + 1 {
+        if self.lead.is_some() && epoch == self.head.judged_from() {
             self.is_completeness_held |= std::mem::take(&mut second.seen.is_complete);
         }
         self.curve.merge([(epoch, second)]);
@@ -97,7 +132,13 @@ impl Open {
 
     pub(crate) fn wants_window(&self, epoch: Epoch) -> bool {
         let is_in_lead = self.lead.as_ref().is_some_and(|lead| lead.wants(epoch));
-        self.is_followed && (is_in_lead || !self.has_filter && self.covers(epoch))
+        self.is_followed && (is_in_lead || self.is_read_from_window(epoch))
+    }
+
+    /// Aggregators send no readings of an alert, or of a rule that has ended.
+    fn is_read_from_window(&self, epoch: Epoch) -> bool {
+        let has_ended = self.head.ended_at.is_some() && !self.has_exempt_traffic;
+        self.covers(epoch) && (!self.has_filter || has_ended)
     }
 
     /// Takes its traffic in a window, and whether that is complete. `None` if the window could not be had.
@@ -107,10 +148,10 @@ impl Open {
         seen: Option<(ByClass, bool)>,
         schedule: &mut Schedule,
     ) {
-        if let Some((seen, is_complete)) = seen.as_ref().filter(|_| !self.has_filter && self.covers(epoch)) {
+        if let Some((seen, is_complete)) = seen.as_ref().filter(|_| self.is_read_from_window(epoch)) {
             self.add_seen(epoch, seen, *is_complete, true);
         }
-        let second = seen.map(|(seen, is_complete)| self.lead_second(seen, is_complete));
+        let second = seen.map(|(seen, is_complete)| self.lead_second(epoch, seen, is_complete));
         let lead = self.lead.as_mut().filter(|lead| lead.wants(epoch));
         let Some(seconds) = lead.and_then(|lead| lead.handle_second(epoch, second, schedule)) else { return };
         // A window that could not be had is unknown, and not empty.
@@ -120,22 +161,29 @@ impl Open {
         if seconds.iter().all(|(_, second)| second.is_complete) {
             self.lead = None;
             if self.is_completeness_held {
-                self.confirm(self.head.began_at.epoch() + 1);
+                self.confirm(self.head.judged_from());
             }
         }
     }
 
-    /// Kinds that are over the limit in a window, and made under a tenth of a rule's proof, may be from trusted sources
-    /// or an earlier vector. They are left out, and the second is a lower bound.
-    fn lead_second(&self, seen: ByClass, is_complete: bool) -> LeadSecond {
-        let is_flood = |seen: &[(Class, Volume)]| self.load(seen).is_some_and(|load| load >= 1.0);
-        let least = self.load(&self.proof).map(|load| load / 10.0);
-        let (proved, others): (ByClass, ByClass) = seen.iter().partition(|(class, _)| {
-            self.proof.iter().any(|part| part.0 == *class && self.load(&[*part]) >= least)
-        });
-        let is_in_doubt = self.has_filter && is_flood(&others);
-        let seen = if is_in_doubt { proved } else { seen };
-        LeadSecond { is_flood: is_flood(&seen), seen, is_complete: is_complete && !is_in_doubt }
+    pub(crate) fn note_reading(&mut self, epoch: Epoch, by_class: &[(Class, Volume)]) {
+        let known = self.early_readings.get(&epoch).and_then(|known| self.load(known));
+        if self.lead.is_some() && epoch <= self.detected_in && self.load(by_class) > known {
+            self.early_readings.insert(epoch, by_class.to_vec());
+        }
+    }
+
+    /// A window that is over the limit may be so by exempt traffic. Unless the second's reading has nine tenths of it,
+    /// that reading stands in its place, as a lower bound.
+    fn lead_second(&self, epoch: Epoch, seen: ByClass, is_complete: bool) -> LeadSecond {
+        let load = |seen: &[(Class, Volume)]| self.load(seen).unwrap_or_default();
+        let read = self.early_readings.get(&epoch).cloned().unwrap_or_default();
+        let is_in_doubt = self.has_filter
+            && self.has_exempt_traffic
+            && load(&seen) >= 1.0
+            && load(&read) < 0.9 * load(&seen);
+        let seen = if is_in_doubt { read } else { seen };
+        LeadSecond { is_flood: load(&seen) >= 1.0, seen, is_complete: is_complete && !is_in_doubt }
     }
 
     fn load(&self, by_class: &[(Class, Volume)]) -> Option<f64> {
@@ -167,7 +215,7 @@ impl Open {
             self.unconfirmed.insert(epoch);
         }
         // Nothing is dropped without a filter, or before there is one.
-        let is_unfiltered = !self.has_filter || epoch < self.head.began_at.epoch();
+        let is_unfiltered = !self.has_filter || epoch < self.detected_in;
         self.add(
             epoch,
             CurveSecond {

@@ -74,12 +74,18 @@ pub struct Head {
 impl Head {
     /// Whether no second is missing or incomplete, so that the totals are more than lower bounds.
     pub fn is_complete(&self) -> bool {
-        let (first, last) = (self.began_at.epoch() + 1, self.last_known().epoch() - UNREAD_SECONDS);
+        let (first, last) = (self.judged_from(), self.last_known().epoch() - UNREAD_SECONDS);
         let last = last.max(first);
         // A flood may have gone on after an operator ended its rule.
         let is_over = |(_, flood_end): (Epoch, Epoch)| self.ended_at.is_none() || flood_end <= last;
         self.totals.complete.gaps(&(first..last + 1)).next().is_none()
             && self.totals.flood.is_none_or(is_over)
+    }
+
+    /// The second after its detection, or its last if the target had changed hands by then.
+    pub(crate) fn judged_from(&self) -> Epoch {
+        let handed_over = self.ended_at.filter(|ended_at| *ended_at < self.began_at);
+        handed_over.map_or(self.began_at.epoch() + 1, Time::epoch)
     }
 
     /// Behind late export a flood begins well before it is detected.
@@ -92,9 +98,18 @@ impl Head {
         self.id.split_once('.').map_or(&*self.id, |(rule, _)| rule)
     }
 
-    /// Ends it, and returns the head for the target's next owner.
-    pub(crate) fn hand_over(&mut self, customer: String, at: Time) -> Self {
-        let began_at = at.max(self.began_at.plus_ms(1));
+    /// Whether it began as its target changed hands.
+    pub(crate) fn is_inherited(&self) -> bool {
+        *self.id != *self.rule()
+    }
+
+    /// Of two records of one rule, whether this is a later owner's.
+    pub(crate) fn succeeds(&self, other: &Self) -> bool {
+        (self.is_inherited(), self.began_at) > (other.is_inherited(), other.began_at)
+    }
+
+    /// Ends it, and returns the head for the target's next owner. Behind late export that can precede the detection.
+    pub(crate) fn hand_over(&mut self, customer: String, began_at: Time) -> Self {
         let id = format!("{}.{}", self.rule(), began_at.epoch()).into();
         let next = Self { id, customer, began_at, totals: Totals::default(), ..self.clone() };
         self.ended_at = Some(began_at.plus_ms(-1));

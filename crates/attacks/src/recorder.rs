@@ -31,21 +31,36 @@ const SAVE_DETAILS_MS: i64 = 60_000;
 pub struct Attack {
     pub id: RuleId,
     pub target: IpNet,
-    pub customer: String,
-    /// The row that has the target, and since when its customer has had it.
-    pub row: Option<(IpNet, Time)>,
+    /// The customer who got the flood that began it.
+    pub owner: Owner,
+    /// Those who have had the target since, in order.
+    pub later_owners: Vec<Owner>,
+    /// False if the plans of its first seconds are forgotten, so that the target may have had other owners.
+    pub are_owners_known: bool,
+    /// The row that has the target.
+    pub row: Option<IpNet>,
     pub began_at: Time,
     pub ended_at: Option<Time>,
     /// False for an alert, of which the aggregators send no readings and the edges drop nothing.
     pub has_filter: bool,
+    /// Its windows may hold traffic that detection leaves out: from trusted sources, or to never-block addresses.
+    pub has_exempt_traffic: bool,
     /// The limit that tells the flood from ordinary traffic.
     pub limit: Option<ClassLimit>,
     /// The kinds of traffic that the flood is of, and the limit on all kinds together. While the target is under
     /// that, its other kinds are the customer's own.
     pub kinds: Option<ClassLimit>,
-    /// The end of the span that proved the flood, and its traffic.
-    pub proof: Option<(Time, Vec<(Class, Volume)>)>,
+    /// The last moment of the span that proved the flood, which behind late export is long before `began_at`.
+    pub proved_at: Time,
+    /// That span's traffic. An operator's rule has none, and counts as proved when it began.
+    pub proof: Option<Vec<(Class, Volume)>>,
     pub story: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Owner {
+    pub customer: String,
+    pub since: Time,
 }
 
 /// How an attack fares now. What is unknown has no volume.
@@ -76,6 +91,7 @@ pub(crate) struct Recorder {
     /// The newest window that was looked at lacked something, or could not be had.
     pub(crate) is_lacking: bool,
     curves_saved_at: Time,
+    needs_peers: bool,
 }
 
 impl Recorder {
@@ -91,7 +107,7 @@ impl Recorder {
         let mut on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
         if let Some(open) = on_target.rfind(|open| open.head.rule() == theirs.head.rule()) {
             // The target changed hands before this controller listened.
-            if theirs.head.began_at > open.head.began_at {
+            if theirs.head.succeeds(&open.head) {
                 let head =
                     Head { totals: Totals::default(), ended_at: open.head.ended_at, ..theirs.head.clone() };
                 (open.head, open.lead, open.details_saved_at) = (head, None, None);
@@ -106,62 +122,67 @@ impl Recorder {
     }
 
     /// Takes an attack that is new, has changed or has ended.
-    pub(crate) fn handle_attack(&mut self, attack: Attack, now: Time) {
-        let Attack { id, target, customer, row, began_at, ended_at, has_filter, limit, kinds, proof, story } =
-            attack;
-        let proved_in = proof.as_ref().map(|(span_end, _)| span_end.plus_ms(-1).epoch());
-        let on_target = self.open.entry(target).or_default();
-        let mut index = on_target.iter().rposition(|open| *open.head.rule() == *id).unwrap_or_else(|| {
-            let (customer, totals) = (customer.clone(), Totals::default());
-            let mut head = Head { id, target, customer, began_at, ended_at, updated_at: now, totals };
-            let mut edges = Vec::new();
-            if let Some(earlier) = self.resumed.remove(&head.id) {
-                head = Head { ended_at, totals: Totals::default(), ..earlier.head };
-                for (name, earlier) in earlier.details.unwrap_or_default().edges {
-                    *at(&mut edges, self.edges.insert_full(name).0) = earlier;
-                }
+    pub(crate) fn handle_attack(&mut self, attack: &Attack, now: Time) {
+        let on_target = self.open.get(&attack.target).map_or(&[][..], Vec::as_slice);
+        let known = on_target.iter().rposition(|open| *open.head.rule() == *attack.id);
+        let mut index = known.unwrap_or(on_target.len());
+        let new = known.is_none().then(|| self.begin(attack, now));
+        let on_target = self.open.entry(attack.target).or_default();
+        on_target.extend(new);
+        on_target[index].follow(attack);
+        // What a customer got stays its own, so the target's next owner has a record of its own.
+        for Owner { customer, since } in [&attack.owner].into_iter().chain(&attack.later_owners) {
+            let open = &mut on_target[index];
+            let from = if open.is_inherited() { open.head.began_at } else { attack.proved_at };
+            if *since > from && *customer != open.head.customer {
+                let mut next = open.hand_over(customer.clone(), *since, now);
+                next.follow(attack);
+                self.schedule.want(since.epoch()..=now.epoch());
+                index = on_target.len();
+                on_target.push(next);
             }
-            let mut open = Open::new(head, has_filter, edges, now);
-            if open.is_followed {
-                let previous = self.ended_in.get(&target);
-                open.free_from = previous.map_or(Epoch::MIN, |last| began_at.epoch().min(last + 1));
-                let owned_from = row.map_or(Epoch::MIN, |(_, since)| since.epoch().min(began_at.epoch()));
-                let owned_from = owned_from.max(open.free_from);
-                let proved_in = proved_in.filter(|_| !open.is_inherited());
-                open.lead = proved_in.map(|epoch| Lead::new(epoch, began_at.epoch(), owned_from));
-                let first = proved_in.unwrap_or(Epoch::MAX).min(open.head.began_at.epoch());
-                self.schedule.want(first - LEAD_SECONDS..=now.epoch());
-            }
-            on_target.push(open);
-            on_target.len() - 1
-        });
-        if let Some(epoch) = ended_at.map(Time::epoch) {
-            let last = self.ended_in.entry(target).or_insert(epoch);
+        }
+        if let Some(epoch) = attack.ended_at.map(Time::epoch) {
+            let last = self.ended_in.entry(attack.target).or_insert(epoch);
             *last = epoch.max(*last);
         }
-        // What a customer got stays its own, so the target's next owner has a record of its own.
-        let open = &mut on_target[index];
-        if let Some((_, since)) = row.filter(|_| ended_at.is_none() && open.head.customer != customer) {
-            let next = Open::new(open.head.hand_over(customer, since), has_filter, Vec::new(), now);
-            open.details_saved_at = None;
-            if open.details.story.is_empty() {
-                open.details.story.clone_from(&story);
+    }
+
+    fn begin(&mut self, attack: &Attack, now: Time) -> Open {
+        let Attack { target, began_at, ended_at, .. } = *attack;
+        let (id, customer, totals) = (attack.id.clone(), attack.owner.customer.clone(), Totals::default());
+        let mut head = Head { id, target, customer, began_at, ended_at, updated_at: now, totals };
+        let mut edges = Vec::new();
+        if let Some(earlier) = self.resumed.remove(&head.id) {
+            head = Head { ended_at, totals: Totals::default(), ..earlier.head };
+            for (name, earlier) in earlier.details.unwrap_or_default().edges {
+                *at(&mut edges, self.edges.insert_full(name).0) = earlier;
             }
-            self.schedule.want(since.epoch()..=now.epoch());
-            index = on_target.len();
-            on_target.push(next);
         }
-        let open = &mut on_target[index];
-        (open.head.ended_at, open.row) = (ended_at, row.map(|(row, _)| row));
-        (open.limit, open.kinds) = (limit, kinds);
-        (open.details.story, open.details_saved_at) = (story, None);
-        if let Some((epoch, (_, traffic))) = proved_in.zip(proof).filter(|_| !open.is_inherited()) {
-            open.proof = traffic;
-            let traffic = open.flood_in(&open.proof);
-            open.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
-            open.details.raise_vectors(traffic);
-            open.add(epoch.max(open.free_from), CurveSecond { is_flood: true, ..CurveSecond::default() });
+        let mut open = Open::new(head, attack.has_filter, began_at.epoch(), edges, now);
+        if open.is_followed {
+            open.awaits_peers = !attack.are_owners_known;
+            self.needs_peers |= open.awaits_peers;
+            let previous = self.ended_in.get(&target);
+            open.free_from = previous.map_or(Epoch::MIN, |last| began_at.epoch().min(*last) + 1);
+            let proved_in = attack.proved_at.epoch();
+            if attack.proof.is_some() && !open.is_inherited() && open.free_from <= began_at.epoch() {
+                let owned_from = attack.owner.since.epoch().min(proved_in).max(open.free_from);
+                open.lead = Some(Lead::new(proved_in, began_at.epoch(), owned_from));
+            }
+            self.schedule.want(proved_in - LEAD_SECONDS..=now.epoch());
         }
+        open
+    }
+
+    /// Whether it has met an attack whose owner only the other controllers can tell, since it was last asked.
+    pub(crate) fn take_needs_peers(&mut self) -> bool {
+        std::mem::take(&mut self.needs_peers)
+    }
+
+    /// The other controllers have told what they know of the attacks that go on.
+    pub(crate) fn handle_caught_up(&mut self) {
+        self.open.values_mut().flatten().for_each(|open| open.awaits_peers = false);
     }
 
     /// Takes a second's traffic to a target that has a rule.
@@ -173,9 +194,12 @@ impl Recorder {
         is_complete: bool,
     ) {
         let is_confirmed = self.whole_windows.contains(&epoch);
+        for open in self.open.get_mut(&target).into_iter().flatten() {
+            open.note_reading(epoch, by_class);
+        }
         for open in self.on(target, epoch).filter(|open| open.has_filter) {
             // A target is watched only from its flood on, so a reading of an earlier second may lack any of it.
-            let is_watched = epoch >= open.head.began_at.epoch();
+            let is_watched = epoch >= open.detected_in;
             open.add_seen(epoch, by_class, is_complete && is_watched, is_confirmed);
         }
     }
@@ -295,7 +319,7 @@ impl Recorder {
         self.open
             .values()
             .flatten()
-            .find(|open| *open.head.id == *id)
+            .find(|open| *open.head.id == *id && !open.awaits_peers)
             .map(|open| open.record(now, true, &self.edges))
     }
 
@@ -309,6 +333,9 @@ impl Recorder {
         let mut records = Vec::new();
         self.open.retain(|_, on_target| {
             on_target.retain_mut(|open| {
+                if open.awaits_peers {
+                    return true;
+                }
                 let first =
                     open.lead.as_ref().map_or(open.head.began_at.epoch(), |lead| *lead.epochs.start());
                 let is_over = open.head.ended_at.is_some_and(|at| {

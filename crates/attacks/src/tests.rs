@@ -4,7 +4,7 @@ use ipnet::IpNet;
 use redb::Database;
 
 use crate::recorder::Recorder;
-use crate::{Attack, Figure, Record, Search, Steps, WindowCounts, store};
+use crate::{Attack, Figure, Owner, Record, Search, Steps, WindowCounts, store};
 
 mod late;
 
@@ -19,18 +19,26 @@ fn packets(packets: u64) -> Volume {
     Volume { packets, bytes: 100 * packets }
 }
 
+fn owner(customer: &str, since: Epoch) -> Owner {
+    Owner { customer: customer.into(), since: Time::start_of(since) }
+}
+
 fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
     Attack {
         id: id.into(),
         target: target(),
-        customer: "Acme".into(),
-        row: Some(("198.18.0.0/16".parse().unwrap(), Time(0))),
+        owner: owner("Acme", 0),
+        later_owners: Vec::new(),
+        are_owners_known: true,
+        row: Some("198.18.0.0/16".parse().unwrap()),
+        has_exempt_traffic: false,
         began_at: Time::start_of(began).plus_ms(400),
         ended_at: ended.map(Time::start_of),
         has_filter: true,
         limit: Some(ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, bps: u64::MAX } }),
         kinds: None,
-        proof: Some((Time::start_of(began).plus_ms(400), vec![(Class::Ntp, packets(1001))])),
+        proved_at: Time::start_of(began).plus_ms(399),
+        proof: Some(vec![(Class::Ntp, packets(1001))]),
         story: format!("{ended:?}"),
     }
 }
@@ -49,6 +57,8 @@ fn whole() -> Option<WindowCounts> {
 struct Controller {
     recorder: Recorder,
     database: Database,
+    /// The aggregators read the target.
+    has_readings: bool,
     _folder: tempfile::TempDir,
 }
 
@@ -57,13 +67,13 @@ impl Controller {
         let folder = tempfile::tempdir().unwrap();
         let database = Database::create(folder.path().join("attacks")).unwrap();
         store::open(&database).unwrap();
-        Self { recorder: Recorder::default(), database, _folder: folder }
+        Self { recorder: Recorder::default(), database, has_readings: true, _folder: folder }
     }
 
     fn restart(&mut self, now: Epoch) {
         self.recorder = Recorder::default();
         self.recorder.resume(store::open(&self.database).unwrap());
-        self.recorder.handle_attack(attack("r1", START, None), Time::start_of(now));
+        self.recorder.handle_attack(&attack("r1", START, None), Time::start_of(now));
         (START - 2..START).for_each(|epoch| self.recorder.handle_window(epoch, whole(), now));
     }
 
@@ -88,7 +98,7 @@ impl Controller {
     }
 
     fn end(&mut self, at: Epoch) {
-        self.recorder.handle_attack(attack("r1", START, Some(at)), Time::start_of(at));
+        self.recorder.handle_attack(&attack("r1", START, Some(at)), Time::start_of(at));
         self.save(at + 10);
     }
 
@@ -119,6 +129,21 @@ fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
     assert_eq!(details.unwrap().edges["edge-1"].dropped, packets(50_000));
     assert_eq!(curve.0.len(), 80);
     assert_eq!(curve.0[&(START + 15)].dropped, Figure { volume: Some(packets(5000)), is_complete: true });
+}
+
+#[test]
+#[should_panic(expected = "short and complete")]
+fn known_issue_drops_that_each_controller_missed_a_part_of_are_whole_or_marked() {
+    let [first, second] = [START + 5, START + 10].map(|missed| {
+        let mut controller = Controller::new();
+        controller.restart(START);
+        controller.hear(START..missed);
+        controller.hear(missed + 2..START + 80);
+        controller.end(START + 80);
+        controller.get(1)
+    });
+    let Record { head, .. } = first.merge(second);
+    assert!(head.totals.dropped == packets(100_000) || !head.is_complete(), "short and complete");
 }
 
 #[test]
@@ -156,7 +181,7 @@ fn seconds_that_a_controller_missed_are_a_gap_until_a_peers_record_is_merged() {
 #[test]
 fn drops_are_unknown_with_no_edge_counting_and_a_lower_bound_with_some() {
     let mut recorder = Recorder::default();
-    recorder.handle_attack(attack("r1", START, None), Time::start_of(START));
+    recorder.handle_attack(&attack("r1", START, None), Time::start_of(START));
     let mut dropping = |epoch, reports: &[(&str, Drops)]| {
         reports.iter().for_each(|(edge, drops)| recorder.handle_drops(&(*edge).into(), drops));
         recorder.handle_tick(epoch + 2, 2);
@@ -176,7 +201,7 @@ fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old
     let mut recorder = Recorder::default();
     let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 100, bps: u64::MAX } };
     let alert = Attack { has_filter: false, limit: Some(syn), ..attack("a1", START, None) };
-    recorder.handle_attack(alert, Time::start_of(START));
+    recorder.handle_attack(&alert, Time::start_of(START));
     assert_eq!(recorder.poll_window(START + 3), Some((START, vec![target()])));
     let targets = [(target(), vec![(Class::Syn, packets(320)), (Class::Udp, packets(900))])].into();
     recorder.handle_window(START, whole().map(|window| WindowCounts { targets, ..window }), START + 3);
@@ -220,11 +245,11 @@ fn a_search_finds_what_overlaps_its_time_network_or_name_newest_first() {
     let mut controller = Controller::new();
     let elsewhere = Attack {
         target: "2001:db8::/48".parse().unwrap(),
-        customer: "Other".into(),
+        owner: owner("Other", 0),
         ..attack("r3", START + 200, Some(START + 300))
     };
     for attack in [attack("r1", START, None), attack("r2", START + 100, Some(START + 150)), elsewhere] {
-        controller.recorder.handle_attack(attack, Time::start_of(START + 400));
+        controller.recorder.handle_attack(&attack, Time::start_of(START + 400));
     }
     controller.save(START + 400);
     let any = Search::default;
@@ -243,7 +268,7 @@ fn a_search_finds_what_overlaps_its_time_network_or_name_newest_first() {
 fn a_record_goes_by_the_age_of_its_end_or_oldest_first_when_space_is_short() {
     let mut controller = throughout();
     let at = |offset| Time::start_of(START + offset);
-    controller.recorder.handle_attack(attack("r2", START + 5000, Some(START + 5100)), at(5200));
+    controller.recorder.handle_attack(&attack("r2", START + 5000, Some(START + 5100)), at(5200));
     controller.save(START + 5200);
     store::expire(&controller.database, at(79), at(6000), u64::MAX).unwrap();
     assert_eq!(controller.ids(Search::default()), ["r2", "r1"]);

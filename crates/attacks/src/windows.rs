@@ -1,6 +1,6 @@
 //! Which windows the recorder reads, and when.
 //!
-//! Routers may export a second's traffic a minute later, so a window is read again until it is complete. For the same
+//! Routers may export a second's traffic a minute later, so a window is read again as it ages. For the same
 //! reason a flood may have begun long before it was detected, so its [`Lead`] is followed back through the windows.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ use ipnet::IpNet;
 pub(crate) const LEAD_SECONDS: i64 = 2;
 /// The ages at which a window is read. With prompt routers it has settled by the second, and it is kept for two minutes.
 const AGES: [i64; 7] = [3, 5, 8, 20, 35, 70, 110];
+/// A complete window is read again only from this age on, in case a late record has revised it.
+const REVISED_FROM: i64 = 35;
 const OLDEST: i64 = 118;
 
 pub(crate) type ByClass = Vec<(Class, Volume)>;
@@ -63,7 +65,8 @@ impl Schedule {
 
     pub(crate) fn handle_read(&mut self, epoch: Epoch, is_complete: bool, now: Epoch) {
         self.being_read = None;
-        if let Some(age) = AGES.into_iter().find(|age| epoch + age > now).filter(|_| !is_complete) {
+        let is_next = |age: &i64| epoch + age > now && (!is_complete || *age >= REVISED_FROM);
+        if let Some(age) = AGES.into_iter().find(is_next) {
             self.due.entry(epoch).or_insert(epoch + age);
         }
     }
@@ -96,9 +99,13 @@ pub(crate) struct Lead {
 
 impl Lead {
     pub(crate) fn new(proved_in: Epoch, detected_in: Epoch, owned_from: Epoch) -> Self {
-        let proved_in = proved_in.min(detected_in);
         let epochs = (proved_in - LEAD_SECONDS).max(owned_from)..=detected_in;
         Self { epochs, proved_in, owned_from, seconds: BTreeMap::new() }
+    }
+
+    pub(crate) fn end_before(&mut self, epoch: Epoch) {
+        self.epochs = *self.epochs.start()..=(epoch - 1).min(*self.epochs.end());
+        self.seconds.retain(|held, _| *held < epoch);
     }
 
     pub(crate) fn wants(&self, epoch: Epoch) -> bool {

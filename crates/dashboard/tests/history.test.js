@@ -210,6 +210,9 @@ test("the time before a prefix was added is a gap, and an idle customer's is zer
   const page = await signedIn(`?within=203.0.113.0/24&${range}`);
   await see(page, "not known to have been any customer's then", ".notice");
   for (const label of ["Packets", "95th percentile"]) await seeFigure(page, label, /^–$/);
+  const pinned = await signedIn(`?within=203.0.113.0/24&${range}&at=${minute}`);
+  await see(pinned, "It was not counted then");
+  await seeFigure(pinned, "Packets", /^–$/);
   const idle = await signedIn(`?customer=idle&${range}`);
   await seeFigure(idle, "Busiest minute", /0 pps$/);
   assert.equal(await idle.getByText("another name").count(), 0);

@@ -165,6 +165,14 @@ export class Source {
     return this.#loadPeriod(`minutes/${minuteOf(epoch)}`, 60);
   }
 
+  /** An idle second or minute looks like one from before the row was added, but a series tells them apart.
+   * @param {number} from @param {number} step */
+  async #wasCounted(from, step) {
+    const path = step === 1 ? "series/seconds" : "series/minutes";
+    const { points } = await call("GET", path, { ...this.scope.query, from, to: from + step });
+    return points[0].status !== null;
+  }
+
   /** @param {string} path @param {number} step @returns {Promise<Moment>} */
   async #loadPeriod(path, step) {
     const ask = (/** @type {Query} */ filters) => call("GET", path, { ...this.scope.query, ...filters });
@@ -176,6 +184,8 @@ export class Source {
     const counted = protocols.filter(({ key }) => key === (this.#filters.protocol ?? key));
     const sum = (/** @type {keyof Count} */ unit) => counted.reduce((sum, row) => sum + row[unit], 0);
     const count = { records: sum("records"), packets: sum("packets"), bytes: sum("bytes") };
+    if (count.records === 0 && report.saved !== false && !(await this.#wasCounted(report.epoch, step)))
+      return { step, protocols: [], error: "It was not counted then." };
     return { step, protocols, point: { ...report, count, exact: counted.every((row) => row.exact) } };
   }
 }

@@ -13,8 +13,8 @@ use crate::client::{Client, Cluster, Route};
 use crate::output::{self, Table};
 use crate::units::{self, scaled};
 
-/// An undisturbed second settles within this many more.
-const SETTLING_SECONDS: i64 = 3;
+/// How long windows are kept.
+const KEPT_SECONDS: i64 = 120;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -85,20 +85,25 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
-/// An open second reads low, so for people this is the newest that has settled or is known to lack something.
 fn fetch(client: &Client, args: &Args) -> Result<Report> {
     let window =
         |epoch: String| client.get::<Report>(args.filters.route(format!("windows/{epoch}"), args.limit));
-    let mut report = window(args.at.map_or("latest".into(), |epoch| epoch.to_string()))?;
-    for epoch in (report.epoch - SETTLING_SECONDS..report.epoch).rev() {
-        let is_filling = units::name(report.status) == "open" && report.missing.is_empty() && !report.stale;
-        if !is_filling || args.at.is_some() || args.cluster.json {
-            break;
-        }
-        let Ok(earlier) = window(epoch.to_string()) else { break };
-        report = earlier;
+    let latest = window(args.at.map_or("latest".into(), |epoch| epoch.to_string()))?;
+    let is_for_people = args.at.is_none() && !args.cluster.json;
+    Ok(if is_for_people { settled(latest, |epoch| window(epoch.to_string()).ok()) } else { latest })
+}
+
+/// An open second reads low, so this is the newest that has settled or is known to lack something, if any is kept.
+fn settled(latest: Report, window: impl Fn(Epoch) -> Option<Report>) -> Report {
+    let is_filling = |report: &Report| units::name(report.status) == "open" && report.missing.is_empty();
+    if !is_filling(&latest) || latest.stale {
+        return latest;
     }
-    Ok(report)
+    let epochs = Vec::from_iter((latest.epoch - KEPT_SECONDS..latest.epoch).rev());
+    let filling = epochs.partition_point(|epoch| window(*epoch).is_some_and(|it| is_filling(&it)));
+    let settled = epochs.get(filling).and_then(|epoch| window(*epoch));
+    // Its age is that of the routers' export, and not a sign that the cluster has stopped.
+    settled.map_or(latest, |settled| Report { stale: false, ..settled })
 }
 
 /// An open second is still filling, so only a complete one's figures are more than lower bounds.
@@ -117,6 +122,7 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &
         output::line(format!("missing {} {}: {}", units::name(missing.kind), missing.name, missing.reason))?;
     }
     let mut table = Table::new(&[&by.to_uppercase(), "PACKETS", "BITS", "SHARE", "RECORDS"]);
+    let about = if is_complete { "" } else { "≈ " };
     for row in report.rows.iter().cloned() {
         let sign = match (is_complete, row.exact) {
             (true, true) => "",
@@ -128,7 +134,7 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &
             row.key,
             format!("{sign}{}", scaled(row.packets as f64, "pps")),
             format!("{sign}{}", scaled(row.bytes as f64 * 8.0, "bps")),
-            format!("{:.1}%", 100.0 * row.packets as f64 / report.total.packets.max(1) as f64),
+            format!("{about}{:.1}%", 100.0 * row.packets as f64 / report.total.packets.max(1) as f64),
             row.records.to_string(),
         ]);
     }
@@ -137,4 +143,29 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &
         output::line(format!("These are the {limit} heaviest; `--limit 0` shows all."))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn the_newest_settled_second_is_shown_however_late_the_routers_export() {
+        for (lag, kept, expected) in
+            [(0, 120, 1000), (2, 120, 998), (6, 20, 994), (65, 120, 935), (150, 120, 1000)]
+        {
+            let window = |epoch: Epoch| {
+                let status = if epoch > 1000 - lag { "open" } else { "complete" };
+                let report = json!({
+                    "epoch": epoch, "status": status, "missing": [], "revised": false, "stale": epoch < 995,
+                    "age_ms": 0, "total": { "records": 0, "packets": 0, "bytes": 0 }, "rows": [],
+                });
+                (epoch > 1000 - kept).then(|| serde_json::from_value(report).unwrap())
+            };
+            let shown = settled(window(1000).unwrap(), window);
+            assert_eq!((shown.epoch, shown.stale), (expected, false), "{lag} s late");
+        }
+    }
 }

@@ -163,6 +163,15 @@ impl Customers {
         let first = self.rows.partition_point(|row| row.prefix < target);
         self.rows[first..].iter().take_while(move |row| target.contains(&row.prefix))
     }
+
+    /// Whether any of a network's addresses is a customer's.
+    pub fn overlaps(&self, network: IpNet) -> bool {
+        self.covering(network).is_some() || self.inside(network).next().is_some()
+    }
+
+    pub fn has_customer(&self, name: &str) -> bool {
+        self.rows.iter().any(|row| row.customer == name)
+    }
 }
 
 impl Serialize for Customers {

@@ -116,8 +116,14 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
     let mut story: Story = serde_json::from_str(json).map_err(|error| {
         Error::Unavailable(format!("the record of {} cannot be read: {error}", record.head.id))
     })?;
-    if record.head.ended_at.is_some() {
-        (story.rule.state, story.rule.ended_at) = (Stage::Ended, record.head.ended_at);
+    if let Some(ended_at) = record.head.ended_at {
+        // A flood that is exported late can be blocked after its target has changed hands.
+        let ended_at = ended_at.max(story.rule.detected_at);
+        if story.rule.ended_at != Some(ended_at) {
+            let last = ended_at.max(story.rule.installed_at.unwrap_or(story.rule.acknowledged_at));
+            story.timeline.retain(|step| step.at <= last);
+        }
+        (story.rule.state, story.rule.ended_at) = (Stage::Ended, Some(ended_at));
     }
     story.rule.customer.clone_from(&record.head.customer);
     Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
@@ -129,8 +135,8 @@ fn inherited(story: Story, head: &Head) -> Story {
         id: head.id.clone(),
         measured: None,
         measured_load: None,
-        detected_at: head.began_at,
-        acknowledged_at: head.began_at,
+        detected_at: story.rule.detected_at.max(head.began_at),
+        acknowledged_at: story.rule.acknowledged_at.max(head.began_at),
         installed_at: story.rule.installed_at.map(|at| at.max(head.began_at)),
         ..story.rule
     };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_model::{Count, Epoch, Missing};
-use floodwall_sketch::Question;
+use floodwall_sketch::{Question, Scope};
 use floodwall_wire::query::Status;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
@@ -40,11 +40,11 @@ pub struct Point {
 }
 
 impl Point {
-    pub(crate) fn gap(epoch: Epoch) -> Self {
+    fn gap(epoch: Epoch) -> Self {
         Self { epoch, status: None, missing: Vec::new(), count: None, exact: false, rows: None }
     }
 
-    pub(crate) fn of(View { period, status, missing, answer, .. }: View) -> Self {
+    fn of(View { period, status, missing, answer, .. }: View) -> Self {
         if !answer.keeps_bound(&answer.covered) {
             return Self::gap(period.epoch());
         }
@@ -60,11 +60,25 @@ impl Point {
 }
 
 impl Traffic {
+    /// A second in which no row had the scope is a gap, since its traffic was not counted.
+    pub(crate) fn point(&self, scope: &Scope, epoch: Epoch, view: Option<View>) -> Point {
+        let plans = self.reader.replicas.aggregators.0.plans_or_files();
+        let customers = &plans.at(epoch).customers;
+        let was_counted = || match scope {
+            Scope::All => true,
+            Scope::Customer(name) => customers.has_customer(name),
+            Scope::Network(network) => customers.overlaps(*network),
+        };
+        let view = view.filter(|view| view.answer.covered.upper != Count::ZERO || was_counted());
+        view.map_or(Point::gap(epoch), Point::of)
+    }
+
     /// A point for each of `epochs`.
     pub async fn seconds(&self, breakdown: &Breakdown, epochs: std::ops::Range<Epoch>) -> Series {
         let question = &Question::rows(breakdown.clone());
         let point = |epoch| async move {
-            Arc::new(self.ask(Period::Window(epoch), question).await.map_or(Point::gap(epoch), Point::of))
+            let view = self.ask(Period::Window(epoch), question).await.ok();
+            Arc::new(self.point(&breakdown.scope, epoch, view))
         };
         Series { step: 1, points: stream::iter(epochs).map(point).buffered(AT_ONCE).collect().await }
     }

@@ -18,7 +18,8 @@ impl Controller {
                 let sum = inside.map(|(_, _, rate)| rate).sum();
                 vec![(Class::Udp, packets(if epoch + lag <= now { sum } else { 0 }))]
             };
-            for epoch in [now - 1, now - lag].into_iter().filter(|epoch| *epoch >= START) {
+            for epoch in [now - 1, now - lag].into_iter().filter(|epoch| self.has_readings && *epoch >= START)
+            {
                 self.recorder.handle_reading(target(), epoch, &seen(target(), epoch), true);
             }
             self.recorder.handle_drops(&"edge".into(), &drops(now - 1, 0));
@@ -33,7 +34,7 @@ impl Controller {
     }
 
     fn tell(&mut self, attack: &Attack, now: Epoch) {
-        self.recorder.handle_attack(attack.clone(), Time::start_of(now));
+        self.recorder.handle_attack(attack, Time::start_of(now));
     }
 
     /// Each record's customer, seconds of flood, packets and completeness, the newest first.
@@ -57,8 +58,7 @@ fn a_record_has_all_of_a_flood_that_is_exported_late_and_is_complete_only_then()
     for (has_filter, lag) in [(false, 2), (false, 10), (false, 60), (true, 2), (true, 15), (true, 60)] {
         let (mut controller, onset) = (Controller::new(), START - lag);
         let floods = [(target(), onset..onset + 90, 5000)];
-        let proof = Some((Time::start_of(onset + 1), vec![(Class::Udp, packets(1001))]));
-        let attack = Attack { has_filter, proof, ..attack("r1", START, None) };
+        let attack = Attack { has_filter, proved_at: Time::start_of(onset), ..attack("r1", START, None) };
         controller.tell(&attack, START);
         controller.run(START..START + 40, lag, &floods);
         assert!(lag < 10 || !controller.totals()[0].3, "complete too soon, {lag} s late");
@@ -74,8 +74,7 @@ fn a_record_has_all_of_a_flood_that_is_exported_late_and_is_complete_only_then()
 fn a_flood_is_followed_back_from_the_second_that_proved_it_to_its_onset_if_that_is_in_sight() {
     for (onset, expected) in [(START - 30, (Some(40), 200_000, true)), (0, (Some(10), 50_000, false))] {
         let (mut controller, floods) = (Controller::new(), [(target(), onset..START + 10, 5000)]);
-        let proof = Some((Time::start_of(START).plus_ms(400), vec![(Class::Udp, packets(1001))]));
-        let attack = Attack { proof, ..attack("r1", START, None) };
+        let attack = attack("r1", START, None);
         controller.tell(&attack, START);
         controller.run(START..START + 70, 1, &floods);
         controller.tell(&ended(&attack, START + 70), START + 70);
@@ -101,8 +100,7 @@ fn each_owner_of_a_target_keeps_what_it_got_through_a_restart() {
         let mut controller = Controller::new();
         let floods = [(target(), START..START + 10, 8000), (target(), START + 40..START + 70, 2000)];
         let acme = Attack { has_filter, ..attack("r1", START, None) };
-        let row = acme.row.map(|(row, _)| (row, Time::start_of(START + 30)));
-        let bolt = Attack { customer: "Bolt".into(), row, ..acme.clone() };
+        let bolt = Attack { later_owners: vec![owner("Bolt", START + 30)], ..acme.clone() };
         controller.tell(&acme, START);
         controller.run(START..START + 29, 1, &floods);
         controller.tell(&bolt, START + 29);
@@ -111,7 +109,8 @@ fn each_owner_of_a_target_keeps_what_it_got_through_a_restart() {
         for now in [START + 100, START + 120] {
             controller.recorder = Recorder::default();
             controller.recorder.resume(store::open(&controller.database).unwrap());
-            controller.tell(&ended(&bolt, START + 100), now);
+            let told = Attack { owner: owner("Bolt", START + 30), later_owners: Vec::new(), ..bolt.clone() };
+            controller.tell(&ended(&told, START + 100), now);
             controller.run(now..now + 20, 1, &floods);
         }
         let totals =
@@ -124,26 +123,100 @@ fn each_owner_of_a_target_keeps_what_it_got_through_a_restart() {
 }
 
 #[test]
-fn a_rules_record_does_not_begin_with_a_trusted_transfer_of_another_kind() {
-    let mut controller = Controller::new();
-    controller.tell(&attack("r1", START, None), START);
-    for now in START..START + 20 {
-        while let Some((epoch, _)) = controller.recorder.poll_window(now) {
-            let backup = (epoch >= START - 20).then_some((Class::Tcp, packets(8000)));
-            let flood = (epoch >= START - 3).then_some((Class::Ntp, packets(3000)));
-            let targets = [(target(), backup.into_iter().chain(flood).collect())].into();
-            let window = WindowCounts { is_complete: true, is_lacking: false, targets };
-            controller.recorder.handle_window(epoch, Some(window), now);
+fn a_rules_record_does_not_begin_with_a_trusted_transfer_of_any_kind() {
+    for (kind, backup, is_complete) in
+        [(Class::Tcp, 8000, false), (Class::Ntp, 8000, false), (Class::Ntp, 0, true)]
+    {
+        let mut controller = Controller::new();
+        controller.tell(&Attack { has_exempt_traffic: true, ..attack("r1", START, None) }, START);
+        let flood = |epoch| (START - 3..=START).contains(&epoch).then_some((Class::Ntp, packets(3000)));
+        for now in START..START + 20 {
+            for epoch in START - 3..now {
+                controller.recorder.handle_reading(target(), epoch, &Vec::from_iter(flood(epoch)), true);
+            }
+            controller.recorder.handle_drops(&"edge".into(), &drops(now - 1, 0));
+            while let Some((epoch, _)) = controller.recorder.poll_window(now) {
+                let backup = (epoch >= START - 20).then_some((kind, packets(backup)));
+                let targets = [(target(), backup.into_iter().chain(flood(epoch)).collect())].into();
+                let window = WindowCounts { is_complete: true, is_lacking: false, targets };
+                controller.recorder.handle_window(epoch, Some(window), now);
+            }
+            controller.recorder.handle_tick(now, 1);
+            controller.save(now);
         }
-        controller.save(now);
+        assert_eq!(controller.totals(), [("Acme".into(), Some(4), 12_000, is_complete)], "{kind}");
     }
-    assert_eq!(controller.totals(), [("Acme".into(), Some(4), 12_000, false)]);
+}
+
+#[test]
+#[should_panic(expected = "trusted")]
+fn known_issue_an_alerts_record_leaves_out_trusted_traffic() {
+    let mut controller = Controller::new();
+    let alert = Attack { has_filter: false, has_exempt_traffic: true, ..attack("r1", START, None) };
+    let (flood, trusted) = ((target(), START..START + 10, 3000), (target(), START..START + 30, 8000));
+    controller.tell(&alert, START);
+    controller.run(START..START + 60, 1, &[flood, trusted]);
+    assert_eq!(controller.totals()[0].2, 30_000, "the record has trusted traffic");
+}
+
+#[test]
+fn an_alerts_record_takes_in_export_that_revises_complete_windows() {
+    let (mut controller, alert) =
+        (Controller::new(), Attack { has_filter: false, ..attack("r1", START, None) });
+    let (prompt, late) = ((target(), START..START + 20, 3000), (target(), START + 5..START + 15, 20_000));
+    controller.tell(&alert, START);
+    controller.run(START..START + 23, 1, std::slice::from_ref(&prompt));
+    controller.run(START + 23..START + 90, 1, &[prompt, late]);
+    assert_eq!(controller.totals(), [("Acme".into(), Some(20), 260_000, true)]);
+}
+
+#[test]
+fn a_flood_that_is_exported_after_its_target_has_changed_hands_is_the_earlier_owners() {
+    for has_filter in [false, true] {
+        let (mut controller, floods) = (Controller::new(), [(target(), START - 25..START - 20, 5000)]);
+        let (proved_at, later_owners) = (Time::start_of(START - 24), vec![owner("Bolt", START - 12)]);
+        let attack = Attack { has_filter, proved_at, later_owners, ..attack("r1", START, None) };
+        controller.tell(&attack, START);
+        controller.run(START..START + 60, 20, &floods);
+        let totals = controller.totals();
+        assert_eq!(totals[0], ("Acme".into(), Some(5), 25_000, true));
+        assert_eq!((&*totals[1].0, totals[1].1, totals[1].2, totals.len()), ("Bolt", None, 0, 2));
+    }
+}
+
+#[test]
+fn a_controller_that_hears_of_a_rule_after_its_target_has_changed_hands_keeps_the_owners_apart() {
+    let floods = [(target(), START..START + 10, 2000), (target(), START + 400..START + 420, 8000)];
+    let acme = attack("r1", START, None);
+    let bolt = Attack { later_owners: vec![owner("Bolt", START + 30)], ..acme.clone() };
+    let forgotten = Attack { owner: owner("Bolt", START + 90), are_owners_known: false, ..acme.clone() };
+    for told in [&bolt, &forgotten] {
+        let (mut peer, mut late) = (Controller::new(), Controller::new());
+        peer.tell(&acme, START);
+        peer.run(START..START + 30, 1, &floods);
+        peer.tell(&bolt, START + 30);
+        peer.run(START + 30..START + 405, 1, &floods);
+        late.tell(told, START + 395);
+        late.run(START + 395..START + 405, 1, &floods);
+        let theirs = store::search(&peer.database, &Search { limit: 10, ..Search::default() }).unwrap();
+        let steps = Steps { epochs: START..START + 405, step: 1 };
+        let whole = |it: &Record| store::get(&peer.database, &it.head.id, &steps, None).unwrap().unwrap();
+        let theirs = Vec::from_iter(theirs.iter().map(whole));
+        if late.recorder.take_needs_peers() {
+            late.recorder.raise_drops(&theirs[0]);
+            late.recorder.handle_caught_up();
+        }
+        store::merge(&late.database, theirs).unwrap();
+        late.run(START + 405..START + 440, 1, &floods);
+        let totals = late.totals().into_iter().map(|(name, _, packets, _)| (name, packets));
+        assert_eq!(Vec::from_iter(totals), [("Bolt".into(), 160_000), ("Acme".into(), 20_000)]);
+    }
 }
 
 #[test]
 fn a_record_leaves_the_seconds_of_its_targets_previous_record_alone() {
     // After the longer pause the first record has been closed.
-    for pause in [1, 30] {
+    for pause in [0, 1, 30] {
         let (mut controller, floods) = (Controller::new(), [(target(), START..START + 60, 5000)]);
         let (rule, next) = (attack("r1", START, None), START + 15 + pause);
         controller.tell(&rule, START);
@@ -155,4 +228,16 @@ fn a_record_leaves_the_seconds_of_its_targets_previous_record_alone() {
         let totals = controller.totals().into_iter().map(|(_, seconds, packets, _)| (seconds, packets));
         assert_eq!(Vec::from_iter(totals), [(Some(44), 220_000), (Some(16), 80_000)], "{pause} s");
     }
+}
+
+#[test]
+fn a_rule_that_is_withdrawn_in_mid_flood_has_its_last_seconds_though_no_reading_comes_of_them() {
+    let (mut controller, floods) = (Controller::new(), [(target(), START..START + 60, 5000)]);
+    let rule = attack("r1", START, None);
+    controller.tell(&rule, START);
+    controller.run(START..START + 15, 10, &floods);
+    controller.tell(&ended(&rule, START + 15), START + 15);
+    controller.has_readings = false;
+    controller.run(START + 15..START + 60, 10, &floods);
+    assert_eq!(controller.totals(), [("Acme".into(), Some(16), 80_000, false)]);
 }

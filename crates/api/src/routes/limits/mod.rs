@@ -64,6 +64,7 @@ impl Period {
             saved.slices.push(slice.start);
             let visit = move || {
                 for (row, peaks) in by_row(peaks, reader.customers(), &mut saved.split_rows) {
+                    saved.first_slices.entry(row).or_insert(slice.start);
                     reader.handle_peaks(row, &slice, peaks);
                 }
                 (reader, saved)
@@ -81,14 +82,27 @@ struct Saved {
     slices: Vec<Epoch>,
     /// The rows of that time whose traffic may belong to any of several narrower ones now.
     split_rows: BTreeSet<IpNet>,
+    /// The start of the first slice in which each of today's rows has traffic.
+    first_slices: BTreeMap<RowId, Epoch>,
 }
 
 impl Saved {
-    fn warning(&self) -> Option<String> {
-        let (first, count) = (self.split_rows.first()?, self.split_rows.len());
-        Some(format!(
-            "{count} row(s), such as {first}, have been split, and the new rows lack their saved traffic"
-        ))
+    fn warnings(&self, customers: &Customers) -> impl Iterator<Item = String> + use<> {
+        let first = |row: RowId| self.first_slices.get(&row).copied().unwrap_or(Epoch::MAX);
+        let later = customers.rows().iter().zip(0..).filter_map(|(row, id)| {
+            let around = customers.covering(row.prefix.supernet()?)?;
+            (first(around) < first(id)).then_some(row.prefix)
+        });
+        let doubted = [
+            (self.split_rows.clone(), "have been split, and the new rows lack their saved traffic"),
+            (
+                later.collect(),
+                "have no traffic as early as the row around them; if they were carved out of it, their earlier traffic counts in that row",
+            ),
+        ];
+        doubted.into_iter().filter_map(|(rows, what)| {
+            Some(format!("{} row(s), such as {}, {what}", rows.len(), rows.first()?))
+        })
     }
 }
 
@@ -128,6 +142,17 @@ mod tests {
     use floodwall_config::{LimitTable, SourceFile, parse_customers};
 
     use super::*;
+
+    #[test]
+    fn a_row_whose_traffic_begins_after_that_of_the_row_around_it_is_named() {
+        let text =
+            "customer,prefix\nacme,10.0.0.0/16\nbolt,10.0.1.0/24\ncove,10.0.2.0/24\ndune,10.1.0.0/24".into();
+        let file = SourceFile { path: "customers.csv".into(), text };
+        let customers = parse_customers(&file, &LimitTable::default()).unwrap();
+        let saved = Saved { first_slices: [(0, 60), (1, 60), (2, 600), (3, 600)].into(), ..Saved::default() };
+        let [warning] = &Vec::from_iter(saved.warnings(&customers))[..] else { panic!("not one warning") };
+        assert!(warning.starts_with("1 row(s), such as 10.0.2.0/24, have no traffic as early"), "{warning}");
+    }
 
     #[test]
     fn a_row_that_is_gone_counts_in_the_one_around_it_and_a_split_one_is_named() {

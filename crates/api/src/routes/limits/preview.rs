@@ -1,7 +1,7 @@
 //! What proposed files would have blocked in the saved period, and what they would block now.
 //!
-//! It goes by whole seconds and by the limits over all protocols, and does not apply the test of chance. So it
-//! names traffic that only just crosses a limit, and knows nothing of limits such as `syn_pps`.
+//! It goes by whole seconds, and does not apply the test of chance. So it names traffic that only just crosses a
+//! limit. Saved peaks are of all protocols together, so limits such as `syn_pps` are tried only on the present.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
-use floodwall_model::{Count, Customers, Epoch, Level, Limit, Plan, Row, RowId, Volume};
+use floodwall_model::{Class, Count, Customers, Epoch, Level, Limit, Plan, Row, RowId, Volume};
 use floodwall_rules::policy;
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
@@ -21,6 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Peaks, Period, Reader};
 use crate::offload::offload;
 use crate::routes::plans::texts::InForce;
+use crate::routes::rule::limited;
 use crate::routes::{json, most, network};
 use crate::traffic::{self, Breakdown, Report};
 use crate::{Api, Error, schema};
@@ -30,6 +31,7 @@ const SECONDS_AGO: [i64; 8] = [3, 4, 6, 12, 20, 35, 70, 100];
 /// With prompt routers, a second has settled by this age.
 const PROMPT_SECONDS: i64 = 6;
 const MOST_SUBNETS: usize = 10_000;
+const ALERT_ONLY: &str = "the row is alert-only";
 
 /// Files to try. One that is left out is as in the plan in force.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -97,14 +99,32 @@ impl Finding {
     /// `target` stands for any of the row's targets at its level.
     fn judge(row: &Row, level: Level, target: IpNet, peak: Volume, at: Epoch) -> Option<Self> {
         let (limit, alert) = match (row.chosen_limit(target), row.limit(target)) {
-            (chosen, _) if chosen.load(peak) > 1.0 => {
-                (chosen, row.alert_only.then_some("the row is alert-only"))
-            }
+            (chosen, _) if chosen.load(peak) > 1.0 => (chosen, row.alert_only.then_some(ALERT_ONLY)),
             (_, limit) if limit.load(peak) > 1.0 => (limit, Some("nobody chose this limit")),
             _ => return None,
         };
+        Some(Self::once(row, level, target, (peak, limit), alert, at))
+    }
+
+    /// The first of its row's limits by protocol that a host is over.
+    fn judge_classes(row: &Row, target: IpNet, by_class: &[(Class, Count)], at: Epoch) -> Option<Self> {
+        let by_class = Vec::from_iter(by_class.iter().map(|(class, count)| (*class, count.volume())));
+        let mut peaks = row.limits.by_class.iter().map(|it| (it.limit, limited(*it, &by_class)));
+        let (limit, peak) = peaks.find(|(limit, peak)| limit.load(*peak) > 1.0)?;
+        let alert = row.alert_only.then_some(ALERT_ONLY);
+        Some(Self::once(row, Level::Host, target, (peak, limit), alert, at))
+    }
+
+    fn once(
+        row: &Row,
+        level: Level,
+        target: IpNet,
+        (peak, limit): (Volume, Limit),
+        alert: Option<&str>,
+        at: Epoch,
+    ) -> Self {
         let (customer, alert) = (row.customer.clone(), alert.map(String::from));
-        Some(Self { customer, target, level, peak, limit, alert, slices: 1, first: at, last: at })
+        Self { customer, target, level, peak, limit, alert, slices: 1, first: at, last: at }
     }
 
     fn under_policy(mut self, plan: &Plan) -> Self {
@@ -174,7 +194,7 @@ pub(in crate::routes) async fn preview(
         let (mut warnings, plan) = api.plan_lane.run(read).await?;
         let now = present(&api, &plan, &mut warnings).await?;
         let (replay, saved) = period.read(&api, Replay { plan, found: BTreeMap::new() }).await?;
-        warnings.extend(saved.warning());
+        warnings.extend(saved.warnings(&replay.plan.customers));
         let saved = saved.slices;
         warnings.extend(saved.is_empty().then(|| "no traffic is saved in the period".into()));
         Ok(Preview {
@@ -198,7 +218,7 @@ fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
         (rows().filter(is_new).count(), "are new, and have no saved traffic to try"),
         (
             rows().filter(|row| !row.limits.by_class.is_empty()).count(),
-            "have limits by protocol, which are not tried",
+            "have limits by protocol, which are tried only on the present second",
         ),
     ];
     counts
@@ -251,11 +271,14 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
         if level == Level::Host && !report.missing.is_empty() {
             warnings.push("the present second lacks some records, so more may be over a limit now".into());
         }
+        let hosts = report.rows.iter().filter(|_| level == Level::Host).flat_map(|count| network(&count.key));
+        let mut hosts = BTreeSet::from_iter(hosts);
         if level == Level::Subnet {
             subnets = report.rows.clone();
         }
-        let plan = plan.clone();
+        let shared = plan.clone();
         let judge = move || {
+            let plan = shared;
             let narrower: BTreeMap<_, _> =
                 found.iter().map(|it| (it.target, (it.peak, it.alert.is_none()))).collect();
             let rows = if level == Level::Prefix { under_new_rows(&report.rows, &plan) } else { report.rows };
@@ -278,6 +301,8 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
             found
         };
         found = offload(judge).await;
+        found.iter().filter(|it| it.alert.is_none()).for_each(|it| _ = hosts.remove(&it.target));
+        found.extend(over_limits_by_protocol(api, plan, epoch, hosts.into_iter().collect()).await?);
     }
     let (shared, targets) = (plan.clone(), found.iter().map(|finding| finding.target).collect());
     let busy = offload(move || busy_subnets(&shared, &subnets, &targets)).await;
@@ -287,13 +312,40 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
     // A window lists only the hosts that are heavy in the whole network. The others share one upper bound in each subnet.
     let question = Question::counts(busy.iter().take(MOST_SUBNETS).map(|subnet| subnet.addr().into()), None);
     let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
+    let mut by_protocol =
+        over_limits_by_protocol(api, plan, epoch, busy[..busy.len().min(MOST_SUBNETS)].into()).await?;
+    by_protocol.sort_by_key(|finding| finding.target);
     found.extend(busy.iter().zip(&view.answer.counts).filter_map(|(subnet, bounds)| {
+        by_protocol.binary_search_by_key(subnet, |finding| finding.target).err()?;
         let row = plan.customers.row(plan.customers.covering(*subnet)?);
         let finding =
             Finding::judge(row, Level::Host, subnet.addr().into(), (*bounds)?.upper.volume(), epoch)?;
         Some(Finding { target: *subnet, ..finding }.under_policy(plan))
     }));
+    found.extend(by_protocol);
     Ok(found)
+}
+
+/// Judges each target's first address by its row's limits by protocol.
+async fn over_limits_by_protocol(
+    api: &Api,
+    plan: &Plan,
+    epoch: Epoch,
+    targets: Vec<IpNet>,
+) -> Result<Vec<Finding>, Error> {
+    let with_row = |target| Some((target, plan.customers.row(plan.customers.covering(target)?)));
+    let limited = Vec::from_iter(
+        targets.into_iter().filter_map(with_row).filter(|(_, row)| !row.limits.by_class.is_empty()),
+    );
+    if limited.is_empty() {
+        return Ok(Vec::new());
+    }
+    let question = Question::classes(limited.iter().map(|(target, _)| target.addr().into()).collect());
+    let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
+    let judged = limited.into_iter().zip(view.answer.classes).filter_map(|((target, row), by_class)| {
+        Some(Finding::judge_classes(row, target, &by_class, epoch)?.under_policy(plan))
+    });
+    Ok(judged.collect())
 }
 
 /// The subnets that carry enough for one host to be over its limit, and in which nothing has been found.
@@ -302,7 +354,7 @@ fn busy_subnets(plan: &Plan, subnets: &[traffic::Row], found: &BTreeSet<IpNet>) 
         let subnet = network(&count.key).ok()?;
         let row = plan.customers.row(plan.customers.covering(subnet)?);
         let is_found = found.range(subnet..).next().is_some_and(|first| subnet.contains(first));
-        (!is_found && row.limits.host.load(count.count().volume()) > 1.0).then_some(subnet)
+        (!is_found && row.limits.tightest_for_host().load(count.count().volume()) > 1.0).then_some(subnet)
     });
     busy.collect()
 }

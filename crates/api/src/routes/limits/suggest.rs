@@ -149,7 +149,7 @@ pub(in crate::routes) async fn suggest(
         }
         offload(move || {
             let (mut all, edits) = learner.conclude(&period, &saved.slices, terms, most(query.limit));
-            all.warnings.extend(saved.warning().into_iter().chain(habits_warning(&habits)));
+            all.warnings.extend(saved.warnings(&now.plan.customers).chain(habits_warning(&habits)));
             all.based_on = now.version;
             all.customers = edit_rows(&now.with(None, None)?.customers, edits)?;
             Ok(all)

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::feed::{Feed, event};
 use super::next_tick;
-use crate::traffic::{Breakdown, Period, Point, View};
+use crate::traffic::{Breakdown, Period, View};
 use crate::{Api, Error};
 
 /// Windows are kept for two minutes.
@@ -142,7 +142,7 @@ impl Seconds {
         // What was once known of a second is better than a gap.
         let view = view.or(sent.clone());
         if is_first_look || view != sent {
-            let point = view.clone().map_or(Point::gap(epoch), Point::of);
+            let point = traffic.point(&self.breakdown.scope, epoch, view.clone());
             self.feed.put(epoch, event(self.name, traffic.now(), Ok(point)));
         }
         self.due.lock().unwrap().insert(epoch, (epoch + 2 * (traffic.now().epoch() - epoch) + 1, view));
