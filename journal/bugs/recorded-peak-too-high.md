@@ -1,9 +1,14 @@
-# A rule's recorded peak is up to a third too high
+# A rule's recorded peak was up to a third too high
 
-An independent, model-run test of the API and the command line saw a peak of 1.31 times the truth behind flows of one second. **It is not fixed.**
+An independent, model-run test of the API and the command line saw a peak of 1.31 times the truth behind flows of one second. An even flood of 1 Mpps had 1,308,943 in the third second of its rule's curve, and the sum was right.
 
-**How it shows.** An even flood of 1 Mpps for 6 s has windows of 1,000,000 packets each. Its rule's curve has 24,390, 1,000,000, 1,308,943, three more of 1,000,000, and 666,667. The sum is right. An alert's record of the same flood, which is read from the windows, has a peak of 1,001,005.
+**Cause.** What a rule matches goes to the replicas as totals by the half second, and a flow was spread over all of each half second that it touched. So a flow of one second became one of a second and a half.
+The first such flow lay on top of the last exact one.
 
-**Cause, as far as it is known.** The proving second was the first guess, and is not it: that had 975,610. A rule's curve comes from the detector's readings, in which the later flows seem to lie a third of a second early. Why they do was not found. Figures merge by taking the larger, so a window that is read later cannot correct one.
+**It could not block.** Totals hold a rule and prove nothing. The exact sums that do prove are kept by the 25 ms, and later by the tenth of a second.
 
-**Test.** regressions/api/peak_too_high_with_one_second_flows.py is wrong, and right with `--control`.
+**Fix.** A flow's parts in its first and last half second are added up by themselves.
+
+**Wrong guesses.** The proving second was the first guess, and had 975,610. The flows seemed to lie a third of a second early, which pointed at the router's clock.
+
+**Test.** `lane::flows_of_one_second_are_never_overstated_as_evidence_or_as_totals` failed before. It also holds flows at 0.899 times a limit unblocked at 23 phases. `peak_too_high_with_one_second_flows` is right on real processes.

@@ -7,9 +7,8 @@ use itertools::Itertools;
 
 use super::Detector;
 use super::classes::{self, Known, Suspects, Taken};
-use super::judge::Width;
+use super::judge::{Finding, Width};
 use super::narrower::Traffic;
-use super::proof::Verdict;
 use super::series::{Condensed, Piece, Slice};
 use super::track::{Case, Choice};
 use crate::{LEAST_KEPT, SECOND, backfill_ms};
@@ -18,15 +17,9 @@ use crate::{LEAST_KEPT, SECOND, backfill_ms};
 const DOUBT_MS: i64 = 750;
 
 impl Detector {
-    /// What a rule must match on top of `matched`, if anything, given the verdict on what that leaves. `traffic` is
-    /// [`Self::known_traffic`], if the verdict has needed that already.
-    pub(super) fn choose(
-        &self,
-        case: Case<'_>,
-        matched: ClassSet,
-        left: &Verdict,
-        traffic: Option<Vec<Known>>,
-    ) -> Option<Choice> {
+    /// What a rule must match on top of `matched`, if anything, given the finding on what that leaves.
+    pub(super) fn choose(&self, case: Case<'_>, matched: ClassSet, finding: &mut Finding) -> Option<Choice> {
+        let (left, traffic) = (&finding.verdict, finding.known.take());
         let traffic = |flood| traffic.unwrap_or_else(|| self.known_traffic(case, Width::Expected(flood)));
         let (open, classes) = (case.track.choosing(case.test, self.now), matched.as_matched());
         let Some(proof) = &left.proof else {
@@ -44,7 +37,8 @@ impl Detector {
             Suspects::new(&traffic, &flood, &proof.limit).take(Taken { classes, ..Taken::default() }, true);
         let proved_at = open.filter(|it| it.waits).map_or(self.now, |it| it.proved_at);
         // A wide flood that has waited for its hosts has no time left.
-        let has_time = case.track.waits_until[case.test as usize].is_none_or(|until| self.now < until);
+        let has_time = !finding.is_overdue
+            && case.track.waits_until[case.test as usize].is_none_or(|until| self.now < until);
         let waits =
             (taken.has_guess || taken.may_leave_flood) && has_time && self.now.ms_since(proved_at) < DOUBT_MS;
         Some(Choice { proof: proof.clone(), proved_at, onset: flood.start, taken, waits })
@@ -62,8 +56,7 @@ impl Detector {
         let from =
             |piece: &Piece| (filled_from - lags.like(piece)).max(case.floor).max(past_end.min(past_from));
         // After a break, a router may be heard later than its collector, as when its templates have yet to come.
-        let resumed: Vec<Slice> =
-            self.collectors.each().map(|stream| self.slice(stream.whole_from)).collect();
+        let resumed: Vec<Slice> = self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect();
         let resumed = |piece: &Piece| resumed[usize::from(piece.collector)];
         let since_break =
             pieces.iter().filter(|piece| resumed(piece) > from(piece) && piece.share.last >= resumed(piece));

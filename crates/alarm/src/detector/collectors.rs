@@ -33,8 +33,8 @@ pub(super) struct AlarmStream {
     pub(super) read_at: Time,
     pub(super) heard_at: Time,
     pub(super) answered: u32,
-    /// When its alarms began, or last had a break or a hole.
-    pub(super) whole_from: Time,
+    /// The times of reading before its alarms began, or of their last break or hole.
+    pub(super) gap: Range<Time>,
     /// The times of reading whose alarms never came.
     breaks: VecDeque<Range<Time>>,
     /// The same for the alarms that were taken in only in part.
@@ -79,8 +79,8 @@ impl Collectors {
             note_break(&mut stream.breaks, stream.read_at..alarm.read_at, now);
         }
         if has_break || alarm.read_at.ms_since(stream.read_at) > HOLE_MS {
-            stream.whole_from = alarm.read_at.min(now);
-            self.whole_from = self.whole_from.max(stream.whole_from);
+            stream.gap = stream.read_at..alarm.read_at.min(now);
+            self.whole_from = self.whole_from.max(stream.gap.end);
         }
         if is_skipped {
             note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);

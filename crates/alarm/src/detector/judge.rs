@@ -9,10 +9,11 @@ use ipnet::IpNet;
 use super::Detector;
 use super::aside::{Aside, inside};
 use super::classes::Known;
+use super::deadline::is_overdue;
 use super::log::HORIZON;
 use super::narrower::{PROOF_MS, Traffic};
-use super::proof::{Proof, Verdict, prove};
-use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
+use super::proof::{Proof, Verdict, is_left, prove};
+use super::series::{Amount, Condensed, Piece, Share, Slice, extent, units};
 use super::track::{Case, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
@@ -42,8 +43,9 @@ const LEAST_WAIT_MS: i64 = 700;
 /// When that wait is over, it is judged on what arrived at least this long ago, so that a flood which has just begun on
 /// one more host is not taken for a part of it.
 const SETTLED_SECONDS: f64 = 0.5;
-/// A wide flood of this load must be blocked within three seconds. Slices lose a little of twice the limit.
-const URGENT_LOAD: f64 = 1.95;
+/// What narrower floods leave is blocked without a wait if it has this load, or this part of all traffic in its time.
+/// Less may be only those of them that have had the worst luck.
+const PLAIN_REST: (f64, f64) = (2.0, 0.5);
 
 /// Which of a wide target's narrower ones are taken to be on course.
 #[derive(Clone, Copy)]
@@ -52,11 +54,11 @@ pub(super) enum Width<'a> {
     Expected(&'a Range<Slice>),
     /// Those that are, by what has arrived.
     Arrived {
-        /// Only those that will be proved within the wide target's own deadline.
-        is_urgent: bool,
         /// The newest traffic is left out.
         is_settled: bool,
     },
+    /// None but those that are flooded.
+    Proved,
 }
 
 /// What a look at a target found, and what it cost.
@@ -66,12 +68,27 @@ pub(super) struct Finding {
     /// The traffic that the verdict's proof rests on.
     pub(super) shares: Vec<Share>,
     /// The same with what is known of its past, for a wide target.
-    known: Option<Vec<Known>>,
+    pub(super) known: Option<Vec<Known>>,
     /// A wide target is proved flooded, but narrower ones may yet explain that.
     waits: bool,
     /// Only traffic that has yet to arrive could, and it is waited for until then.
     waits_until: Option<Time>,
+    /// It has no time left for any wait.
+    pub(super) is_overdue: bool,
     pub(super) work: usize,
+}
+
+impl Finding {
+    /// Whether the flood that is proved is more than the fringe of narrower ones in the `whole` of a target's traffic.
+    fn is_plain_part_of(&self, whole: &[Share], matched: ClassSet) -> bool {
+        self.verdict.proof.as_ref().is_some_and(|Proof { limit, load, flood, .. }| {
+            let in_flood = |shares: &[Share]| {
+                let left = shares.iter().filter(|share| is_left(share, limit, matched));
+                left.fold(Amount::default(), |sum, share| sum + share.within(flood)).load(units(limit.limit))
+            };
+            *load >= PLAIN_REST.0 || in_flood(&self.shares) >= PLAIN_REST.1 * in_flood(whole)
+        })
+    }
 }
 
 impl Detector {
@@ -164,7 +181,7 @@ impl Detector {
         let case = self.case(target, row, test);
         let covered = case.track.covered(test);
         let mut finding = self.look(case, covered, from);
-        let Some(choice) = self.choose(case, covered, &finding.verdict, finding.known.take()) else {
+        let Some(choice) = self.choose(case, covered, &mut finding) else {
             let track = self.tree.track(target).expect("it is tracked");
             track.choices[test as usize].take_if(|it| it.waits);
             track.waits_until[test as usize] = finding.waits_until;
@@ -237,26 +254,35 @@ impl Detector {
     /// is waited for, and then what has arrived decides.
     fn choose_width(&self, case: Case<'_>, matched: ClassSet, flood: &Range<Slice>, found: &mut Finding) {
         let (limits, work) = (case.test.limits(case.row, case.target), found.work);
-        let proved_load = |width: Width<'_>, found: &mut Finding| {
+        let is_proved = |width: Width<'_>, found: &mut Finding| {
             let known = self.known_traffic(case, width);
             found.shares = known.iter().map(|it| it.share).collect();
             found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
             (found.known, found.work) = (Some(known), found.work + CLEARING * work);
-            found.verdict.proof.as_ref().map(|proof| proof.load)
+            found.verdict.proof.is_some()
         };
-        let is_owed = |is_settled: bool, found: &mut Finding| {
-            proved_load(Width::Arrived { is_urgent: true, is_settled }, found).is_some_and(|load| {
-                load >= URGENT_LOAD
-                    || proved_load(Width::Arrived { is_urgent: false, is_settled }, found).is_some()
-            })
-        };
-        if proved_load(Width::Expected(flood), found).is_some() || !is_owed(false, found) {
+        let whole = std::mem::take(&mut found.shares);
+        if is_proved(Width::Expected(flood), found) && found.is_plain_part_of(&whole, matched) {
+            return;
+        }
+        found.work += CLEARING * work;
+        let unproved = self.cleared(case, Width::Proved).pieces;
+        let of_host = case.test.limits(case.row, case.target.addr().into());
+        if is_overdue(&unproved, [&limits[0], &of_host[0]], matched, self.slice(self.now)) {
+            found.is_overdue = is_proved(Width::Proved, found);
+            return;
+        }
+        if !is_proved(Width::Arrived { is_settled: false }, found) {
             return;
         }
         let deadline = || self.now.plus_ms((PROOF_MS - self.arriving_for(case, flood)).max(LEAST_WAIT_MS));
         let until = case.track.waits_until[case.test as usize].unwrap_or_else(deadline);
+        // Hosts that have lost evidence to a break get their time anew, but not at each of many breaks.
+        let anew = self.collectors.whole_from.min(until).plus_ms(PROOF_MS);
         let is_renewal = case.track.covered(case.test) != matched;
-        if !is_renewal && (self.now < until || !is_owed(true, found)) {
+        if !is_renewal
+            && (self.now < until.max(anew) || !is_proved(Width::Arrived { is_settled: true }, found))
+        {
             (found.verdict.proof, found.known, found.waits_until) = (None, None, Some(until));
         }
     }
@@ -288,21 +314,17 @@ impl Detector {
         if target.prefix_len() < target.max_prefix_len() {
             let doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
             let visible = match width {
-                Width::Expected(flood) => self.expected(case, pieces, flood),
-                Width::Arrived { .. } => self.arrived(),
+                Width::Expected(flood) => Some(self.expected(case, pieces, flood)),
+                Width::Arrived { .. } => Some(self.arrived()),
+                Width::Proved => None,
             };
             for level in [Level::Host, Level::Subnet] {
                 let narrower = row.target(level, target.addr());
                 if narrower.prefix_len() > target.prefix_len() {
-                    traffic.remove_narrower(
-                        narrower,
-                        &test.limits(row, narrower),
-                        &visible,
-                        !matches!(width, Width::Arrived { is_urgent: true, .. }),
-                    );
+                    traffic.remove_narrower(narrower, &test.limits(row, narrower), visible.as_ref());
                 }
             }
-            if matches!(width, Width::Arrived { is_settled: true, .. }) {
+            if let (Width::Arrived { is_settled: true }, Some(visible)) = (width, visible) {
                 traffic.pieces.retain(|piece| visible.age(piece) >= SETTLED_SECONDS);
             }
             traffic.pieces.extend(doubted);

@@ -7,6 +7,7 @@ mod choice;
 mod classes;
 mod collectors;
 mod copies;
+mod deadline;
 mod judge;
 mod log;
 mod merge;

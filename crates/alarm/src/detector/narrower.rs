@@ -4,7 +4,7 @@
 //! So each host's newest traffic is set aside as far back as it has arrived at a rate that would be proved a flood
 //! within [`PROOF_MS`] of its start, and then each subnet's. That goes by arrival, so it is the same behind a slow router
 //! as behind a prompt one, and a host that stays under its limit hides nothing for over a second. One that has crossed
-//! it may have its proof a second later than that, or a second from now, unless the wide target has no time for it.
+//! it may have its proof a second later than that, or a second from now. `deadline.rs` bounds the whole wait.
 
 use floodwall_model::{ClassLimit, chance};
 use foldhash::fast::FixedState;
@@ -12,8 +12,8 @@ use indexmap::IndexMap;
 use ipnet::IpNet;
 use itertools::Itertools;
 
-use super::proof::{evidence, flooded_until};
-use super::series::{Amount, Piece, Share, units};
+use super::proof::{evidence, flooded_until, seconds};
+use super::series::{Amount, Piece, Share, Slice, units};
 use super::visible::Visible;
 use crate::{SECOND, bits_of};
 
@@ -30,14 +30,9 @@ pub(super) struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    /// Removes what goes to the targets that are flooded or on course, of those that are as wide as `like`.
-    pub(super) fn remove_narrower(
-        &mut self,
-        like: IpNet,
-        limits: &[ClassLimit],
-        visible: &Visible,
-        has_time: bool,
-    ) {
+    /// Removes what goes to the targets that are flooded or on course, of those that are as wide as `like`. Unless
+    /// something is `visible`, none is on course.
+    pub(super) fn remove_narrower(&mut self, like: IpNet, limits: &[ClassLimit], visible: Option<&Visible>) {
         let target_of = |address| bits_of(address) >> (like.max_prefix_len() - like.prefix_len());
         let mut sums = IndexMap::<u128, Amount, FixedState>::default();
         let mut add = |address, share: &Share| {
@@ -53,14 +48,17 @@ impl<'a> Traffic<'a> {
         // A piece is on course only if all of its target's traffic would be over the limit in the time since. That
         // spares most pieces of a carpet the sorting. A target that may have crossed is looked at whole.
         let load = |sum: Amount| limits.iter().map(|limit| sum.load(units(limit.limit))).fold(0.0, f64::max);
+        let deviations = visible.map_or(0.0, |it| it.deviations);
         let reach = |sum: &Amount| {
-            if load(*sum) > 1.0 { f64::INFINITY } else { load(sum.plus_deviations(visible.deviations)) }
+            if load(*sum) > 1.0 { f64::INFINITY } else { load(sum.plus_deviations(deviations)) }
         };
         let reaches = sums.values().map(reach).collect_vec();
         let mut suspects = IndexMap::<usize, Self, FixedState>::default();
         let (mut places, mut past_places) = (places.into_iter(), past_places.into_iter());
         self.pieces.retain(|piece| {
-            let place = places.next().filter(|place| visible.seen(piece) < reaches[*place]);
+            let least_seen =
+                |visible: &Visible| seen(piece, visible.awaits(piece).then_some(piece.share.last), visible);
+            let place = places.next().filter(|place| visible.map_or(1.0, least_seen) < reaches[*place]);
             place.inspect(|place| suspects.entry(*place).or_default().pieces.push(piece)).is_none()
         });
         self.past.retain(|part| {
@@ -69,16 +67,21 @@ impl<'a> Traffic<'a> {
         });
         for (place, mut own) in suspects {
             let has_crossed = reaches[place].is_infinite() && own.remove_flood(limits);
-            own.pieces.sort_by(|a, b| visible.age(a).total_cmp(&visible.age(b)));
-            let grades = own.pieces.iter().map(|piece| piece.share.grade).sorted_unstable().dedup();
-            let counts = grades.cartesian_product(limits).map(|(grade, limit)| {
-                let counts =
-                    |share: &Share| share.grade <= grade && limit.classes.contains(share.tag.class());
-                on_course(&own.pieces, counts, units(limit.limit), [has_crossed, has_time], visible)
-            });
-            self.pieces.extend(&own.pieces[counts.max().unwrap_or(0)..]);
+            let count = visible.map_or(0, |visible| own.sort_on_course(limits, has_crossed, visible));
+            self.pieces.extend(&own.pieces[count..]);
             self.past.append(&mut own.past);
         }
+    }
+
+    /// Puts first those of one narrower target's pieces that are on course, and returns their number.
+    fn sort_on_course(&mut self, limits: &[ClassLimit], has_crossed: bool, visible: &Visible) -> usize {
+        self.pieces.sort_by(|a, b| visible.age(a).total_cmp(&visible.age(b)));
+        let grades = self.pieces.iter().map(|piece| piece.share.grade).sorted_unstable().dedup();
+        let counts = grades.cartesian_product(limits).map(|(grade, limit)| {
+            let counts = |share: &Share| share.grade <= grade && limit.classes.contains(share.tag.class());
+            on_course(&self.pieces, counts, units(limit.limit), has_crossed, visible)
+        });
+        counts.max().unwrap_or(0)
     }
 
     /// Removes one narrower target's traffic up to the end of its last flood. That target may be another shard's to
@@ -95,20 +98,28 @@ impl<'a> Traffic<'a> {
     }
 }
 
+/// For how long a flood that began with a piece has been seen, given the end of its flows that await their next records.
+fn seen(piece: &Piece, front: Option<Slice>, visible: &Visible) -> f64 {
+    let front = front.filter(|_| piece.share.length > 1);
+    visible
+        .seen(piece)
+        .min(front.map_or(f64::MAX, |last| seconds(last.max(piece.share.last) + 1 - piece.share.first())))
+}
+
 /// How many of a target's pieces, the latest to arrive first, have come at a rate that may be a flood.
 fn on_course(
     pieces: &[&Piece],
     counts: impl Fn(&Share) -> bool,
     units: [f64; 2],
-    [has_crossed, has_time]: [bool; 2],
+    has_crossed: bool,
     visible: &Visible,
 ) -> usize {
-    let (mut sum, mut count) = (Amount::default(), 0);
-    let has_longer = has_crossed && has_time;
-    let lately = pieces.iter().take_while(|piece| has_longer || visible.age(piece) < PROOF_SECONDS);
+    let (mut sum, mut count, mut front) = (Amount::default(), 0, None);
+    let lately = pieces.iter().take_while(|piece| has_crossed || visible.age(piece) < PROOF_SECONDS);
     for (place, piece) in lately.enumerate().filter(|(_, piece)| counts(&piece.share)) {
         sum += piece.share.amount() * f64::from(piece.share.part_in_a_second());
-        let (age, seen) = (visible.age(piece), visible.seen(piece));
+        front = front.max(visible.awaits(piece).then_some(piece.share.last));
+        let (age, seen) = (visible.age(piece), seen(piece, front, visible));
         // What is yet to come may be more, since a flood's first samples can be few by chance.
         let by = |seconds: f64| {
             (sum * age + sum.plus_deviations(visible.deviations) * (seconds - age)) * seen.recip()
@@ -117,7 +128,7 @@ fn on_course(
             true => by(1.0).load(units) > 1.0,
             false => has_crossed || (seen < age && sum.load(units) > seen),
         };
-        let seconds = if has_longer && age >= 1.0 { age.max(PROOF_SECONDS) + 1.0 } else { PROOF_SECONDS };
+        let seconds = if has_crossed && age >= 1.0 { age.max(PROOF_SECONDS) + 1.0 } else { PROOF_SECONDS };
         if crosses && evidence(by(seconds), [0.0; 2], units, seconds) >= chance::THRESHOLD {
             count = place + 1;
         }

@@ -117,7 +117,7 @@ impl Detector {
             return 0;
         }
         let (pieces, mut by_row) = (
-            self.cleared(case, Width::Arrived { is_urgent: false, is_settled: false }).pieces,
+            self.cleared(case, Width::Arrived { is_settled: false }).pieces,
             BTreeMap::<_, Condensed<()>>::new(),
         );
         for piece in &pieces {

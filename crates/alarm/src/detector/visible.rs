@@ -1,7 +1,8 @@
 //! How much of a wide target's newest traffic can have been seen.
 //!
 //! A host's flood looks lighter than it is while a part of it is with a late router or a silent collector. Each of those
-//! is taken to carry as much of a flood as it did of the wide target's traffic before it.
+//! is taken to carry as much of a flood as it did of the wide target's traffic before it. A flow cache may
+//! hold all that has passed since its last export, and a collector that has had a break has not seen that time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,6 +21,10 @@ use crate::{HORIZON, SECOND};
 const SILENT_MS: i64 = 250;
 /// A collector that has read this much less than another is behind.
 const BEHIND_MS: i64 = 60;
+/// After a break, a collector may wait this long for its routers' templates.
+const DEAF_MS: i64 = 1000;
+/// A flow's next record is waited for this long.
+const NEXT_RECORD_SECONDS: f64 = 1.1;
 /// A flood's own traffic shows which routers carry its target as much as this part of a second at the limit does.
 pub(super) const FLOODS_SAY: f64 = 0.1;
 
@@ -28,6 +33,8 @@ pub(super) struct Visible {
     read: Vec<f64>,
     /// The first slice, and for each the seconds since its start that can have been seen, on average over the traffic.
     allowance: Option<(Slice, Vec<f64>)>,
+    /// The flood of which caches may hold more.
+    flood: Option<Range<Slice>>,
     /// How many standard deviations a narrower flood's first samples may be short by chance.
     pub(super) deviations: f64,
 }
@@ -40,10 +47,18 @@ impl Visible {
 
     /// For how many of those seconds the traffic of a flood that began with the piece can have been seen.
     pub(super) fn seen(&self, piece: &Piece) -> f64 {
-        let Some((start, since)) = &self.allowance else { return self.age(piece) };
+        let held =
+            self.flood.as_ref().map_or(0, |flood| cached(piece, flood) - Slice::from(piece.share.length));
+        let own = (self.age(piece) - seconds(held.max(0))).max(0.001);
+        let Some((start, since)) = &self.allowance else { return own };
         let since = since.get((piece.share.first() - start).max(0) as usize).copied().unwrap_or(0.0);
         // Times are only as fine as a slice.
-        if since + seconds(1) < self.age(piece) { since.max(0.001) } else { self.age(piece) }
+        if since + seconds(1) < own { since.max(0.001) } else { own }
+    }
+
+    /// Whether a piece is a flow whose next record may yet come. Nothing is known of its host since its end.
+    pub(super) fn awaits(&self, piece: &Piece) -> bool {
+        self.flood.is_some() && piece.share.length > 1 && self.age(piece) < NEXT_RECORD_SECONDS
     }
 }
 
@@ -53,7 +68,7 @@ impl Detector {
         let read = self.collectors.each().map(|stream| {
             self.in_slices(stream.read_at.plus_ms((self.now.ms_since(stream.heard_at) - SILENT_MS).max(0)))
         });
-        Visible { read: read.collect(), allowance: None, deviations: 1.0 }
+        Visible { read: read.collect(), allowance: None, flood: None, deviations: 1.0 }
     }
 
     /// About how many milliseconds ago the traffic of a span began to arrive. Its median keeps a late flood apart from
@@ -92,35 +107,47 @@ impl Detector {
         let rest = (1.0 - behind.iter().map(|(_, _, part)| part).sum::<f64>()).max(0.0);
         let scale = rest / (loads[0] + loads[1] * weights[1]);
         // Traffic like each piece's has been seen up to its front.
+        let front = |piece: &Piece| {
+            read[usize::from(piece.collector)]
+                - f64::from(Slice::from(piece.lag.max(0)) + cached(piece, flood))
+        };
         let fronts = timely.map(|piece| {
-            let length = f64::from(Slice::from(piece.share.length).min(SECOND));
-            let front = read[usize::from(piece.collector)] - f64::from(piece.lag.max(0)) - length / 2.0;
-            (front, scale * weights[usize::from(piece.arrived() >= onset)] * load(piece))
+            (front(piece), scale * weights[usize::from(piece.arrived() >= onset)] * load(piece))
         });
-        let fronts = fronts.chain(behind.iter().map(|(_, front, part)| (*front, *part)));
+        let fronts = fronts.chain(
+            behind
+                .iter()
+                .flat_map(|(_, [gap, end, front], part)| [(*gap, *part), (*end, -part), (*front, *part)]),
+        );
         let start = pieces.iter().map(|piece| piece.share.first()).min().unwrap_or(0);
         let has_any = !behind.is_empty() || loads != [0.0; 2];
         let allowance = has_any.then(|| (start, seconds_seen(fronts, start)));
         // The heavier the flood, the fewer of its hosts need be unlucky for those to lift the wide target by themselves.
         let all = pieces.iter().map(|piece| piece.share.within(flood).load(units)).sum::<f64>();
         let deviations = (2.0 * (all / seconds(flood.len() as Slice) / 2.0).ln()).max(1.0).sqrt();
-        Visible { read, allowance, deviations }
+        Visible { read, allowance, flood: Some(flood.clone()), deviations }
     }
 
-    /// Each collector that is behind the others, with how far its sums reach, and its part of a target's traffic.
-    fn collectors_behind(&self, case: Case<'_>, onset: Slice) -> Vec<(CollectorId, f64, f64)> {
+    /// Each collector that is behind the others or has just had a break. It comes with the start and the end of the time
+    /// that it has not seen, how far its sums reach, and its part of a target's traffic.
+    fn collectors_behind(&self, case: Case<'_>, onset: Slice) -> Vec<(CollectorId, [f64; 3], f64)> {
         let newest = self.collectors.each().map(|stream| stream.read_at).max().unwrap_or(self.now);
         let behind = (0..).zip(self.collectors.each()).filter_map(|(id, stream)| {
             let (has_answered, behind_ms) =
                 (stream.answered >= case.track.asked.0, newest.ms_since(stream.read_at));
-            if has_answered && behind_ms <= BEHIND_MS {
+            let (onset, unseen) = (self.time(onset), stream.gap.start..stream.gap.end.plus_ms(DEAF_MS));
+            let has_gap = onset < unseen.end;
+            if has_answered && behind_ms <= BEHIND_MS && !has_gap {
                 return None;
             }
-            let is_silent = !has_answered || behind_ms > SILENT_MS;
-            let before = self.time(onset).min(stream.read_at);
-            let part = self.carriers.part(case.target, id, before, is_silent);
-            let front = if has_answered { self.in_slices(stream.read_at) } else { f64::MIN };
-            (part > 0.0).then_some((id, front, part))
+            let is_silent = !has_answered || behind_ms > SILENT_MS || has_gap;
+            let unseen = if has_gap { unseen } else { stream.read_at..stream.read_at };
+            let part = self.carriers.part(case.target, id, onset.min(unseen.start), is_silent);
+            let fronts = [unseen.start, unseen.end, stream.read_at].map(|time| match has_answered {
+                true => self.in_slices(time.min(stream.read_at)),
+                false => f64::MIN,
+            });
+            (part > 0.0).then_some((id, fronts, part))
         });
         behind.collect()
     }
@@ -128,6 +155,14 @@ impl Detector {
     fn in_slices(&self, time: Time) -> f64 {
         time.ms_since(self.collectors.origin) as f64 / SLICE_MS as f64
     }
+}
+
+/// For how many slices a cache may hold traffic like a piece's, up to a second. A flow that is a good part of a flood may
+/// be short only because that has just begun.
+fn cached(piece: &Piece, flood: &Range<Slice>) -> Slice {
+    let length = Slice::from(piece.share.length);
+    let is_first = piece.share.last >= flood.start && 4 * length >= flood.len() as Slice;
+    if is_first { SECOND } else { length.min(SECOND) }
 }
 
 /// For each slice from `start` on, the mean time from it to some fronts, whose weights add up to one.

@@ -9,6 +9,7 @@ use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::{TOTAL_SLICES, Tag, Total};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::address::Address;
@@ -70,15 +71,21 @@ impl<A: Address> Totals<A> {
         if !record.tag.needs().without(*classes).is_empty() {
             return None;
         }
-        let last = origin.arrived - i64::from(record.lag);
-        let (start, end) =
-            ((last - i64::from(record.length)).div_euclid(TOTAL_SLICES), last.div_euclid(TOTAL_SLICES));
-        let key = Key(end << 24 | (end - start) << 8 | i64::from(record.tag.0));
-        self.is_overdue |= end < self.sent_in - 1;
-        let scaled = |unit: usize| record.amounts[unit] as f64 * f64::from(origin.rate);
-        match sums.iter_mut().rfind(|(there, _)| *there == key) {
-            Some((_, sum)) => *sum = [sum[0] + scaled(0), sum[1] + scaled(1)],
-            None => sums.push((key, [scaled(0), scaled(1)])),
+        let end = origin.arrived - i64::from(record.lag) + 1;
+        let start = end - 1 - i64::from(record.length);
+        let half = |slice: i64| slice.div_euclid(TOTAL_SLICES);
+        self.is_overdue |= half(end - 1) < self.sent_in - 1;
+        // A flow fills only a part of its first half second and of its last, so those are added up by themselves.
+        let inner = ((half(start) + 1) * TOTAL_SLICES).min(end);
+        let cuts = [start, inner, (half(end) * TOTAL_SLICES).max(inner), end];
+        for (from, to) in cuts.into_iter().tuple_windows().filter(|(from, to)| from < to) {
+            let key = Key(half(to - 1) << 24 | (half(to - 1) - half(from)) << 8 | i64::from(record.tag.0));
+            let weight = f64::from(origin.rate) * (to - from) as f64 / (end - start) as f64;
+            let scaled = |unit: usize| record.amounts[unit] as f64 * weight;
+            match sums.iter_mut().rfind(|(there, _)| *there == key) {
+                Some((_, sum)) => *sum = [sum[0] + scaled(0), sum[1] + scaled(1)],
+                None => sums.push((key, [scaled(0), scaled(1)])),
+            }
         }
         Some(owner)
     }
@@ -104,8 +111,8 @@ impl<A: Address> Totals<A> {
                             tag,
                             lag,
                             length,
-                            packets: *packets as u64,
-                            bytes: *bytes as u64,
+                            packets: packets.round() as u64,
+                            bytes: bytes.round() as u64,
                         });
                     }
                     false

@@ -38,7 +38,7 @@ fn known_issue_a_flood_that_is_exported_three_minutes_late_is_reported() {
 #[test]
 #[should_panic(expected = "too wide")]
 fn known_issue_fifty_randomly_sampled_host_floods_of_low_worth_never_get_their_subnet() {
-    for seed in 0..200 {
+    for seed in (0..200).rev() {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 100, 1 << 20])]).seeded(seed);
         let like = sample(victim()[0], Udp, START);
         shard.sample_at_random(&hosts("10.1.2.128/25"), like, 70_000.0, 0..9000);

@@ -322,7 +322,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4100 } else { 260_000 },
+            totalled < if flooded.len() == 1 { 4000 } else { 260_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
@@ -440,5 +440,23 @@ fn a_starved_replica_proves_a_lasting_flood_within_two_seconds_of_reading_its_st
         shard.detector.set_behind(true);
         shard.send(&victim(), Udp, 200, onset..onset + 4000);
         assert!(delay(&shard.play()[0], onset + 600) < 2000, "onset {onset}");
+    }
+}
+
+#[test]
+fn flows_of_one_second_are_never_overstated_as_evidence_or_as_totals() {
+    for (phase, packets) in (0..1000).step_by(45).flat_map(|phase| [(phase, 899), (phase, 3000)]) {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [1000, 1 << 20, 1 << 20])]);
+        for start in (0..8).map(|second| START.plus_ms(1000 * second + phase)) {
+            let flow = Sample { start, packets, ..sample(victim()[0], Udp, start.plus_ms(999)) };
+            shard.samples.push((start.plus_ms(1010), flow));
+        }
+        assert_eq!(shard.play().len(), usize::from(packets > 1000), "{packets} from {phase}");
+        for second in 0..9 {
+            let seen = shard.detector.reading(victim()[0].into(), START.epoch() + second);
+            let most = seen.in_second.iter().map(|(_, it)| it.packets).max();
+            // The past is kept by the tenth of a second, which cannot lift 0.9 times a limit over it.
+            assert!(most < Some(packets * 1100), "{most:?} in second {second} of {packets} from {phase}");
+        }
     }
 }

@@ -19,9 +19,21 @@ pub(crate) struct Router {
     pub(crate) rate: u32,
     pub(crate) lag_ms: i64,
     pub(crate) collector: usize,
+    pub(crate) cache: Cache,
 }
 
-pub(crate) const PROMPT: Router = Router { rate: RATE, lag_ms: 0, collector: 0 };
+/// How a router makes records of its samples.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cache {
+    /// Each sample is one.
+    None,
+    /// All flows are exported together, this many milliseconds into each second.
+    Scanned(i64),
+    /// Each host has so many flows, and each is exported at its own moment of the second.
+    Staggered(i64),
+}
+
+pub(crate) const PROMPT: Router = Router { rate: RATE, lag_ms: 0, collector: 0, cache: Cache::None };
 
 pub(crate) fn late(lag_ms: i64) -> Router {
     Router { lag_ms, ..PROMPT }
@@ -44,6 +56,23 @@ impl Stream {
         let gap = f64::from(self.router.rate) / self.kpps;
         let times = (0..).map(move |n| self.during.start + ((f64::from(n) + 0.5) * gap) as i64);
         self.hosts.iter().copied().cycle().zip(times.take_while(|ms| *ms < self.during.end))
+    }
+
+    /// Each record, with the milliseconds after `START` at which it arrives.
+    pub(crate) fn records(&self) -> impl Iterator<Item = (i64, Sample)> {
+        let (mut records, hosts) = (BTreeMap::<_, Sample>::new(), self.hosts.len() as i64);
+        for (n, (host, ms)) in (0..).zip(self.samples()) {
+            let (flow, phase) = match self.router.cache {
+                Cache::None => (n, ms),
+                Cache::Scanned(phase) => (n % hosts, phase),
+                Cache::Staggered(flows) => (n % (hosts * flows), n % (hosts * flows) * 618),
+            };
+            let (at, arrival) = (START.plus_ms(ms), ms + (phase - ms).rem_euclid(1000) + self.router.lag_ms);
+            let empty = Sample { rate: self.router.rate, packets: 0, ..sample(host, self.class, at) };
+            let record = records.entry((arrival, flow)).or_insert(empty);
+            (record.end, record.packets, record.bytes) = (at, record.packets + 1, 500 * (record.packets + 1));
+        }
+        records.into_iter().map(|((arrival, _), record)| (arrival, record))
     }
 }
 
@@ -68,6 +97,8 @@ pub(crate) struct Network {
     pub(crate) streams: Vec<Stream>,
     /// When the second collector is stopped. It loses no datagram.
     pub(crate) paused: Range<i64>,
+    /// When it is down, and for how many milliseconds more it can read no datagram.
+    pub(crate) down: (Range<i64>, i64),
     /// Until then, no crossing gets a rule.
     pub(crate) blocks_from: i64,
 }
@@ -97,7 +128,7 @@ impl Outcome {
 impl Network {
     pub(crate) fn new(row: Row) -> Self {
         let (never_block, rules, streams) = Default::default();
-        Self { row, shards: 1, never_block, rules, streams, paused: 0..0, blocks_from: 0 }
+        Self { row, shards: 1, never_block, rules, streams, paused: 0..0, down: (0..0, 0), blocks_from: 0 }
     }
 
     pub(crate) fn send(
@@ -134,10 +165,10 @@ impl Network {
         let mut arrivals = [0, 1].map(|collector| {
             let streams = (1..).zip(&self.streams).filter(|(_, it)| it.router.collector == collector);
             let mut all: Vec<_> = streams
-                .flat_map(|(source, it)| {
-                    it.samples().map(move |(host, ms)| (ms + it.router.lag_ms, source, it, host))
-                })
+                .flat_map(|(source, it)| it.records().map(move |(arrival, record)| (arrival, source, record)))
                 .collect();
+            let (down, deaf_ms) = &self.down;
+            all.retain(|(arrival, ..)| collector == 0 || !(down.start..down.end + deaf_ms).contains(arrival));
             all.sort_by_key(|(arrival, ..)| *arrival);
             all.into_iter().peekable()
         });
@@ -154,10 +185,16 @@ impl Network {
                 if collector == 1 && self.paused.contains(&ms) {
                     continue;
                 }
-                while let Some((arrival, source, stream, host)) = arrivals.next_if(|(at, ..)| *at <= ms) {
-                    let (Router { rate, lag_ms, .. }, arrival) = (stream.router, START.plus_ms(arrival));
-                    forwarder.begin(source, arrival, arrival);
-                    forwarder.add(&Sample { rate, ..sample(host, stream.class, arrival.plus_ms(-lag_ms)) });
+                if collector == 1 && self.down.0.contains(&ms) {
+                    *forwarder = Forwarder::new(plans.clone(), ms as u64, now);
+                    for (shard, detector) in detectors.iter().enumerate() {
+                        forwarder.handle_watch(&shard.to_string().into(), &detector.whole_watch());
+                    }
+                    continue;
+                }
+                while let Some((arrival, source, record)) = arrivals.next_if(|(at, ..)| *at <= ms) {
+                    forwarder.begin(source, START.plus_ms(arrival), START.plus_ms(arrival));
+                    forwarder.add(&record);
                 }
                 forwarder.poll_alarms(Instant(now.0 * 1000), now, |shard, alarm| {
                     let answered = alarm.answered.first().map(|(_, number)| *number);

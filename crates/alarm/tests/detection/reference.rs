@@ -30,6 +30,7 @@ fn any_router(rng: &mut SmallRng) -> Router {
         rate: *rates.choose(rng).unwrap(),
         lag_ms: *lags.choose(rng).unwrap(),
         collector: rng.random_range(0..2),
+        cache: Cache::None,
     }
 }
 
@@ -204,5 +205,85 @@ fn a_carpet_gets_one_rule_for_its_own_protocol() {
     check(draw, |_, (target, class), outcome| {
         let right = [(target, ClassSet::from(class).as_matched())].into();
         (outcome.rules_at(END) != right).then(|| format!("{:?} are blocked", outcome.rules_at(END)))
+    });
+}
+
+/// A subnet with ordinary TCP, and the one or two prompt routers that carry it, whose caches are of any kind.
+fn any_cached_network(rng: &mut SmallRng) -> (Network, Vec<Router>) {
+    let worth = *[20, 100, 200].choose(rng).unwrap();
+    let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
+    let any_cache = |rng: &mut SmallRng| {
+        let scanned = Cache::Scanned(rng.random_range(0..1000));
+        *[Cache::None, scanned, Cache::Staggered(1), Cache::Staggered(4)].choose(rng).unwrap()
+    };
+    let collectors = rng.random_range(0..2)..2;
+    let routers: Vec<_> =
+        collectors.map(|collector| Router { collector, cache: any_cache(rng), ..PROMPT }).collect();
+    let kpps = rng.random_range(0.1..0.7) * (5 * worth) as f64 / routers.len() as f64;
+    for router in &routers {
+        // Only its ordinary traffic can show that one of two routers has yet to export.
+        let is_short = routers.len() == 1 && rng.random();
+        let router = Router { cache: if is_short { Cache::None } else { router.cache }, ..*router };
+        network.send(router, &addresses("10.0.17.130", 20, 1), Tcp, kpps, -3000..ONSET + 7000);
+    }
+    (network, routers)
+}
+
+/// Floods some addresses of that subnet, each at `load` times its limit.
+fn flood_hosts(network: &mut Network, routers: &[Router], count: u32, load: f64, ms: i64) -> Vec<Stream> {
+    let kpps = load * f64::from(count) * network.row.limits.host.pps as f64 / 1000.0 / routers.len() as f64;
+    for router in routers {
+        network.send(*router, &addresses("10.0.17.1", count, 1), Udp, kpps, ONSET..ONSET + ms);
+    }
+    network.streams[network.streams.len() - routers.len()..].to_vec()
+}
+
+fn only_hosts(_: &Network, count: u32, outcome: &Outcome) -> Option<String> {
+    let right: Vec<_> = addresses("10.0.17.1", count, 1).into_iter().map(IpNet::from).collect();
+    let wide = outcome.blocks.iter().find(|(_, target, _)| !right.contains(target));
+    (outcome.targets() != right).then(|| format!("{wide:?} is blocked"))
+}
+
+#[test]
+fn floods_on_single_addresses_get_no_wider_rule_behind_caches_of_one_second() {
+    let draw = |rng: &mut SmallRng| {
+        let ((mut network, routers), count) = (any_cached_network(rng), *[3, 10, 50].choose(rng).unwrap());
+        flood_hosts(&mut network, &routers, count, *[2.05, 2.05, 3.0].choose(rng).unwrap(), 6000);
+        (network, count)
+    };
+    check(draw, only_hosts);
+}
+
+#[test]
+fn floods_on_single_addresses_get_no_wider_rule_when_a_collector_restarts_as_they_begin() {
+    let draw = |rng: &mut SmallRng| {
+        let ((mut network, mut routers), count) = (any_cached_network(rng), *[3, 10].choose(rng).unwrap());
+        routers.iter_mut().for_each(|router| router.cache = Cache::None);
+        flood_hosts(&mut network, &routers, count, *[2.05, 2.05, 3.0].choose(rng).unwrap(), 7000);
+        let from = ONSET + rng.random_range(-500..1400);
+        network.down =
+            (from..from + rng.random_range(40..700), rng.random_range(0..2) * rng.random_range(0..700));
+        (network, count)
+    };
+    check(draw, only_hosts);
+}
+
+#[test]
+fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_its_routers_caches() {
+    let draw = |rng: &mut SmallRng| {
+        let (mut network, routers) = any_cached_network(rng);
+        let load = rng.random_range(0.9..if network.row.limits.host.pps > 20_000 { 1.3 } else { 2.0 });
+        let count = (*[10.3, 13.0, 50.0].choose(rng).unwrap() / load) as u32 + 1;
+        let floods = flood_hosts(&mut network, &routers, count, load, *[2000, 6000].choose(rng).unwrap());
+        (network, floods)
+    };
+    check(draw, |network, floods, outcome| {
+        let first = floods.iter().flat_map(Stream::records).map(|(arrival, _)| arrival).min().unwrap();
+        // What hosts' rules have brought under twice the limit may wait for those that are due within a second.
+        let left = [0, 1000].map(|more| {
+            left(network, net("10.0.17.0/24"), &floods, &outcome.rules_at(first + DEADLINE_MS + more))
+        });
+        (left[0] >= 2.0 || left[1] > 1.0)
+            .then(|| format!("{left:.2?} times the limit get through, from {first}"))
     });
 }
