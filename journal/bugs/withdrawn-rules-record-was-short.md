@@ -6,7 +6,7 @@
 
 **Cause.** Aggregators stop reading a target when its rule ends, so whatever had yet to be exported or read was never recorded.
 
-**Fix.** Once a rule has ended, its seconds are read from the windows, as an alert's are. Where the plan has trusted sources that is not done, and the record can still be short.
+**Fix.** A rule's seconds are read from the windows too, also after its end. Where the plan has trusted sources that is not done, and the record can still be short.
 
 **Test.** `a_rule_that_is_withdrawn_in_mid_flood_has_its_last_seconds_though_no_reading_comes_of_them`, seen to fail first.
 

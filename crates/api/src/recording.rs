@@ -7,7 +7,7 @@ use floodwall_attacks::{Attack, Attacks, Owner, Sources, WindowCounts};
 use floodwall_controller::Handle;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, Row, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
-use floodwall_sketch::Question;
+use floodwall_sketch::{Bounds, Question};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 
@@ -182,7 +182,12 @@ impl Sources for LedgerAndWindows {
     }
 
     async fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> Option<WindowCounts> {
-        let view = self.traffic.ask(Period::Window(epoch), &Question::classes(targets.clone())).await.ok()?;
+        let question = Question { classes: targets.clone(), ..Question::counts(targets.clone(), None) };
+        let view = self.traffic.ask(Period::Window(epoch), &question).await.ok()?;
+        let is_close = |bounds: Bounds| bounds.doubt.packets <= bounds.upper.packets / 100;
+        let inexact =
+            targets.iter().zip(&view.answer.counts).filter(|(_, bounds)| !bounds.is_some_and(is_close));
+        let inexact = inexact.map(|(target, _)| *target).collect();
         let volumes = view
             .answer
             .classes
@@ -192,6 +197,7 @@ impl Sources for LedgerAndWindows {
             is_complete: view.status == Status::Complete,
             is_lacking: view.status == Status::Partial || !view.missing.is_empty(),
             targets: targets.into_iter().zip(volumes).collect(),
+            inexact,
         })
     }
 }

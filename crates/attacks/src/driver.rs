@@ -19,7 +19,7 @@ use crate::{store, upkeep};
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 /// Adding up the drops takes a pass over all attacks, so it is done at every fifth turn of listening.
 const TURNS_TO_A_SUM: u32 = 5;
-const SAVE_EVERY: Duration = Duration::from_secs(1);
+const SAVE_EVERY: Duration = Duration::from_millis(800);
 
 /// Where the recorder learns what the tap does not carry.
 pub trait Sources {
@@ -93,8 +93,8 @@ fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
     }
 }
 
-/// Each window says whether its second lacks anything, and holds the traffic of which aggregators send no readings:
-/// that of alerts, that before a detection, and that which is exported after a rule has ended.
+/// Each window says whether its second lacks anything, and holds the traffic that readings lack: that of alerts, that
+/// before a detection or after an end, and that which a collector had to send again.
 async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
     let now = || attacks.controller.now().epoch();
     loop {
@@ -112,6 +112,11 @@ async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
 async fn save(attacks: &Attacks) {
     loop {
         sleep(SAVE_EVERY).await;
+        // A figure that is saved is never taken back, so the recorder must first have heard of every end.
+        if attacks.recorder().is_idle() || attacks.controller.read(|_, _| ()).await.is_err() {
+            continue;
+        }
+        sleep(2 * LISTEN_EVERY).await;
         let records = attacks.recorder().poll_records(attacks.controller.now());
         attacks.save(records).await;
     }

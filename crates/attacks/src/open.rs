@@ -9,7 +9,10 @@ use ipnet::IpNet;
 use crate::curve::{Curve, CurveSecond, Figure};
 use crate::record::{AtEdge, Details, Head, Record};
 use crate::recorder::Attack;
-use crate::windows::{ByClass, LEAD_SECONDS, Lead, LeadSecond, Schedule};
+use crate::windows::{ByClass, Counted, LEAD_SECONDS, Lead, Schedule, Second};
+
+/// An end is dated when it is proposed, and every controller may hear of it this much later.
+const COMMIT_SECONDS: i64 = 5;
 
 #[derive(Debug)]
 pub(crate) struct Open {
@@ -28,8 +31,10 @@ pub(crate) struct Open {
     pub(crate) kinds: Option<ClassLimit>,
     pub(crate) row: Option<IpNet>,
     has_exempt_traffic: bool,
-    /// The readings of the seconds up to the detection. Unlike windows they have no exempt traffic, but may be short.
-    early_readings: BTreeMap<Epoch, ByClass>,
+    /// A rule's recent readings, until their windows bear them out. They hold only its own traffic, but may be short.
+    readings: BTreeMap<Epoch, ByClass>,
+    /// A rule's recent seconds whose windows have done so.
+    settled: BTreeSet<Epoch>,
     /// Earlier seconds belong to the target's previous record.
     pub(crate) free_from: Epoch,
     /// False for one that was over when the recorder heard of it. No window is read for that.
@@ -42,8 +47,6 @@ pub(crate) struct Open {
     pub(crate) listening_from: Epoch,
     /// For each recent second, what the edges dropped, and how many of them could not count.
     pub(crate) drops: BTreeMap<Epoch, (Volume, usize)>,
-    /// The recent seconds whose readings named nothing missing, until their windows are known to agree.
-    pub(crate) unconfirmed: BTreeSet<Epoch>,
     /// The newest second that was seen, and its load.
     pub(crate) seen: (Epoch, Figure, Option<f64>),
     pub(crate) dropping: Figure,
@@ -72,13 +75,13 @@ impl Open {
             kinds: None,
             row: None,
             has_exempt_traffic: false,
-            early_readings: BTreeMap::new(),
+            readings: BTreeMap::new(),
+            settled: BTreeSet::new(),
             free_from: Epoch::MIN,
             lead: None,
             is_completeness_held: false,
             listening_from: now.epoch(),
             drops: BTreeMap::new(),
-            unconfirmed: BTreeSet::new(),
             seen: Default::default(),
             dropping: Figure::default(),
             details_saved_at: None,
@@ -92,6 +95,7 @@ impl Open {
     /// Takes what the ledger says of it now.
     pub(crate) fn follow(&mut self, attack: &Attack) {
         (self.head.ended_at, self.row) = (attack.ended_at, attack.row);
+        self.cut_at_end();
         (self.limit, self.kinds) = (attack.limit, attack.kinds);
         self.has_exempt_traffic = attack.has_exempt_traffic;
         (self.details.story, self.details_saved_at) = (attack.story.clone(), None);
@@ -107,9 +111,26 @@ impl Open {
     /// Ends it, and returns the record of the target's next owner.
     pub(crate) fn hand_over(&mut self, customer: String, at: Time, now: Time) -> Self {
         let head = self.head.hand_over(customer, at);
+        self.cut_at_end();
         self.lead.iter_mut().for_each(|lead| lead.end_before(at.epoch()));
         let next = Self::new(head, self.has_filter, self.detected_in, Vec::new(), now);
         Self { awaits_peers: self.awaits_peers, ..next }
+    }
+
+    /// A controller that hears late of an end has taken in what came after it. None of that has been saved, since a
+    /// save waits for the ledger. Running sums cannot be cut, so they fall back to what was saved.
+    fn cut_at_end(&mut self) {
+        let Some(last) = self.head.ended_at.map(Time::epoch) else { return };
+        let later = self.curve.0.split_off(&(last + 1));
+        if later.keys().any(|epoch| *epoch > last + COMMIT_SECONDS) {
+            self.edges.clear();
+            self.details.vectors.clear();
+            self.curve.0.values_mut().for_each(|second| second.dropped.is_complete = false);
+        }
+    }
+
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        (self.readings, self.settled) = (self.readings.split_off(&epoch), self.settled.split_off(&epoch));
     }
 
     pub(crate) fn covers(&self, epoch: Epoch) -> bool {
@@ -125,38 +146,49 @@ impl Open {
         self.curve.merge([(epoch, second)]);
     }
 
-    pub(crate) fn confirm(&mut self, epoch: Epoch) {
+    fn confirm(&mut self, epoch: Epoch) {
         let seen = Figure { volume: None, is_complete: true };
         self.add(epoch, CurveSecond { seen, ..CurveSecond::default() });
     }
 
     pub(crate) fn wants_window(&self, epoch: Epoch) -> bool {
         let is_in_lead = self.lead.as_ref().is_some_and(|lead| lead.wants(epoch));
-        self.is_followed && (is_in_lead || self.is_read_from_window(epoch))
+        self.is_followed && (is_in_lead || self.covers(epoch) && !self.settled.contains(&epoch))
     }
 
-    /// Aggregators send no readings of an alert, or of a rule that has ended.
-    fn is_read_from_window(&self, epoch: Epoch) -> bool {
-        let has_ended = self.head.ended_at.is_some() && !self.has_exempt_traffic;
-        self.covers(epoch) && (!self.has_filter || has_ended)
-    }
-
-    /// Takes its traffic in a window, and whether that is complete. `None` if the window could not be had.
-    pub(crate) fn handle_window(
-        &mut self,
-        epoch: Epoch,
-        seen: Option<(ByClass, bool)>,
-        schedule: &mut Schedule,
-    ) {
-        if let Some((seen, is_complete)) = seen.as_ref().filter(|_| self.is_read_from_window(epoch)) {
-            self.add_seen(epoch, seen, *is_complete, true);
+    /// `is_complete` says only that the reading names nothing missing, which is too little for the record. It may be
+    /// made before a router is missed or has exported, and detection never sees what a collector sends again.
+    pub(crate) fn handle_reading(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
+        let known = self.readings.get(&epoch).and_then(|known| self.load(known));
+        if !self.settled.contains(&epoch) && self.load(by_class) > known {
+            self.readings.insert(epoch, by_class.to_vec());
         }
-        let second = seen.map(|(seen, is_complete)| self.lead_second(epoch, seen, is_complete));
+        if self.covers(epoch) {
+            // A target is watched only from its flood on, so a reading of an earlier second may lack any of it.
+            self.note_present(epoch, by_class, is_complete && epoch >= self.detected_in);
+            self.add_seen(epoch, by_class, false);
+        }
+    }
+
+    /// Takes its traffic in a window. `None` if the window could not be had.
+    pub(crate) fn handle_window(&mut self, epoch: Epoch, counted: Option<Counted>, schedule: &mut Schedule) {
+        let second = counted.map(|counted| self.own_part(epoch, counted));
+        if let Some(Second { seen, is_complete, .. }) = second.as_ref().filter(|_| self.covers(epoch)) {
+            if !self.has_filter {
+                self.note_present(epoch, seen, *is_complete);
+            } else if *is_complete {
+                self.settled.insert(epoch);
+                self.readings.remove(&epoch);
+            }
+            if !self.has_filter || epoch >= self.detected_in || self.lead.is_none() {
+                self.add_seen(epoch, seen, *is_complete);
+            }
+        }
         let lead = self.lead.as_mut().filter(|lead| lead.wants(epoch));
         let Some(seconds) = lead.and_then(|lead| lead.handle_second(epoch, second, schedule)) else { return };
         // A window that could not be had is unknown, and not empty.
         for (epoch, second) in seconds.iter().filter(|(_, it)| it.is_complete || !it.seen.is_empty()) {
-            self.add_seen(*epoch, &second.seen, second.is_complete, true);
+            self.add_seen(*epoch, &second.seen, second.is_complete);
         }
         if seconds.iter().all(|(_, second)| second.is_complete) {
             self.lead = None;
@@ -166,24 +198,17 @@ impl Open {
         }
     }
 
-    pub(crate) fn note_reading(&mut self, epoch: Epoch, by_class: &[(Class, Volume)]) {
-        let known = self.early_readings.get(&epoch).and_then(|known| self.load(known));
-        if self.lead.is_some() && epoch <= self.detected_in && self.load(by_class) > known {
-            self.early_readings.insert(epoch, by_class.to_vec());
-        }
-    }
-
-    /// A window that is over the limit may be so by exempt traffic. Unless the second's reading has nine tenths of it,
-    /// that reading stands in its place, as a lower bound.
-    fn lead_second(&self, epoch: Epoch, seen: ByClass, is_complete: bool) -> LeadSecond {
+    /// Where a window may hold other traffic than a rule's own, the reading stands in its place. That is complete if the
+    /// window is under the limit, or the reading has nine tenths of it. An alert has no readings.
+    fn own_part(&self, epoch: Epoch, Counted { seen, is_complete, is_exact }: Counted) -> Second {
         let load = |seen: &[(Class, Volume)]| self.load(seen).unwrap_or_default();
-        let read = self.early_readings.get(&epoch).cloned().unwrap_or_default();
-        let is_in_doubt = self.has_filter
-            && self.has_exempt_traffic
-            && load(&seen) >= 1.0
-            && load(&read) < 0.9 * load(&seen);
-        let seen = if is_in_doubt { read } else { seen };
-        LeadSecond { is_flood: load(&seen) >= 1.0, seen, is_complete: is_complete && !is_in_doubt }
+        let (seen, is_whole) = match self.readings.get(&epoch) {
+            _ if !self.has_filter || is_exact && !self.has_exempt_traffic => (seen, true),
+            Some(read) => (read.clone(), load(&seen) < 1.0 || load(read) >= 0.9 * load(&seen)),
+            None if load(&seen) < 1.0 => (seen, true),
+            None => (Vec::new(), false),
+        };
+        Second { is_flood: load(&seen) >= 1.0, seen, is_complete: is_complete && is_whole }
     }
 
     fn load(&self, by_class: &[(Class, Volume)]) -> Option<f64> {
@@ -193,40 +218,27 @@ impl Open {
     }
 
     /// A second's traffic without the customer's own, where the two can be told apart.
-    pub(crate) fn flood_in(&self, by_class: &[(Class, Volume)]) -> Vec<(Class, Volume)> {
+    fn flood_in(&self, by_class: &[(Class, Volume)]) -> Vec<(Class, Volume)> {
         let all = by_class.iter().map(|(_, volume)| *volume).sum();
         let kinds = self.kinds.filter(|kinds| kinds.limit.load(all) < 1.0);
         let classes = kinds.map_or(ClassSet::ALL, |kinds| kinds.classes);
         by_class.iter().copied().filter(|(class, _)| classes.contains(*class)).collect()
     }
 
-    pub(crate) fn add_seen(
-        &mut self,
-        epoch: Epoch,
-        by_class: &[(Class, Volume)],
-        is_complete: bool,
-        is_confirmed: bool,
-    ) {
+    fn add_seen(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
         let by_class = self.flood_in(by_class);
-        let load = self.load(&by_class);
-        let seen = Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete };
-        let is_flood = load.is_some_and(|load| load >= 1.0);
-        if is_complete && !is_confirmed {
-            self.unconfirmed.insert(epoch);
-        }
+        let is_flood = self.load(&by_class).is_some_and(|load| load >= 1.0);
         // Nothing is dropped without a filter, or before there is one.
-        let is_unfiltered = !self.has_filter || epoch < self.detected_in;
-        self.add(
-            epoch,
-            CurveSecond {
-                seen: Figure { is_complete: is_complete && is_confirmed, ..seen },
-                dropped: Figure { volume: None, is_complete: is_unfiltered },
-                is_flood,
-            },
-        );
+        let dropped = Figure { volume: None, is_complete: !self.has_filter || epoch < self.detected_in };
+        self.add(epoch, CurveSecond { seen: figure(&by_class, is_complete), dropped, is_flood });
         if is_flood {
             self.details.raise_vectors(by_class);
         }
+    }
+
+    fn note_present(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
+        let by_class = self.flood_in(by_class);
+        let (seen, load) = (figure(&by_class, is_complete), self.load(&by_class));
         if epoch > self.seen.0 {
             self.seen = (epoch, seen, load);
         } else if epoch == self.seen.0 {
@@ -253,4 +265,8 @@ impl Open {
             curve: self.curve.clone(),
         }
     }
+}
+
+fn figure(by_class: &[(Class, Volume)], is_complete: bool) -> Figure {
+    Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete }
 }

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use crate::curve::{Curve, CurveSecond, Figure, larger};
 use crate::open::Open;
 use crate::record::{AtEdge, Head, Record, Totals};
-use crate::windows::{ByClass, LEAD_SECONDS, Lead, Schedule, WindowCounts};
+use crate::windows::{Counted, LEAD_SECONDS, Lead, Schedule, WindowCounts};
 
 /// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
 const DROP_AGES: Range<i64> = 2..6;
@@ -86,8 +86,10 @@ pub(crate) struct Recorder {
     /// By rule, the records that were unfinished when this controller restarted.
     resumed: HashMap<RuleId, Record>,
     schedule: Schedule,
-    /// The recent windows that are known to lack nothing.
-    whole_windows: BTreeSet<Epoch>,
+    /// The newest second that every edge reported, when the drops were last added up.
+    all_reported_in: Option<Epoch>,
+    /// The running sums of drops lack some reports, which another controller may have heard.
+    has_missed_reports: bool,
     /// The newest window that was looked at lacked something, or could not be had.
     pub(crate) is_lacking: bool,
     curves_saved_at: Time,
@@ -180,6 +182,15 @@ impl Recorder {
         std::mem::take(&mut self.needs_peers)
     }
 
+    /// Whether it hears every edge again after missing some reports, since it was last asked.
+    pub(crate) fn take_missed_reports(&mut self) -> bool {
+        std::mem::take(&mut self.has_missed_reports) && !self.open.is_empty()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     /// The other controllers have told what they know of the attacks that go on.
     pub(crate) fn handle_caught_up(&mut self) {
         self.open.values_mut().flatten().for_each(|open| open.awaits_peers = false);
@@ -193,14 +204,8 @@ impl Recorder {
         by_class: &[(Class, Volume)],
         is_complete: bool,
     ) {
-        let is_confirmed = self.whole_windows.contains(&epoch);
-        for open in self.open.get_mut(&target).into_iter().flatten() {
-            open.note_reading(epoch, by_class);
-        }
-        for open in self.on(target, epoch).filter(|open| open.has_filter) {
-            // A target is watched only from its flood on, so a reading of an earlier second may lack any of it.
-            let is_watched = epoch >= open.detected_in;
-            open.add_seen(epoch, by_class, is_complete && is_watched, is_confirmed);
+        for open in self.open.get_mut(&target).into_iter().flatten().filter(|open| open.has_filter) {
+            open.handle_reading(epoch, by_class, is_complete);
         }
     }
 
@@ -225,13 +230,8 @@ impl Recorder {
         if epoch == self.schedule.newest {
             self.is_lacking = window.as_ref().is_none_or(|window| window.is_lacking);
         }
-        // A reading cannot say that it lacks nothing: it may be made before a router is missed, or has exported.
-        self.whole_windows.extend(is_complete.then_some(epoch));
         let narrower = self.standing_in(epoch);
         for open in self.open.values_mut().flatten() {
-            if is_complete && open.unconfirmed.remove(&epoch) {
-                open.confirm(epoch);
-            }
             if open.wants_window(epoch) {
                 let seen = window.as_ref().and_then(|window| own_traffic(window, &narrower, open));
                 if window.is_some() && seen.is_none() {
@@ -239,7 +239,7 @@ impl Recorder {
                     self.schedule.want(epoch..=epoch);
                     continue;
                 }
-                open.handle_window(epoch, seen.map(|seen| (seen, is_complete)), &mut self.schedule);
+                open.handle_window(epoch, seen, &mut self.schedule);
             }
         }
     }
@@ -275,13 +275,16 @@ impl Recorder {
     pub(crate) fn handle_tick(&mut self, now: Epoch, enforcers: usize) {
         let is_recent = |epoch: &Epoch| (now - REVISED_SECONDS..=now + 1).contains(epoch);
         self.reported.retain(|epoch, _| is_recent(epoch));
-        self.whole_windows.retain(is_recent);
+        let is_whole = |epoch| self.reported.get(&epoch).is_some_and(|edges| edges.len() >= enforcers);
+        let epoch = now - DROP_AGES.start;
+        if is_whole(epoch) {
+            let since = self.all_reported_in.replace(epoch).unwrap_or(epoch).max(epoch - REVISED_SECONDS);
+            self.has_missed_reports |= !(since..epoch).all(is_whole);
+        }
         self.ended_in.retain(|_, epoch| *epoch >= now - REVISED_SECONDS);
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
-            while open.unconfirmed.first().is_some_and(|epoch| !is_recent(epoch)) {
-                open.unconfirmed.pop_first();
-            }
+            open.forget_before(now - REVISED_SECONDS);
             open.dropping = Figure::default();
             for epoch in DROP_AGES.rev().map(|age| now - age) {
                 if epoch < open.listening_from || !open.covers(epoch) {
@@ -374,16 +377,18 @@ fn widest_inside<'a>(standing: &'a Standing, open: &Open) -> impl Iterator<Item 
 }
 
 /// As in a reading, the floods on narrower targets are not this attack's. `None` if any of them was not counted.
-fn own_traffic(window: &WindowCounts, standing: &Standing, open: &Open) -> Option<ByClass> {
+fn own_traffic(window: &WindowCounts, standing: &Standing, open: &Open) -> Option<Counted> {
     let mut seen = window.targets.get(&open.head.target)?.clone();
+    let mut is_exact = !window.inexact.contains(&open.head.target);
     for inner in widest_inside(standing, open) {
+        is_exact &= !window.inexact.contains(&inner);
         for (class, theirs) in window.targets.get(&inner)? {
             if let Some((_, own)) = seen.iter_mut().find(|(own, _)| own == class) {
                 *own = own.zip(*theirs, u64::saturating_sub);
             }
         }
     }
-    Some(seen)
+    Some(Counted { seen, is_complete: window.is_complete, is_exact })
 }
 
 fn at(edges: &mut Vec<AtEdge>, place: usize) -> &mut AtEdge {

@@ -51,7 +51,11 @@ fn drops(epoch: Epoch, count: u64) -> Drops {
 
 /// A complete window, in which the routers saw nothing of the target.
 fn whole() -> Option<WindowCounts> {
-    Some(WindowCounts { is_complete: true, is_lacking: false, targets: [(target(), Vec::new())].into() })
+    Some(WindowCounts {
+        is_complete: true,
+        targets: [(target(), Vec::new())].into(),
+        ..WindowCounts::default()
+    })
 }
 
 struct Controller {
@@ -133,7 +137,7 @@ fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
 
 #[test]
 #[should_panic(expected = "short and complete")]
-fn known_issue_drops_that_each_controller_missed_a_part_of_are_whole_or_marked() {
+fn known_issue_drops_that_each_controller_missed_a_part_of_are_whole_or_marked_though_they_never_confer() {
     let [first, second] = [START + 5, START + 10].map(|missed| {
         let mut controller = Controller::new();
         controller.restart(START);

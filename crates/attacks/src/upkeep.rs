@@ -34,6 +34,11 @@ pub(crate) async fn run(attacks: &Attacks) {
                 tidy(attacks, &mut copied_to).await;
                 next_round = Instant::now() + ROUND;
             }
+            if attacks.recorder().take_missed_reports() {
+                for peer in peers(attacks) {
+                    copy(attacks, &peer, Some(attacks.controller.now()), true).await;
+                }
+            }
             sleep(LISTEN_EVERY).await;
         }
     }
@@ -59,7 +64,7 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
         let mut awaited = Vec::new();
         for peer in peers(attacks) {
             let now = attacks.controller.now();
-            if copied_to.contains_key(&peer) || copy(attacks, &peer, None).await.is_some() {
+            if copied_to.contains_key(&peer) || copy(attacks, &peer, None, true).await.is_some() {
                 copied_to.entry(peer).or_insert(now);
             } else {
                 awaited.push(peer);
@@ -83,7 +88,7 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     let (now, retention_days) = (attacks.controller.now(), plans.newest().policy.retention_days);
     for peer in peers(attacks) {
         let since = copied_to.get(&peer).map(|time| now.min(*time).plus_ms(-OVERLAP_MS));
-        if copy(attacks, &peer, since).await.is_some() {
+        if copy(attacks, &peer, since, since.is_none()).await.is_some() {
             copied_to.insert(peer, now);
         }
     }
@@ -94,9 +99,9 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     attacks.on_disk(expire).await
 }
 
-/// Copies what a peer knows better of the attacks that have ended `since`, or else of all, also those that go on.
-/// `None` if that broke off.
-async fn copy(attacks: &Attacks, peer: &NodeName, since: Option<Time>) -> Option<()> {
+/// Copies what a peer knows better of the attacks that have ended `since`, or else of all, and `with_lasting` of
+/// those that go on. `None` if that broke off.
+async fn copy(attacks: &Attacks, peer: &NodeName, since: Option<Time>, with_lasting: bool) -> Option<()> {
     let mut search = Search { from: since, limit: PAGE, ..Search::default() };
     loop {
         let page = attacks.ask(peer, Question::Search(search.clone())).await?;
@@ -104,7 +109,7 @@ async fn copy(attacks: &Attacks, peer: &NodeName, since: Option<Time>) -> Option
         search.before = Some(last.head.key());
         let (ended, mut heads): (Vec<_>, Vec<_>) =
             page.into_iter().map(|record| record.head).partition(|head| head.ended_at.is_some());
-        heads.retain(|_| since.is_none());
+        heads.retain(|_| with_lasting);
         heads.extend(attacks.on_disk(|database| store::news_among(database, ended)).await?);
         let (mut copies, mut going_on) = (Vec::new(), Vec::new());
         for head in heads {

@@ -3,7 +3,7 @@
 //! Routers may export a second's traffic a minute later, so a window is read again as it ages. For the same
 //! reason a flood may have begun long before it was detected, so its [`Lead`] is followed back through the windows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use floodwall_model::{Class, Epoch, Volume};
@@ -26,6 +26,15 @@ pub struct WindowCounts {
     /// Something is known to be missing from it.
     pub is_lacking: bool,
     pub targets: BTreeMap<IpNet, ByClass>,
+    /// The targets that are too light to be told from their neighbours, whose counts are upper bounds.
+    pub inexact: BTreeSet<IpNet>,
+}
+
+/// One attack's traffic in one window.
+pub(crate) struct Counted {
+    pub(crate) seen: ByClass,
+    pub(crate) is_complete: bool,
+    pub(crate) is_exact: bool,
 }
 
 /// The windows that have yet to be read.
@@ -76,8 +85,9 @@ impl Schedule {
     }
 }
 
+/// The part of that which is known to be the attack's own.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LeadSecond {
+pub(crate) struct Second {
     pub(crate) seen: ByClass,
     pub(crate) is_flood: bool,
     pub(crate) is_complete: bool,
@@ -94,7 +104,7 @@ pub(crate) struct Lead {
     proved_in: Epoch,
     /// Before this the target was somebody else's, or had another record.
     owned_from: Epoch,
-    seconds: BTreeMap<Epoch, LeadSecond>,
+    seconds: BTreeMap<Epoch, Second>,
 }
 
 impl Lead {
@@ -117,9 +127,9 @@ impl Lead {
     pub(crate) fn handle_second(
         &mut self,
         epoch: Epoch,
-        second: Option<LeadSecond>,
+        second: Option<Second>,
         schedule: &mut Schedule,
-    ) -> Option<Vec<(Epoch, LeadSecond)>> {
+    ) -> Option<Vec<(Epoch, Second)>> {
         let held = self.seconds.entry(epoch).or_default();
         *held = second.unwrap_or_else(|| held.clone());
         let (mut first, mut quiet) = (*self.epochs.end() + 1, 0);

@@ -184,7 +184,8 @@ export class Source {
     const counted = protocols.filter(({ key }) => key === (this.#filters.protocol ?? key));
     const sum = (/** @type {keyof Count} */ unit) => counted.reduce((sum, row) => sum + row[unit], 0);
     const count = { records: sum("records"), packets: sum("packets"), bytes: sum("bytes") };
-    if (count.records === 0 && report.saved !== false && !(await this.#wasCounted(report.epoch, step)))
+    const isEmptyForGood = count.records === 0 && (report.saved ?? report.status !== "open");
+    if (isEmptyForGood && !(await this.#wasCounted(report.epoch, step)))
       return { step, protocols: [], error: "It was not counted then." };
     return { step, protocols, point: { ...report, count, exact: counted.every((row) => row.exact) } };
   }

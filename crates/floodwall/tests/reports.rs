@@ -24,8 +24,10 @@ fn an_address_or_a_network_stands_for_its_own_customers_latest_attack() {
     assert_eq!(shown(&["--customer=bolt", "show", "198.0.0.0/8"]).unwrap(), "198.18.0.9/32");
     assert_eq!(shown(&["--to=1000", "show", "198.18.0.7"]), None);
 
+    assert!(!cluster.succeed(&["explain", "198.18.6.1"]).contains("198.18.0.0/16"));
     let withdraw = ["rules", "withdraw", "198.18.0.0/16", "--suppress=10m"];
     cluster.succeed(&withdraw);
     assert!(cluster.succeed(&["explain", "198.18.9.9"]).contains("suppressed"));
-    assert!(!cluster.succeed(&["explain", "198.18.6.1"]).contains("suppressed"));
+    let spared = cluster.succeed(&["explain", "198.18.6.1"]);
+    assert!(!spared.contains("suppressed"), "{spared}");
 }

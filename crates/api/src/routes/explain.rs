@@ -98,13 +98,16 @@ pub(super) async fn explain(
     let targets: Vec<_> = targets.collect();
 
     let InForce { views, moment, paused, suppressions, .. } = in_force(&api).await?;
-    let holding = views.iter().filter(|view| view.rule.target().contains(&address));
-    let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
     // What is wider than its row is about another row's traffic.
     let is_own = |target: &IpNet| row.prefix.contains(target) && target.contains(&address);
+    let takes = |rule: &floodwall_rules::Rule| {
+        rule.target().contains(&address) && !rule.filter.except.iter().any(|range| range.contains(&address))
+    };
+    let holding = views.iter().filter(|view| takes(&view.rule) || is_own(&view.rule.target()));
+    let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
     let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet).take_while(is_own);
     let (alerts, lingering) = api.controller.peek(|ledger| {
-        let ended = ledger.history().find(|rule| !rule.is_alert() && rule.target().contains(&address));
+        let ended = ledger.history().find(|rule| !rule.is_alert() && takes(rule));
         (
             Vec::from_iter(around.filter_map(|net| ledger.alert(net).cloned())),
             ended.and_then(|rule| moment.lingering(rule)),

@@ -25,7 +25,8 @@ impl Controller {
             self.recorder.handle_drops(&"edge".into(), &drops(now - 1, 0));
             while let Some((epoch, targets)) = self.recorder.poll_window(now) {
                 let targets = targets.into_iter().map(|target| (target, seen(target, epoch))).collect();
-                let window = WindowCounts { is_complete: epoch + lag < now, is_lacking: false, targets };
+                let window =
+                    WindowCounts { is_complete: epoch + lag < now, targets, ..WindowCounts::default() };
                 self.recorder.handle_window(epoch, Some(window), now);
             }
             self.recorder.handle_tick(now, 1);
@@ -138,7 +139,7 @@ fn a_rules_record_does_not_begin_with_a_trusted_transfer_of_any_kind() {
             while let Some((epoch, _)) = controller.recorder.poll_window(now) {
                 let backup = (epoch >= START - 20).then_some((kind, packets(backup)));
                 let targets = [(target(), backup.into_iter().chain(flood(epoch)).collect())].into();
-                let window = WindowCounts { is_complete: true, is_lacking: false, targets };
+                let window = WindowCounts { is_complete: true, targets, ..WindowCounts::default() };
                 controller.recorder.handle_window(epoch, Some(window), now);
             }
             controller.recorder.handle_tick(now, 1);
@@ -240,4 +241,57 @@ fn a_rule_that_is_withdrawn_in_mid_flood_has_its_last_seconds_though_no_reading_
     controller.has_readings = false;
     controller.run(START + 15..START + 60, 10, &floods);
     assert_eq!(controller.totals(), [("Acme".into(), Some(16), 80_000, false)]);
+}
+
+#[test]
+fn a_second_whose_reading_is_short_of_its_window_is_filled_in_or_marked() {
+    for (is_exact, expected) in [(true, (30_000, true)), (false, (3000, false))] {
+        let mut controller = Controller::new();
+        controller.restart(START);
+        for epoch in START..START + 20 {
+            let counted = vec![(Class::Udp, packets(if epoch == START + 5 { 30_000 } else { 3000 }))];
+            let (targets, inexact) =
+                ([(target(), counted)].into(), (!is_exact).then(target).into_iter().collect());
+            controller.recorder.handle_reading(target(), epoch, &[(Class::Udp, packets(3000))], true);
+            let window = WindowCounts { is_complete: true, is_lacking: false, targets, inexact };
+            controller.recorder.handle_window(epoch, Some(window), epoch + 3);
+        }
+        controller.end(START + 20);
+        let Figure { volume, is_complete } = controller.get(1).curve.0[&(START + 5)].seen;
+        assert_eq!((volume.unwrap().packets, is_complete), expected);
+    }
+}
+
+#[test]
+fn a_controller_that_hears_late_of_an_end_keeps_nothing_of_the_targets_next_flood() {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    controller.hear(START..START + 70);
+    // It is cut off from the leader, and so saves nothing.
+    for epoch in START + 70..START + 110 {
+        let flood = if epoch < START + 90 { 0 } else { 90_000 };
+        controller.recorder.handle_reading(target(), epoch, &[(Class::Tcp, packets(flood))], true);
+        controller.recorder.handle_drops(&"edge-0".into(), &drops(epoch, flood));
+        controller.recorder.handle_tick(epoch + 2, 1);
+    }
+    controller.tell(&attack("r1", START, Some(START + 80)), START + 110);
+    controller.save(START + 110);
+    let Record { head, details, .. } = controller.get(1).merge(throughout().get(1));
+    assert_eq!((head.totals, details), (throughout().get(1).head.totals, throughout().get(1).details));
+}
+
+#[test]
+fn a_controller_that_missed_reports_asks_for_the_others_sums_once_it_hears_again() {
+    let [mut first, mut second] = [Controller::new(), Controller::new()];
+    for (controller, missed) in [(&mut first, START + 3..START + 6), (&mut second, START..START)] {
+        controller.restart(START);
+        controller.hear(START..missed.start);
+        assert!(!controller.recorder.take_missed_reports());
+        controller.hear(missed.end..START + 10);
+        assert_eq!(controller.recorder.take_missed_reports(), !missed.is_empty());
+    }
+    first.recorder.raise_drops(&second.recorder.unsaved("r1", Time::start_of(START + 10)).unwrap());
+    first.hear(START + 10..START + 80);
+    first.end(START + 80);
+    assert_eq!(first.get(1).head.totals.dropped, packets(100_000));
 }
