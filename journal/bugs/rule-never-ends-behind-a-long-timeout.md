@@ -6,7 +6,7 @@
 
 **Cause.** Open seconds had been made to count as unknown until they settle. A window waits up to 150 s, and the controllers gave a second up after 140.
 
-**Fix.** They keep it for 170 s. **This is part of the fix.** The rule now ends, but after 361 s, so its script is still wrong and is a known issue. The rest of the delay has not been traced.
+**Fix.** They keep it for 170 s. The rule then ended after 361 s, and [a second fix](open-seconds-by-their-exporters.md) brought that to 213 s.
 
 **Test.** `a_rule_ends_though_each_second_is_shown_quiet_only_after_the_longest_wait` in `crates/rules/tests/lifecycle/account.rs`. The script is `regressions/rules/rule_never_ends_behind_long_timeout.py`.
 

@@ -10,4 +10,4 @@
 
 **Test:** `an_uncommitted_filter_is_not_dismissed_while_an_edge_that_may_be_dropping_its_flood_is_unheard` in `crates/rules/tests/lifecycle/shares.rs`, seed 12000822 in `crates/simulator/tests/rule_ends.rs`, and `regressions/history/uncommitted_filter_leaves_in_mid_flood.py`.
 
-Seed 2007001379 still fails, and is a known issue there. Its filter reached only one edge, and every collector was dead when the leader dismissed it. Keeping it would start a rule from a proof that is 39 s old, with no sign of the flood since.
+Seed 2007001379 took a second fix. Its filter reached only one edge, and every collector was dead when the leader dismissed it. The replicas now [name the floods that may be going on unseen](alert-ended-in-mid-flood.md), and such a filter is committed too. The test is in `crates/rules/tests/lifecycle/unseen.rs`.

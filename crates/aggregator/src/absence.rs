@@ -11,7 +11,7 @@ use floodwall_model::{Epoch, Instant, NodeName};
 use crate::streams::{CollectorId, Streams, Unclosed};
 use crate::window::Lack;
 
-const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(600);
+pub(crate) const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(600);
 /// A second is read this many after its start at most, so a collector that is silent then has missed those too.
 const READ_WITHIN: Epoch = 4;
 

@@ -220,6 +220,9 @@ impl Driver {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
             Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
+            Input::Message(peer, Message::Awaited(awaited)) => {
+                self.replica.handle_awaited(&peer.name, awaited)
+            }
             Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, delta, now),
             Input::Message(peer, Message::Replica(exchange)) => {
                 self.replica.handle_sibling(&peer.name, exchange, now)

@@ -1,11 +1,13 @@
 //! How much of a flood comes late, in long flow records or from slow exporters.
 //!
-//! A second that still waits for records may get the most that has ever come late for one. That never falls: the seconds
-//! that have settled empty say nothing of those after them.
+//! A second that waits for one of the flood's exporters may get that exporter's peak share. Long flows that end in
+//! different seconds hide how large that is, so the second may also get the most that has ever come late for one. That
+//! never falls: the seconds that have settled empty say nothing of those after them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Epoch, Volume};
+use floodwall_wire::gap::Reason;
 
 use crate::window::Window;
 
@@ -13,12 +15,15 @@ use crate::window::Window;
 pub(crate) struct Lateness {
     /// The first reading of each second since the rule.
     first_readings: BTreeMap<Epoch, Volume>,
-    /// The most that has arrived for a second after its first reading. `None` until one has settled.
+    /// The most that has arrived for a second after its first reading. `None` until one has settled, and every exporter
+    /// has so had its chance to show a share.
     pub(crate) most: Option<Volume>,
     /// Open seconds have been read with that.
     is_told: bool,
-    /// The last second that is known to have had the flood.
-    flooded_through: Option<Epoch>,
+    /// The seconds whose last reading allowed for awaited exporters.
+    pub(crate) waiting: BTreeSet<Epoch>,
+    /// The last second in which the flood is known to have been exported.
+    pub(crate) flooded_through: Option<Epoch>,
 }
 
 impl Lateness {
@@ -31,40 +36,37 @@ impl Lateness {
             false => return,
         };
         if !window.is_pending() {
-            self.raise(Some(seen.zip(first, u64::saturating_sub)));
-        }
-        if self.most.is_some_and(|most| 2 * seen.packets > most.packets) {
-            self.handle_proof(epoch);
+            self.raise(Some(seen.zip(first, u64::saturating_sub)), None);
         }
     }
 
-    pub(crate) fn handle_proof(&mut self, epoch: Epoch) {
-        self.flooded_through = self.flooded_through.max(Some(epoch));
-    }
-
-    pub(crate) fn raise(&mut self, late: Option<Volume>) {
+    pub(crate) fn raise(&mut self, late: Option<Volume>, flooded_through: Option<Epoch>) {
         self.most = self.most.into_iter().chain(late).reduce(|a, b| a.zip(b, u64::max));
+        self.flooded_through = self.flooded_through.max(flooded_through);
     }
 
-    pub(crate) fn inherit(&mut self, earlier: &Self) {
-        self.raise(earlier.most);
-        self.flooded_through = self.flooded_through.max(earlier.flooded_through);
+    /// Whether a gap, however small, may hold the flood's next record from an exporter that holds flows for `lag`
+    /// seconds, and so all of its share. Later seconds would have had a record of their own, or steady loss would hold a
+    /// rule for ever. A record that is merely later than the windows wait is due one lag after the last.
+    pub(crate) fn may_hide_record(&self, reason: Reason, epoch: Epoch, lag: Epoch) -> bool {
+        let newest = self.first_readings.last_key_value().map_or(epoch, |(newest, _)| *newest);
+        let at = if reason == Reason::TooSlow { newest } else { epoch };
+        self.flooded_through.is_some_and(|last| at <= last + lag)
     }
 
-    /// What one lost datagram may have held of a second. A long record can hold all of the flood for as long as windows
-    /// wait. Later seconds would have had a record of their own, or steady loss would hold a rule for ever.
-    pub(crate) fn in_one_record(&self, epoch: Epoch) -> Volume {
-        let waited = self.first_readings.last_key_value().map_or(0, |(newest, _)| newest - epoch);
-        let follows_flood = self.flooded_through.is_some_and(|last| epoch <= last + waited);
-        self.most.filter(|_| follows_flood).unwrap_or_default()
-    }
-
-    /// Whether it has become known since this last said so. The open seconds then deserve another reading.
-    pub(crate) fn take_is_news(&mut self) -> bool {
-        self.most.is_some() && !std::mem::replace(&mut self.is_told, true)
+    /// The open seconds that deserve another reading: those before the first for which an exporter of the flood is
+    /// awaited, and all of them when `most` becomes known.
+    pub(crate) fn take_due(&mut self, awaited_from: Epoch) -> BTreeSet<Epoch> {
+        if self.most.is_none() {
+            return BTreeSet::new();
+        }
+        let until = if std::mem::replace(&mut self.is_told, true) { awaited_from } else { Epoch::MAX };
+        let later = self.waiting.split_off(&until);
+        std::mem::replace(&mut self.waiting, later)
     }
 
     pub(crate) fn forget_before(&mut self, horizon: Epoch) {
         self.first_readings = self.first_readings.split_off(&horizon);
+        self.waiting = self.waiting.split_off(&horizon);
     }
 }

@@ -15,6 +15,7 @@ mod replica;
 mod routes;
 mod siblings;
 mod streams;
+mod unruled;
 mod watch;
 mod window;
 mod windows;

@@ -20,6 +20,7 @@ use ipnet::IpNet;
 
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, Streams, Unclosed};
+use crate::unruled::Unruled;
 use crate::watch::{LOOK_BACK, RuledFlood};
 use crate::window::{Lack, Window};
 use crate::windows::Windows;
@@ -30,8 +31,6 @@ const READ_SETTLED: Duration = Duration::from_millis(1500);
 const READ_OPEN: Duration = Duration::from_millis(2400);
 /// The least time between two readings of one second.
 const READ_AGAIN: Duration = Duration::from_secs(1);
-/// How long the shares of a flood that has no rule are kept after its last proof, which starts none after ten seconds.
-const UNRULED_FOR: Duration = Duration::from_secs(15);
 /// The most seconds read in one poll, so that a backlog of them does not hold up detection.
 const SECONDS_PER_POLL: usize = 2;
 /// The readings that are due are spread over this many polls, as making all at once would hold up detection and answers.
@@ -52,6 +51,7 @@ pub(crate) struct Sources<'a> {
     pub(crate) streams: &'a Streams,
     pub(crate) siblings: &'a Siblings,
     pub(crate) now: Instant,
+    pub(crate) epoch: Epoch,
     /// The replica has no time to spare.
     pub(crate) is_behind: bool,
 }
@@ -122,17 +122,16 @@ struct Turn {
 
 pub(crate) struct Readings {
     watches: BTreeMap<IpNet, RuledFlood>,
-    /// The floods that have been proved and have no rule, and until when each is kept.
-    unruled: BTreeMap<IpNet, (RuledFlood, Instant)>,
-    /// The seconds in which floods were proved, until their shares have been noted.
-    proofs: BTreeSet<(Epoch, IpNet)>,
+    unruled: Unruled,
+    /// The seconds in which floods were proved, until their shares have been noted, and when each proof arrived.
+    proofs: BTreeMap<(Epoch, IpNet), Epoch>,
     started_at: Instant,
     /// When it stops reading the targets that have moved to other shards.
     let_go_in: Option<Epoch>,
     read: BTreeMap<Epoch, Read>,
     turns: VecDeque<Turn>,
     per_poll: usize,
-    /// Open seconds that were read while a target's late traffic was unknown.
+    /// Open seconds that were read while more of a target's traffic was awaited.
     second_looks: BTreeMap<Epoch, BTreeSet<IpNet>>,
 }
 
@@ -140,8 +139,8 @@ impl Readings {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             watches: BTreeMap::new(),
-            unruled: BTreeMap::new(),
-            proofs: BTreeSet::new(),
+            unruled: Unruled::default(),
+            proofs: BTreeMap::new(),
             started_at: now,
             let_go_in: None,
             read: BTreeMap::new(),
@@ -155,17 +154,17 @@ impl Readings {
         self.watches.contains_key(target)
     }
 
-    /// Sets the targets that this shard reads. `witnessed` says whether it saw a new one's flood start.
-    pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, witnessed: impl Fn(IpNet) -> bool) {
+    /// Sets the targets that this shard reads. `begin` makes the watch of a new one.
+    pub(crate) fn set_targets(&mut self, targets: Vec<IpNet>, begin: impl Fn(IpNet) -> RuledFlood) {
         let mut old = std::mem::take(&mut self.watches);
         let kept: Vec<_> = targets.into_iter().map(|target| (target, old.remove(&target))).collect();
         // A cover stands for the floods of the rules that it replaces, which the edges may have hidden for long.
         let new = |target: IpNet| {
             let replaced = old.range(target..).take_while(|(inner, _)| target.contains(*inner));
-            let unruled = self.unruled.range(target..).take_while(|(inner, _)| target.contains(*inner));
-            let mut watch = RuledFlood::new(witnessed(target));
+            let mut watch = begin(target);
+            self.unruled.get(target).into_iter().for_each(|own| watch.absences.inherit(&own.absences));
             replaced.for_each(|(_, earlier)| watch.inherit(earlier));
-            unruled.for_each(|(_, (earlier, _))| watch.inherit(earlier));
+            self.unruled.inside(target).for_each(|earlier| watch.inherit(earlier));
             watch
         };
         self.watches =
@@ -198,15 +197,13 @@ impl Readings {
     }
 
     pub(crate) fn handle_proofs<'a>(&mut self, crossings: impl Iterator<Item = &'a Crossing>) {
-        let is_news = |crossing: &&Crossing| {
-            crossing.matched.is_empty()
-                || self.watches.get(&crossing.target).is_none_or(|it| !it.absences.is_informed())
-        };
-        self.proofs.extend(
-            crossings
-                .filter(is_news)
-                .map(|crossing| (crossing.span_end.plus_ms(-1).epoch(), crossing.target)),
-        );
+        for crossing in crossings {
+            let (watch, arrived_in) = (self.watches.get_mut(&crossing.target), crossing.arrived_at.epoch());
+            if crossing.matched.is_empty() || watch.as_ref().is_none_or(|it| !it.absences.is_informed()) {
+                self.proofs.insert((crossing.span_end.plus_ms(-1).epoch(), crossing.target), arrived_in);
+            }
+            watch.into_iter().for_each(|it| it.late.raise(None, Some(arrived_in)));
+        }
     }
 
     /// Notes who carried each proof, once its second has come in.
@@ -214,40 +211,26 @@ impl Readings {
         let now = *now;
         let is_in =
             |epoch| windows.ledgers.get(&epoch).is_none_or(|window| now - window.ends_at >= READ_SETTLED);
-        while let Some((epoch, target)) = self.proofs.first().copied().filter(|(epoch, _)| is_in(*epoch)) {
-            self.proofs.pop_first();
-            let watch = self.watches.get_mut(&target).unwrap_or_else(|| {
-                let (watch, until) =
-                    self.unruled.entry(target).or_insert_with(|| (RuledFlood::new(true), now));
-                *until = now + UNRULED_FOR;
-                watch
-            });
+        while let Some(first) = self.proofs.first_entry().filter(|first| is_in(first.key().0)) {
+            let ((epoch, target), arrived_in) = first.remove_entry();
+            let watch = self.watches.get_mut(&target).unwrap_or_else(|| self.unruled.renew(target, now));
             if !watch.absences.is_informed() {
                 watch.absences.handle_proof(windows.ledgers.get(&epoch).map_or(now, |window| window.ends_at));
-                // A flood that was there well before its proof has come late.
-                let [earlier, before, proved] = [3, 2, 0].map(|ago| detector.reading(target, epoch - ago));
-                if 4 * total(&earlier.in_second).packets > 3 * total(&proved.classes).packets {
-                    watch.late.raise(Some(total(&earlier.in_second)));
-                } else {
-                    watch.usual = before.in_second;
-                }
             }
-            watch.late.handle_proof(epoch);
+            watch.late.raise(None, Some(arrived_in));
             for second in [epoch - 1, epoch] {
                 watch.raise_peaks(&detector.reading(target, second).collectors);
                 let lacks = windows.ledgers.get(&second).map(|window| window.shown_lacks(window.status));
                 watch.note_idle(&lacks.unwrap_or_default());
             }
             // A flood that has no rule of its own may have a cover, whose readings leave proved floods out.
-            if let Some((flood, _)) =
-                self.unruled.get(&target).filter(|_| !self.watches.contains_key(&target))
+            if let Some(flood) = self.unruled.get(target).filter(|_| !self.watches.contains_key(&target))
                 && let Some(around) =
                     successors(target.supernet(), IpNet::supernet).find(|it| self.watches.contains_key(it))
             {
                 self.watches.entry(around).and_modify(|cover| cover.inherit(flood));
             }
         }
-        self.unruled.retain(|_, (_, until)| now < *until);
     }
 
     pub(crate) fn handle_attribution(
@@ -332,8 +315,8 @@ impl Readings {
         if self.turns.is_empty() {
             self.begin_turns(windows, sources);
         }
-        let (mut evidence, mut left) =
-            (Vec::new(), if sources.is_behind { FEWEST_PER_POLL } else { self.per_poll });
+        let mut evidence = self.unruled.poll_unseen(&self.watches, sources);
+        let mut left = if sources.is_behind { FEWEST_PER_POLL } else { self.per_poll };
         while left > 0
             && let Some(Turn { epoch, first_time, mut targets }) = self.turns.pop_front()
         {
@@ -359,11 +342,9 @@ impl Readings {
                     }
                 }
                 sheet.add(*target, watch);
-                if watch.late.take_is_news() {
-                    let open = self.read.range(epoch..).filter(|(epoch, _)| ledgers[epoch].is_pending());
-                    for (epoch, _) in open {
-                        self.second_looks.entry(*epoch).or_default().insert(*target);
-                    }
+                let due = watch.take_second_looks(sources).into_iter();
+                for epoch in due.filter(|epoch| ledgers.get(epoch).is_some_and(Window::is_pending)) {
+                    self.second_looks.entry(epoch).or_default().insert(*target);
                 }
             }
             evidence.extend(sheet.finish());
@@ -431,13 +412,14 @@ impl Sheet<'_> {
         );
         self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);
-        let (missing_part, detail) = (watch.missing_part(&self.lacks), watch.take_detail(epoch));
-        let Seen { classes: seen, in_second, .. } = seen;
+        let (missing_part, detail) =
+            (watch.missing_part(&self.lacks, epoch, self.sources.streams), watch.take_detail(epoch));
+        let Seen { classes: seen, in_second, busiest, .. } = seen;
         self.readings.push(Reading {
             target,
             seen,
             in_second,
-            usual: watch.usual.clone(),
+            busiest,
             allowance,
             missing_part,
             missing,
@@ -446,17 +428,23 @@ impl Sheet<'_> {
     }
 
     /// What the records that the window lacks could have carried of one flood, and which lacks those are.
-    fn allowance(&mut self, watch: &RuledFlood) -> (Option<Volume>, Vec<u16>) {
+    fn allowance(&mut self, watch: &mut RuledFlood) -> (Option<Volume>, Vec<u16>) {
         let Self { epoch, sources, .. } = *self;
         let mut sum = Some(Volume::ZERO);
         let mut missing = Vec::new();
-        let mut late = Some(watch.late.most);
+        // The awaited exporters' shares are together at least what has come late.
+        let (mut late, mut is_waiting) = (watch.late.most.unwrap_or_default(), false);
         let is_valued = |collector: &CollectorId| self.was_bounded || watch.has_seen_peak(*collector, epoch);
         // A collector's gaps are listed together, and cannot be worth more than all of it.
         let mut left = (None, Volume::ZERO);
         for (place, lack) in self.lacks.iter().enumerate() {
             let worth = match (lack, lost_from(lack).filter(is_valued)) {
-                (Lack::Unclosed(_, Unclosed::Waiting), _) => late.take().unwrap_or(Some(Volume::ZERO)),
+                (Lack::Unclosed(_, Unclosed::Waiting), _) => {
+                    let worth = watch.worth(lack, epoch, sources.streams);
+                    late = late.zip(worth.unwrap_or_default(), u64::saturating_sub);
+                    is_waiting |= worth != Some(Volume::ZERO);
+                    worth
+                }
                 (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
                 _ if sources.is_unconfirmed(lack) => None,
                 (Lack::Gap(collector, _), _) => {
@@ -474,7 +462,10 @@ impl Sheet<'_> {
             }
             sum = sum.zip(worth).map(|(sum, worth)| sum + worth);
         }
-        (sum, missing)
+        if is_waiting {
+            watch.late.waiting.insert(epoch);
+        }
+        (sum.map(|sum| if is_waiting { sum + late } else { sum }), missing)
     }
 
     fn finish(self) -> Option<Evidence> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::{Ack, Delta, Incarnation};
 use floodwall_wire::dual::Source;
+use floodwall_wire::gap::Awaited;
 use rangemap::RangeSet;
 
 use crate::Now;
@@ -78,6 +79,7 @@ struct Collector {
     name: NodeName,
     streams: BTreeMap<Incarnation, DeltaStream>,
     heard_at: Option<Instant>,
+    awaited: Vec<Awaited>,
 }
 
 #[derive(Default)]
@@ -93,7 +95,13 @@ impl Streams {
         }
         let id = CollectorId::try_from(self.collectors.len()).expect("fewer than 65,536 collectors");
         self.ids.insert(name.clone(), id);
-        self.collectors.push(Collector { name: name.clone(), streams: BTreeMap::new(), heard_at: None });
+        let awaited = vec![Awaited { exporter: None, from: Epoch::MIN, lag: 0 }];
+        self.collectors.push(Collector {
+            name: name.clone(),
+            streams: BTreeMap::new(),
+            heard_at: None,
+            awaited,
+        });
         id
     }
 
@@ -104,6 +112,15 @@ impl Streams {
     /// When its last delta came.
     pub(crate) fn heard_at(&self, id: CollectorId) -> Option<Instant> {
         self.collectors[usize::from(id)].heard_at
+    }
+
+    /// The exporters that it waits for. Until it has said, that may be any.
+    pub(crate) fn awaited(&self, id: CollectorId) -> &[Awaited] {
+        &self.collectors[usize::from(id)].awaited
+    }
+
+    pub(crate) fn set_awaited(&mut self, id: CollectorId, awaited: Vec<Awaited>) {
+        self.collectors[usize::from(id)].awaited = awaited;
     }
 
     /// Notes a delta. Returns false if it has been seen before.

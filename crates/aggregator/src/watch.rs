@@ -9,14 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{Class, Epoch, Volume};
+use floodwall_model::{Epoch, Volume};
 use floodwall_wire::delta::Detail;
-use floodwall_wire::gap::{Gap, Reason};
+use floodwall_wire::gap::{Awaited, Gap, Reason};
 use floodwall_wire::replica::{CollectorShare, FloodShares};
 use ipnet::IpNet;
 
 use crate::absence::Absences;
 use crate::lateness::Lateness;
+use crate::readings::Sources;
 use crate::streams::{CollectorId, Streams, Unclosed};
 use crate::window::Lack;
 
@@ -38,10 +39,10 @@ pub(crate) struct RuledFlood {
     awaits_shares: bool,
     shares: BTreeMap<CollectorId, CollectorShare>,
     pub(crate) absences: Absences,
+    /// Other shards judge some of the target's addresses, so the floods that are proved here need not be all of a cover's.
+    pub(crate) is_spread: bool,
     /// The exporters that were silent in every second of its proofs, once there has been one.
     idle: Option<BTreeSet<(CollectorId, IpAddr)>>,
-    /// The target's traffic in a second before the flood.
-    pub(crate) usual: Vec<(Class, Volume)>,
     pub(crate) late: Lateness,
     /// The seconds in which the target was another shard's.
     pub(crate) elsewhere: Range<Epoch>,
@@ -58,6 +59,10 @@ fn max(a: Volume, b: Volume) -> Volume {
 
 fn attributed(share: &CollectorShare) -> Volume {
     share.exporters.iter().map(|(_, volume)| *volume).sum()
+}
+
+fn named(share: &CollectorShare, exporter: IpAddr) -> Volume {
+    share.exporters.iter().find(|(other, _)| *other == exporter).map_or(Volume::ZERO, |(_, volume)| *volume)
 }
 
 fn raise(exporters: &mut Vec<(IpAddr, Volume)>, address: IpAddr, volume: Volume) {
@@ -109,8 +114,8 @@ impl RuledFlood {
             awaits_shares: false,
             shares: BTreeMap::new(),
             absences: Absences::default(),
+            is_spread: false,
             idle: None,
-            usual: Vec::new(),
             late: Lateness::default(),
             elsewhere: 0..0,
             details: BTreeMap::new(),
@@ -226,15 +231,18 @@ impl RuledFlood {
     }
 
     /// The part of the flood that came through the collectors and the exporters which a window lacks.
-    pub(crate) fn missing_part(&self, lacks: &[Lack]) -> f32 {
+    pub(crate) fn missing_part(&self, lacks: &[Lack], epoch: Epoch, streams: &Streams) -> f32 {
         let flood = |share: &CollectorShare| share.peak.packets.saturating_sub(share.usual.packets) as f32;
         let mut parts = BTreeMap::<CollectorId, f32>::new();
         for lack in lacks {
             let (collector, part) = match lack {
-                Lack::Unclosed(_, Unclosed::Waiting) | Lack::OtherPlan(_) | Lack::Alone => continue,
+                Lack::OtherPlan(_) | Lack::Alone => continue,
+                Lack::Unclosed(collector, Unclosed::Waiting) => {
+                    (*collector, self.awaited_part(*collector, epoch, streams))
+                }
                 Lack::Unclosed(collector, _) | Lack::Short(collector) => (*collector, 1.0),
-                Lack::Gap(collector, gap) => {
-                    let lacking = self.worth_of_gap(*collector, gap).unwrap_or_default().packets;
+                Lack::Gap(collector, _) => {
+                    let lacking = self.worth(lack, epoch, streams).unwrap_or_default().packets;
                     (*collector, lacking as f32 / self.most_through(*collector).packets.max(1) as f32)
                 }
             };
@@ -248,13 +256,13 @@ impl RuledFlood {
     pub(crate) fn worth(&self, lack: &Lack, epoch: Epoch, streams: &Streams) -> Option<Volume> {
         match lack {
             Lack::Gap(collector, gap) => {
-                let whole = self.worth_of_gap(*collector, &Gap { part: 1.0, ..*gap }).unwrap_or_default();
-                Some(max(
-                    self.worth_of_gap(*collector, gap)?,
-                    whole.zip(self.late.in_one_record(epoch), u64::min),
-                ))
+                let is_meant = |it: &&Awaited| it.exporter.zip(gap.exporter).is_none_or(|(a, b)| a == b);
+                let lag = streams.awaited(*collector).iter().filter(is_meant).map(|it| it.lag).max();
+                let is_whole = lag.is_some_and(|lag| self.late.may_hide_record(gap.reason, epoch, lag));
+                self.worth_of_gap(*collector, &Gap { part: if is_whole { 1.0 } else { gap.part }, ..*gap })
             }
-            Lack::Unclosed(_, Unclosed::Waiting) | Lack::Alone => Some(Volume::ZERO),
+            Lack::Unclosed(collector, Unclosed::Waiting) => self.worth_of_wait(*collector, epoch, streams),
+            Lack::Alone => Some(Volume::ZERO),
             Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
                 self.worth_of_collector(*collector, epoch, streams)
             }
@@ -276,26 +284,67 @@ impl RuledFlood {
         self.shares.get(&collector).map_or(Volume::ZERO, |share| max(share.peak, attributed(share)))
     }
 
+    /// Whether these collectors together brought a tenth of the flood or more.
+    pub(crate) fn depends_on(&self, is_meant: impl Fn(CollectorId) -> bool) -> bool {
+        let meant = self.shares.iter().filter(|(id, _)| is_meant(**id)).map(|(_, share)| share.peak.packets);
+        meant.sum::<u64>() > self.shares.values().map(|share| share.peak.packets).sum::<u64>() / 10
+    }
+
     fn collector_peak(&self, collector: CollectorId) -> Volume {
         self.shares.get(&collector).map_or(Volume::ZERO, |share| share.peak)
     }
 
-    fn worth_of_gap(&self, collector: CollectorId, gap: &Gap) -> Option<Volume> {
-        let peak = match (gap.exporter, self.shares.get(&collector)) {
-            (Some(address), Some(share)) => {
-                // Collectors report by exporter only once they know of the rule. What the flood carried
-                // before that, and no longer does, could have come through any that was exporting.
-                let own = share.exporters.iter().find(|(exporter, _)| *exporter == address);
-                let was_idle = self.idle.as_ref().is_some_and(|idle| idle.contains(&(collector, address)));
-                let unexplained = if was_idle {
-                    Volume::ZERO
-                } else {
-                    share.peak.zip(attributed(share), u64::saturating_sub)
-                };
-                own.map_or(Volume::ZERO, |(_, volume)| *volume) + unexplained
-            }
-            _ => self.collector_peak(collector),
+    /// The most that one exporter may have carried, or else all of a collector's.
+    fn exporter_peak(&self, collector: CollectorId, exporter: Option<IpAddr>) -> Volume {
+        let (Some(address), Some(share)) = (exporter, self.shares.get(&collector)) else {
+            return self.collector_peak(collector);
         };
+        // Collectors report by exporter only once they know of the rule. What the flood carried
+        // before that, and no longer does, could have come through any that was exporting.
+        let was_idle = self.idle.as_ref().is_some_and(|idle| idle.contains(&(collector, address)));
+        let unexplained = share.peak.zip(attributed(share), u64::saturating_sub);
+        named(share, address) + if was_idle { Volume::ZERO } else { unexplained }
+    }
+
+    /// The peak shares of the exporters that a running collector awaits for a second.
+    fn worth_of_wait(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> Option<Volume> {
+        let mut awaited = streams.awaited(collector).iter().filter(|it| it.from <= epoch).peekable();
+        if awaited.peek().is_some() && (self.late.most.is_none() || !self.absences.is_informed()) {
+            return None;
+        }
+        let all: Volume = awaited.map(|it| self.exporter_peak(collector, it.exporter)).sum();
+        Some(all.zip(self.most_through(collector), u64::min))
+    }
+
+    /// The part of a collector's named exporters' traffic that is awaited for a second.
+    fn awaited_part(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> f32 {
+        let Some(share) = self.shares.get(&collector) else { return 0.0 };
+        let all = attributed(share).packets as f32;
+        let part = |it: &Awaited| match it.exporter {
+            Some(address) if all > 0.0 => named(share, address).packets as f32 / all,
+            _ => 1.0,
+        };
+        streams.awaited(collector).iter().filter(|it| it.from <= epoch).map(part).sum()
+    }
+
+    /// The seconds that waited for exporters which may have carried some of the flood, and no longer do.
+    pub(crate) fn take_second_looks(
+        &mut self,
+        &Sources { collectors, streams, now, .. }: &Sources,
+    ) -> BTreeSet<Epoch> {
+        if self.late.waiting.is_empty() {
+            return BTreeSet::new();
+        }
+        let running = collectors.iter().filter(|id| !streams.is_silent(**id, now));
+        let awaited = running.flat_map(|id| streams.awaited(*id).iter().map(|it| (*id, it)));
+        let is_known = self.absences.is_informed();
+        let own =
+            awaited.filter(|(id, it)| !is_known || self.exporter_peak(*id, it.exporter) != Volume::ZERO);
+        self.late.take_due(own.map(|(_, it)| it.from).min().unwrap_or(Epoch::MAX))
+    }
+
+    fn worth_of_gap(&self, collector: CollectorId, gap: &Gap) -> Option<Volume> {
+        let peak = self.exporter_peak(collector, gap.exporter);
         // An exporter that has been silent since before this replica started may have carried anything.
         if !self.witnessed && gap.part >= 1.0 && peak == Volume::ZERO {
             return None;
@@ -311,9 +360,9 @@ impl RuledFlood {
             target,
             witnessed: self.witnessed,
             late: self.late.most,
+            flooded_through: self.late.flooded_through,
             collectors: self.shares.iter().map(named).collect(),
             absent: self.absences.export(streams),
-            usual: self.usual.clone(),
         }
     }
 
@@ -322,10 +371,7 @@ impl RuledFlood {
         if theirs.witnessed {
             (self.witnessed, self.awaits_shares, self.asks_left) = (true, false, 0);
         }
-        self.late.raise(theirs.late);
-        if self.usual.is_empty() {
-            self.usual = theirs.usual;
-        }
+        self.late.raise(theirs.late, theirs.flooded_through);
         self.absences.absorb(theirs.absent, streams);
         for (name, theirs) in theirs.collectors {
             self.raise_share(streams.id(&name), &theirs);
@@ -335,12 +381,11 @@ impl RuledFlood {
     /// Takes over the shares of a flood that this watch's rule now stands for.
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         earlier.shares.iter().for_each(|(collector, share)| self.raise_share(*collector, share));
-        self.late.inherit(&earlier.late);
-        self.absences.inherit(&earlier.absences);
-        self.keep_idle(earlier.idle.clone().unwrap_or_default());
-        if self.usual.is_empty() {
-            self.usual.clone_from(&earlier.usual);
+        self.late.raise(earlier.late.most, earlier.late.flooded_through);
+        if !self.is_spread {
+            self.absences.inherit(&earlier.absences);
         }
+        self.keep_idle(earlier.idle.clone().unwrap_or_default());
     }
 
     fn raise_share(&mut self, collector: CollectorId, to: &CollectorShare) {

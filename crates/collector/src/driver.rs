@@ -198,6 +198,7 @@ impl<S: Socket> Driver<S> {
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
             self.keepers.update(self.collector.exporters().roster(), net);
+            net.broadcast_role(Role::Aggregator, &Message::Awaited(self.collector.exporters().awaited()));
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }
     }

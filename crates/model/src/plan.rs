@@ -155,6 +155,13 @@ impl Plan {
         Some(self.place(self.customers.row(self.customers.covering(target)?)).shard_of(target))
     }
 
+    /// Whether some of a target's addresses are judged by another shard than the target is.
+    pub fn is_spread(&self, target: IpNet) -> bool {
+        let Some(row) = self.customers.covering(target) else { return false };
+        let place = self.place(self.customers.row(row));
+        place.pieces().any(|(piece, shard)| target.contains(&piece) && shard != place.shard_of(target))
+    }
+
     /// Gives these rows new places. The others keep theirs.
     pub fn move_rows(&mut self, places: impl IntoIterator<Item = Place>) {
         let all = std::mem::take(&mut self.customers.places).into_iter().chain(places);

@@ -130,8 +130,8 @@ fn decide(rules: usize, packets: u64, lag: usize) {
                 Reading {
                     target: filter.target,
                     seen,
+                    busiest: Vec::new(),
                     in_second: Vec::new(),
-                    usual: Vec::new(),
                     allowance: Some(Volume::ZERO),
                     missing_part: 0.0,
                     missing,

@@ -10,7 +10,8 @@
 //! An edge is *open* if matched traffic can be exported there and not counted. The larger of the two is then only a
 //! lower bound, and the upper one is their sum, less the drops that are known to be exported.
 //!
-//! Edges do not count by class. Drops weigh on the limit of one class too, unless they are known to be of others.
+//! Edges do not count by class. Drops weigh on the limit of one class too, unless the export shows them to be of
+//! others. The target's usual traffic shows nothing, since it may have stopped under the filter.
 
 use std::collections::BTreeMap;
 
@@ -154,10 +155,20 @@ pub(crate) struct Rooms {
     pub(crate) has_allowance: bool,
 }
 
+/// A limit on a rule's whole target, or on each host or subnet inside a cover.
+#[derive(Clone, Copy)]
+struct Bound {
+    on: ClassLimit,
+    each: Option<Level>,
+}
+
+/// A limit, the traffic that it is judged by, and the drops that the export shows to be other addresses'.
+type Case<'a> = (ClassLimit, &'a [(Class, Volume)], Volume);
+
 /// A rule, and what its traffic is held to.
 pub(crate) struct Terms<'a> {
     rule: &'a Rule,
-    limits: Vec<ClassLimit>,
+    bounds: Vec<Bound>,
     /// What the edges' drops may be.
     stopped: ClassSet,
     own: ClassSet,
@@ -167,29 +178,45 @@ pub(crate) struct Terms<'a> {
 impl<'a> Terms<'a> {
     /// `own` is what an operator's rule matches for good, and so is no part of a flood that has widened it.
     pub(crate) fn new(rule: &'a Rule, own: Option<ClassSet>, plan: &Plan, edges: usize) -> Self {
-        let (mut limits, own) = (limits(rule, plan), own.unwrap_or_default());
-        limits.iter_mut().for_each(|limit| limit.classes = limit.classes.without(own));
+        let (mut bounds, own) = (bounds(rule, plan), own.unwrap_or_default());
+        bounds.iter_mut().for_each(|bound| bound.on.classes = bound.on.classes.without(own));
         let stopped = if rule.is_lifted() || is_cover(rule) { rule.matched() } else { rule.filter.stopped() };
-        Self { rule, limits, stopped, own, edges }
+        Self { rule, bounds, stopped, own, edges }
     }
 
     /// The drops that are surely a flood, whatever was seen.
     pub(crate) fn loud_drops(&self) -> Volume {
-        let whole = self.limits.iter().filter(|limit| self.stopped.without(limit.classes).is_empty());
-        whole.fold(UNLIMITED, |least, limit| least.zip(capacity(limit.limit), u64::min))
+        let is_whole = |it: &&Bound| it.each.is_none() && self.stopped.without(it.on.classes).is_empty();
+        let whole = self.bounds.iter().filter(is_whole);
+        whole.fold(UNLIMITED, |least, bound| least.zip(capacity(bound.on.limit), u64::min))
     }
 
-    /// The same beside what a reading has seen, or `None` if that is a flood by itself.
+    fn cases<'r>(&self, reading: &'r Reading) -> Vec<Case<'r>> {
+        let mut cases = Vec::new();
+        for &Bound { on, each } in &self.bounds {
+            let (members, before) =
+                (reading.busiest.iter().filter(|(level, _)| Some(*level) == each), cases.len());
+            cases.extend(members.map(|(_, seen)| {
+                (on, &seen[..], less(sum(&reading.in_second, self.stopped), sum(seen, self.stopped)))
+            }));
+            if cases.len() == before {
+                cases.push((on, &reading.seen[..], Volume::ZERO));
+            }
+        }
+        cases
+    }
+
+    /// The drops that are surely a flood beside what a reading has seen, or `None` if that is a flood by itself.
     pub(crate) fn loud_drops_beside(&self, reading: &Reading) -> Option<Volume> {
-        let seen = |classes| sum(&reading.seen, classes);
         let mut room = UNLIMITED;
-        for ClassLimit { classes, limit } in self.limits.iter().copied() {
+        for (ClassLimit { classes, limit }, traffic, elsewhere) in self.cases(reading) {
+            let seen = |classes| sum(traffic, classes);
             if !is_under(seen(classes), capacity(limit)) {
                 return None;
             }
             if self.stopped.without(classes).is_empty() {
                 let through = seen(classes.without(self.stopped)) + passed(self.rule, seen(self.stopped), 1);
-                room = room.zip(less(capacity(limit), through), u64::min);
+                room = room.zip(less(capacity(limit), through) + generously(elsewhere), u64::min);
             }
         }
         Some(room)
@@ -197,11 +224,12 @@ impl<'a> Terms<'a> {
 
     /// `None` if the second may not be quiet even without drops.
     pub(crate) fn rooms(&self, reading: &Reading, allowance: Volume) -> Option<Rooms> {
-        let (seen, flooded) = (|classes| sum(&reading.seen, classes), self.rule.filter.classes);
-        let passed = passed(self.rule, seen(self.stopped), self.edges);
+        let flooded = self.rule.filter.classes;
+        let passed = passed(self.rule, sum(&reading.seen, self.stopped), self.edges);
         let mut rooms =
             Rooms { whole: Room::UNLIMITED, by_class: None, has_allowance: allowance != Volume::ZERO };
-        for ClassLimit { classes, limit } in self.limits.iter().copied() {
+        for (ClassLimit { classes, limit }, traffic, elsewhere) in self.cases(reading) {
+            let seen = |classes| sum(traffic, classes);
             // What is missing or hidden is valued as more of the flood, which has only the classes of its filter.
             if flooded.without(classes) == flooded {
                 continue;
@@ -210,7 +238,8 @@ impl<'a> Terms<'a> {
                 return None;
             }
             let open = less(capacity(limit), seen(classes) + allowance);
-            let closed = less(capacity(limit), seen(classes.without(self.stopped)) + allowance + passed);
+            let closed =
+                less(capacity(limit) + elsewhere, seen(classes.without(self.stopped)) + allowance + passed);
             let others = self.stopped.without(classes);
             if others.is_empty() {
                 rooms.whole.narrow(closed, open);
@@ -218,44 +247,66 @@ impl<'a> Terms<'a> {
             }
             let is_crossed =
                 self.rule.crossed.iter().any(|crossed| crossed.classes.without(self.own) == classes);
-            let (shown, usual) = match is_crossed {
-                true => (seen(others), Volume::ZERO),
-                // No flood of these classes is known, so the others get the benefit of sampling and of their past.
-                false => (generously(seen(others)), generously(sum(&reading.usual, others))),
-            };
-            let closed = (closed + shown.zip(usual, u64::max)).zip(open, u64::max);
-            rooms.by_class.get_or_insert(Box::new(Room::UNLIMITED)).narrow(closed, open + usual);
+            // If no flood of these classes is known, the others get the benefit of sampling.
+            let shown = if is_crossed { seen(others) } else { generously(seen(others)) };
+            let by_class = rooms.by_class.get_or_insert(Box::new(Room::UNLIMITED));
+            by_class.narrow((closed + shown).zip(open, u64::max), open);
         }
         Some(rooms)
     }
 }
 
-/// The limits that a rule's traffic must be under, the one on all of it first if there is one.
+/// The limit on all of a rule's traffic, or the tightest that any of a cover's floods crossed.
+pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
+    let overall = bounds(rule, plan).into_iter().filter(|bound| bound.on.classes == ClassSet::ALL);
+    overall.map(|bound| bound.on.limit).reduce(Limit::tighter)
+}
+
+/// The limits that a rule's traffic must be under.
 ///
-/// A cover has no limit of its own, and its innocent addresses must not hold it. So the traffic that it
-/// matches is held to the tightest limit that any of its floods crossed.
-pub(crate) fn limits(rule: &Rule, plan: &Plan) -> Vec<ClassLimit> {
+/// A cover stands for as long as its floods' own rules would, and its innocent addresses must not add up to hold it. So
+/// each host or subnet inside it is held to the limits that those rules would have.
+fn bounds(rule: &Rule, plan: &Plan) -> Vec<Bound> {
     let target = rule.target();
     let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
         return Vec::new();
     };
+    let overall = |limit, each| Bound { on: ClassLimit { classes: ClassSet::ALL, limit }, each };
+    let by_class = |each| row.limits.by_class.iter().map(move |on| Bound { on: *on, each });
     // Version 0.3.0 blocked by limits that nobody chose, which now start no rule and so hold no other.
     let is_by_chosen = !rule.is_alert() && rule.evidence.as_ref().is_none_or(|proof| proof.plan != 0);
     let chosen = row.chosen_limit(target);
     if is_cover(rule) {
-        let crossed = rule.crossed.iter().map(|it| if is_by_chosen { as_raised(it, row) } else { it.limit });
-        return vec![ClassLimit { classes: rule.matched(), limit: crossed.fold(chosen, Limit::tighter) }];
+        let mut bounds = vec![overall(chosen, None)];
+        for crossed in &rule.crossed {
+            let limit = if is_by_chosen { as_raised(crossed, row) } else { crossed.limit };
+            let each =
+                if crossed.classes == ClassSet::ALL { level_of(limit, row) } else { Some(Level::Host) };
+            bounds.push(Bound { on: ClassLimit { limit, ..*crossed }, each });
+        }
+        let hosts = Some(Level::Host);
+        if bounds.iter().any(|bound| bound.each == hosts) {
+            bounds.extend(by_class(hosts).chain([overall(row.limits.chosen(Level::Host), hosts)]));
+        }
+        return bounds;
     }
     let crossed = rule.crossed.iter().find(|crossed| crossed.classes == ClassSet::ALL);
     let limit = match crossed {
         _ if chosen != Limit::NONE => chosen,
+        // An alert's flood may be over a built-in limit, and a reload may have changed that.
+        Some(_) if rule.is_alert() => row.limit(target),
         Some(crossed) if !is_by_chosen && row.limit(target) != Limit::NONE => crossed.limit,
         _ if rule.crossed.is_empty() => row.limit(target),
         _ => Limit::NONE,
     };
     let is_host = target.prefix_len() == target.max_prefix_len();
-    let overall = ClassLimit { classes: ClassSet::ALL, limit };
-    [overall].into_iter().chain(row.limits.by_class.iter().copied().filter(|_| is_host)).collect()
+    [overall(limit, None)].into_iter().chain(by_class(None).filter(|_| is_host)).collect()
+}
+
+/// The narrowest level that a limit may be of. Rules do not record that, and a wider one only holds a cover longer.
+fn level_of(limit: Limit, row: &Row) -> Option<Level> {
+    let may_be = |chosen: Limit| chosen != Limit::NONE && chosen.tighter(limit) == limit;
+    [Level::Host, Level::Subnet].into_iter().find(|level| may_be(row.limits.chosen(*level)))
 }
 
 /// Whether a rule stands for floods on other targets, even if an operator has taken it over.

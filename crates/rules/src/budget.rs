@@ -163,9 +163,7 @@ impl Decider {
             let seen = self.watch_of(rule).map(|watch| watch.tally.seen.1).unwrap_or_default();
             !rule.is_automatic()
                 || rule.crossed.iter().any(|crossed| crossed.limit.load(rule.peak) >= LARGE)
-                || account::limits(rule, plan)
-                    .first()
-                    .is_some_and(|overall| overall.limit.load(seen) >= LARGE)
+                || account::overall_limit(rule, plan).is_some_and(|limit| limit.load(seen) >= LARGE)
         };
         let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
         Advice { version: ledger.version(), large: large.collect() }

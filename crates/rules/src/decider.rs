@@ -126,6 +126,12 @@ impl Decider {
                 readings.into_iter().for_each(|reading| self.handle_reading(&source, reading, context));
             }
             Evidence::Readings { .. } => {}
+            Evidence::Unseen(targets) => {
+                for target in targets {
+                    self.alerts.entry(target).and_modify(|watch| watch.crossed = context.instant);
+                    self.hearings.entry(target).and_modify(|hearing| hearing.is_unseen = true);
+                }
+            }
         }
     }
 

@@ -24,6 +24,8 @@ const ADJOURNED: Duration = Duration::from_secs(3);
 pub(crate) struct Hearing {
     began: Instant,
     last: Instant,
+    /// A replica has said that the flood may be going on unseen.
+    pub(crate) is_unseen: bool,
 }
 
 impl Hearing {
@@ -48,8 +50,13 @@ impl Decider {
             let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
             let warrants = orphan.warrants.iter().filter_map(|it| Warrant::open(it, ledger.seal_key()?));
             let now = context.instant;
-            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing { began: now, last: now });
+            let hearing = self.hearings.entry(orphan.target).or_insert(Hearing {
+                began: now,
+                last: now,
+                is_unseen: false,
+            });
             hearing.last = now;
+            let is_blind = is_blind || hearing.is_unseen;
             let is_heard_out = now - hearing.began >= HEARING;
             let mut flooded = vec![orphan.target];
             for warrant in warrants.filter(|it| it.target == orphan.target) {
@@ -82,8 +89,8 @@ impl Decider {
     }
 
     /// An old proof alone starts no rule. If the filter has dropped something, or a controller still stands behind it, it
-    /// is good for as long as its rule would have stood. Past that, the edges must be dropping more than the limit, or be
-    /// unable to tell.
+    /// is good for as long as its rule would have stood. Past that, the edges must be dropping more than the limit, or they or the
+    /// replicas must be unable to tell.
     fn adopt(&mut self, warrant: Warrant, has_dropped: bool, is_blind: bool, context: Context<'_>) {
         if warrant.is_overtaken(context) {
             return;

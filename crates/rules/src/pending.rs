@@ -299,7 +299,7 @@ pub(crate) fn is_crowded_out(flood: &Flood, context: Context<'_>) -> bool {
     context.ledger.has_alert(flood.target(), Unblocked::Budget) && !has_room(flood, 0, context)
 }
 
-fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
+pub(crate) fn has_room(flood: &Flood, taken: usize, context: Context<'_>) -> bool {
     context.ledger.rules().len() + taken < budget::places(&context.plan.policy, flood.is_large())
 }
 

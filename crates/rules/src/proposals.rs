@@ -193,7 +193,7 @@ impl Decider {
             .map(|(named, command)| command(named))
     }
 
-    /// An alert drops nothing, so it is quiet whenever no crossing comes.
+    /// An alert drops nothing, so it is quiet whenever no crossing comes, and no replica says that none could.
     pub(crate) fn quiet_seconds(&self, rule: &Rule, now: Instant) -> u32 {
         if rule.is_alert() {
             self.alerts.get(&rule.target()).map_or(0, |watch| (now - watch.crossed).as_secs() as u32)

@@ -327,7 +327,7 @@ pub enum EndedBy {
 impl fmt::Display for EndedBy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Quiet => f.write_str("the flood was over"),
+            Self::Quiet => f.write_str("its traffic stayed under the limit"),
             Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),

@@ -7,6 +7,7 @@ use ipnet::IpNet;
 
 use crate::flood::Flood;
 use crate::ledger::Past;
+use crate::pending::has_room;
 use crate::policy::{self, Permit};
 use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
 
@@ -50,10 +51,22 @@ pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
             .or_else(|| ledger.operators_obstacle(target, now))
         {
             Some(why) => why,
-            None => return rule.map_or(Verdict::Start(permit), Verdict::Widen),
+            None => {
+                let rule = rule.filter(|rule| !is_better_apart(flood, rule, context));
+                return rule.map_or(Verdict::Start(permit), Verdict::Widen);
+            }
         },
     };
     if ledger.has_alert(target, why) { Verdict::Nothing } else { Verdict::Alert(why) }
+}
+
+/// Whether a flood inside a cover gets a rule of its own, so that the cover's other addresses lose nothing more. That
+/// takes a place in the budget, and a wider cover that the edges already have is not taken back.
+fn is_better_apart(flood: &Flood, rule: &Rule, context: Context<'_>) -> bool {
+    rule.target() != flood.target()
+        && !flood.classes.without(rule.filter.classes).is_empty()
+        && has_room(flood, 0, context)
+        && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
 }
 
 /// Whether evidence is from before a rule's end.

@@ -91,7 +91,7 @@ impl Decider {
             rule: alert.clone(),
             state: State::Alert,
             installed_at: None,
-            limit: account::limits(alert, context.plan).first().map(|overall| overall.limit),
+            limit: account::overall_limit(alert, context.plan),
             dropped: Volume::ZERO,
             quiet_seconds: self.quiet_seconds(alert, context.instant),
             held: None,
@@ -170,7 +170,7 @@ impl Decider {
                 None => State::Pending,
             },
             installed_at,
-            limit: account::limits(rule, context.plan).first().map(|overall| overall.limit),
+            limit: account::overall_limit(rule, context.plan),
             dropped: tally.map_or(Volume::ZERO, |tally| tally.dropped),
             quiet_seconds: self.quiet_seconds(rule, context.instant),
             held: match rule.hold_seconds {

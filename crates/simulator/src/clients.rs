@@ -20,7 +20,7 @@ const IN_TURN_AGE_SECONDS: i64 = 20;
 /// The least time after the calm in which everything is seen to converge.
 const AFTERMATH_MS: i64 = 30_000;
 /// By then every automatic rule must have gone: its hold, and time for the last node to come back.
-pub(crate) const LAST_RULE_MS: i64 = 80_000;
+const LAST_RULE_MS: i64 = 80_000;
 
 pub(crate) struct Clients {
     rng: StdRng,
@@ -30,6 +30,8 @@ pub(crate) struct Clients {
     next_window: Epoch,
     first_minute: Epoch,
     calm: Time,
+    /// `LAST_RULE_MS`, and the wait for the floods' last flows.
+    last_rule_ms: i64,
     /// The floods' targets and some ordinary hosts.
     targets: Arc<[IpNet]>,
     /// What operators block.
@@ -46,6 +48,7 @@ impl Clients {
             next_window: script.routers_start.epoch(),
             first_minute: script.boot.epoch() / 60,
             calm: script.calm,
+            last_rule_ms: LAST_RULE_MS + script.longest_flow_ms(),
             targets: floods.chain(script.traffic.sample_hosts(8).into_iter().map(IpNet::from)).collect(),
             spare_targets: spare_targets(script),
         }
@@ -56,7 +59,8 @@ impl Clients {
         let calm_ms = cluster.world.now().ms_since(self.calm);
         let record = cluster.log.lock();
         let mut recent = record.rules().rev().take(4).flat_map(|(_, rules)| rules);
-        calm_ms > LAST_RULE_MS || (calm_ms > AFTERMATH_MS && recent.all(|rule| rule.hold_seconds.is_none()))
+        calm_ms > self.last_rule_ms
+            || (calm_ms > AFTERMATH_MS && recent.all(|rule| rule.hold_seconds.is_none()))
     }
 
     pub(crate) fn step(&mut self, cluster: &mut Cluster) {

@@ -118,6 +118,13 @@ impl Script {
         i64::from(self.traffic.scenario().longest_flow()) * 1000
     }
 
+    /// For how long a flood's own routers may hold its flows. Until then a second is not known to be quiet.
+    pub(crate) fn timeout_of(&self, flood: &Flood) -> i64 {
+        let formats = &self.traffic.scenario().routers.formats;
+        let has_cache = |router: &u32| formats[*router as usize % formats.len()] != Format::Sflow;
+        if flood.routers().iter().any(has_cache) { self.longest_flow_ms() } else { 0 }
+    }
+
     /// When some routers export nothing.
     pub(crate) fn silences(&self) -> impl Iterator<Item = Span> {
         self.traffic.scenario().stalls.iter().map(|stall| {

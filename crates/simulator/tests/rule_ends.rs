@@ -14,8 +14,7 @@ fn an_uncommitted_filter_stays_while_the_edge_that_drops_its_flood_is_cut_off() 
 
 /// The filter reached only an edge that its flood does not cross, and every collector is dead when a leader judges it.
 #[test]
-#[should_panic(expected = "an edge keeps a filter while its rule must stand")]
-fn known_issue_an_uncommitted_filter_that_has_dropped_nothing_stays_while_its_flood_goes_on_unseen() {
+fn an_uncommitted_filter_that_has_dropped_nothing_stays_while_its_flood_goes_on_unseen() {
     assert_holds(2_007_001_379);
 }
 

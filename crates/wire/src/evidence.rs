@@ -1,6 +1,6 @@
 //! From an aggregator to every controller.
 
-use floodwall_model::{Class, Crossing, Epoch, Missing, Volume};
+use floodwall_model::{Class, Crossing, Epoch, Level, Missing, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,9 @@ pub enum Evidence {
     /// How every ruled target of the shard fared in one second. Sent about two seconds after it ends, and
     /// again if more arrives for it. What they lack is named once for all, or it would be most of the message.
     Readings { epoch: Epoch, missing: Vec<Missing>, readings: Vec<Reading> },
+    /// Floods that were proved, have no rule, and may be going on unseen: their collector is missing, or their next long
+    /// record is not due yet. Sent each second while there are any.
+    Unseen(Vec<IpNet>),
 }
 
 /// One ruled target in one second.
@@ -24,11 +27,11 @@ pub struct Reading {
     pub seen: Vec<(Class, Volume)>,
     /// The same in the second itself. `seen` is of the busiest span that ends in it.
     pub in_second: Vec<(Class, Volume)>,
-    /// Its traffic in a second just before the flood, if this replica knows of one.
-    pub usual: Vec<(Class, Volume)>,
+    /// The same for the busiest hosts and subnets inside it, by which a cover is judged.
+    pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.
     pub allowance: Option<Volume>,
-    /// The part of the flood that came through collectors which are now missing. A quick block hides a flood's
+    /// The part of the flood that came through what is now missing or awaited. A quick block hides a flood's
     /// size from the replicas, so the controllers apply this to what the edges have dropped.
     pub missing_part: f32,
     /// What the allowance is for, as places in the message's `missing`.

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use floodwall_model::Epoch;
 use serde::{Deserialize, Serialize};
 
 /// Something that a collector lacks for a window.
@@ -12,6 +13,17 @@ pub struct Gap {
     pub reason: Reason,
     /// The most that is lacking, as a part of that exporter's (or the collector's) second: 0 to 1.
     pub part: f32,
+}
+
+/// An exporter that has yet to report on seconds which are over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// `None` stands for any that are not named.
+    pub exporter: Option<IpAddr>,
+    /// The first second of which it may still hold traffic.
+    pub from: Epoch,
+    /// For how many seconds it may hold a flow, even if no window waits that long.
+    pub lag: Epoch,
 }
 
 /// Collectors' spools hold these by number, so once they are released new ones go at the end.

@@ -56,6 +56,8 @@ pub enum Message {
     Watch(alarm::Watch),
     /// A collector's exporters, which replicas keep for it and give back when it connects. Empty if they have none.
     Roster(bytes::Bytes),
+    /// The exporters that a collector waits for. It is sent twice a second.
+    Awaited(Vec<gap::Awaited>),
 
     /// The leader has sent the edges provisional filters that match this much, so the followers need not.
     FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
@@ -79,7 +81,7 @@ impl Message {
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 
-            Self::Alarm(_) | Self::Delta(_) => (from, to) == (Collector, Aggregator),
+            Self::Alarm(_) | Self::Delta(_) | Self::Awaited(_) => (from, to) == (Collector, Aggregator),
             Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
             Self::Roster(_) => matches!((from, to), (Collector, Aggregator) | (Aggregator, Collector)),
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Class, Count, Epoch, NodeName, Volume};
+use floodwall_model::{Count, Epoch, NodeName, Volume};
 use floodwall_sketch::Sketch;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -96,11 +96,11 @@ pub struct FloodShares {
     pub witnessed: bool,
     /// How much of a second's traffic has been arriving after that second's first reading.
     pub late: Option<Volume>,
+    /// The last second in which the flood is known to have been exported.
+    pub flooded_through: Option<Epoch>,
     pub collectors: Vec<(NodeName, CollectorShare)>,
     /// The collectors that have been missing since before the flood. `None` if the sender cannot tell.
     pub absent: Option<Vec<NodeName>>,
-    /// The target's traffic in a second before the flood.
-    pub usual: Vec<(Class, Volume)>,
 }
 
 /// The most that one collector, and each of its exporters, has carried of a flood in one second.

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwall_model::{ClassSet, Crossing, NodeName, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
+use floodwall_wire::gap::Awaited;
 use ipnet::IpNet;
 
 use super::{Output, Replica};
 use crate::Now;
+use crate::watch::RuledFlood;
 
 /// A repeated crossing has newer traffic behind it if that arrived this lately.
 const RENEWED_MS: i64 = 2500;
@@ -26,6 +28,11 @@ impl Replica {
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
         self.metrics.signs.inc_by(alarm.sign_count() as u64);
         self.metrics.sums.inc_by(alarm.sum_count() as u64);
+    }
+
+    pub fn handle_awaited(&mut self, from: &NodeName, awaited: Vec<Awaited>) {
+        let collector = self.streams.id(from);
+        self.streams.set_awaited(collector, awaited);
     }
 
     /// A collector has connected, and knows nothing of what this replica wants watched.
@@ -71,8 +78,12 @@ impl Replica {
             self.readings.handle_move(&targets, self.reading_plan.from);
             targets.extend(self.readings.targets());
         }
-        let witnessed = |target| newly_ruled && self.detector.has_proved_inside(target);
-        self.readings.set_targets(targets.iter().copied().collect(), witnessed);
+        let begin = |target| {
+            let mut watch = RuledFlood::new(newly_ruled && self.detector.has_proved_inside(target));
+            watch.is_spread = self.reading_plan.is_spread(target);
+            watch
+        };
+        self.readings.set_targets(targets.iter().copied().collect(), begin);
         self.detector.set_read(targets);
     }
 

@@ -38,6 +38,7 @@ impl Replica {
                 streams: &self.streams,
                 siblings: &self.siblings,
                 now: now.instant,
+                epoch: now.time.epoch(),
                 is_behind: self.is_behind,
             };
             self.outputs

@@ -1,5 +1,6 @@
 //! One shard as its collectors and controllers see it, through faults, in simulated time.
 
+mod awaited;
 mod catching_up;
 mod crowd;
 mod dual;

@@ -189,7 +189,9 @@ impl Detector {
             let matched = classes.unwrap_or_default().as_matched();
             if let Some(track) = self.tree.track(target).filter(|track| track.matched != matched) {
                 // A crossing is answered, or out of date, once the rule is not the one that it was judged under.
-                (track.matched, track.proved, track.is_quiet) = (matched, Default::default(), false);
+                // A rule that answers no proof, as a cover does, finds its target quiet. Totals would hide its hosts.
+                let is_unproved = track.matched.is_empty() && track.proved.iter().all(Option::is_none);
+                (track.matched, track.proved, track.is_quiet) = (matched, Default::default(), is_unproved);
                 track.unjudged_from = Slice::MIN / 2;
                 self.agenda.add(target, track, self.now);
             }

@@ -1,10 +1,14 @@
 //! How a target that has a rule fared in one second.
 
-use floodwall_model::{Class, Epoch, Time, Volume};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use floodwall_model::{Class, Epoch, Level, Row, Time, Volume};
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use ipnet::IpNet;
+use itertools::Itertools;
 
-use super::series::{Amount, Piece, Series, units};
+use super::series::{Amount, Piece, Series, Share, Slice, units};
 use super::track::Test;
 use super::{CollectorId, Detector};
 use crate::SECOND;
@@ -17,6 +21,8 @@ pub struct Seen {
     pub classes: Vec<(Class, Volume)>,
     /// In the second itself.
     pub in_second: Vec<(Class, Volume)>,
+    /// The same for the hosts and subnets inside it that are nearest to each of their limits.
+    pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
     /// What each collector has lately brought of the second itself.
     pub collectors: Vec<(CollectorId, Volume)>,
 }
@@ -48,18 +54,51 @@ impl Detector {
                 .map(|end| (series.span(end, SECOND).load(units(limit.limit)), end));
             busiest = loads.fold(busiest, |busiest, next| if next.0 > busiest.0 { next } else { busiest });
         }
-        let second_until = |end| {
-            let mut by_class = [Amount::default(); Class::ALL.len()];
-            shares
-                .iter()
-                .for_each(|share| by_class[share.tag.class() as usize] += share.within(&(end - SECOND..end)));
-            volumes(Class::ALL.into_iter().zip(by_class))
-        };
         Seen {
-            classes: second_until(busiest.1),
-            in_second: second_until(second.end),
+            classes: by_class(shares.iter(), &(busiest.1 - SECOND..busiest.1)),
+            in_second: by_class(shares.iter(), &second),
+            busiest: self.busiest(target, row, &second),
             collectors: volumes((0..).zip(collectors)),
         }
+    }
+
+    /// Hosts and subnets that were too light to keep a past of their own are left out of older seconds.
+    fn busiest(&self, target: IpNet, row: &Row, second: &Range<Slice>) -> Vec<(Level, Vec<(Class, Volume)>)> {
+        let mut busiest = Vec::new();
+        for level in [Level::Host, Level::Subnet] {
+            let like = row.target(level, target.addr());
+            if like.prefix_len() <= target.prefix_len() {
+                continue;
+            }
+            let (mut recent, mut past, mut totals) = (Vec::new(), Vec::new(), Vec::new());
+            self.tree.own(
+                (target, row, Test::Chosen),
+                second.start,
+                |piece| match piece.source {
+                    Piece::TOTAL => totals.push(&piece.share),
+                    _ => recent.push((piece.host, &piece.share)),
+                },
+                |to, share| past.extend((to.prefix_len() >= like.prefix_len()).then_some((to.addr(), share))),
+            );
+            let mut members = BTreeMap::<IpNet, Vec<&Share>>::new();
+            for (host, share) in recent.into_iter().chain(past).filter(|(_, it)| it.first() < second.end) {
+                members.entry(row.target(level, host)).or_default().push(share);
+            }
+            let mut chosen = BTreeSet::new();
+            for (limit, unit) in Test::BuiltIn.limits(row, like).into_iter().cartesian_product(0..2) {
+                let sums = members.iter().map(|(member, shares)| {
+                    let counted = shares.iter().filter(|share| limit.classes.contains(share.tag.class()));
+                    (counted.map(|share| share.within(second).0[unit].sum).sum::<f64>() as u64, member)
+                });
+                chosen.insert(sums.max().map(|(_, member)| *member));
+            }
+            // A total names no host, so all of it may be any one's.
+            busiest.extend(chosen.into_iter().map(|member| {
+                let own = member.into_iter().flat_map(|member| &members[&member]);
+                (level, by_class(own.chain(&totals).copied(), second))
+            }));
+        }
+        busiest
     }
 
     /// Whether every alarm has come in which a collector can have had prompt records of a second. `None` if they may yet.
@@ -69,6 +108,12 @@ impl Detector {
             Time::start_of(epoch)..Time::start_of(epoch + 1).plus_ms(TOTAL_SLICES * SLICE_MS),
         )
     }
+}
+
+fn by_class<'a>(shares: impl Iterator<Item = &'a Share>, span: &Range<Slice>) -> Vec<(Class, Volume)> {
+    let mut amounts = [Amount::default(); Class::ALL.len()];
+    shares.for_each(|share| amounts[share.tag.class() as usize] += share.within(span));
+    volumes(Class::ALL.into_iter().zip(amounts))
 }
 
 fn volumes<K>(amounts: impl IntoIterator<Item = (K, Amount)>) -> Vec<(K, Volume)> {

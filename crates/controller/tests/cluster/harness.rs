@@ -160,8 +160,8 @@ impl Cluster {
         let readings = vec![Reading {
             target,
             seen,
+            busiest: Vec::new(),
             in_second: Vec::new(),
-            usual: Vec::new(),
             allowance: Some(Volume::ZERO),
             missing_part: 0.0,
             missing,

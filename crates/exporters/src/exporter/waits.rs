@@ -4,7 +4,7 @@ use floodwall_wire::gap::Gap;
 
 use super::Exporter;
 use crate::gaps::{Lack, Reason};
-use crate::span::{Ms, SECOND, Span};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stream::Stream;
 
 impl Exporter {
@@ -29,6 +29,13 @@ impl Exporter {
 
     pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {
         self.awaited().all(|stream| stream.lets_close(window, self.local(now), &self.router))
+    }
+
+    /// From when it may still hold traffic, and for how long it holds flows.
+    pub(crate) fn unreported(&self, now: Ms) -> Option<(Ms, Ms)> {
+        let each = self.awaited().filter_map(|stream| stream.unreported(self.local(now), &self.router));
+        let absent = (now < self.absent_until).then_some((LONG_AGO, self.inherited_lag));
+        each.chain(absent).reduce(|(from, lag), other| (from.min(other.0), lag.max(other.1)))
     }
 
     pub(crate) fn lack(&self, window: Span, now: Ms) -> Lack {

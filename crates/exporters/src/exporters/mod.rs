@@ -8,6 +8,7 @@ use std::net::IpAddr;
 
 use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
 use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
+use floodwall_wire::gap::Awaited;
 
 pub use self::roster::Roster;
 use crate::agents::Agents;
@@ -27,6 +28,8 @@ const MAX_STREAMS: usize = 8_192;
 /// How often closed windows are looked at again.
 const REVIEW: Ms = 200;
 const TURNS: usize = 16;
+/// [`Exporters::awaited`] gives the rest as one.
+const AWAITED_BY_NAME: usize = 256;
 /// A router that has been silent this long may have been set up afresh, so its templates and rates expire.
 const TEMPLATES_LAST: Ms = 3_600 * SECOND;
 /// [`Exporters::seen_through`] waits no longer than this for a slow exporter.
@@ -266,6 +269,23 @@ impl Exporters {
             Verdict { epoch, gaps }
         };
         self.windows.ended(self.now).map(outlook).collect()
+    }
+
+    /// The exporters that have not reported on all that passed up to two seconds ago.
+    pub fn awaited(&self) -> Vec<Awaited> {
+        let mut each = self.exporters.iter().filter_map(|(name, exporter)| {
+            let (from, lag) =
+                exporter.unreported(self.now).filter(|(from, _)| self.now - from > SHORTEST_WAIT)?;
+            let from = Time(from + self.windows.shift()).epoch();
+            Some(Awaited { exporter: Some(*name), from, lag: (lag + SECOND - 1) / SECOND })
+        });
+        let mut awaited: Vec<_> = each.by_ref().take(AWAITED_BY_NAME).collect();
+        awaited.extend(each.reduce(|a, b| Awaited {
+            exporter: None,
+            from: a.from.min(b.from),
+            lag: a.lag.max(b.lag),
+        }));
+        awaited
     }
 
     /// First verdicts come in the order of their windows. One is repeated when a window's gaps change, or a

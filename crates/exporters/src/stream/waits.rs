@@ -52,17 +52,30 @@ impl Stream {
         Span { from: window.from - MARGIN, to: window.to + self.lag(router) + MARGIN }
     }
 
-    /// Whether it has shown that nothing more of a window is to come.
-    fn has_passed(&self, window: Span, router: &Router) -> bool {
+    /// Up to when it has sent its datagrams, and they have been counted.
+    fn counted_through(&self) -> Ms {
         let doubts = self
             .timeline
             .doubted_since()
             .into_iter()
             .chain(self.backlog.silent_since())
             .chain(self.waiting.front().map(|first| first.arrived));
-        let through = doubts.fold(self.sent_through, Ms::min);
+        doubts.fold(self.sent_through, Ms::min)
+    }
+
+    /// From when it may still hold traffic, and for how long it holds flows. `None` if it is no longer expected.
+    pub(crate) fn unreported(&self, now: Ms, router: &Router) -> Option<(Ms, Ms)> {
+        let lag = self.lags.of_the_lost(router).max(self.active_timeout(router).unwrap_or(0));
+        (self.carries_flows && now < self.expected_until)
+            .then(|| (self.counted_through() - lag - MARGIN, lag))
+    }
+
+    /// Whether it has shown that nothing more of a window is to come.
+    fn has_passed(&self, window: Span, router: &Router) -> bool {
         let carrying = self.carrying(window, router);
-        through > carrying.to || carrying.to < self.pace.first_heard || window.from >= self.expected_until
+        self.counted_through() > carrying.to
+            || carrying.to < self.pace.first_heard
+            || window.from >= self.expected_until
     }
 
     /// Whether a window has waited long enough for this stream.

@@ -2,7 +2,7 @@
 
 use floodwall_model::Mitigation::{Blackhole, Filter};
 use floodwall_model::{
-    Action, Class, ClassLimit, ClassSet, Crossing, Escalation, Limit, Protocol, Row, Threshold,
+    Action, BuiltIn, Class, ClassLimit, ClassSet, Crossing, Escalation, Limit, Protocol, Row, Threshold,
 };
 use floodwall_rules::{Block, Command};
 use floodwall_wire::edge::Counting;
@@ -132,11 +132,11 @@ fn hidden_drops_that_may_be_syns_hold_a_rule_until_it_is_lifted_to_look() {
 }
 
 #[test]
-fn hidden_drops_beyond_the_usual_traffic_weigh_on_a_limit_that_no_crossing_named() {
+fn hidden_drops_weigh_on_a_limit_that_no_crossing_named() {
     let against_tcp = || flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
     let hidden = second(Class::Tcp, 0, [3 * SYN_LIMIT, 0]);
     assert_held(&mut against_tcp(), &hidden);
-    assert_goes_on_time(&mut against_tcp(), &Second { usual: vec![(Class::Tcp, 3 * SYN_LIMIT)], ..hidden });
+    assert_goes_on_time(&mut against_tcp(), &second(Class::Tcp, 3 * SYN_LIMIT, [3 * SYN_LIMIT, 0]));
 }
 
 #[test]
@@ -208,12 +208,11 @@ fn a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert() {
 }
 
 #[test]
-fn a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_rules_own_protocol() {
+fn a_flood_stays_in_an_operators_rule_while_the_drops_may_be_its_own() {
     let mut rig = Rig::flooded();
     let (classes, (by, comment)) = (Protocol::Tcp.classes(), Default::default());
     rig.apply(Command::Block(Block { target: net(VICTIM), classes, action: None, by, comment })).unwrap();
-    let usual = vec![(Class::Tcp, LIMIT * 3 / 4)];
-    rig.pass(100, &Second { usual, ..Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]) });
+    rig.pass(100, &Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]));
     assert!(rig.rule(VICTIM).filter.classes.contains(Class::Udp));
 }
 
@@ -225,4 +224,22 @@ fn a_rule_ends_though_each_second_is_shown_quiet_only_after_the_longest_wait() {
         rig.send_readings(rig.now.epoch() - 155, &Second::quiet());
     }
     assert_eq!(rig.targets(), [""; 0]);
+}
+
+#[test]
+fn an_alert_shows_the_limit_that_is_in_force() {
+    for built_in in [BuiltIn::NONE, BuiltIn::ALL] {
+        let mut rig = flooded(Class::Udp, |row| row.alert_only = true);
+        set_row(&mut rig, |row| (row.limits.host, row.limits.built_in) = (limit(3 * LIMIT), built_in));
+        assert_eq!(rig.alert_views()[0].limit, Some(limit(3 * LIMIT)));
+    }
+}
+
+#[test]
+fn a_rule_that_a_raised_limit_ends_does_not_say_that_its_flood_was_over() {
+    let mut rig = Rig::flooded();
+    set_row(&mut rig, |row| row.limits.host = limit(3 * LIMIT));
+    assert!(rig.lasts(&second(Class::Udp, 2 * LIMIT, [0, 0])).is_some());
+    let ending = rig.ledger.history().next().unwrap().ending.clone().unwrap();
+    assert_eq!(ending.by.to_string(), "its traffic stayed under the limit");
 }

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 
 use crate::rig::*;
 
-fn with_budget(budget: u32, floods: &[&str]) -> Rig {
+pub(crate) fn with_budget(budget: u32, floods: &[&str]) -> Rig {
     let mut rig = Rig::new();
     rig.replan(|plan| plan.policy.budget = budget);
     floods.iter().for_each(|target| rig.flood(target, Class::Ntp));
@@ -25,19 +25,13 @@ fn the_closest_neighbours_share_a_rule_so_that_a_new_flood_gets_its_own() {
 }
 
 #[test]
-fn a_cover_answers_every_flood_inside_it_and_widens_for_them() {
-    let mut rig = with_budget(1, &["10.0.0.4/32", "10.0.0.7/32"]);
-    rig.replan(|plan| plan.policy.budget = 10);
-    rig.flood("10.0.0.5/32", Class::Syn);
-    assert_eq!(rig.targets(), ["10.0.0.4/30"]);
-    assert_eq!(rig.rule("10.0.0.4/30").filter.classes, ClassSet::from_iter([Class::Ntp, Class::Syn]));
-}
-
-#[test]
 fn a_cover_is_held_by_one_hosts_flood_and_not_by_innocent_traffic() {
     let mut rig = with_budget(1, &["10.0.0.4/32", "10.0.0.200/32"]);
     assert_eq!(rig.lasts(&Second::quiet().dropped([Some(2 * LIMIT), Some(0)])), None);
-    assert!(matches!(rig.lasts(&Second::seen(&[(Class::Tcp, 5 * LIMIT)])), Some(60..=64)));
+    assert!(matches!(
+        rig.lasts(&Second { hosts: 10, ..Second::seen(&[(Class::Tcp, 5 * LIMIT)]) }),
+        Some(60..=64)
+    ));
 }
 
 #[test]
@@ -89,7 +83,7 @@ fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_ca
         rig.pass(1790, &second);
         assert_eq!(matches!(rig.views()[0].held, Some(Held::Neighbours { seconds_left: 10..=12 })), ends);
         assert_eq!(rig.turns("10.0.4.0/22", &second).is_some(), ends);
-        let innocent = Second { edges: second.edges, ..Second::seen(&[(Class::Ntp, dropped)]) };
+        let innocent = Second { edges: second.edges, hosts: 10, ..Second::seen(&[(Class::Ntp, dropped)]) };
         assert_eq!(matches!(rig.lasts(&innocent), Some(60..=64)), ends);
     }
 }

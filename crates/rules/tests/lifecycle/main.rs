@@ -2,6 +2,7 @@
 
 mod account;
 mod budget;
+mod covers;
 mod edges;
 mod escalation;
 mod operator;
@@ -13,3 +14,4 @@ mod rig;
 mod shares;
 mod start;
 mod truth;
+mod unseen;

@@ -323,6 +323,15 @@ fn a_flood_behind_an_edge_that_cannot_count_keeps_one_rule_and_is_looked_at_ever
     assert_eq!(rig.ledger.history().count(), 0);
 }
 
+/// Such a flood and its end look the same, so this cannot hold together with the next test.
+#[test]
+#[should_panic(expected = "the flood got through")]
+fn known_issue_a_lasting_flood_behind_an_edge_that_hides_its_drops_stays_blocked() {
+    let mut rig = Rig::flooded();
+    rig.pass(1790, &uncounted());
+    assert_eq!(rig.turns(VICTIM, &uncounted()), None, "the flood got through");
+}
+
 #[test]
 fn a_lifted_rule_ends_after_sixty_seconds_that_are_seen_to_be_quiet() {
     let mut rig = lifted();

@@ -73,8 +73,8 @@ pub(crate) struct Second {
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
     pub(crate) counting: [Counting; 2],
-    /// The target's traffic before the flood.
-    pub(crate) usual: Vec<(Class, u64)>,
+    /// What is seen is spread evenly over this many hosts of one subnet.
+    pub(crate) hosts: u64,
 }
 
 #[derive(Clone, Default)]
@@ -100,7 +100,7 @@ impl Second {
             abilities: Abilities::ALL,
             backlog: 0,
             counting: Default::default(),
-            usual: Vec::new(),
+            hosts: 1,
         }
     }
 
@@ -213,6 +213,14 @@ impl Rig {
         );
     }
 
+    pub(crate) fn hear_unseen(&mut self, target: &str) {
+        self.decider.handle_evidence(
+            &"replica-0".into(),
+            Evidence::Unseen(vec![net(target)]),
+            context!(self),
+        );
+    }
+
     pub(crate) fn flood(&mut self, target: &str, class: Class) {
         self.hear(self.crossing(target, class));
         self.lead();
@@ -304,6 +312,10 @@ impl Rig {
         self.decider.rules(context!(self))
     }
 
+    pub(crate) fn alert_views(&self) -> Vec<RuleView> {
+        self.decider.alerts(context!(self))
+    }
+
     pub(crate) fn edge_views(&self, rule: &Rule) -> Vec<EdgeView> {
         self.decider.edges(rule, context!(self))
     }
@@ -352,11 +364,12 @@ impl Rig {
             let Some(told) = told else { continue };
             let lacking =
                 Missing { kind: MissingKind::Collector, name: "collector-3".into(), reason: "down".into() };
+            let part = |of| told.seen.iter().map(|(class, count)| (*class, packets(count / of))).collect();
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,
-                seen: told.seen.iter().map(|(class, count)| (*class, packets(*count))).collect(),
-                in_second: Vec::new(),
-                usual: second.usual.iter().map(|(class, count)| (*class, packets(*count))).collect(),
+                seen: part(1),
+                in_second: part(1),
+                busiest: vec![(Level::Host, part(second.hosts)), (Level::Subnet, part(1))],
                 allowance: Some(packets(told.allowance)),
                 missing_part: told.missing_part,
                 missing: Vec::from_iter((told.allowance > 0).then_some(0)),

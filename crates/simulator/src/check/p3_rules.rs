@@ -110,9 +110,7 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
             format!("{id} for {}, flooded from {flood}, went at {:?}", life.target, life.gone_at.map(seconds))
         };
         outcome.require("P3: every automatic rule ends after healing", life.gone_at.is_some(), about);
-        // The sixtieth second after a flood in long records is known to be quiet only once its records are due.
-        let is_late = script.flood_on(life.target).is_some_and(|flood| flood.flow_ms > 0);
-        let awaited_ms = if is_late { script.longest_flow_ms() } else { 0 };
+        let awaited_ms = script.flood_on(life.target).map_or(0, |flood| script.timeout_of(flood));
         let quiet = Span::at(flood.to.max(life.known_at)).widened(0, LONGEST_HOLD_MS + awaited_ms);
         let around = quiet.widened(RECONCILE_MS, 0);
         if record.faults_in(around).count() == 0 && !script.stalls().any(|stall| stall.overlaps(around)) {

@@ -1,0 +1,123 @@
+//! Seconds that wait for an exporter are worth that exporter's share of the flood, and no other's.
+
+use floodwall_model::Place;
+use floodwall_wire::gap::{Gap, Reason};
+
+use crate::harness::{HOST_PPS, OTHER_ROUTER, REPLICAS, ROUTER, Shard};
+
+const FLOOD: u64 = 2 * HOST_PPS;
+
+/// `ROUTER` brings a flood for so many seconds before its rule and two after, at a collector whose windows wait 20 s.
+async fn after_flood(seconds: f64, set_up: impl FnOnce(&mut crate::harness::Collector)) -> Shard {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].wait = 20;
+    set_up(&mut shard.collectors[0]);
+    shard.run(25.0).await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(seconds).await;
+    shard.block_victim();
+    shard.run(2.0).await;
+    shard.collectors[0].flood = 0;
+    shard
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flow_cache_that_brought_a_short_burst_may_be_holding_as_much_again() {
+    let mut shard = after_flood(1.0, |_| {}).await;
+    shard.run(40.0).await;
+    assert_eq!((shard.allowance(4), shard.allowance(25)), (Some(FLOOD), Some(0)));
+    assert_eq!(shard.readings[&("a".to_owned(), shard.epoch() - 4)].missing_part, 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_routers_flow_cache_is_worth_nothing_however_slowly_the_flood_was_proved() {
+    let mut shard = Shard::start().await;
+    (shard.collectors[0].wait, shard.collectors[0].slow) = (20, OTHER_ROUTER);
+    shard.run(25.0).await;
+    for (pps, seconds) in [(HOST_PPS * 95 / 100, 6.0), (HOST_PPS * 12 / 10, 1.5)] {
+        shard.collectors[0].flood = pps / 20;
+        shard.run(seconds).await;
+    }
+    shard.block_victim();
+    shard.run(2.0).await;
+    shard.collectors[0].flood = 0;
+    shard.run(40.0).await;
+    assert_eq!(shard.allowance(4), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_waits_for_the_floods_own_router_and_not_for_a_slower_one() {
+    let mut shard = after_flood(1.0, |it| (it.slow, it.lags) = (OTHER_ROUTER, vec![(ROUTER, 8)])).await;
+    shard.run(40.0).await;
+    assert_eq!((shard.allowance(6), shard.allowance(11)), (Some(FLOOD), Some(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_beyond_the_windows_wait_holds_a_rule_for_that_timeout_and_no_longer() {
+    let too_slow = Gap { exporter: Some(ROUTER), reason: Reason::TooSlow, part: 0.0 };
+    let set_up = |it: &mut crate::harness::Collector| {
+        (it.slow, it.lags, it.gaps) = (OTHER_ROUTER, vec![(ROUTER, 50)], vec![too_slow]);
+    };
+    let mut shard = after_flood(1.0, set_up).await;
+    shard.run(45.0).await;
+    assert_eq!(shard.allowance(24), Some(FLOOD));
+    shard.run(15.0).await;
+    assert_eq!(shard.allowance(24), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_replica_knows_that_a_lost_datagram_may_hold_the_floods_next_record() {
+    let mut shard = after_flood(1.0, |_| {}).await;
+    shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::SequenceGap, part: 0.001 }];
+    shard.run(4.0).await;
+    shard.restart("a");
+    shard.run(34.0).await;
+    assert_eq!(shard.allowance(24), Some(FLOOD));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_without_a_rule_is_unseen_until_its_next_record_is_due_and_while_its_collector_is_missing() {
+    for (wait, dead, unseen_for) in
+        [(1, None, None), (1, Some(1), None), (40, None, Some(40)), (1, Some(0), Some(70))]
+    {
+        let mut shard = Shard::start().await;
+        (shard.collectors[0].wait, shard.collectors[0].flood) = (wait, FLOOD / 20);
+        shard.run(3.0).await;
+        shard.collectors[0].flood = 0;
+        dead.into_iter().for_each(|dead: usize| shard.collectors[dead].running = false);
+        let ended = shard.epoch();
+        shard.run(70.0).await;
+        let lasted = shard.unseen_in.map(|last| (last - ended + 2) / 5 * 5);
+        assert_eq!(lasted, unseen_for, "with a wait of {wait} s and {dead:?} dead");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_awaited_routers_share_that_nobody_remembers_is_not_zero() {
+    let mut shard = after_flood(1.0, |_| {}).await;
+    shard.run(15.0).await;
+    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    shard.run(40.0).await;
+    assert_eq!((shard.allowance(4), shard.allowance(25)), (None, Some(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_collector_may_have_carried_the_floods_that_a_cover_has_on_another_shard() {
+    for (other_shard, worth) in [(0, Some(0)), (1, None)] {
+        let mut shard = Shard::start().await;
+        shard.change_plan(|plan| {
+            let place = Place::whole(plan.customers.rows()[0].prefix, 0);
+            plan.shards = 2;
+            plan.move_rows([place.cut(8, |piece| if piece == 1 { other_shard } else { 0 })]);
+        });
+        (0..2).for_each(|collector| shard.tell_plans(collector));
+        shard.run(10.0).await;
+        shard.collectors[0].flood = FLOOD / 20;
+        shard.run(1.0).await;
+        shard.block("198.18.0.0/23".parse().unwrap(), 2);
+        shard.run(10.0).await;
+        shard.collectors[1].running = false;
+        shard.run(10.0).await;
+        assert_eq!(shard.allowance(4), worth);
+    }
+}

@@ -1,0 +1,71 @@
+//! A cover blocks no more than it must, and stands for as long as its floods' own rules would.
+
+use floodwall_model::{Class, ClassSet};
+
+use crate::budget::with_budget;
+use crate::quiet::{assert_goes_on_time, assert_held};
+use crate::rig::*;
+
+const COVER: &str = "10.0.0.4/30";
+const INSIDE: &str = "10.0.0.5/32";
+
+fn covered(budget: u32) -> Rig {
+    let mut rig = with_budget(1, &["10.0.0.4/32", "10.0.0.7/32"]);
+    rig.replan(|plan| plan.policy.budget = budget);
+    rig
+}
+
+#[test]
+fn a_flood_that_gets_past_a_cover_has_its_own_rule_if_there_is_room_and_widens_the_cover_if_not() {
+    let mut rig = covered(10);
+    rig.flood(INSIDE, Class::Ntp);
+    assert_eq!(rig.targets(), [COVER]);
+    rig.flood(INSIDE, Class::Syn);
+    assert_eq!(rig.rule(COVER).filter.classes, Class::Ntp.into());
+    assert_eq!(rig.rule(INSIDE).filter.classes, Class::Syn.into());
+
+    let mut rig = covered(1);
+    rig.flood(INSIDE, Class::Syn);
+    assert_eq!(rig.targets(), [COVER]);
+    assert_eq!(rig.rule(COVER).filter.classes, ClassSet::from_iter([Class::Ntp, Class::Syn]));
+}
+
+#[test]
+fn more_floods_inside_a_cover_than_there_are_places_are_all_blocked() {
+    let (mut rig, hosts) = (covered(2), [INSIDE, "10.0.0.6/32"]);
+    hosts.iter().for_each(|host| rig.hear(rig.crossing(host, Class::Syn)));
+    rig.pass(1, &Second::quiet());
+    for host in hosts {
+        assert!(rig.ledger.answering(net(host)).unwrap().filter.classes.contains(Class::Syn), "{host}");
+    }
+    assert!(rig.targets().len() <= 2);
+}
+
+#[test]
+fn a_wider_cover_that_the_edges_have_is_not_taken_back_when_room_is_made() {
+    let mut rig = covered(1);
+    rig.hear(rig.crossing(INSIDE, Class::Syn));
+    assert_eq!(rig.provisional()[0].target, net(COVER));
+    rig.plan.policy.budget = 10;
+    rig.lead();
+    assert!(rig.rule(COVER).filter.classes.contains(Class::Syn));
+}
+
+#[test]
+fn a_cover_stays_while_a_host_may_be_over_its_limit_by_what_is_seen_and_what_is_dropped() {
+    let second = |dropped| Second::seen(&[(Class::Tcp, 700)]).dropped([Some(dropped), Some(0)]);
+    assert_held(&mut covered(1), &second(800));
+    assert_goes_on_time(&mut covered(1), &second(200));
+}
+
+#[test]
+fn hosts_that_are_each_seen_to_be_under_their_limit_hold_no_cover() {
+    let second = |dropped| Second {
+        hosts: 3,
+        ..Second::seen(&[(Class::Ntp, 1500)]).dropped([Some(dropped), Some(0)])
+    };
+    assert_goes_on_time(&mut covered(1), &second(0));
+    assert_goes_on_time(&mut covered(1), &second(1500));
+    // The drops that are not in the export may all be one host's.
+    assert_held(&mut covered(1), &second(2100));
+}

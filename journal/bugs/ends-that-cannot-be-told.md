@@ -1,0 +1,15 @@
+# Ends that cannot be told from a flood
+
+**Found by** reading the code, and the manual's own warnings. In each case two situations send the same bytes, so no fix suits both.
+
+**An edge that neither counts nor exports its drops.** A lasting flood and one that is over both show nothing. Never lifting the filter makes every block there permanent, and fills the budget. So it is still lifted after 30 minutes, and a lasting flood passes until it is proved again. `known_issue_a_lasting_flood_behind_an_edge_that_hides_its_drops_stays_blocked` shows it. Telling them apart takes counters from the router.
+
+**A rate limit with many edges.** 600 are seen and one edge drops 540, against a limit of 1,000. If routers export before they drop, the traffic is 600. If they export after, 600 passed ten edges and the traffic is 1,140. The rule is held and says why, which is the safe side. `no_more_passes_a_rate_limit_than_its_rate_at_each_device` has both. Counting what a rate limit passes would be a new feature.
+
+**A flood that is split between exporting and posting edges.** What one shows and the other counts may be the same packets. Their sum could blackhole a customer whose flood is under the size, so a step up takes the larger. Knowing which router is behind which edge would be a new feature.
+
+**A dead edge, a silent router and a controller's restart.** Missing records and drops count at their peak for up to ten minutes, and a failover may restart the count. That is what is promised. Rules that went 78 s after floods under slow disks are explained, by reading only, by the count starting at the commit.
+
+**The checker's `wide-row`.** Two rules had once stayed over a minute too long there. That did not recur in this tree, and its cause was not traced.
+
+The last three moved from the known issues to [the manual](../../docs/detection.md#when-a-rule-ends).
