@@ -65,7 +65,7 @@ fn watch() -> Watch {
     let hosts = prefixes().map(|prefix| prefix.broadcast().into());
     let totalled = vec![(hosts[0], ClassSet::ALL)];
     let start = hosts.into_iter().chain(prefixes()).map(|prefix| (prefix, START)).collect();
-    Watch { number: 1, replaces: true, start, stop: Vec::new(), kept: 20, totalled }
+    Watch { number: 1, replaces: true, start, stop: Vec::new(), totalled }
 }
 
 /// Signs of a flood in each row, and then its sums.

@@ -39,10 +39,11 @@ const QUARTER: i64 = SECOND as i64 / 4;
 /// behind the slowest router that a window waits for.
 const HORIZON: i32 = 160 * SECOND;
 
-/// Records and signs are kept for as long as more traffic of their time may come: for this many seconds, or for as long
-/// as exporters have lately taken. While they take less than [`FREE_BYTES`], they are kept up to the horizon.
+/// More traffic of any time may yet come. So a collector keeps its records, and a replica its signs, up to the horizon
+/// while they fit in this many bytes. That is four million IPv4 records.
+const KEPT_BYTES: usize = 48 << 20;
+/// They can be counted on for this many seconds.
 const LEAST_KEPT: u8 = 11;
-const FREE_BYTES: usize = 2 << 20;
 
 /// Whether a prefix is wider than a subnet.
 fn is_wide(prefix: IpNet) -> bool {

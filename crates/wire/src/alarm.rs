@@ -254,8 +254,6 @@ pub struct Watch {
     /// Each with a time. The sums start with what arrived then, or a few seconds ago if that is earlier.
     pub start: Vec<(IpNet, Time)>,
     pub stop: Vec<IpNet>,
-    /// For how many seconds records should be kept, as other exporters' records of the same time may come that late.
-    pub kept: u8,
     /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
     /// shard's replicas in reach agree.
     pub totalled: Vec<(IpNet, ClassSet)>,

@@ -8,7 +8,6 @@ use floodwall_wire::alarm::{Alarm, Watch};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use super::CollectorId;
-use crate::LEAST_KEPT;
 
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
@@ -122,7 +121,6 @@ pub(super) struct Watchlist {
     changed: BTreeMap<IpNet, Time>,
     totalled: BTreeMap<IpNet, ClassSet>,
     retotalled: BTreeSet<IpNet>,
-    kept: u8,
     /// This replica's, among those of its shard.
     pub(super) place: usize,
     is_urgent: bool,
@@ -161,11 +159,6 @@ impl Watchlist {
         }
     }
 
-    /// Sets for how many seconds the collectors should keep their records.
-    pub(super) fn keep(&mut self, seconds: u8) {
-        self.is_urgent |= std::mem::replace(&mut self.kept, seconds).max(LEAST_KEPT) != seconds;
-    }
-
     /// Sets the classes of a target for which totals will do.
     pub(super) fn total(&mut self, target: IpNet, classes: ClassSet) {
         let was = if classes.is_empty() {
@@ -199,7 +192,6 @@ impl Watchlist {
             replaces: true,
             start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
             stop: Vec::new(),
-            kept: self.kept,
             totalled: self.totalled.clone().into_iter().collect(),
         }
     }
@@ -230,7 +222,7 @@ impl Watchlist {
         Some(if switches {
             self.whole()
         } else {
-            Watch { number: self.number, replaces: false, start, stop, kept: self.kept, totalled }
+            Watch { number: self.number, replaces: false, start, stop, totalled }
         })
     }
 }

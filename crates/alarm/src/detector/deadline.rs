@@ -14,12 +14,13 @@ use crate::SECOND;
 const DEADLINE: Slice = 26 * SECOND / 10;
 /// The least load of such a flood in some spans, each given by its end and its length from the onset. Behind flows of
 /// one second no more of it has arrived by the deadline. Slices and whole samples lose a little of twice the limit.
-const STEADY: [(Slice, Slice, f64); 5] = [
+const STEADY: [(Slice, Slice, f64); 6] = [
     (SECOND / 10, SECOND / 10, 1.45),
     (SECOND / 2, SECOND / 2, 1.8),
     (SECOND, SECOND / 2, 1.8),
     (3 * SECOND / 2, SECOND / 2, 1.8),
     (3 * SECOND / 2, 3 * SECOND / 2, 1.95),
+    (16 * SECOND / 10, SECOND / 10, 1.45),
 ];
 /// The part of a flood whose arrival is timed.
 const FIRST: Slice = SECOND / 4;

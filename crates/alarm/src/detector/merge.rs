@@ -1,7 +1,6 @@
 //! Takes in an alarm: signs make targets warm, and exact sums go to the logs.
 
 use std::net::IpAddr;
-use std::ops::Range;
 
 use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
@@ -21,9 +20,10 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
-/// At twice that, it counts only the signs that were read in this part of each second. That holds most of two quarters, in
-/// which any flood that must be blocked quickly is warm.
-const COUNTED_MS: Range<i64> = 275..775;
+/// At twice that, it counts only the signs that were read in half of each second. That holds most of two quarters, in which
+/// any flood that must be blocked quickly is warm. The half starts here by the replica's place in its shard, so that every
+/// burst fills the half of one of them.
+const COUNTED_FROM_MS: [i64; 3] = [275, 525, 775];
 /// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -34,7 +34,8 @@ impl Detector {
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         let is_starved = self.is_skipping && self.now.ms_since(alarm.read_at) > 2 * STALE_MS;
-        if !is_starved || COUNTED_MS.contains(&alarm.read_at.0.rem_euclid(1000)) {
+        let counted_from = COUNTED_FROM_MS[self.watchlist.place.min(2)];
+        if !is_starved || alarm.read_at.0.wrapping_sub(counted_from).rem_euclid(1000) < 500 {
             self.add_signs(&plan, collector, &alarm.signs.0);
             self.add_signs(&plan, collector, &alarm.signs.1);
         }

@@ -1,5 +1,6 @@
 //! A replica's half of the lane: alarms in, watches and crossings out.
 
+mod agenda;
 mod aside;
 mod bucket;
 mod carriers;
@@ -31,6 +32,7 @@ use floodwall_wire::alarm::{SLICE_MS, Watch};
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use self::agenda::Agenda;
 use self::aside::inside;
 use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
@@ -58,20 +60,6 @@ const WORK_PER_POLL: usize = 200_000;
 const STEP_BACK_MS: i64 = 100;
 /// It does so too when its slices' numbers have grown this far, after 77 days.
 const LAST_SLICE: Slice = 1 << 28;
-
-/// The targets to judge, soonest first. An entry counts only if its track is still due then.
-#[derive(Default)]
-struct Agenda(BinaryHeap<Reverse<(Time, IpNet)>>);
-
-impl Agenda {
-    #[inline]
-    fn add(&mut self, target: IpNet, track: &mut Track, due: Time) {
-        if track.due.is_none_or(|planned| due < planned) {
-            track.due = Some(due);
-            self.0.push(Reverse((due, target)));
-        }
-    }
-}
 
 /// Finds the floods of one shard.
 ///
@@ -264,26 +252,17 @@ impl Detector {
 
     /// When there is next something to do, even if no alarm comes.
     pub fn due(&self) -> Option<Time> {
-        let next = [self.agenda.0.peek(), self.repeats.peek()].into_iter().flatten();
-        next.map(|Reverse((due, _))| *due).chain(self.watchlist.due()).min()
+        let repeat = self.repeats.peek().map(|Reverse((due, _))| *due);
+        [self.agenda.due(), repeat, self.watchlist.due()].into_iter().flatten().min()
     }
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
         let (mut found, mut work) = (Vec::new(), 0);
         while work < WORK_PER_POLL
-            && let Some(Reverse((due, target))) =
-                self.agenda.0.peek().copied().filter(|next| next.0.0 <= self.now)
+            && let Some(target) = self.agenda.pop(&mut self.tree, self.now)
         {
-            self.agenda.0.pop();
-            if self
-                .tree
-                .track(target)
-                .and_then(|track| track.due.take_if(|planned| *planned == due))
-                .is_some()
-            {
-                work += self.judge(target, &mut found);
-            }
+            work += self.judge(target, &mut found);
         }
         while work < WORK_PER_POLL
             && let Some(Reverse((_, target))) =
@@ -303,7 +282,7 @@ impl Detector {
             self.aged_at = self.now;
             self.tree.copies.age();
             self.forget_old_plans();
-            self.watchlist.keep(self.warmth.forget_old(self.now));
+            self.warmth.forget_old(self.now);
         }
         self.fold_logs();
         found

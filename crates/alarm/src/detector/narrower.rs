@@ -81,7 +81,11 @@ impl<'a> Traffic<'a> {
             let counts = |share: &Share| share.grade <= grade && limit.classes.contains(share.tag.class());
             on_course(&self.pieces, counts, units(limit.limit), has_crossed, visible)
         });
-        counts.max().unwrap_or(0)
+        // A flow that is on course takes along what other routers have shown of its time.
+        let (on_course, rest) = self.pieces.split_at(counts.max().unwrap_or(0));
+        let flows = on_course.iter().filter(|piece| visible.awaits(piece));
+        let from = flows.map(|piece| piece.share.first()).min().unwrap_or(Slice::MAX);
+        on_course.len() + rest.iter().take_while(|piece| piece.share.first() >= from).count()
     }
 
     /// Removes one narrower target's traffic up to the end of its last flood. That target may be another shard's to

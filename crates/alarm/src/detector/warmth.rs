@@ -8,15 +8,17 @@
 //!
 //! Each quarter has a count-min table of bytes, so a target that shares its cells can only become warm too soon.
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::{QUARTERS, SLICE_MS, Sign, Signs};
 use foldhash::quality::FixedState;
+use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
-use crate::{FREE_BYTES, HORIZON, LEAST_KEPT, QUARTER, SECOND};
+use crate::{HORIZON, KEPT_BYTES, LEAST_KEPT, QUARTER, SECOND};
 
 /// The weight in one to four quarters that makes a target warm. A quarter at the limit has 160.
 const WARM: [u16; 4] = [224, 339, 448, 547];
@@ -101,7 +103,7 @@ pub(super) struct Warmth {
     tables: Box<[Table; QUARTERS as usize]>,
     /// How many cells a new table gets.
     cells: usize,
-    /// For how many seconds signs are kept, and until when.
+    /// For how many seconds signs are kept even with no room, and until when.
     kept: (u8, Time),
     /// Hashes of what has lately been found warm, so that each further sign does not say so again.
     reports: Box<[[u32; 2]; REPORTS]>,
@@ -197,8 +199,8 @@ impl Warmth {
         is_new
     }
 
-    /// Lets go of the quarters of which nothing more is expected. Returns for how many seconds it keeps them.
-    pub(super) fn forget_old(&mut self, now: Time) -> u8 {
+    /// Lets go of the quarters beyond the horizon, and of the oldest that have no room, unless more of them is expected.
+    pub(super) fn forget_old(&mut self, now: Time) {
         let longest = i64::from(HORIZON / SECOND);
         let age = |table: &Table, at: Time| at.ms_since(Time(table.quarter * QUARTER * SLICE_MS)) / 1000;
         // Three seconds more leave time for the rest of a burst, and for a watch.
@@ -207,15 +209,16 @@ impl Warmth {
         if needed >= self.kept.0 || now >= self.kept.1 {
             self.kept = (needed, now.plus_ms(LATENESS_MS));
         }
-        let is_free = self.tables.iter().map(|table| table.cells.len()).sum::<usize>() <= FREE_BYTES;
-        let is_old = |table: &&mut Table| {
-            age(table, now) > longest
-                || !is_free && now.ms_since(table.counted_at) / 1000 >= self.kept.0.into()
-        };
-        self.tables.iter_mut().filter(is_old).for_each(|table| *table = Table::default());
+        let mut bytes = 0;
+        for table in self.tables.iter_mut().sorted_unstable_by_key(|table| Reverse(table.counted_at)) {
+            bytes += table.cells.len();
+            let is_expected = now.ms_since(table.counted_at) / 1000 < self.kept.0.into();
+            if age(table, now) > longest || bytes > KEPT_BYTES && !is_expected {
+                *table = Table::default();
+            }
+        }
         let signs = self.tables.iter().map(|table| table.signs).max().unwrap_or(0);
         self.cells = (signs / SIGNS_PER_CELL).next_power_of_two().clamp(FEWEST_CELLS, MOST_CELLS);
-        self.kept.0
     }
 }
 

@@ -95,7 +95,7 @@ impl<A: Address> Family<A> {
 
     /// Starts to watch the new prefixes, and sums what has been kept of each one's traffic since its time.
     pub(super) fn end_tick(&mut self, tick: &Tick, watched: &Watched, out: &mut Outgoing) {
-        self.recent.end_tick(tick, watched.kept());
+        self.recent.end_tick(tick);
         // By whether they are wide, and whether they reach further back than is usual.
         let mut kinds = BTreeMap::<_, (Vec<IpNet>, Time)>::new();
         for (prefix, since) in watched.new.iter().filter(|(prefix, _)| A::first_of(**prefix).is_some()) {

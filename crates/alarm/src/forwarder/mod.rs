@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName, Plans, ShardId, Time};
+use floodwall_model::{Instant, NodeName, Plans, ShardId, Time, chance};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::{Alarm, SLICE_MS, Tag, Watch};
 use floodwall_wire::dual::Source;
@@ -35,9 +35,11 @@ const HEARTBEAT: Duration = Duration::from_millis(200);
 const WATCH_AFTER_LOSS: Duration = Duration::from_secs(30);
 /// How often the filters are cleared of the prefixes that are no longer watched.
 const BETWEEN_FILTERS: Duration = Duration::from_secs(2);
-/// For this many seconds after a row moves, its former shard gets its traffic too, and so sees whole a burst that
-/// straddles the move.
+/// For this many seconds after a plan changes, a row's former shard gets its traffic too, and so sees whole a burst that
+/// straddles the change.
 const OVERLAP_SECONDS: i64 = 2;
+/// When rows are moved, it is for the longest span that can prove a flood.
+const MOVE_SECONDS: i64 = chance::SPANS_MS[1] / 1000;
 /// A record's packets and bytes count up to this, so that no sum of them overflows.
 const MOST: u64 = 1 << 46;
 /// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
@@ -216,11 +218,14 @@ impl Forwarder {
 
         let next = self.plans.at(read_at.epoch());
         if next.version != plan.version {
-            self.out.former =
-                Some(std::mem::replace(&mut self.out.routes, Routes::new(next.clone(), self.plans.newest())));
+            let moves = next.customers.rows().iter().any(|row| next.place(row) != plan.place(row));
+            let until = next.from.saturating_add(if moves { MOVE_SECONDS } else { OVERLAP_SECONDS });
+            let former =
+                std::mem::replace(&mut self.out.routes, Routes::new(next.clone(), self.plans.newest()));
+            self.out.former.push((former, until));
             self.watched.review_totals();
         }
-        self.out.former.take_if(|_| read_at.epoch() >= next.from.saturating_add(OVERLAP_SECONDS));
+        self.out.former.retain(|(_, until)| read_at.epoch() < *until);
         self.drop_old_watches(now);
     }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{ShardId, Time};
+use floodwall_model::{Epoch, ShardId, Time};
 use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
@@ -17,8 +17,8 @@ use crate::{HORIZON, QUARTER, slice_of};
 
 pub(super) struct Outgoing {
     pub(super) routes: Routes,
-    /// Those of the plan before, while rows that have moved go to their former shards too.
-    pub(super) former: Option<Routes>,
+    /// Those of earlier plans, each with the second until which rows that have moved go to their former shards too.
+    pub(super) former: Vec<(Routes, Epoch)>,
     alarms: Vec<Alarm>,
     /// The origins of this tick, and after them those of its backfills, less their times of arrival.
     runs: IndexSet<(DatagramOrigin, bool), FixedState>,
@@ -30,7 +30,7 @@ pub(super) struct Outgoing {
 impl Outgoing {
     pub(super) fn new(routes: Routes, seed: u64) -> Self {
         let (alarms, runs, places) = Default::default();
-        Self { routes, former: None, alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
+        Self { routes, former: Vec::new(), alarms, runs, places, random: fastrand::Rng::with_seed(seed) }
     }
 
     /// The number of an origin's run in this tick.
@@ -63,7 +63,7 @@ impl Outgoing {
         match self
             .alarms
             .get_mut(usize::from(kind.home))
-            .filter(|_| is_instant & kind.is_whole() & self.former.is_none())
+            .filter(|_| is_instant & kind.is_whole() & self.former.is_empty())
         {
             Some(alarm) => {
                 record.host.sign(alarm, traffic.last, weights.round(1.0, self.random.f32()), kind.row_length)
@@ -76,30 +76,24 @@ impl Outgoing {
     #[inline(never)]
     fn spread_signs<A: Address>(&mut self, record: &Record<A>, last: u64, route: Route, weights: Weights) {
         let (host, Some(kind)) = (record.host.into(), self.routes.kind(route)) else { return };
-        let (own, former) = (self.routes.shard(kind, host, u8::MAX), self.former.as_ref());
+        let (own, former) = (self.routes.shard(kind, host, u8::MAX), &self.former);
         weights.spread((record, last), &mut self.random, |slice, [of_host, of_subnet, of_row]| {
             let mut send = |shard, weights: [u8; 3]| {
                 if weights != [0; 3] {
                     record.host.sign(alarm_for(&mut self.alarms, shard), slice, weights, kind.row_length);
                 }
             };
-            if own == kind.home && former.is_none() {
+            if own == kind.home && former.is_empty() {
                 return send(own, [of_host, of_subnet, of_row]);
             }
-            for (shard, length, weights) in
-                [(own, u8::MAX, [of_host, of_subnet, 0]), (kind.home, 0, [0, 0, of_row])]
-            {
-                send(shard, weights);
-                let former = former.and_then(|former| former.find_shard(host, length));
-                former.filter(|former| *former != shard).into_iter().for_each(|former| send(former, weights));
+            for (length, weights) in [(u8::MAX, [of_host, of_subnet, 0]), (0, [0, 0, of_row])] {
+                shards(&self.routes, former, host, &[length]).for_each(|shard| send(shard, weights));
             }
         });
     }
 
     pub(super) fn add_total(&mut self, total: Total) {
-        for shard in
-            shards(&self.routes, self.former.as_ref(), total.target.addr(), &[total.target.prefix_len()])
-        {
+        for shard in shards(&self.routes, &self.former, total.target.addr(), &[total.target.prefix_len()]) {
             alarm_for(&mut self.alarms, shard).totals.push(total);
         }
     }
@@ -109,10 +103,10 @@ impl Outgoing {
     #[inline]
     pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route) {
         let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
-        if kind.is_whole() && self.former.is_none() {
+        if kind.is_whole() && self.former.is_empty() {
             return self.push_sum(kind.home, run, sum);
         }
-        shards(&self.routes, self.former.as_ref(), host, &[u8::MAX, 0])
+        shards(&self.routes, &self.former, host, &[u8::MAX, 0])
             .for_each(|shard| self.push_sum(shard, run, sum));
     }
 
@@ -153,12 +147,12 @@ impl Outgoing {
 #[inline(never)]
 fn shards(
     routes: &Routes,
-    former: Option<&Routes>,
+    former: &[(Routes, Epoch)],
     host: IpAddr,
     lengths: &[u8],
 ) -> smallvec::IntoIter<[ShardId; 4]> {
     let mut shards = SmallVec::new();
-    for routes in std::iter::once(routes).chain(former) {
+    for routes in std::iter::once(routes).chain(former.iter().map(|(routes, _)| routes)) {
         for shard in lengths.iter().filter_map(|length| routes.find_shard(host, *length)) {
             shards.extend((!shards.contains(&shard)).then_some(shard));
         }

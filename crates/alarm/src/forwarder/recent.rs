@@ -17,7 +17,7 @@ use prefetch_index::prefetch_index;
 use super::address::{Address, spread};
 use super::filter::Filter;
 use super::record::{DatagramOrigin, Record};
-use crate::{FREE_BYTES, HORIZON, SECOND};
+use crate::{HORIZON, KEPT_BYTES, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
 /// A tick has a group for about this many records, and at most two to the power of `GROUP_BITS`.
@@ -25,8 +25,6 @@ const GROUP_SIZE: usize = 8;
 const GROUP_BITS: u8 = 10;
 /// Up to this many groups of every tick fit the processor's cache.
 const FETCHED_AHEAD: usize = 32;
-/// Past this many bytes the oldest ticks go early. They hold four million IPv4 records.
-const MOST_BYTES: usize = 48 << 20;
 
 /// The end of a tick.
 #[derive(Clone)]
@@ -109,12 +107,12 @@ impl<A: Address> Recent<A> {
         }
     }
 
-    /// Puts this tick's records with the earlier ones, and forgets those that need no longer be `kept`.
-    pub(super) fn end_tick(&mut self, tick: &Tick, kept: Duration) {
-        while let Some(block) = self.blocks.pop_front_if(|block| {
-            let kept = if self.bytes > FREE_BYTES { kept } else { LONGEST };
-            tick.running - block.tick.running >= kept || self.bytes > MOST_BYTES
-        }) {
+    /// Puts this tick's records with the earlier ones, and forgets those that are too old or have no room.
+    pub(super) fn end_tick(&mut self, tick: &Tick) {
+        while let Some(block) = self
+            .blocks
+            .pop_front_if(|block| tick.running - block.tick.running >= LONGEST || self.bytes > KEPT_BYTES)
+        {
             self.bytes -= block.bytes();
         }
         if self.entries.is_empty() {
@@ -231,7 +229,7 @@ mod tests {
         let mut recent = Recent::new();
         records.iter().for_each(|record| recent.push(record));
         let origins = vec![DatagramOrigin::default(); 256].into();
-        recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), origins }, LONGEST);
+        recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), origins });
 
         let subnet: IpNet = "10.0.1.0/24".parse().unwrap();
         let (is_inside, mut taken) = (|host: Ipv4Addr| host.octets()[2] == 1, Vec::new());

@@ -1,14 +1,13 @@
 //! The prefixes that the replicas want exact sums for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use floodwall_model::{ClassSet, NodeName, Time};
 use floodwall_wire::alarm::Watch;
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
-use crate::{LEAST_KEPT, backfill_ms};
+use crate::backfill_ms;
 
 #[derive(Default)]
 pub(super) struct Watched {
@@ -23,8 +22,6 @@ pub(super) struct Watched {
     totalled: BTreeMap<NodeName, HashMap<IpNet, ClassSet>>,
     /// The targets for which that has changed since the last tick.
     pub(super) retotalled: BTreeSet<IpNet>,
-    /// For how many seconds each replica wants records kept.
-    kept: BTreeMap<NodeName, u8>,
     /// Some have gone since the filters were made.
     pub(super) has_shrunk: bool,
 }
@@ -34,7 +31,6 @@ impl Watched {
         if watch.replaces {
             self.handle_lost(replica);
         }
-        self.kept.insert(replica.clone(), watch.kept);
         let totalled = self.totalled.entry(replica.clone()).or_default();
         for (target, classes) in &watch.totalled {
             _ = if classes.is_empty() { totalled.remove(target) } else { totalled.insert(*target, *classes) };
@@ -86,10 +82,6 @@ impl Watched {
         let each = replicas
             .filter_map(|name| Some(self.totalled.get(name)?.get(&target).copied().unwrap_or_default()));
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
-    }
-
-    pub(super) fn kept(&self) -> Duration {
-        Duration::from_secs(self.kept.values().copied().fold(LEAST_KEPT, u8::max).into())
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {

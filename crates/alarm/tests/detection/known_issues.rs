@@ -2,6 +2,7 @@
 
 use floodwall_model::Class::{Tcp, Udp};
 
+use crate::network::{Cache, Network, PROMPT, Router, addresses};
 use crate::rig::*;
 
 #[test]
@@ -18,10 +19,10 @@ fn known_issue_a_starved_replica_proves_every_burst() {
 
 #[test]
 #[should_panic(expected = "missed")]
-fn known_issue_a_busy_shard_adds_up_a_burst_whose_halves_arrive_twenty_seconds_apart() {
-    let mut shard =
-        Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])]);
-    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 220e6, 0..22_000);
+fn known_issue_a_busy_collector_adds_up_a_burst_whose_halves_arrive_five_million_records_apart() {
+    let rows = vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])];
+    let mut shard = Shard::with_collectors(rows, 1);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 250e6, 0..22_000);
     shard.send(&victim(), Udp, 75, 1000..2000);
     shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
     assert!(!shard.play().is_empty(), "missed");
@@ -45,4 +46,31 @@ fn known_issue_fifty_randomly_sampled_host_floods_of_low_worth_never_get_their_s
         shard.sample_at_random(&hosts("10.1.2.0/25")[..50], like, 50.0 * 40_000.0, 4000..9000);
         assert!(targets(&shard.play()).iter().all(|target| target.ends_with("/32")), "too wide: seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "detected late")]
+fn known_issue_a_carpet_that_sweeps_its_hosts_is_detected_within_a_second() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 500, 1 << 20])]);
+    for (host, from) in hosts("10.1.2.0/26").into_iter().zip((1000..).step_by(80)) {
+        shard.send(&[host], Udp, 1000, from..from + 80);
+    }
+    let crossings = shard.play();
+    assert!(targets(&crossings) == ["10.1.2.0/24"] && delay(&crossings[0], 1000) <= 2700, "{crossings:?}");
+    assert!(delay(&crossings[0], 1000) <= 1000, "detected late");
+}
+
+#[test]
+#[should_panic(expected = "too wide")]
+fn known_issue_host_floods_that_begin_just_before_a_scan_never_get_their_subnet() {
+    let mut network = Network::new(row("10.0.0.0/16", [100, 500, 1 << 20]));
+    network.send(PROMPT, &addresses("10.0.1.130", 20, 1), Tcp, 187.0, 0..8000);
+    network.send(
+        Router { cache: Cache::Scanned(24), ..PROMPT },
+        &addresses("10.0.1.1", 50, 1),
+        Udp,
+        15_000.0,
+        5000..8000,
+    );
+    assert!(network.play(8000).targets().iter().all(|target| target.prefix_len() == 32), "too wide");
 }

@@ -417,33 +417,6 @@ fn a_mixed_flood_that_starts_as_a_collector_comes_back_is_stopped_at_once() {
 }
 
 #[test]
-fn a_replica_that_is_behind_proves_new_floods_and_says_that_it_has_not_heard_all_of_the_old() {
-    let mut shard = shard();
-    shard.send(&victim(), Udp, 200, 0..9000);
-    shard.send(&victim(), Icmp, 200, 4000..9000);
-    shard.send(&hosts("10.1.9.9/32"), Udp, 150, 4000..5000);
-    assert_eq!(targets(&shard.play_until(3000)), ["10.1.2.3/32"]);
-    shard.stale_ms = 400;
-    shard.detector.set_behind(true);
-    assert_eq!(targets(&shard.play_until(6000)), ["10.1.2.3/32", "10.1.9.9/32"]);
-    shard.detector.set_behind(false);
-    shard.play_until(9000);
-    let heard = [1, 4, 7].map(|second| shard.detector.has_heard(0, START.epoch() + second));
-    assert_eq!(heard, [Some(true), Some(false), Some(true)]);
-}
-
-#[test]
-fn a_starved_replica_proves_a_lasting_flood_within_two_seconds_of_reading_its_start() {
-    for onset in (1000..2000).step_by(50) {
-        let mut shard = shard().seeded(onset as u64);
-        shard.stale_ms = 600;
-        shard.detector.set_behind(true);
-        shard.send(&victim(), Udp, 200, onset..onset + 4000);
-        assert!(delay(&shard.play()[0], onset + 600) < 2000, "onset {onset}");
-    }
-}
-
-#[test]
 fn flows_of_one_second_are_never_overstated_as_evidence_or_as_totals() {
     for (phase, packets) in (0..1000).step_by(45).flat_map(|phase| [(phase, 899), (phase, 3000)]) {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [1000, 1 << 20, 1 << 20])]);

@@ -4,6 +4,7 @@ mod chance;
 mod floods;
 mod known_issues;
 mod lane;
+mod load;
 mod network;
 mod pieces;
 mod protocols;

@@ -91,6 +91,8 @@ pub(crate) struct Network {
     pub(crate) row: Row,
     /// With more than one, the row is cut into sixteen pieces, and its home is the first.
     pub(crate) shards: ShardId,
+    /// The second at which the whole row moves to the last shard, and a later one at which the plan changes again.
+    pub(crate) moves_at: Option<[Epoch; 2]>,
     pub(crate) never_block: Vec<IpNet>,
     /// Those that are in force from the start.
     pub(crate) rules: BTreeMap<IpNet, ClassSet>,
@@ -128,7 +130,17 @@ impl Outcome {
 impl Network {
     pub(crate) fn new(row: Row) -> Self {
         let (never_block, rules, streams) = Default::default();
-        Self { row, shards: 1, never_block, rules, streams, paused: 0..0, down: (0..0, 0), blocks_from: 0 }
+        Self {
+            row,
+            shards: 1,
+            moves_at: None,
+            never_block,
+            rules,
+            streams,
+            paused: 0..0,
+            down: (0..0, 0),
+            blocks_from: 0,
+        }
     }
 
     pub(crate) fn send(
@@ -153,7 +165,13 @@ impl Network {
         if self.shards > 1 {
             plan.move_rows([Place::whole(self.row.prefix, 0).dealt(4, self.shards)]);
         }
-        Plans::new(Arc::new(plan))
+        let mut plans = Plans::new(Arc::new(plan.clone()));
+        for second in self.moves_at.into_iter().flatten() {
+            (plan.version, plan.from) = (plan.version + 1, START.epoch() + second);
+            plan.move_rows([Place::whole(self.row.prefix, self.shards - 1)]);
+            plans.push(Arc::new(plan.clone()));
+        }
+        plans
     }
 
     /// Plays until so many milliseconds after `START`, answering each crossing as a controller would.

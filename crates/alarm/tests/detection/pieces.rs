@@ -76,3 +76,20 @@ fn host_floods_on_all_pieces_that_together_lift_the_row_get_a_rule_each() {
     assert_eq!(outcome.blocked.len(), victims.len());
     assert!(victims.iter().all(|victim| outcome.blocked.contains_key(&IpNet::from(*victim).to_string())));
 }
+
+#[test]
+fn a_flood_that_is_slow_to_prove_is_no_later_for_its_rows_move() {
+    use crate::network::{Network, PROMPT, addresses};
+    for (hosts, kpps) in [(1, 25.0), (50, 125.0)] {
+        let mut network = Network { shards: 2, ..Network::new(row("10.0.0.0/16", [20, 20 * 5, 1 << 20])) };
+        network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Class::Udp, kpps, 0..20_000);
+        let (unmoved, ..) = network.play(20_000).blocks[0];
+        for moves_at in [[1, 100], [4, 100], [1, 3]] {
+            let blocks = Network { moves_at: Some(moves_at), ..network.clone() }.play(20_000).blocks;
+            assert!(
+                blocks.len() == 1 && blocks[0].0 <= unmoved + 100,
+                "{moves_at:?}: {blocks:?}, not {unmoved}"
+            );
+        }
+    }
+}

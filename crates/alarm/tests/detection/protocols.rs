@@ -238,3 +238,9 @@ fn table() {
         assert!(pairs.all(|(sum, most)| sum <= most), "{restarted} restarted: {sums:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an innocent protocol")]
+fn known_issue_a_weak_flood_takes_no_innocent_protocol_when_all_collectors_have_lost_its_past() {
+    assert_eq!(cases(6)[12].play(0..300).innocent_taken, 0, "an innocent protocol was taken");
+}

@@ -75,6 +75,8 @@ pub(crate) struct Shard {
     pub(crate) watch_ms: Vec<i64>,
     /// How long alarms wait for the replica.
     pub(crate) stale_ms: i64,
+    /// The replica has time for only one poll in so many milliseconds.
+    pub(crate) poll_ms: Option<i64>,
     /// When the first collector dies.
     pub(crate) dead_from: Time,
     pub(crate) dead_until: Time,
@@ -118,6 +120,7 @@ impl Shard {
             commits: true,
             watch_ms: vec![0; collectors],
             stale_ms: 0,
+            poll_ms: None,
             dead_from: Time(i64::MAX),
             dead_until: Time(i64::MAX),
             restarts: Vec::new(),
@@ -265,7 +268,7 @@ impl Shard {
             });
         }
         let mut crossings = Vec::new();
-        for _ in 0..4 {
+        for _ in 0..self.poll_ms.map_or(4, |ms| usize::from(now.0 % ms == 0)) {
             crossings.extend(self.detector.poll_crossings());
         }
         if let Some(watch) = self.detector.poll_watch() {

@@ -1,0 +1,85 @@
+//! Replicas that are behind, and shards that are busy.
+
+use floodwall_model::Class::{Icmp, Tcp, Udp};
+
+use crate::rig::*;
+
+#[test]
+fn a_replica_that_is_behind_proves_new_floods_and_says_that_it_has_not_heard_all_of_the_old() {
+    let mut shard = shard();
+    shard.send(&victim(), Udp, 200, 0..9000);
+    shard.send(&victim(), Icmp, 200, 4000..9000);
+    shard.send(&hosts("10.1.9.9/32"), Udp, 150, 4000..5000);
+    assert_eq!(targets(&shard.play_until(3000)), ["10.1.2.3/32"]);
+    shard.stale_ms = 400;
+    shard.detector.set_behind(true);
+    assert_eq!(targets(&shard.play_until(6000)), ["10.1.2.3/32", "10.1.9.9/32"]);
+    shard.detector.set_behind(false);
+    shard.play_until(9000);
+    let heard = [1, 4, 7].map(|second| shard.detector.has_heard(0, START.epoch() + second));
+    assert_eq!(heard, [Some(true), Some(false), Some(true)]);
+}
+
+#[test]
+fn a_starved_replica_proves_a_lasting_flood_within_two_seconds_of_reading_its_start() {
+    for onset in (1000..2000).step_by(50) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.stale_ms = 600;
+        shard.detector.set_behind(true);
+        shard.send(&victim(), Udp, 200, onset..onset + 4000);
+        assert!(delay(&shard.play()[0], onset + 600) < 2000, "onset {onset}");
+    }
+}
+
+#[test]
+fn one_of_three_starved_replicas_proves_every_burst() {
+    for (onset, per_second, ms) in
+        (1000..2000).step_by(25).flat_map(|onset| [(onset, 150, 1000), (onset, 1500, 100)])
+    {
+        let proves = |place: usize| {
+            let mut shard = shard().seeded(onset as u64);
+            shard.stale_ms = 600;
+            shard.detector.set_place(place);
+            shard.detector.set_behind(true);
+            shard.send(&victim(), Udp, per_second, onset..onset + ms);
+            !shard.play().is_empty()
+        };
+        assert!((0..3).any(proves), "missed {ms} ms from {onset}");
+    }
+}
+
+#[test]
+fn a_busy_shard_adds_up_a_burst_whose_halves_arrive_twenty_seconds_apart() {
+    let mut shard =
+        Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])]);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 220e6, 0..22_000);
+    shard.send(&victim(), Udp, 75, 1000..2000);
+    shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
+    assert!(!shard.play().is_empty(), "missed");
+}
+
+/// How long a flood takes to be found beside a storm on `rows` other rows, by a replica that has little time to judge.
+fn delay_beside_a_storm(rows: usize) -> i64 {
+    let stormed: Vec<_> =
+        (0..rows).map(|n| format!("10.{}.{}.0/{}", 64 + n / 256, n % 256, 20 + rows.ilog2())).collect();
+    let all = stormed.iter().map(String::as_str).chain(["10.1.0.0/16"]);
+    let mut shard = Shard::with_collectors(all.map(|it| row(it, [20, 1 << 20, 1 << 20])).collect(), 1);
+    shard.poll_ms = Some(400);
+    stormed.iter().for_each(|it| shard.send(&hosts(it), Udp, 50 * hosts(it).len() as i64, 0..6000));
+    shard.send(&victim(), Udp, 200, 2000..4000);
+    let crossings = shard.play_until(6000);
+    crossings.iter().find(|it| it.target.addr() == victim()[0]).map_or(i64::MAX, |it| delay(it, 2000))
+}
+
+#[test]
+fn a_storm_on_one_row_does_not_keep_a_flood_on_another_from_being_judged() {
+    let delay = delay_beside_a_storm(1);
+    assert!(delay < 2000, "found after {delay} ms");
+}
+
+#[test]
+#[should_panic(expected = "found after")]
+fn known_issue_a_storm_on_thousands_of_rows_delays_no_other_flood() {
+    let delay = delay_beside_a_storm(2048);
+    assert!(delay < 3000, "found after {delay} ms");
+}

@@ -1,0 +1,14 @@
+# Three starved replicas missed the same bursts
+
+Known from the project's own measurements ([signs by time](../signs-by-time.md)).
+
+**Cause.** A replica that is over half a second behind counts only the signs of half of each second. All three took the same half.
+
+**Fix, in part.** The half goes by the replica's place in its shard. Together they cover the whole second, and any burst of a second fills one replica's half. None does more work than before.
+
+**Tried and dropped.** Counting every sign mends a lone replica too. But in one pair of simultaneous runs of the checker's `overload` on seed 11101, with development builds, that had 51 late findings and the old way had none.
+A second pair said nothing, since the machine was too busy for the checker's own routers.
+
+**Open.** The lateness, and a burst while a replica is down as well. `known_issue_a_starved_replica_proves_every_burst` is unchanged.
+
+**Test.** `load::one_of_three_starved_replicas_proves_every_burst` failed before.
