@@ -44,7 +44,7 @@ impl Announced {
         pass.update(&mut known.idle_s, stated.idle_s);
         if pass == Pass::First {
             let known = scopes.keys().map(|scope| (None, *scope));
-            for (_, lapsed) in self.timeouts_heard.note((None, scope), false, second, known) {
+            for ((_, lapsed), _) in self.timeouts_heard.note((None, scope), false, second, known) {
                 scopes.remove(&lapsed);
             }
         }

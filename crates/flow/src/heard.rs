@@ -1,10 +1,11 @@
 //! Which announcements a router has ceased to make.
 //!
 //! No record takes a rate or a timeout back. The router only leaves it out from then on. So one has lapsed when it has
-//! missed its own turn several times, while another has been repeated as often.
+//! missed its own turn several times, while another has been repeated as often. One that has been announced only once
+//! has no turn of its own. When it falls behind the other rows of its table, it may be withdrawn or only slower.
 
-use std::collections::BTreeMap;
-use std::mem::discriminant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{Discriminant, discriminant};
 
 use crate::rates::Scope;
 
@@ -17,6 +18,13 @@ const MOST_LAPSED: usize = 4_096;
 /// A sampler, if one is named, and a scope.
 pub(crate) type Subject = (Option<u64>, Scope);
 
+/// The rows of one table are sent together.
+type Table = (bool, Discriminant<Scope>);
+
+fn table((sampler, scope): Subject) -> Table {
+    (sampler.is_some(), discriminant(&scope))
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Turns {
     /// The last seconds in which it was announced, newest first.
@@ -26,13 +34,22 @@ struct Turns {
     unchanged: usize,
 }
 
+/// What has become of a subject that is no longer announced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Doubted,
+    Lapsed,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Heard {
     turns: BTreeMap<Subject, Turns>,
     /// When each lapsed subject was last announced. If it comes back, it may only be slower than the others.
     lapsed: BTreeMap<Subject, i64>,
-    /// When lapses were last looked for.
-    reviewed: i64,
+    /// Those that have fallen behind with no turn of their own.
+    doubted: BTreeSet<Subject>,
+    /// When lapses were last looked for, by the pace of which tables.
+    reviewed: (i64, Vec<Table>),
 }
 
 impl Heard {
@@ -41,14 +58,19 @@ impl Heard {
         self.turns.get(&subject).is_some_and(|turns| turns.unchanged >= REPEATS)
     }
 
-    /// Notes an announcement of one of the `known` subjects, by the router's clock. Returns those that have lapsed.
+    pub(crate) fn doubted(&self) -> &BTreeSet<Subject> {
+        &self.doubted
+    }
+
+    /// Notes an announcement of one of the `known` subjects, by the router's clock. Returns those that have met a fate.
     pub(crate) fn note(
         &mut self,
         subject: Subject,
         is_changed: bool,
         second: i64,
         known: impl Iterator<Item = Subject>,
-    ) -> Vec<Subject> {
+    ) -> Vec<(Subject, Fate)> {
+        self.doubted.remove(&subject);
         let first = Turns { at: [second; REPEATS], period: None, unchanged: 1 };
         let absence = self.lapsed.remove(&subject).map(|last| second - last).filter(|absence| *absence > 0);
         let turns = self.turns.entry(subject).or_insert(Turns { period: absence, ..first });
@@ -62,41 +84,46 @@ impl Heard {
         }
         turns.unchanged = if is_changed { 1 } else { turns.unchanged + usize::from(pause != 0) };
         let repeated = *turns;
-        if pause == 0 || std::mem::replace(&mut self.reviewed, second) == second {
+        if self.reviewed.0 != second {
+            self.reviewed = (second, Vec::new());
+        }
+        if pause == 0 || self.reviewed.1.contains(&table(subject)) {
             return Vec::new();
         }
-        let mut lapsed = Vec::new();
+        self.reviewed.1.push(table(subject));
+        let mut fates = Vec::new();
         for other in known {
             // What a collector has loaded from its disk is awaited from now.
             let turns = *self.turns.entry(other).or_insert(first);
-            // The rows of one table are sent together.
-            let is_alike = discriminant(&other.1) == discriminant(&subject.1)
-                && other.0.is_some() == subject.0.is_some();
-            let period = turns.period.max(repeated.period.filter(|_| is_alike)).unwrap_or(SLOWEST);
-            if turns.at[0] < repeated.at[REPEATS - 1]
-                && second - turns.at[0] > REPEATS as i64 * period + period / 2
-            {
-                self.turns.remove(&other);
+            let of_table = repeated.period.filter(|_| table(other) == table(subject));
+            let has_missed = |period: i64| {
+                turns.at[0] < repeated.at[REPEATS - 1]
+                    && second - turns.at[0] > REPEATS as i64 * period + period / 2
+            };
+            if has_missed(turns.period.unwrap_or(SLOWEST).max(of_table.unwrap_or(0))) {
+                self.forget(other);
                 if self.lapsed.len() >= MOST_LAPSED {
                     self.lapsed.pop_first();
                 }
                 self.lapsed.insert(other, turns.at[0]);
-                lapsed.push(other);
+                fates.push((other, Fate::Lapsed));
+            } else if turns.period.is_none() && of_table.is_some_and(has_missed) && self.doubted.insert(other)
+            {
+                fates.push((other, Fate::Doubted));
             }
         }
-        lapsed
+        fates
     }
 
     pub(crate) fn forget(&mut self, subject: Subject) {
         self.turns.remove(&subject);
         self.lapsed.remove(&subject);
+        self.doubted.remove(&subject);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     /// The seconds in which sampler 2 lapses, beside a sampler 1 that is announced every ten seconds.
@@ -106,8 +133,8 @@ mod tests {
             for sampler in [1, 2].into_iter().filter(|sampler| *sampler == 1 || is_announced(second)) {
                 let subject = (Some(sampler), Scope::System);
                 known.insert(subject);
-                for lapsed in heard.note(subject, false, second, known.iter().copied()) {
-                    known.remove(&lapsed);
+                for (other, fate) in heard.note(subject, false, second, known.iter().copied()) {
+                    known.retain(|it| (*it, fate) != (other, Fate::Lapsed));
                     lapses.push(second);
                 }
             }

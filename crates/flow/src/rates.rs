@@ -3,14 +3,14 @@
 //! A rate that is too high causes false blocks, so none is guessed. A record that no announcement covers
 //! has no rate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
 use crate::RateChange;
 use crate::field::{Number, Offsets, Row, id};
-use crate::heard::Heard;
+use crate::heard::{Fate, Heard, Subject};
 
 /// The most rates kept for one session.
 const MAX_RATES: usize = 4096;
@@ -145,7 +145,7 @@ impl Rates {
     }
 
     /// Notes that a rate which was `old` has been announced in this second, and forgets those that no longer are.
-    /// Returns whether there were any.
+    /// Returns whether any has lapsed, or come into doubt or out of it.
     pub(crate) fn confirm(
         &mut self,
         subject: (Option<u64>, Scope),
@@ -157,10 +157,17 @@ impl Rates {
         let (old, had_stood) = (old.filter(|old| *old != new), self.heard.has_stood(subject));
         changes.extend(old.map(|old| RateChange { old, new, had_stood }));
         let rates = self.announced.keys().copied().filter(|(_, scope)| *scope <= Scope::Part(u32::MAX));
-        let lapsed = self.heard.note(subject, old.is_some(), second, rates);
-        let olds = lapsed.iter().filter_map(|subject| self.announced.remove(subject));
-        changes.extend(olds.filter(|old| *old != new).map(|old| RateChange { old, new, had_stood: true }));
-        !lapsed.is_empty()
+        let was_doubted = self.heard.doubted().contains(&subject);
+        let fates = self.heard.note(subject, old.is_some(), second, rates);
+        for (other, fate) in &fates {
+            let old = match fate {
+                Fate::Lapsed => self.announced.remove(other),
+                // A sampler goes on serving the records that name it.
+                Fate::Doubted => self.announced.get(other).copied().filter(|_| other.0.is_none()),
+            };
+            changes.extend(old.filter(|old| *old != new).map(|old| RateChange { old, new, had_stood: true }));
+        }
+        was_doubted || !fates.is_empty()
     }
 
     /// Notes the selectors that a selection sequence applies. Returns whether it is news.
@@ -248,8 +255,15 @@ impl Rates {
         })
     }
 
-    /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
+    /// The lower of the rates that a record has with and without the announcements that are in doubt.
     fn of_sampler(&self, selection: Selection) -> Option<NonZeroU32> {
+        let doubted = Some(self.heard.doubted()).filter(|doubted| !doubted.is_empty());
+        let without = doubted.and_then(|doubted| self.narrowest(selection, doubted));
+        self.narrowest(selection, &BTreeSet::new()).into_iter().chain(without).min()
+    }
+
+    /// The rate of the record's sampler, else one that names no sampler; in each case for the narrowest scope.
+    fn narrowest(&self, selection: Selection, ignored: &BTreeSet<Subject>) -> Option<NonZeroU32> {
         let Selection { interface, template, domain, .. } = selection;
         let scopes = [
             Scope::TemplateOnInterface(template, interface),
@@ -257,9 +271,13 @@ impl Rates {
             Scope::Template(template),
             Scope::Domain(domain),
         ];
-        let all = |sampler| self.announced.range((sampler, Scope::System)..=(sampler, Scope::Part(u32::MAX)));
+        let counts = |(subject, _): &(&Subject, &NonZeroU32)| !ignored.contains(subject);
+        let all = |sampler| {
+            self.announced.range((sampler, Scope::System)..=(sampler, Scope::Part(u32::MAX))).filter(counts)
+        };
         let narrowest = |sampler| {
-            let named = scopes.iter().find_map(|scope| self.announced.get(&(sampler, *scope)).copied());
+            let named = scopes.iter().filter_map(|scope| self.announced.get_key_value(&(sampler, *scope)));
+            let named = named.filter(counts).map(|(_, rate)| *rate).next();
             // A record does not say which part of the router it is from.
             let is_wide = |scope: &Scope| matches!(scope, Scope::System | Scope::Part(_));
             named.or_else(|| unanimous(all(sampler).filter(|((_, scope), _)| is_wide(scope))))
@@ -277,8 +295,9 @@ impl Rates {
             Scope::TemplateOnInterface(id, _) if interface == 0 => id == template,
             _ => scopes.contains(scope),
         };
-        narrowest(None)
-            .or_else(|| unanimous(self.announced.iter().filter(|((_, scope), _)| could_apply(scope))))
+        narrowest(None).or_else(|| {
+            unanimous(self.announced.iter().filter(counts).filter(|((_, scope), _)| could_apply(scope)))
+        })
     }
 }
 

@@ -87,3 +87,31 @@ fn a_card_that_has_restarted_borrows_the_rate_that_comes_from_its_own_socket() {
     flows.splice(4..8, words(&[2_000]));
     assert_eq!(rate(&link.send_raw(&flows).unwrap()), Some(100));
 }
+
+#[test]
+fn a_sampler_that_is_announced_far_less_often_than_another_never_lacks_its_rate() {
+    let mut link = Link::new(V9);
+    let sampler = |id, one_in| V9.system_options(&[number(48, 4, id), number(50, 4, one_in)]);
+    for second in 0..200 {
+        let mut sets = Vec::from_iter((second % 10 == 0).then(|| sampler(1, 1_000)));
+        sets.extend((second % 90 == 0).then(|| sampler(2, 2_000)));
+        sets.push(V9.described(256, &flow(&[number(48, 4, 2)])));
+        let datagram = send_at(&mut link, second, &sets);
+        assert_eq!((rate(&datagram), datagram.rate_changes.len()), (Some(2_000), 0), "{second}");
+    }
+}
+
+#[test]
+fn a_rate_that_may_be_slow_or_withdrawn_gives_way_only_to_a_lower_one() {
+    for (system, after) in [(500, 500), (4_000, 2_000)] {
+        let mut link = Link::new(V9);
+        let interface = |index, one_in| V9.options(number(2, 4, index), &[number(34, 4, one_in)]);
+        send_at(&mut link, 0, &[interface(7, 2_000)]);
+        let mut rate_at = |second| {
+            let others = V9.system_options(&[number(34, 4, system)]);
+            rate(&send_at(&mut link, second, &[others, interface(8, 100), on_interface_7()]))
+        };
+        let rates: Vec<_> = (0..700).map(|turn| rate_at(10 * turn)).collect();
+        assert_eq!((rates[1], rates[10], rates[699]), (Some(2_000), Some(after), Some(system as u32)));
+    }
+}
