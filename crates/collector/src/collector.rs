@@ -27,6 +27,9 @@ const BATCH: usize = 128;
 /// Room for this many is kept while the load is light, and while it is heavy.
 const ROOM: [usize; 2] = [8 * BATCH, 1 << 18];
 
+/// Saved sampling rates wait so long for the first replica to say whether they are current, and so long for the others.
+const VOUCHING: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(200)];
+
 /// What a collector keeps across a restart.
 #[derive(Default)]
 pub(crate) struct Learned {
@@ -49,6 +52,8 @@ pub(crate) struct Collector {
     heavy_at: Instant,
     /// How far the socket had been read at the last tick.
     ticked_through: Instant,
+    /// When to believe the saved rates that no replica has vouched for.
+    believes_at: Option<Instant>,
     /// What waits for each shard's next alarm.
     clues: Vec<Vec<Clues>>,
     alarms: VecDeque<(ShardId, Alarm)>,
@@ -70,6 +75,7 @@ impl Collector {
             spare: Samples::default(),
             heavy_at: Instant(i64::MIN),
             ticked_through: since.instant,
+            believes_at: Some(since.instant + VOUCHING[0]),
             clues: Vec::new(),
             alarms: VecDeque::new(),
         }
@@ -81,6 +87,7 @@ impl Collector {
 
     pub(crate) fn recollect(&mut self, roster: &Roster) {
         self.intake.exporters.recollect(roster);
+        self.believes_at = self.believes_at.map(|at| at.min(self.intake.sink.now.instant + VOUCHING[1]));
     }
 
     pub(crate) fn forwarder(&mut self) -> &mut Forwarder {
@@ -185,10 +192,13 @@ impl Collector {
     /// Makes alarms of everything since the last tick.
     pub(crate) fn handle_tick(&mut self) {
         self.ticked_through = self.intake.read_through;
+        if self.believes_at.take_if(|at| *at <= self.intake.sink.now.instant).is_some() {
+            self.intake.exporters.believe_saved_rates();
+        }
         let read_at = self.intake.handle_tick();
         self.feed_lanes();
         let now = self.intake.sink.now.instant;
-        let clues = self.intake.sink.printer.take_clues(now);
+        let clues = self.intake.sink.printer.take_clues(&self.intake.exporters, now);
         self.clues.resize(self.plans.at(read_at.epoch()).shards.into(), Vec::new());
         self.clues.iter_mut().for_each(|unsent| unsent.extend_from_slice(&clues));
         self.forwarder.poll_alarms(now, read_at, |shard, alarm| {

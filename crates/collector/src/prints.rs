@@ -5,10 +5,10 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_exporters::{Flows, Sending};
+use floodwall_exporters::{Exporters, Flows, Sending};
 use floodwall_flow::{FlowTimes, Header, Record, StreamId};
 use floodwall_model::{Instant, Time};
-use floodwall_wire::dual::{Clues, Source, Stamp, UNTIMED};
+use floodwall_wire::dual::{Clues, Run, Source, Stamp, Stretch, UNTIMED};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,6 +23,10 @@ const CLUES: usize = 2;
 const SERIES: (u32, u32) = (16, 10);
 /// A header with whole seconds shows its clock's offset once in this time.
 const OFFSET_MS: i64 = 1000;
+/// A header whose offset is further than this from the one that holds shows a new delay.
+const NEW_DELAY_MS: u32 = 1_200;
+/// How long a stream is new.
+const NEW: Duration = Duration::from_secs(6);
 
 /// The last records of one address family. A router may send each family in datagrams of its own.
 #[derive(Clone, Copy, Default)]
@@ -34,20 +38,27 @@ struct Series {
 }
 
 impl Series {
+    fn is_full(self) -> bool {
+        self.senders.to_be_bytes()[0] != 0
+    }
+
     fn is_varied(self) -> bool {
         let senders = self.senders.to_be_bytes();
         let set = senders.iter().fold(0, |set: u128, sender| set | 1 << (sender % 128));
-        senders[0] != 0 && set.count_ones() >= SERIES.1
+        set.count_ones() >= SERIES.1
     }
 }
 
 struct Stream {
     source: Source,
+    first_heard_at: Instant,
     heard_at: Instant,
     series: [Series; 2],
     /// The least offset of its clock since `offset_since`, and in the period before.
     offsets: [u32; 2],
     offset_since: Time,
+    /// Until `offsets` has caught up, nothing says where in another stream its records would be.
+    has_new_delay: bool,
     /// Of this tick.
     clues: Option<Clues>,
 }
@@ -85,47 +96,61 @@ impl Printer {
             let free = (0..MOST_KIN).map(name).find(|name| !taken.contains(name));
             let stream = Stream {
                 source: free.unwrap_or(name(MOST_KIN - 1)),
+                first_heard_at: now,
                 heard_at: now,
                 series: Default::default(),
                 offsets: [offset; 2],
                 offset_since: latest,
+                has_new_delay: false,
                 clues: None,
             };
             self.streams.insert_full(*flows.stream, stream).0
         });
         let stream = &mut self.streams[self.current];
         let clock_offset = stream.observe_offset(offset, latest);
-        stream.heard_at = now;
-        stream.clues.get_or_insert_with(|| Clues {
+        (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
+        let sent = Stretch { from: earliest, to: latest };
+        let clues = stream.clues.get_or_insert_with(|| Clues {
             source: stream.source,
             exporter: flows.stream.source.ip(),
-            sent: earliest,
+            sent,
+            is_new: now - stream.first_heard_at < NEW,
             clock_offset,
             records: Vec::new(),
             numbered: None,
+            run: None,
             series: Vec::new(),
         });
+        (clues.sent, clues.clock_offset) = (clues.sent.cover(sent), clock_offset);
         stream.source
     }
 
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
     #[inline(always)]
     pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
-        let Stream { series, clues: Some(clues), .. } = &mut self.streams[self.current] else { return };
+        let Stream { series, has_new_delay, clues: Some(clues), .. } = &mut self.streams[self.current] else {
+            return;
+        };
         for record in flows.records.iter().filter(|_| !flows.is_rest) {
             let sender = hash([bits(record.src), record.src_port.into()]);
             let (content, times) = (content(record, sender), times(record));
             let print = times.map_or(content, |(start, end)| hash([pair(start, end), content.into()]));
             note(print as u32 & !UNTIMED | if times.is_none() { UNTIMED } else { 0 });
             keep_least(&mut clues.records, CLUES, print);
-            if times.is_none() {
-                let numbered = hash([content.into(), flows.sending.header.sequence.into()]);
-                clues.numbered = Some(clues.numbered.map_or(numbered, |least| least.min(numbered)));
-            }
 
             let series = &mut series[usize::from(record.dst.is_ipv6())];
             series.hash = (series.hash << (u64::BITS / SERIES.0)).wrapping_add(content);
             series.senders = series.senders << 8 | u128::from((sender as u8).max(1));
+            if times.is_none() {
+                let numbered = hash([series.hash.into(), flows.sending.header.sequence.into()]);
+                clues.numbered = Some(clues.numbered.map_or(numbered, |least| least.min(numbered)));
+            }
+            if !series.is_full() {
+                continue;
+            }
+            if !*has_new_delay && clues.run.is_none_or(|least| series.hash < least.hash) {
+                clues.run = Some(Run { hash: series.hash, number: 0, skipped: 0 });
+            }
             let place = clues.series.partition_point(|(other, _)| *other < series.hash);
             if place < CLUES && series.is_varied() {
                 clues.series.truncate(CLUES - 1);
@@ -135,9 +160,14 @@ impl Printer {
     }
 
     /// Ends a tick.
-    pub(crate) fn take_clues(&mut self, now: Instant) -> Vec<Clues> {
+    pub(crate) fn take_clues(&mut self, exporters: &Exporters, now: Instant) -> Vec<Clues> {
         self.streams.retain(|_, stream| now - stream.heard_at < IDLE);
-        self.streams.values_mut().filter_map(|stream| stream.clues.take()).collect()
+        let take = |(id, stream): (&StreamId, &mut Stream)| {
+            let clues = stream.clues.take()?;
+            let run = clues.run.zip(exporters.numbers(id));
+            Some(Clues { run: run.map(|(run, (number, skipped))| Run { number, skipped, ..run }), ..clues })
+        };
+        self.streams.iter_mut().filter_map(take).collect()
     }
 }
 

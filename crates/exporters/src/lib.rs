@@ -33,6 +33,7 @@ mod succession;
 mod suspicion;
 mod timeline;
 mod turns;
+mod twins;
 mod usual;
 mod windows;
 

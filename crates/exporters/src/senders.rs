@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use floodwall_flow::{Format, Header, StreamId};
 
 use crate::span::{LONG_AGO, Ms, SECOND};
+use crate::twins::Twins;
 
 /// Routers that are told apart behind one socket, in one domain. Any more join the nearest.
 const MAX_SENDERS: usize = 128;
@@ -59,9 +60,10 @@ struct Track {
     in_turn: u8,
     /// Two headers that came in their turn, the older first, and when the newer arrived.
     landmarks: ([Header; 2], Ms),
+    twins: Twins,
 }
 
-fn ahead(one: u32, other: u32) -> i64 {
+pub(crate) fn ahead(one: u32, other: u32) -> i64 {
     one.wrapping_sub(other).cast_signed().into()
 }
 
@@ -70,7 +72,7 @@ fn is_same_boot(one: Option<u32>, other: Option<u32>) -> bool {
 }
 
 /// How far one header's clock is ahead of another's.
-fn later(one: &Header, other: &Header) -> Ms {
+pub(crate) fn later(one: &Header, other: &Header) -> Ms {
     match (one.uptime_ms, other.uptime_ms) {
         (Some(one), Some(other)) => ahead(one, other),
         _ => one.unix_ms.unwrap_or(0) - other.unix_ms.unwrap_or(0),
@@ -184,11 +186,12 @@ impl Senders {
     #[inline]
     pub(crate) fn identify(&mut self, header: &Header, arrived: Ms, by_source_alone: bool) -> Identity {
         let Some(tracks) = self.0.get_mut(&kind(&header.stream)) else { return Identity::New(header.stream) };
-        let fitting = tracks.iter().filter(|track| {
+        let fitting = tracks.iter_mut().filter(|track| {
             track.comes_from(header, arrived) && (by_source_alone || track.fits(header, arrived))
         });
         if let Some(track) = fitting
             .min_by_key(|track| if by_source_alone { (false, -track.began) } else { track.distance(header) })
+            && (by_source_alone || !track.twins.part_with(header))
         {
             return Identity::Known(track.id);
         }
@@ -212,12 +215,16 @@ impl Senders {
         }
     }
 
-    /// Takes in a header that names its stream, and by how much its datagram should raise the next number.
+    /// Takes in a header that names its stream, and by how much its datagram should raise the next number. Returns
+    /// whether it may be of a second export that has yet to be told from this one.
     #[inline]
-    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) {
+    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) -> bool {
         let tracks = self.0.entry(kind(&header.stream)).or_default();
         match tracks.iter_mut().find(|track| track.id == header.stream) {
-            Some(track) => track.advance(header, step, arrived),
+            Some(track) => {
+                track.advance(header, step, arrived);
+                return track.twins.observe(header, step);
+            }
             None => tracks.push(Track {
                 id: header.stream,
                 source: header.stream.source,
@@ -231,8 +238,10 @@ impl Senders {
                 steps: VecDeque::new(),
                 landmarks: ([*header; 2], LONG_AGO),
                 in_turn: 0,
+                twins: Twins::default(),
             }),
         }
+        false
     }
 
     /// The streams whose numbers and clock a new stream's first header carries on.

@@ -91,6 +91,8 @@ pub(crate) struct Sequence {
     first: (u32, Ms),
     last: Option<Numbers>,
     next: u32,
+    /// How many numbers it has jumped over, whether or not they came later. It wraps.
+    skipped: u32,
     run: u32,
     strikes: u32,
     /// When the newest in-order datagram arrived and was sent.
@@ -112,6 +114,7 @@ impl Sequence {
             first: (first, arrived),
             last: None,
             next: first,
+            skipped: 0,
             run: 0,
             strikes: 0,
             last_arrived: arrived,
@@ -124,6 +127,16 @@ impl Sequence {
     /// Whether its numbers show neither order nor loss.
     pub(crate) fn is_broken(&self) -> bool {
         self.rule == Rule::Broken || self.is_ignored || self.numbering.is_constant()
+    }
+
+    /// Another stream has shown at its socket, whose numbers may have been taken for its own.
+    pub(crate) fn reopen_numbering(&mut self) {
+        self.numbering.handle_restart();
+    }
+
+    /// The next number, and how many it has jumped over.
+    pub(crate) fn progress(&self) -> (u32, u32) {
+        (self.next, self.skipped)
     }
 
     pub(crate) fn may_lack_template(&self) -> bool {
@@ -229,6 +242,7 @@ impl Sequence {
             let is_uncounted = last_len.is_none();
             let kind = if is_uncounted { Kind::Uncounted } else { Kind::Lost };
             self.push(hole(kind, missing, missing as f32 / per_second));
+            self.skipped = self.skipped.wrapping_add(missing);
             self.run = if is_uncounted { self.run } else { 0 };
         }
         if self.rule == Rule::Broken {

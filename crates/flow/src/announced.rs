@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timeouts;
-use crate::heard::Heard;
+use crate::heard::{Heard, Subject};
+use crate::omissions::{Item, Omissions, Statement};
 use crate::rates::{Rates, Scope};
+use crate::{RateChange, Timeouts};
 
 /// Past this many scopes with timeouts in a session, the rest share the system's.
 const MAX_TIMEOUT_SCOPES: usize = 64;
@@ -22,6 +23,8 @@ pub(crate) struct Announced {
     timeouts_by_scope: BTreeMap<Scope, Timeouts>,
     #[serde(skip)]
     timeouts_heard: Heard,
+    #[serde(skip)]
+    omissions: Omissions,
 }
 
 impl Announced {
@@ -48,9 +51,41 @@ impl Announced {
                 scopes.remove(&lapsed);
             }
         }
-        let longest = |of: fn(&Timeouts) -> Option<u32>| scopes.values().filter_map(of).max();
-        self.timeouts.active_s = longest(|known| known.active_s).or(self.timeouts.active_s);
-        self.timeouts.idle_s = longest(|known| known.idle_s).or(self.timeouts.idle_s);
+        self.timeouts.active_s = self.longest(|known| known.active_s).or(self.timeouts.active_s);
+        self.timeouts.idle_s = self.longest(|known| known.idle_s).or(self.timeouts.idle_s);
+    }
+
+    fn longest(&self, of: fn(&Timeouts) -> Option<u32>) -> Option<u32> {
+        self.timeouts_by_scope.values().filter_map(of).max()
+    }
+
+    /// Forgets what a subject's records no longer state. Returns whether there was any.
+    pub(crate) fn note_omissions(
+        &mut self,
+        subject @ (sampler, scope): Subject,
+        statement: Statement,
+        changes: &mut Vec<RateChange>,
+    ) -> bool {
+        let lapsed = self.omissions.note(subject, statement);
+        for item in &lapsed {
+            match item {
+                Item::Rate => {
+                    let old = self.rates.get(sampler, scope);
+                    self.rates.announce(sampler, scope, None);
+                    let rates = old.zip(self.rates.get(None, Scope::System)).filter(|(old, new)| old != new);
+                    changes.extend(rates.map(|(old, new)| RateChange { old, new, had_stood: true }));
+                }
+                Item::ActiveTimeout => {
+                    self.timeouts_by_scope.entry(scope).and_modify(|known| known.active_s = None);
+                    self.timeouts.active_s = self.longest(|known| known.active_s);
+                }
+                Item::IdleTimeout => {
+                    self.timeouts_by_scope.entry(scope).and_modify(|known| known.idle_s = None);
+                    self.timeouts.idle_s = self.longest(|known| known.idle_s);
+                }
+            }
+        }
+        !lapsed.is_empty()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tells the formats apart, and holds what exporters have said before.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,22 @@ impl Decoder {
     /// Lets an exporter's templates, rates and timeouts expire.
     pub fn forget(&mut self, exporter: IpAddr) {
         self.sessions.forget(exporter.to_canonical());
+    }
+
+    /// A hash of each stream's announced rates. It is the same after saving and loading.
+    pub fn rate_digests(&self) -> BTreeSet<u64> {
+        self.sessions.rate_digests()
+    }
+
+    /// Gives no record the rates that have just been loaded, until they are released.
+    pub fn withhold_rates(&mut self) {
+        self.sessions.withhold_rates();
+    }
+
+    /// Releases or forgets the loaded rates of which `is_outdated` knows, given their exporter and digest. Returns the
+    /// exporters whose outdated rates had been released before.
+    pub fn release_rates(&mut self, is_outdated: impl Fn(IpAddr, u64) -> Option<bool>) -> Vec<IpAddr> {
+        self.sessions.release_rates(is_outdated)
     }
 
     /// The sum of [`Datagram::skips`] over every call of `decode` so far.

@@ -9,7 +9,7 @@ use std::mem::{Discriminant, discriminant};
 
 use crate::rates::Scope;
 
-const REPEATS: usize = 3;
+pub(crate) const REPEATS: usize = 3;
 /// The slowest that routers repeat their options by default, in seconds.
 const SLOWEST: i64 = 1_800;
 /// How many lapsed subjects are remembered.
@@ -58,6 +58,11 @@ impl Heard {
         self.turns.get(&subject).is_some_and(|turns| turns.unchanged >= REPEATS)
     }
 
+    /// Whether it has been announced since the collector started.
+    pub(crate) fn is_live(&self, subject: Subject) -> bool {
+        self.turns.get(&subject).is_some_and(|turns| turns.unchanged > 0)
+    }
+
     pub(crate) fn doubted(&self) -> &BTreeSet<Subject> {
         &self.doubted
     }
@@ -94,7 +99,7 @@ impl Heard {
         let mut fates = Vec::new();
         for other in known {
             // What a collector has loaded from its disk is awaited from now.
-            let turns = *self.turns.entry(other).or_insert(first);
+            let turns = *self.turns.entry(other).or_insert(Turns { unchanged: 0, ..first });
             let of_table = repeated.period.filter(|_| table(other) == table(subject));
             let has_missed = |period: i64| {
                 turns.at[0] < repeated.at[REPEATS - 1]

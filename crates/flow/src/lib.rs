@@ -10,6 +10,7 @@ mod decoder;
 mod field;
 mod heard;
 mod layout;
+mod omissions;
 mod options;
 pub mod packet;
 mod rates;

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 
 use crate::announced::{Announced, Pass};
 use crate::field::{Number, Offsets, Row, id};
+use crate::omissions::Statement;
 use crate::rates::{RateFields, Rates, Scope};
 use crate::{Header, RateChange, Timeouts};
 
@@ -61,7 +62,7 @@ impl OptionsLayout {
     pub(crate) fn apply(
         &self,
         record: &Row,
-        header: &Header,
+        (header, template): (&Header, u16),
         announced: &mut Announced,
         pass: Pass,
         changes: &mut Vec<RateChange>,
@@ -82,7 +83,10 @@ impl OptionsLayout {
         let has_lapsed = pass == Pass::First
             && self.rate.is_some()
             && announced.rates.confirm((sampler, scope), old, second, changes);
-        self.apply_selection(record, &mut announced.rates, pass) | new_rate | has_lapsed
+        let states = [self.rate.is_some(), stated.active_s.is_some(), stated.idle_s.is_some()];
+        let is_omitted = pass == Pass::First
+            && announced.note_omissions((sampler, scope), Statement { template, second, states }, changes);
+        self.apply_selection(record, &mut announced.rates, pass) | new_rate | has_lapsed | is_omitted
             || before != (announced.timeouts, announced.boot_unix_ms)
     }
 

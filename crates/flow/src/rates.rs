@@ -4,9 +4,11 @@
 //! has no rate.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::RateChange;
 use crate::field::{Number, Offsets, Row, id};
@@ -76,7 +78,7 @@ impl RateFields {
 }
 
 /// What an options record speaks for. It is saved, so a new kind goes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Scope {
     /// The whole observation domain.
     System,
@@ -115,11 +117,30 @@ pub(crate) struct Rates {
     by_interface: bool,
     #[serde(skip)]
     heard: Heard,
+    /// Their digest when they were loaded from a disk that may be old.
+    #[serde(skip)]
+    pub(crate) loaded_as: Option<u64>,
+    /// They apply to no record for now.
+    #[serde(skip)]
+    pub(crate) are_withheld: bool,
 }
 
 impl Rates {
     pub(crate) fn len(&self) -> usize {
         self.announced.len()
+    }
+
+    /// A hash of the rates and of `whose` they are, unless there are none.
+    pub(crate) fn digest(&self, whose: impl Hash) -> Option<u64> {
+        let mut hasher = Xxh3Default::new();
+        (whose, &self.announced).hash(&mut hasher);
+        (!self.announced.is_empty()).then(|| hasher.finish())
+    }
+
+    /// Keeps only what has been announced since they were loaded.
+    pub(crate) fn forget_loaded(&mut self) {
+        self.announced.retain(|subject, _| self.heard.is_live(*subject));
+        self.loaded_as = None;
     }
 
     pub(crate) fn vary_by_interface(&self) -> bool {
@@ -222,6 +243,7 @@ impl Rates {
             sequence.filter(|_| matches!(scope, Scope::Stage(_)))
         };
         match (selection.sequence, selection.sampler) {
+            _ if self.are_withheld => None,
             (Some(sequence), _) if described(sequence) => of_sequence(sequence),
             // It may apply any of the selectors, or none. Only a rate that names no selector speaks for it.
             (Some(_), None) if self.announced.keys().any(|(sampler, _)| sampler.is_some()) => {

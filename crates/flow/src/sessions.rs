@@ -6,7 +6,7 @@
 //! only if nothing shows that they are two routers.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 
@@ -92,6 +92,10 @@ impl Session {
         &self.run.found.0
     }
 
+    fn rate_digest(&self, key: Key) -> Option<u64> {
+        self.announced.rates.digest((key.address, key.format, key.domain, self.run.port.unwrap_or(key.port)))
+    }
+
     fn carries_flows(&self) -> bool {
         self.templates.values().any(|template| matches!(template.layout, Layout::Flow(_)))
     }
@@ -127,6 +131,35 @@ impl Sessions {
 
     pub(crate) fn templates(&self) -> usize {
         self.sessions.values().map(|session| session.templates.len()).sum()
+    }
+
+    pub(crate) fn rate_digests(&self) -> BTreeSet<u64> {
+        let current = self.sessions.iter().filter(|(_, session)| !session.run.is_replaced);
+        current.filter_map(|(key, session)| session.rate_digest(*key)).collect()
+    }
+
+    pub(crate) fn withhold_rates(&mut self) {
+        for (key, session) in &mut self.sessions {
+            let (digest, rates) = (session.rate_digest(*key), &mut session.announced.rates);
+            (rates.loaded_as, rates.are_withheld) = (digest, digest.is_some());
+        }
+    }
+
+    pub(crate) fn release_rates(&mut self, is_outdated: impl Fn(IpAddr, u64) -> Option<bool>) -> Vec<IpAddr> {
+        let mut misled = Vec::new();
+        for (key, session) in &mut self.sessions {
+            let rates = &mut session.announced.rates;
+            let Some(is_outdated) = rates.loaded_as.and_then(|it| is_outdated(key.address, it)) else {
+                continue;
+            };
+            let was_withheld = std::mem::take(&mut rates.are_withheld);
+            if is_outdated {
+                rates.forget_loaded();
+                misled.extend((!was_withheld).then_some(key.address));
+            }
+            self.revision += u64::from(was_withheld || is_outdated);
+        }
+        misled
     }
 
     /// Does as [`Self::heard`] and gives the session, if it is sending flows and is known to borrow nothing.

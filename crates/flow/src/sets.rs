@@ -195,7 +195,7 @@ impl Reader<'_> {
                     let (header, pass) = (self.out.header, self.pass);
                     let changes = &mut self.out.rate_changes;
                     self.sessions.announce(self.key, |announced| {
-                        layout.apply(record, &header, announced, pass, changes)
+                        layout.apply(record, (&header, id), announced, pass, changes)
                     });
                 }
                 result

@@ -74,17 +74,28 @@ pub struct Parcel {
 pub struct Clues {
     pub source: Source,
     pub exporter: IpAddr,
-    /// When its first datagram was sent.
-    pub sent: Time,
+    pub sent: Stretch,
+    /// Its collector has had the source for only a few seconds.
+    pub is_new: bool,
     /// The collector's times of sending less the headers' own, in milliseconds that wrap. A path's delay can pass for an
     /// error of the router's clock, and then two collectors differ in this.
     pub clock_offset: u32,
     /// Of single records.
     pub records: Vec<u64>,
-    /// Of a record with no times, together with its datagram's number.
+    /// Of a record with no times, together with those before it and its datagram's number.
     pub numbered: Option<u64>,
+    pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
     pub series: Vec<(u64, Stamp)>,
+}
+
+/// Many records in a row from any senders, less their times. A copy has them too, unless either has lost one of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub hash: u64,
+    /// The sequence number that its stream has reached, and how many it has skipped so far. Both wrap.
+    pub number: u32,
+    pub skipped: u32,
 }
 
 /// What else a copy in the same format would have in common with the last record of a series.

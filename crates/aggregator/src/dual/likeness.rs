@@ -3,6 +3,9 @@
 //! An address alone does not say: a load balancer or a NAT sends different records from one address to each
 //! collector. So each parcel carries the least hashes of its records. The collectors cut their parcels at
 //! different moments, so a hash is tried only if it is low enough that the other would have listed it.
+//!
+//! Two halves of a flood share records by chance, since the same reflectors show in both. So only a parcel whose rare
+//! records are nearly all found is a sure match, and any other match merely keeps the question open for `order`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +25,20 @@ const SETTLED: (u32, Duration) = (16, Duration::from_millis(200));
 const FEW: u32 = 3;
 /// Votes are halved here, so that a change of set-up is followed.
 const MOST_VOTES: u32 = 32;
+/// Sure matches in a row that show copies, and that reopen a difference. One with times is worth either.
+const SURE: (i32, i32) = (2, 6);
+
+/// How a parcel fared among another feed's, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Missed,
+    /// All that was tried is there, but it comes again and again.
+    Moot,
+    Found,
+    Sure {
+        has_times: bool,
+    },
+}
 
 struct Printed {
     serial: u64,
@@ -103,7 +120,7 @@ impl Prints {
 
     /// Whether most of a parcel of `theirs` is among these, `lag_ms` earlier. `None` if these cannot tell. While it
     /// is `early` in a comparison, a miss counts if the two merely began together.
-    fn holds(&self, (theirs, other): (&Self, &Printed), lag_ms: i64, early: bool) -> Option<bool> {
+    fn holds(&self, (theirs, other): (&Self, &Printed), lag_ms: i64, early: bool) -> Option<Outcome> {
         let (sent, run_from) = (other.sent.earlier_by(lag_ms), other.run_from.plus_ms(-lag_ms));
         let near = |ms| self.recent.iter().filter(move |printed| printed.sent.is_within(ms, sent));
         let listed_up_to = |printed: &Printed| printed.prints.get(PRINTS - 1).copied().unwrap_or(u32::MAX);
@@ -111,10 +128,13 @@ impl Prints {
         let tried = other.prints.iter().filter(|print| **print <= threshold);
         // Wider, so that a copy is still recognised if the two collectors disagree about the router's clock.
         let is_here = |print: u32| near(10 * GUARD_MS).any(|printed| printed.has(print));
-        let (mut count, mut found) = (0, 0);
+        let (mut count, mut found, mut repeated, mut has_times) = (0, 0, 0, false);
         for (print, is_here) in tried.map(|print| (*print, is_here(*print))) {
-            if !(is_here && theirs.repeats(print, other)) {
+            if is_here && theirs.repeats(print, other) {
+                repeated += 1;
+            } else {
                 (count, found) = (count + 1, found + usize::from(is_here));
+                has_times |= is_here && print & UNTIMED == 0;
             }
         }
 
@@ -127,7 +147,12 @@ impl Prints {
             && sent.from.ms_since(run_from) <= GUARD_MS
             && near(GUARD_MS).any(|printed| printed.run_from.ms_since(run_from).abs() <= GUARD_MS);
         let would_hold = (surrounded || began_together) && self.unprinted_through < Some(before);
-        (count > 0 && (held || would_hold)).then_some(held)
+        match (count, held) {
+            (0, _) => (repeated > 0).then_some(Outcome::Moot),
+            (_, false) => would_hold.then_some(Outcome::Missed),
+            _ if 4 * found >= 3 * count && found >= repeated => Some(Outcome::Sure { has_times }),
+            _ => Some(Outcome::Found),
+        }
     }
 }
 
@@ -136,11 +161,41 @@ impl Prints {
 pub(super) struct Votes {
     found: u32,
     missed: u32,
+    /// Sure matches in a row, or below zero, other outcomes in a row.
+    streak: i32,
+    has_been_sure: bool,
     tried_through: u64,
     voted_at: Instant,
 }
 
 impl Votes {
+    /// Whether single records have lately failed to show that the two are copies.
+    pub(super) fn is_unsure(self) -> bool {
+        self.streak <= -(FEW as i32)
+    }
+
+    /// What the votes come to when something else has settled whether the two are `different`.
+    pub(super) fn overruled(self, different: bool) -> Self {
+        Self { found: 0, missed: if different { SETTLED.0 } else { 0 }, has_been_sure: false, ..self }
+    }
+
+    fn add(&mut self, outcome: Outcome, are_different: bool) {
+        self.streak = match outcome {
+            Outcome::Sure { has_times: true } => SURE.1,
+            Outcome::Sure { has_times: false } => self.streak.clamp(0, SURE.1) + 1,
+            _ => self.streak.clamp(-(FEW as i32), 0) - 1,
+        };
+        if outcome == Outcome::Missed {
+            self.missed += 1;
+        } else if outcome != Outcome::Moot && (!are_different || self.streak >= SURE.1) {
+            self.found += 1;
+            self.has_been_sure |= self.streak >= SURE.0;
+        }
+        if self.found + self.missed >= MOST_VOTES {
+            (self.found, self.missed) = (self.found / 2, self.missed / 2);
+        }
+    }
+
     /// Whether the other collector lacks most of ours, and is not known to have anything that we lack.
     pub(super) fn is_fuller(self, other_way: Self) -> bool {
         self.missed >= SETTLED.0 / 2 + 3 * self.found && other_way.missed <= other_way.found
@@ -152,7 +207,7 @@ impl Votes {
     pub(super) fn update(
         &mut self,
         ours: &Prints,
-        theirs: &Prints,
+        (theirs, other_way): (&Prints, Self),
         lag_ms: i64,
         read_at: Time,
         now: Instant,
@@ -169,15 +224,11 @@ impl Votes {
             }
             let holds = |lag_ms| theirs.holds((ours, printed), lag_ms, self.missed < FEW);
             let at_once = holds(0);
-            let found = match (at_once, if lag_ms == 0 { at_once } else { holds(lag_ms) }) {
-                (Some(true), _) | (_, Some(true)) => true,
-                (Some(false), Some(false)) => false,
-                _ => continue,
-            };
-            *if found { &mut self.found } else { &mut self.missed } += 1;
-            self.voted_at = now;
-            if self.found + self.missed >= MOST_VOTES {
-                (self.found, self.missed) = (self.found / 2, self.missed / 2);
+            let lagged = if lag_ms == 0 { at_once } else { holds(lag_ms) };
+            let outcome = at_once.max(lagged).filter(|best| *best != Outcome::Missed || at_once == lagged);
+            if let Some(outcome) = outcome {
+                self.add(outcome, Likeness::of(*self, other_way) == Likeness::Different);
+                self.voted_at = now;
             }
         }
     }
@@ -197,7 +248,7 @@ impl Likeness {
     /// of its. So a match in one direction proves copies, while a difference should show in both.
     pub(super) fn of(one_way: Votes, other_way: Votes) -> Self {
         let both = [one_way, other_way];
-        if both.iter().any(|votes| votes.found > 0 && votes.found >= votes.missed) {
+        if both.iter().any(|votes| votes.has_been_sure && votes.found >= votes.missed.max(1)) {
             Self::Copies
         } else if both.iter().all(|votes| votes.missed >= FEW + SETTLED.0 * votes.found) {
             Self::Different

@@ -6,7 +6,8 @@
 //! has passed for an error of the router's clock, the guard is longer by that much.
 //!
 //! Feeds with one address, format and domain at different collectors may be copies until their records differ
-//! (`likeness`). Any others are not until their records match (`links`).
+//! (`likeness`, `order`). Any others are not until their records match (`links`), once they have had the time to
+//! (`newcomers`).
 //!
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
 //! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
@@ -15,6 +16,8 @@
 
 mod likeness;
 mod links;
+mod newcomers;
+mod order;
 mod receivers;
 #[cfg(test)]
 mod tests;
@@ -136,6 +139,7 @@ impl Arbiter {
             if self.receivers.add_clues(feed, name, clues, now) {
                 is_news = true;
                 self.shared.extend(self.receivers.peers(feed).flat_map(|(other, _)| [feed, other]));
+                self.shared.extend(self.receivers.elders(feed).next().map(|_| feed));
             }
         }
         is_news
@@ -177,6 +181,7 @@ impl Arbiter {
             return;
         }
         self.next_review = now + Duration::from_millis(20);
+        self.receivers.handle_time(now);
         for feed in &self.shared {
             self.receivers.compare(*feed, &self.progress, now);
         }

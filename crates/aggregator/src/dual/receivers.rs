@@ -11,6 +11,8 @@ use rangemap::RangeSet;
 
 use super::likeness::{Likeness, Prints, Votes};
 use super::links::Links;
+use super::newcomers::Newcomer;
+use super::order::Runs;
 use super::{GUARD_MS, Progress};
 use crate::streams::{CollectorId, StreamId};
 
@@ -19,7 +21,7 @@ const VETTING: Duration = Duration::from_millis(500);
 /// How long a parcel waits for the preferred copy.
 const DEFERENCE: Duration = Duration::from_millis(500);
 /// A preferred copy is waited for this long after it was last heard.
-const PRESENCE: Duration = Duration::from_secs(10);
+pub(super) const PRESENCE: Duration = Duration::from_secs(10);
 /// How long a parcel waits to learn whether it is a copy. In doubt it is left out.
 const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
 /// How long it waits if the little evidence that there is says that it is not.
@@ -36,6 +38,11 @@ pub(super) struct Receiver {
     clued_at: Option<[Instant; 2]>,
     /// See [`Clues::clock_offset`].
     clock_offset: Option<u32>,
+    /// Its newest header's clock less this replica's when that came, in milliseconds that wrap.
+    pub(super) lead: Option<u32>,
+    /// See [`Clues::is_new`].
+    pub(super) is_new: bool,
+    runs: Runs,
     /// The sending times counted from it, each widened by half a guard.
     pub(super) counted: RangeSet<i64>,
     pub(super) prints: Prints,
@@ -76,6 +83,7 @@ pub(super) type Strays = BTreeMap<CollectorId, (Epoch, bool)>;
 pub(super) struct Receivers {
     pub(super) all: BTreeMap<Feed, Receiver>,
     links: Links,
+    newcomers: BTreeMap<Feed, Newcomer>,
 }
 
 impl Receivers {
@@ -86,6 +94,9 @@ impl Receivers {
             heard_at: now,
             clued_at: None,
             clock_offset: None,
+            lead: None,
+            is_new: false,
+            runs: Runs::default(),
             counted: RangeSet::new(),
             prints: Prints::default(),
             votes: BTreeMap::new(),
@@ -98,14 +109,39 @@ impl Receivers {
 
     /// Returns whether they have changed how any two feeds stand to each other.
     pub(super) fn add_clues(&mut self, feed: Feed, name: &NodeName, clues: &Clues, now: Instant) -> bool {
+        let has_kin = self.all.range(feed.family()).any(|(other, _)| *other != feed);
         let receiver = self.hear(feed, name, now);
-        if receiver.clock_offset.replace(clues.clock_offset).is_none() {
+        let is_first = receiver.clock_offset.replace(clues.clock_offset).is_none();
+        if is_first {
             // Until now nothing said where in its parcels another feed's records would be.
-            receiver.prints.may_lack_through(Some(clues.sent.plus_ms(-2 * GUARD_MS)));
+            receiver.prints.may_lack_through(Some(clues.sent.from.plus_ms(-2 * GUARD_MS)));
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
+        let lead = ((clues.sent.to.0 - now.0 / 1000) as u32).wrapping_sub(clues.clock_offset);
+        (receiver.lead, receiver.is_new) = (Some(lead), clues.is_new);
+        if let Some(run) = clues.run.filter(|_| has_kin) {
+            receiver.runs.add(clues.sent.to, run);
+        }
+
+        let mut is_news = false;
+        if is_first && clues.is_new {
+            self.newcomers.insert(feed, Newcomer::new(now));
+        }
+        if let Some(newcomer) = self.newcomers.get_mut(&feed) {
+            is_news |= newcomer.observe(lead, &self.all, now);
+        }
         let has_met = |other| self.all.get(&other).is_some_and(|other| other.has_met(&self.all[&feed]));
-        self.links.add(feed, clues, has_met, now)
+        self.links.add(feed, clues, has_met, now) || is_news
+    }
+
+    /// Forgets the newcomers that have had the time to prove copies.
+    pub(super) fn handle_time(&mut self, now: Instant) {
+        self.newcomers.retain(|_, newcomer| now < newcomer.overtaken_at() + VETTING);
+    }
+
+    /// The older feeds whose copy a new one may yet prove to be.
+    pub(super) fn elders(&self, feed: Feed) -> impl Iterator<Item = Feed> {
+        self.newcomers.get(&feed).into_iter().flat_map(|newcomer| newcomer.elders.iter().copied())
     }
 
     /// A collector that has restarted may number kin in another order.
@@ -130,7 +166,7 @@ impl Receivers {
     /// Whether its collector must keep it apart. Kin at one collector are, because a single record can link them.
     pub(super) fn is_shared(&self, feed: Feed, now: Instant) -> bool {
         let mut sending = self.all.range(feed.family()).filter(|(_, it)| now - it.heard_at < PRESENCE);
-        self.peers(feed).next().is_some() || sending.nth(1).is_some()
+        self.peers(feed).next().is_some() || self.elders(feed).next().is_some() || sending.nth(1).is_some()
     }
 
     fn votes(&self, of: Feed, among: Feed) -> Votes {
@@ -152,11 +188,13 @@ impl Receivers {
 
     /// How a feed stands to each of its peers. Detection may not hold one back for a lag that nothing has confirmed.
     pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
-        self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
+        let known = self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
             Likeness::Different => (other, Relation::Distinct),
             _ if !self.links.are_linked(feed, other) => (other, Relation::Rival { behind_ms: 0 }),
             _ => (other, Relation::Rival { behind_ms: self.all[&feed].lag_behind(peer).max(0) }),
-        })
+        });
+        let strangers = self.elders(feed).filter(move |elder| self.peers(feed).all(|(it, _)| it != *elder));
+        known.chain(strangers.map(|elder| (elder, Relation::Newcomer)))
     }
 
     /// Whether `one`'s copy should count rather than `other`'s.
@@ -205,8 +243,21 @@ impl Receivers {
         for other in self.peers(feed).map(|(other, _)| other).collect::<Vec<_>>() {
             let (ours, theirs, mut votes) = (&self.all[&feed], &self.all[&other], self.votes(feed, other));
             let read_at = progress.get(&other.collector).map(|(_, read_at)| *read_at).unwrap_or_default();
-            votes.update(&ours.prints, &theirs.prints, ours.lag_behind(theirs), read_at, now);
+            let (lag, mut other_way) = (ours.lag_behind(theirs), self.votes(other, feed));
+            votes.update(&ours.prints, (&theirs.prints, other_way), lag, read_at, now);
+            let are_different = Likeness::of(votes, other_way) == Likeness::Different;
+            let is_overruled = match self.links.are_proved(feed, other) {
+                true => are_different,
+                false if are_different => false,
+                false => {
+                    votes.is_unsure() && other_way.is_unsure() && ours.runs.differ_from(&theirs.runs, lag)
+                }
+            };
+            if is_overruled {
+                [votes, other_way] = [votes, other_way].map(|votes| votes.overruled(!are_different));
+            }
             self.all.entry(feed).and_modify(|ours| _ = ours.votes.insert(other, votes));
+            self.all.entry(other).and_modify(|theirs| _ = theirs.votes.insert(feed, other_way));
         }
     }
 
@@ -219,7 +270,7 @@ impl Receivers {
         now: Instant,
     ) -> Decision {
         let vetted_at = self.all[&feed].clued_at.map_or(arrived, |[first, _]| first + VETTING);
-        if now < vetted_at {
+        if now < vetted_at || self.elders(feed).next().is_some() {
             return Decision::Wait;
         }
         let (waited, mut decision) = (now - arrived.max(vetted_at), Decision::Count);
@@ -256,7 +307,9 @@ impl Receivers {
             let lags: BTreeMap<_, _> = lags.collect();
             self.all.entry(feed).and_modify(|receiver| {
                 receiver.votes.retain(|other, _| lags.contains_key(other));
-                receiver.prints.tidy(lags.into_values().max().unwrap_or(0), now);
+                let lag = lags.into_values().max().unwrap_or(0);
+                receiver.prints.tidy(lag, now);
+                receiver.runs.tidy(lag);
             });
         }
     }

@@ -64,9 +64,12 @@ pub enum Relation {
     Distinct,
     /// They may have the same, and the first takes them to have been sent this much later.
     Rival { behind_ms: i64 },
+    /// The first is new, and may yet prove a copy of the second. It counts alone, or all such older feeds do. This holds
+    /// in one order only.
+    Newcomer,
 }
 
-/// The pairs of feeds, in both orders, of which more is known than is presumed.
+/// The pairs of feeds of which more is known than is presumed.
 pub type Relations = BTreeMap<(Feed, Feed), Relation>;
 
 #[derive(Default)]
@@ -91,7 +94,7 @@ fn feed_of(piece: &Piece) -> Feed {
 impl Copies {
     pub(super) fn set_relations(&mut self, relations: Relations) {
         let rivals = relations.iter().filter(|(_, relation)| **relation != Relation::Distinct);
-        self.shared.extend(rivals.map(|((feed, _), _)| feed.source()));
+        self.shared.extend(rivals.flat_map(|((feed, other), _)| [feed.source(), other.source()]));
         self.relations = relations;
     }
 
@@ -101,7 +104,7 @@ impl Copies {
             feed.is_presumed_copy_of(*other) && !self.relations.contains_key(&(feed, *other))
         });
         let known = self.relations.range(feed.pairs()).filter_map(|((_, other), relation)| match relation {
-            Relation::Distinct => None,
+            Relation::Distinct | Relation::Newcomer => None,
             Relation::Rival { behind_ms } => Some((*other, GUARD + (behind_ms / SLICE_MS) as Slice)),
         });
         presumed.map(|other| (other, GUARD)).chain(known)
@@ -132,7 +135,11 @@ impl Copies {
         });
         let has_kin =
             |feed: &&Feed| self.feeds.range(feed.family()).any(|(it, _)| feed.is_presumed_copy_of(*it));
-        let shared = self.feeds.keys().filter(has_kin).chain(self.relations.keys().map(|(feed, _)| feed));
+        let shared = self
+            .feeds
+            .keys()
+            .filter(has_kin)
+            .chain(self.relations.keys().flat_map(|(feed, other)| [feed, other]));
         self.shared = shared.map(|feed| feed.source()).collect();
     }
 
@@ -151,7 +158,19 @@ impl Copies {
             let mut rivals = self.rivals(**feed).filter_map(|(rival, _)| packets.get_key_value(&rival));
             rivals.any(|(rival, theirs)| (theirs, feed) > (own, &rival))
         };
-        packets.iter().filter(is_beaten).map(|(feed, _)| *feed).collect()
+        let mut left_out: BTreeSet<_> = packets.iter().filter(is_beaten).map(|(feed, _)| *feed).collect();
+        for (feed, own) in &packets {
+            let elders = self.relations.range(feed.pairs()).filter(|(_, it)| **it == Relation::Newcomer);
+            let elders = elders.filter_map(|((_, elder), _)| packets.get_key_value(elder));
+            let (elders, theirs): (Vec<Feed>, Vec<f32>) =
+                elders.filter(|(it, _)| !left_out.contains(it)).unzip();
+            if theirs.iter().sum::<f32>() >= *own {
+                left_out.insert(*feed);
+            } else if !left_out.contains(feed) {
+                left_out.extend(elders);
+            }
+        }
+        left_out
     }
 
     /// The pieces that count.

@@ -1,5 +1,6 @@
 //! The collector as its replicas see it, through faults of the network, the disk and the process.
 
+mod rates;
 mod reload;
 mod rig;
 

@@ -255,6 +255,10 @@ impl Rig {
         self.send_sets(&set, 1);
     }
 
+    pub(crate) fn announce_rate(&mut self, one_in: u16) {
+        self.send_sets(&[&[1, 1, 0, 7, 1][..], &one_in.to_be_bytes()].concat(), 1);
+    }
+
     fn send_sets(&mut self, sets: &[u8], records: u32) {
         let header = [10 << 16 | (16 + sets.len() as u32), self.epoch() as u32, self.sequence, 1];
         self.deliver(ROUTER.into(), &[&header.map(u32::to_be_bytes).concat(), sets].concat());

@@ -132,7 +132,13 @@ async fn streams_of_one_packet_over_and_over_block_nothing_and_are_copies_only_b
 async fn assert_one_socket_counts_once(format: Format, lower: u32, in_a_datagram: usize) {
     let first = Export::new(format, 0..END);
     let second = Export { first_number: first.first_number - lower, in_a_datagram, ..first.clone() };
-    for exports in [[first.clone(), second.clone()], [second, first]] {
+    let late = |export: &Export| Export {
+        during: 2_100..END,
+        first_number: export.first_number + if matches!(format, Sflow) { 210 } else { 420 },
+        ..export.clone()
+    };
+    let pairs = [(&first, &second), (&second, &first)];
+    for exports in pairs.into_iter().flat_map(|(a, b)| [[a.clone(), b.clone()], [a.clone(), late(b)]]) {
         let mut rig = Rig::start(&exports, 75).await;
         rig.run_until(END).await;
         assert_eq!(rig.crossed_at, None, "a copy caused a block: {exports:#?}");
@@ -149,10 +155,25 @@ async fn copies_from_one_socket_count_once_if_they_differ_only_in_their_numbers_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a copy caused a block")]
-async fn known_issue_copies_from_one_socket_count_once_though_their_numbers_are_near_and_their_packing_differs()
- {
-    assert_one_socket_counts_once(Ipfix, 900, 3).await;
+async fn copies_from_one_socket_count_once_though_their_numbers_are_near_and_their_packing_differs() {
+    for format in FORMATS {
+        for (lower, in_a_datagram) in [(900, 3), (100, 3), (4, 3), (0, 3), (1, 2)] {
+            assert_one_socket_counts_once(format, lower, in_a_datagram).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_routers_behind_one_socket_add_up_though_their_numbers_are_near() {
+    for (format, lower) in FORMATS.into_iter().flat_map(|format| [900, 40, 1, 0].map(|lower| (format, lower)))
+    {
+        let first = Export::new(format, 0..END);
+        assert_adds_up([
+            first.clone(),
+            Export { first_number: first.first_number - lower, seed: 1, ..first },
+        ])
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,8 @@ pub(crate) enum Senders {
     Among(u64),
     /// One sends seven in eight.
     MostlyOne,
+    /// A stranger now and then, and from this time on any of so many.
+    Flood(i64, u64),
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +45,10 @@ pub(crate) struct Export {
     pub(crate) during: Range<i64>,
     /// From when its datagrams take how long.
     pub(crate) delay: (i64, i64),
+    /// Of each hundred datagrams, taken at random, these arrive.
+    pub(crate) arriving: Range<u64>,
+    /// Exports with the same luck lose the same datagrams.
+    pub(crate) luck: u64,
     pub(crate) senders: Senders,
     pub(crate) source_port: u32,
     pub(crate) bytes: u32,
@@ -65,6 +71,8 @@ impl Export {
             in_a_datagram,
             during,
             delay,
+            arriving: 0..100,
+            luck: 0,
             senders,
             source_port: 4000,
             bytes: 100,
@@ -80,13 +88,20 @@ impl Export {
 
     /// Each with the time at which it arrives.
     pub(crate) fn datagrams(&self, start: Time) -> Vec<(i64, Vec<u8>)> {
-        let times: Vec<_> = self.during.clone().filter(|ms| ms % EVERY_MS == 0).collect();
+        let every = |ms| match self.senders {
+            Senders::Flood(from, _) if ms < from => 40 * EVERY_MS,
+            _ => EVERY_MS,
+        };
+        let times: Vec<_> = self.during.clone().filter(|ms| ms % every(*ms) == 0).collect();
+        let arrives = |(nth, _): &(u32, _)| {
+            self.arriving.contains(&(xxh3_64(&(u64::from(*nth) | self.luck << 32).to_le_bytes()) % 100))
+        };
         let datagram = |(nth, times): (u32, &[i64])| {
             let sent = times[times.len() - 1];
             let delay = if sent >= self.delay.0 { self.delay.1 } else { 0 };
             (sent + delay, self.words(nth, times, start).into_iter().flat_map(u32::to_be_bytes).collect())
         };
-        (0..).zip(times.chunks(self.in_a_datagram)).map(datagram).collect()
+        (0..).zip(times.chunks(self.in_a_datagram)).filter(arrives).map(datagram).collect()
     }
 
     fn sender(&self, ms: i64) -> u32 {
@@ -95,6 +110,8 @@ impl Export {
             Senders::Among(among) => among,
             Senders::MostlyOne if random >> 61 == 0 => 1 << 24,
             Senders::MostlyOne => 1,
+            Senders::Flood(from, _) if ms < from => 1 << 24,
+            Senders::Flood(_, among) => among,
         };
         0x0b00_0000 + (random % among) as u32
     }

@@ -3,4 +3,7 @@
 mod copies;
 mod export;
 mod fragments;
+mod newcomers;
+mod open;
+mod reflectors;
 mod rig;

@@ -156,6 +156,9 @@ impl Exporter {
             self.marks.add(Reason::TooManyExporters, heard, 1.0);
             self.senders.retain(|id| *id != quietest);
         }
+        let neighbours =
+            self.streams.range_mut(StreamId { sender: 0, ..id }..=StreamId { sender: u8::MAX, ..id });
+        neighbours.for_each(|(_, stream)| stream.sequence.reopen_numbering());
         let mut stream = Stream::new(datagram, self.local(arrived));
         stream.sequence.set_ignored(self.router.no_sequence);
         if arrived - self.first_heard < LONGEST_LAG {
@@ -176,7 +179,7 @@ impl Exporter {
         outlet: &mut Outlet<'_, F>,
     ) {
         (self.last_heard, self.has_left) = (self.last_heard.max(arrived), false);
-        self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
+        let may_be_copy = self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
         let arrived = self.local(arrived);
         let id = datagram.header.stream;
         self.note_rate_changes(datagram, arrived);
@@ -209,6 +212,10 @@ impl Exporter {
         {
             datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
         }
+        if may_be_copy && !self.router.no_sequence {
+            datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
+            stream.marks.add(Reason::NoSequence, sent, 0.0);
+        }
         note_unusable(
             datagram,
             &Sifted { impossible: sifted.impossible + reversed, ..sifted },
@@ -238,11 +245,15 @@ impl Exporter {
         for change in &datagram.rate_changes {
             self.rate_changes.note(*change, arrived);
         }
-        if !datagram.rate_changes.is_empty()
-            && self.router.sampling_rate.is_none()
-            && self.streams.values().any(|stream| stream.needs_options)
-        {
-            self.marks.add(Reason::RateChange, Span { from: arrived - LONGEST_LAG, to: arrived }, 1.0);
+        if !datagram.rate_changes.is_empty() {
+            self.doubt_rates(arrived);
+        }
+    }
+
+    /// Its announced rates have turned out to be outdated.
+    pub(crate) fn doubt_rates(&mut self, now: Ms) {
+        if self.router.sampling_rate.is_none() && self.streams.values().any(|stream| stream.needs_options) {
+            self.marks.add(Reason::RateChange, Span { from: now - LONGEST_LAG, to: now }, 1.0);
         }
     }
 

@@ -144,6 +144,11 @@ impl Exporters {
         Ok(())
     }
 
+    /// The sequence number that a stream has reached, and how many it has skipped on the way. Both wrap.
+    pub fn numbers(&self, id: &StreamId) -> Option<(u32, u32)> {
+        Some(self.exporters.get(&id.source.ip())?.streams.get(id)?.sequence.progress())
+    }
+
     /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.
     pub(super) fn follow(&mut self, &Move { old, new, began }: &Move) -> bool {
         let stream = |id: &StreamId| {

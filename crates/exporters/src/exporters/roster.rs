@@ -1,7 +1,8 @@
 //! What a collector remembers of its exporters across a restart.
 //!
 //! Without it, a restart would turn a silent router's partial windows into complete ones, and take the router off the
-//! list that operators see. The collector keeps it on its disk, and the replicas keep a copy in case that is lost.
+//! list that operators see. The collector keeps it on its disk, and the replicas keep a copy in case that is lost
+//! or old. The copy also shows whether the sampling rates on that disk are still the routers'.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -34,19 +35,22 @@ pub struct Roster {
     former_names: BTreeMap<IpAddr, IpAddr>,
     /// The sFlow agents that never pause for long. One that is silent after a restart may be stalled.
     busy: BTreeSet<IpAddr>,
+    /// See [`floodwall_flow::Decoder::rate_digests`].
+    rates: BTreeSet<u64>,
 }
 
 impl Roster {
-    /// Reads its postcard form. Version 0.3.0 saved only the first two fields, and an empty map is one zero byte.
+    /// Reads its postcard form. Version 0.3.0 saved only the first two fields, 0.4.0 fewer than now, and an empty
+    /// map is one zero byte.
     pub fn from_saved(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; 4]].concat())
+        postcard::from_bytes(&[bytes, &[0; 5]].concat())
     }
 }
 
 impl Exporters {
     /// What is to be saved of the exporters themselves. It seldom changes.
     pub fn roster(&self) -> Roster {
-        let mut roster = Roster::default();
+        let mut roster = Roster { rates: self.decoder.rate_digests(), ..Roster::default() };
         for (&name, exporter) in self.exporters.iter().filter(|(_, exporter)| !exporter.has_left) {
             let (lag, last_heard) = (exporter.seen_lag(), Time(exporter.last_heard + self.windows.shift()));
             let is_silent = self.now - exporter.last_heard > WARM_UP
@@ -64,8 +68,10 @@ impl Exporters {
         roster
     }
 
-    /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old.
+    /// Keeps windows open until [`Self::recollect`] is called, or for a minute. A collector's own disk may be empty or old,
+    /// so the rates on it are withheld until then too, or until [`Self::believe_saved_rates`].
     pub fn await_recollection(&mut self) {
+        self.decoder.withhold_rates();
         self.recollecting_until = self.now + LONGEST_RECOLLECTION;
     }
 
@@ -73,8 +79,23 @@ impl Exporters {
     pub fn recollect(&mut self, roster: &Roster) {
         if self.now - self.started_at < GONE {
             self.inherit(roster);
+            let is_outdated =
+                |name, digest| roster.names.contains(&name).then(|| !roster.rates.contains(&digest));
+            self.release_rates(is_outdated);
         }
         self.recollecting_until = LONG_AGO;
+    }
+
+    /// Applies the saved rates that no other node has spoken of.
+    pub fn believe_saved_rates(&mut self) {
+        self.release_rates(|_, _| Some(false));
+    }
+
+    fn release_rates(&mut self, is_outdated: impl Fn(IpAddr, u64) -> Option<bool>) {
+        for name in self.decoder.release_rates(is_outdated) {
+            self.exporters.entry(name).and_modify(|exporter| exporter.doubt_rates(self.now));
+        }
+        self.exporters.values_mut().for_each(|exporter| exporter.learned = true);
     }
 
     /// Takes over the exporters of an earlier run. Windows lack each until it is heard, or has been silent for as long

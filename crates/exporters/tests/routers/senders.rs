@@ -70,10 +70,22 @@ fn two_sequences_that_lie_close_are_told_apart_within_seconds() {
 }
 
 #[test]
-fn routers_that_cannot_be_told_apart_get_the_lower_rate_and_a_fault() {
+fn two_routers_in_one_socket_keep_their_own_rates_though_their_numbers_are_near() {
     let mut rig = Rig::new([Router::new(Format::Ipfix), neighbour(Format::Ipfix, 4000, 1_100)]);
     announce(&mut rig.routers[0], Some(4000));
     announce(&mut rig.routers[1], Some(100));
+    rig.run_to(20_000).assert_undisturbed(8..16);
+    let at = |rate| rig.counted.iter().filter(|it| it.at >= 5_000 && it.rate == rate).count();
+    assert!(at(100) > 0 && at(100).abs_diff(at(4000)) <= 10, "{} and {}", at(100), at(4000));
+}
+
+#[test]
+fn routers_that_cannot_be_told_apart_get_the_lower_rate_and_a_fault() {
+    let [second, third] = [1_100, 1_200].map(|first| neighbour(Format::Ipfix, 4000, first));
+    let mut rig = Rig::new([Router::new(Format::Ipfix), second, third]);
+    announce(&mut rig.routers[0], Some(4000));
+    announce(&mut rig.routers[1], Some(100));
+    announce(&mut rig.routers[2], Some(100));
     rig.run_to(20_000).assert_partial(5..16, "sampling rate changed");
     assert!(rig.counted.iter().all(|counted| counted.rate == 100 || counted.at < 500));
     assert!(rig.health().faults[0].contains("two routers"));

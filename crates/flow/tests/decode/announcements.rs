@@ -115,3 +115,36 @@ fn a_rate_that_may_be_slow_or_withdrawn_gives_way_only_to_a_lower_one() {
         assert_eq!((rates[1], rates[10], rates[699]), (Some(2_000), Some(after), Some(system as u32)));
     }
 }
+
+#[test]
+fn the_only_rate_or_timeout_lapses_when_the_options_that_had_it_go_on_without_it() {
+    let fields = [number(34, 4, 1_000), number(36, 2, 1), number(37, 2, 1)];
+    for (kept, left) in [([1, 2], (None, Some(1))), ([0, 2], (Some(1_000), None))] {
+        let mut link = Link::new(V9);
+        for second in 0..20 {
+            let some = kept.map(|place| fields[place].clone());
+            let options = V9.system_options(if second < 8 { &fields } else { &some });
+            let datagram = send_at(&mut link, second, &[options, on_interface_7()]);
+            let expected = if second < 10 { (Some(1_000), Some(1)) } else { left };
+            assert_eq!((rate(&datagram), datagram.timeouts.active_s), expected, "{second}");
+        }
+    }
+}
+
+#[test]
+fn options_of_another_template_do_not_withdraw_a_rate_that_comes_seldom() {
+    let mut link = Link::new(V9);
+    let timeouts = [
+        words(&[1 << 16 | 20, 400 << 16 | 4, 4 << 16 | 1, 4 << 16 | 36, 4 << 16]),
+        words(&[400 << 16 | 12, 1, 60]),
+    ];
+    for second in 0..700 {
+        let mut sets = vec![timeouts.concat(), on_interface_7()];
+        sets.splice(
+            ..0,
+            [0, 1, 2, 600].contains(&second).then(|| V9.system_options(&[number(34, 4, 1_000)])),
+        );
+        let datagram = send_at(&mut link, second, &sets);
+        assert_eq!((rate(&datagram), datagram.timeouts.active_s), (Some(1_000), Some(60)), "{second}");
+    }
+}
