@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::{Ack, Delta, Incarnation};
-use floodwall_wire::dual::Source;
+use floodwall_wire::dual::Shared;
 use floodwall_wire::gap::Awaited;
 use rangemap::RangeSet;
 
@@ -242,7 +242,7 @@ impl Streams {
     /// that have not changed, since those between deltas that are lost stay for good.
     pub(crate) fn take_acks(
         &mut self,
-        mut shared: BTreeMap<CollectorId, Vec<Source>>,
+        mut shared: BTreeMap<CollectorId, Vec<Shared>>,
         credit_bytes: usize,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {

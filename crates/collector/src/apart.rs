@@ -89,14 +89,14 @@ impl Apart {
     }
 
     /// `shared` lists the sources of which a replica may have another copy.
-    pub(crate) fn handle_ack(&mut self, shared: &[Source], now: Instant) {
+    pub(crate) fn handle_ack(&mut self, shared: impl IntoIterator<Item = Source>, now: Instant) {
         let silence = now - std::mem::replace(&mut self.acknowledged_at, now);
         if silence > OUTAGE {
             for (_, tracked) in &mut self.sources {
                 tracked.contested_at = now.min(tracked.contested_at + silence);
             }
         }
-        for place in shared.iter().filter_map(|source| self.index.get(source)) {
+        for place in shared.into_iter().filter_map(|source| self.index.get(&source)) {
             self.sources[*place].1.contested_at = now;
         }
     }
@@ -164,7 +164,7 @@ mod tests {
             for (router, source) in [(1, 10), (1, 11), (2, 20)] {
                 apart.begin([192, 0, 2, router].into(), source, Stretch { from: sent, to: sent });
             }
-            apart.handle_ack(&[10], now);
+            apart.handle_ack([10], now);
             in_parcels.clear();
             apart.poll(now, None, |_, parcel| in_parcels.push(parcel.source));
         }
@@ -177,7 +177,7 @@ mod tests {
         if sends {
             apart.begin([192, 0, 2, 1].into(), 7, Stretch { from: sent, to: sent });
         }
-        apart.handle_ack(&[], now);
+        apart.handle_ack([], now);
         apart.poll(now, Some(sent.epoch() - 1), |_, _| {})
     }
 

@@ -10,7 +10,7 @@ use floodwall_flow::Decoder;
 use floodwall_model::{Instant, Plans, ShardId};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation};
-use floodwall_wire::dual::{Clues, Source};
+use floodwall_wire::dual::{Clues, Shared};
 use ipnet::IpNet;
 
 use crate::Received;
@@ -112,9 +112,13 @@ impl Collector {
         self.attributions.set_targets(targets, self.plans.newest(), now, time);
     }
 
-    /// `shared` lists the sources of which a replica may have another copy.
-    pub(crate) fn handle_shared(&mut self, shared: &[Source]) {
-        self.intake.sink.apart.handle_ack(shared, self.intake.sink.now.instant);
+    pub(crate) fn handle_shared(&mut self, shared: &[Shared]) {
+        let sink = &mut self.intake.sink;
+        sink.apart.handle_ack(shared.iter().map(|it| it.source), sink.now.instant);
+        sink.printer.handle_ack(shared, sink.now.instant);
+        for moved in shared.iter().filter(|it| it.has_moved) {
+            sink.printer.streams_of(moved.source).for_each(|id| self.intake.exporters.handle_move(id));
+        }
     }
 
     pub(crate) fn handle_clock(&mut self, now: Moment) {

@@ -2,13 +2,14 @@
 //!
 //! No print depends on how a record was packed or numbered, since a router may do both for each destination by itself.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Flows, Sending};
 use floodwall_flow::{FlowTimes, Header, Record, StreamId};
 use floodwall_model::{Instant, Time};
-use floodwall_wire::dual::{Clues, Run, Source, Stamp, Stretch, UNTIMED};
+use floodwall_wire::dual::{Clues, Run, Shared, Source, Stamp, Stretch, UNTIMED};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +28,8 @@ const OFFSET_MS: i64 = 1000;
 const NEW_DELAY_MS: u32 = 1_200;
 /// How long a stream is new.
 const NEW: Duration = Duration::from_secs(6);
+/// A group is dropped if replicas have not repeated it for this long.
+const GROUP_LASTS: Duration = Duration::from_secs(60);
 
 /// The last records of one address family. A router may send each family in datagrams of its own.
 #[derive(Clone, Copy, Default)]
@@ -82,9 +85,20 @@ pub(crate) struct Printer {
     streams: IndexMap<StreamId, Stream, FixedState>,
     /// The place of the stream whose records are coming.
     current: usize,
+    /// Each source's group, and when a replica last named it.
+    groups: BTreeMap<Source, (Source, Instant)>,
 }
 
 impl Printer {
+    pub(crate) fn handle_ack(&mut self, shared: &[Shared], now: Instant) {
+        self.groups.extend(shared.iter().filter_map(|it| Some((it.source, (it.group?, now)))));
+        self.groups.retain(|_, (_, named_at)| now - *named_at < GROUP_LASTS);
+    }
+
+    pub(crate) fn streams_of(&self, source: Source) -> impl Iterator<Item = StreamId> {
+        self.streams.iter().filter(move |(_, stream)| stream.source == source).map(|(id, _)| *id)
+    }
+
     /// Begins a datagram with these flows, and returns its stream's name.
     pub(crate) fn begin(&mut self, flows: &Flows, now: Instant) -> Source {
         let Sending { source: kin, header, earliest, latest } = *flows.sending;
@@ -115,6 +129,7 @@ impl Printer {
             exporter: flows.stream.source.ip(),
             sent,
             is_new: now - stream.first_heard_at < NEW,
+            group: self.groups.get(&stream.source).map(|(group, _)| *group),
             clock_offset,
             records: Vec::new(),
             numbered: None,

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::dual::{Exports, Source};
+use crate::dual::{Exports, Shared};
 use crate::gap::Gap;
 
 /// Drawn at random each time a collector starts, so no restart or restored disk can reuse an identity.
@@ -95,8 +95,7 @@ pub struct Ack {
     pub incarnation: Incarnation,
     /// Each run of merged deltas that one has come for since the last receipt, be it a repeat.
     pub merged: RangeSet<u64>,
-    /// The sources of which the replica may have another copy.
-    pub shared: Vec<Source>,
+    pub shared: Vec<Shared>,
     /// The collector may resend until it has used up this many bytes, overheads included.
     pub credit_bytes: usize,
 }

@@ -77,6 +77,8 @@ pub struct Clues {
     pub sent: Stretch,
     /// Its collector has had the source for only a few seconds.
     pub is_new: bool,
+    /// What replicas have lately said of it, for one that has restarted since. See [`Shared::group`].
+    pub group: Option<Source>,
     /// The collector's times of sending less the headers' own, in milliseconds that wrap. A path's delay can pass for an
     /// error of the router's clock, and then two collectors differ in this.
     pub clock_offset: u32,
@@ -96,6 +98,16 @@ pub struct Run {
     /// The sequence number that its stream has reached, and how many it has skipped so far. Both wrap.
     pub number: u32,
     pub skipped: u32,
+}
+
+/// A source of which a replica may have another copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shared {
+    pub source: Source,
+    /// The least of the sources that have been seen to have the same records, if any have.
+    pub group: Option<Source>,
+    /// It has stopped here and goes on at another collector, so no window need wait for it.
+    pub has_moved: bool,
 }
 
 /// What else a copy in the same format would have in common with the last record of a series.

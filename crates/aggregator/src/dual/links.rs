@@ -108,7 +108,8 @@ impl Links {
         (0..HOLDERS).map_while(move |place| seen.get(&(clue, place)))
     }
 
-    fn link(&mut self, one: Feed, other: Feed, is_proof: bool) -> bool {
+    /// Returns whether that is news.
+    pub(super) fn link(&mut self, one: Feed, other: Feed, is_proof: bool) -> bool {
         let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
         for pair in [(one, other), (other, one)] {
             let since = self.links.entry(pair).or_insert(Since { matched: 0, proved: u16::MAX });

@@ -30,7 +30,7 @@ use std::time::Duration;
 use floodwall_alarm::{Feed, Relation, Relations};
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::Incarnation;
-use floodwall_wire::dual::{Clues, Folded, Parcel, Source, Stretch};
+use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
@@ -279,9 +279,16 @@ impl Arbiter {
     }
 
     /// The sources that each collector must keep apart, because they may be copies.
-    pub(crate) fn shared(&self) -> BTreeMap<CollectorId, Vec<Source>> {
+    pub(crate) fn shared(&self) -> BTreeMap<CollectorId, Vec<Shared>> {
         let mut shared: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        self.shared.iter().for_each(|feed| shared.entry(feed.collector).or_default().push(feed.source()));
+        for feed in &self.shared {
+            let (group, has_moved) = (self.receivers.group(*feed), self.receivers.has_moved(*feed));
+            shared.entry(feed.collector).or_default().push(Shared {
+                source: feed.source(),
+                group,
+                has_moved,
+            });
+        }
         shared
     }
 

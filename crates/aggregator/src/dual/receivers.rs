@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_alarm::{Feed, Relation};
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::dual::{Clues, Stretch};
+use floodwall_wire::dual::{Clues, Source, Stretch};
 use rangemap::RangeSet;
 
 use super::likeness::{Likeness, Prints, Votes};
@@ -29,6 +29,11 @@ const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
 /// Two feeds whose clocks differ by more have different clocks, and not different delays.
 const LONGEST_LAG_MS: i64 = 60_000;
 
+/// A feed has been outlasted by one that is heard this much later.
+const OUTLASTED: Duration = Duration::from_secs(2);
+/// How long a router's old export may go on beside its new one.
+const OVERLAP: Duration = Duration::from_secs(10);
+
 /// What is known of one feed.
 pub(super) struct Receiver {
     /// The least is preferred.
@@ -42,6 +47,9 @@ pub(super) struct Receiver {
     pub(super) lead: Option<u32>,
     /// See [`Clues::is_new`].
     pub(super) is_new: bool,
+    /// Whether its first clues called it new, and the group that they named.
+    began_here: bool,
+    group: Option<Source>,
     runs: Runs,
     /// The sending times counted from it, each widened by half a guard.
     pub(super) counted: RangeSet<i64>,
@@ -63,6 +71,17 @@ impl Receiver {
     /// numbers set back.
     fn has_met(&self, other: &Self) -> bool {
         self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[0] <= other[1] && other[0] <= own[1])
+    }
+
+    /// Whether it has gone on after the other stopped.
+    fn has_outlasted(&self, other: &Self) -> bool {
+        self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[1] >= other[1] + OUTLASTED)
+    }
+
+    /// Whether it began about when the other stopped, or later.
+    fn follows(&self, other: &Self) -> bool {
+        let times = self.clued_at.zip(other.clued_at).filter(|_| self.began_here);
+        times.is_some_and(|(own, other)| own[0] > other[0] && own[0] + OVERLAP >= other[1])
     }
 
     /// How much later than another feed this one takes the same header to have been sent, if the guard does not cover it.
@@ -96,6 +115,8 @@ impl Receivers {
             clock_offset: None,
             lead: None,
             is_new: false,
+            began_here: false,
+            group: None,
             runs: Runs::default(),
             counted: RangeSet::new(),
             prints: Prints::default(),
@@ -115,6 +136,7 @@ impl Receivers {
         if is_first {
             // Until now nothing said where in its parcels another feed's records would be.
             receiver.prints.may_lack_through(Some(clues.sent.from.plus_ms(-2 * GUARD_MS)));
+            (receiver.began_here, receiver.group) = (clues.is_new, clues.group);
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
         let lead = ((clues.sent.to.0 - now.0 / 1000) as u32).wrapping_sub(clues.clock_offset);
@@ -130,6 +152,12 @@ impl Receivers {
         if let Some(newcomer) = self.newcomers.get_mut(&feed) {
             is_news |= newcomer.observe(lead, &self.all, now);
         }
+        if is_first && clues.group.is_some() {
+            for (other, _) in self.all.iter().filter(|(other, it)| **other != feed && it.group == clues.group)
+            {
+                is_news |= self.links.link(feed, *other, false);
+            }
+        }
         let has_met = |other| self.all.get(&other).is_some_and(|other| other.has_met(&self.all[&feed]));
         self.links.add(feed, clues, has_met, now) || is_news
     }
@@ -142,6 +170,32 @@ impl Receivers {
     /// The older feeds whose copy a new one may yet prove to be.
     pub(super) fn elders(&self, feed: Feed) -> impl Iterator<Item = Feed> {
         self.newcomers.get(&feed).into_iter().flat_map(|newcomer| newcomer.elders.iter().copied())
+    }
+
+    /// The first of a feed's kin to have followed it at another collector, with no other records than its own.
+    fn successor(&self, feed: Feed) -> Option<Feed> {
+        let own = &self.all[&feed];
+        let later = self.rivals(feed).filter(|(other, it, _)| {
+            feed.is_presumed_copy_of(*other) && it.follows(own) && it.has_outlasted(own)
+        });
+        later.min_by_key(|(_, it, _)| it.clued_at).map(|(other, ..)| other)
+    }
+
+    /// Whether a feed has stopped, and its router is heard through a copy or a successor. Of two routers behind one
+    /// address that stop, nothing shows which a successor is.
+    pub(super) fn has_moved(&self, feed: Feed) -> bool {
+        let own = &self.all[&feed];
+        let is_only_heir = |heir| {
+            self.all.range(feed.family()).all(|(kin, _)| *kin == feed || self.successor(*kin) != Some(heir))
+        };
+        self.rivals(feed).any(|(_, copy, likeness)| likeness == Likeness::Copies && copy.has_outlasted(own))
+            || self.successor(feed).is_some_and(is_only_heir)
+    }
+
+    /// See [`floodwall_wire::dual::Shared::group`].
+    pub(super) fn group(&self, feed: Feed) -> Option<Source> {
+        let copies = self.links.of(feed).filter(|other| self.likeness(feed, *other) != Likeness::Different);
+        copies.map(|other| other.source().min(feed.source())).min()
     }
 
     /// A collector that has restarted may number kin in another order.

@@ -3,6 +3,7 @@
 mod copies;
 mod export;
 mod fragments;
+mod moves;
 mod newcomers;
 mod open;
 mod reflectors;

@@ -22,6 +22,24 @@ async fn assert_counted_once(mut rig: Rig, exports: &[Export]) {
     assert_eq!(rig.crossed_at, None, "a copy caused a block: {exports:#?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn replicas_that_restart_learn_from_the_collectors_which_exports_are_copies() {
+    for (first, second) in unannounced_pairs() {
+        for (lag, restarted) in [(2_000, 0..1), (8_000, 0..3)] {
+            let exports = [first.clone(), Export { during: 3_000..END, delay: (0, lag), ..second.clone() }];
+            let mut rig = Rig::start(&exports, 75).await;
+            rig.run_until(20_000).await;
+            for replica in restarted.clone() {
+                rig.restart_replica(replica).await;
+            }
+            rig.run_until(END).await;
+            assert_eq!(rig.crossed_at, None, "{exports:#?}");
+            let windows = rig.windows(22..30).await;
+            assert!(windows.iter().all(|(_, tenths)| *tenths <= 10), "{windows:?} of {exports:#?}");
+        }
+    }
+}
+
 fn with_quicker_second(first: &Export, second: &Export, lag: i64) -> [Export; 2] {
     [Export { delay: (0, lag), ..first.clone() }, Export { during: 18_300..END, ..second.clone() }]
 }

@@ -149,6 +149,15 @@ impl Exporters {
         Some(self.exporters.get(&id.source.ip())?.streams.get(id)?.sequence.progress())
     }
 
+    /// Stops windows from waiting for a stream that is said to go on elsewhere, if it is silent here.
+    pub fn handle_move(&mut self, id: StreamId) {
+        if let Some(exporter) = self.exporters.get_mut(&id.source.ip())
+            && exporter.streams.get(&id).is_some_and(|stream| stream.is_silent(exporter.local(self.now)))
+        {
+            exporter.hand_over(|other| *other == id, self.now);
+        }
+    }
+
     /// Follows a router whose old stream has fallen silent. Returns whether that is still to be seen.
     pub(super) fn follow(&mut self, &Move { old, new, began }: &Move) -> bool {
         let stream = |id: &StreamId| {

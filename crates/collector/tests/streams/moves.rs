@@ -1,0 +1,45 @@
+//! A router that is heard at another collector is not silent, but half of one is.
+
+use crate::export::Export;
+use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
+use crate::rig::Rig;
+
+const END: i64 = 36_000;
+
+async fn late_windows(exports: &[Export]) -> Vec<(bool, u64)> {
+    let mut rig = Rig::start(exports, 30).await;
+    rig.run_until(END).await;
+    rig.windows(25..31).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_moves_or_drops_a_destination_is_not_missed_at_the_old_one() {
+    for format in [V5, Ipfix, Untimed, Sflow] {
+        for from in [0, 12_000, 15_000, 17_000] {
+            let old = Export::new(format, 0..15_000);
+            let exports = [old.clone(), Export { during: from..END, ..old.second() }];
+            assert_eq!(late_windows(&exports).await, [(true, 10)], "{exports:#?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_is_missed_though_another_behind_its_address_goes_on() {
+    let old = Export::new(Sflow, 0..15_000);
+    let neighbour = Export { from: ([127, 0, 0, 9], 4002).into(), seed: 2, first_number: 9, ..old.clone() };
+    let other = |from| Export { during: from..END, seed: 1, ..old.second() };
+    for exports in [
+        vec![old.clone(), other(0)],
+        vec![old.clone(), other(9_000)],
+        vec![old.clone(), neighbour, other(15_000)],
+    ] {
+        assert_eq!(late_windows(&exports).await, [(false, 10)], "{exports:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_has_moved_is_missed_when_it_falls_silent_there() {
+    let old = Export::new(Sflow, 0..10_000);
+    let exports = [old.clone(), Export { during: 10_000..20_000, ..old.second() }];
+    assert_eq!(late_windows(&exports).await, [(false, 0)]);
+}
