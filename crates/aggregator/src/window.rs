@@ -280,7 +280,7 @@ impl Window {
         lacks.chain(so_far).chain(unreplicated.then_some(Lack::Alone)).collect()
     }
 
-    /// Brings `status` and `lacks` up to date. Status only ever moves from open to partial to complete.
+    /// Brings `status` and `lacks` up to date. Here status only ever moves from open to partial to complete.
     pub(crate) fn judge(&mut self, epoch: Epoch, around: &Circumstances) {
         let unchanged = self.judged == Some(self.version);
         let at_rest = self.status != Status::Open && self.lacks.iter().all(Lack::is_certain);

@@ -3,16 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, NodeName, Time, Volume};
+use floodwall_wire::edge::Dropped;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
-use crate::curve::{Curve, CurveSecond, Figure};
+use crate::curve::{Curve, CurveSecond, Figure, larger};
 use crate::record::{AtEdge, Details, Head, Record};
 use crate::recorder::Attack;
 use crate::windows::{ByClass, Counted, LEAD_SECONDS, Lead, Schedule, Second};
 
 /// An end is dated when it is proposed, and every controller may hear of it this much later.
 const COMMIT_SECONDS: i64 = 5;
+
+/// What one edge says of one target in one second.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Report {
+    /// Its place in `Recorder::edges`.
+    pub(crate) edge: usize,
+    pub(crate) epoch: Epoch,
+    /// `None` if it cannot count.
+    pub(crate) dropped: Option<Dropped>,
+}
 
 #[derive(Debug)]
 pub(crate) struct Open {
@@ -246,6 +257,15 @@ impl Open {
         }
     }
 
+    pub(crate) fn handle_report(&mut self, Report { edge, epoch, dropped }: Report) {
+        let (sum, uncounted) = self.drops.entry(epoch).or_default();
+        let Some(dropped) = dropped else { return *uncounted += 1 };
+        let rate = dropped.rate.zip(dropped.backlog, u64::saturating_sub);
+        *sum += rate;
+        let at_edge = at(&mut self.edges, edge);
+        *at_edge = AtEdge { dropped: at_edge.dropped + dropped.added, peak: larger(at_edge.peak, rate) };
+    }
+
     pub(crate) fn load_of_drops(&self, dropped: Figure) -> Option<f64> {
         Some(self.limit?.limit.load(dropped.volume?))
     }
@@ -269,4 +289,11 @@ impl Open {
 
 fn figure(by_class: &[(Class, Volume)], is_complete: bool) -> Figure {
     Figure { volume: Some(by_class.iter().map(|(_, volume)| *volume).sum()), is_complete }
+}
+
+pub(crate) fn at(edges: &mut Vec<AtEdge>, place: usize) -> &mut AtEdge {
+    if edges.len() <= place {
+        edges.resize(place + 1, AtEdge::default());
+    }
+    &mut edges[place]
 }

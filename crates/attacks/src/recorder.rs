@@ -9,13 +9,15 @@ use foldhash::HashMap;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
-use crate::curve::{Curve, CurveSecond, Figure, larger};
-use crate::open::Open;
-use crate::record::{AtEdge, Head, Record, Totals};
+use crate::curve::{Curve, CurveSecond, Figure};
+use crate::open::{Open, Report, at};
+use crate::record::{Head, Record, Totals};
 use crate::windows::{Counted, LEAD_SECONDS, Lead, Schedule, WindowCounts};
 
 /// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
 const DROP_AGES: Range<i64> = 2..6;
+/// How long a report waits for its rule. That outlasts the adding up, so a second that was lost is a gap.
+const UNCLAIMED_SECONDS: i64 = 10;
 /// A second older than this no longer describes the present.
 const PRESENT_SECONDS: i64 = 6;
 /// A second may be read again for as long as its window is kept.
@@ -83,6 +85,8 @@ pub(crate) struct Recorder {
     edges: IndexSet<NodeName>,
     /// The edges that have reported each recent second.
     reported: BTreeMap<Epoch, BTreeSet<usize>>,
+    /// The recent reports on targets with no rule. A filter drops ahead of its rule's commit.
+    unclaimed: HashMap<IpNet, Vec<Report>>,
     /// By rule, the records that were unfinished when this controller restarted.
     resumed: HashMap<RuleId, Record>,
     schedule: Schedule,
@@ -154,7 +158,7 @@ impl Recorder {
         let Attack { target, began_at, ended_at, .. } = *attack;
         let (id, customer, totals) = (attack.id.clone(), attack.owner.customer.clone(), Totals::default());
         let mut head = Head { id, target, customer, began_at, ended_at, updated_at: now, totals };
-        let mut edges = Vec::new();
+        let (mut edges, is_resumed) = (Vec::new(), self.resumed.contains_key(&head.id));
         if let Some(earlier) = self.resumed.remove(&head.id) {
             head = Head { ended_at, totals: Totals::default(), ..earlier.head };
             for (name, earlier) in earlier.details.unwrap_or_default().edges {
@@ -173,6 +177,12 @@ impl Recorder {
                 open.lead = Some(Lead::new(proved_in, began_at.epoch(), owned_from));
             }
             self.schedule.want(proved_in - LEAD_SECONDS..=now.epoch());
+            if attack.has_filter && !is_resumed {
+                open.listening_from = began_at.epoch();
+                let mut reports = self.unclaimed.remove(&target).unwrap_or_default();
+                reports.retain(|report| open.covers(report.epoch));
+                reports.into_iter().for_each(|report| open.handle_report(report));
+            }
         }
         open
     }
@@ -257,17 +267,14 @@ impl Recorder {
         if !self.reported.entry(drops.epoch).or_default().insert(edge) {
             return;
         }
-        for dropped in &drops.filters {
-            if let Some(open) = self.on(dropped.target, drops.epoch).rfind(|open| open.has_filter) {
-                let rate = dropped.rate.zip(dropped.backlog, u64::saturating_sub);
-                open.drops.entry(drops.epoch).or_default().0 += rate;
-                let at_edge = at(&mut open.edges, edge);
-                *at_edge =
-                    AtEdge { dropped: at_edge.dropped + dropped.added, peak: larger(at_edge.peak, rate) };
+        let counted = drops.filters.iter().map(|dropped| (dropped.target, Some(*dropped)));
+        for (target, dropped) in counted.chain(drops.uncounted.iter().map(|target| (*target, None))) {
+            let report = Report { edge, epoch: drops.epoch, dropped };
+            let mut on_target = self.open.get_mut(&target).into_iter().flatten();
+            match on_target.rfind(|open| open.has_filter && open.covers(drops.epoch)) {
+                Some(open) => open.handle_report(report),
+                None => self.unclaimed.entry(target).or_default().push(report),
             }
-        }
-        for target in &drops.uncounted {
-            self.on(*target, drops.epoch).for_each(|open| open.drops.entry(drops.epoch).or_default().1 += 1);
         }
     }
 
@@ -281,6 +288,10 @@ impl Recorder {
             let since = self.all_reported_in.replace(epoch).unwrap_or(epoch).max(epoch - REVISED_SECONDS);
             self.has_missed_reports |= !(since..epoch).all(is_whole);
         }
+        self.unclaimed.retain(|_, reports| {
+            reports.retain(|report| (now - UNCLAIMED_SECONDS..=now + 1).contains(&report.epoch));
+            !reports.is_empty()
+        });
         self.ended_in.retain(|_, epoch| *epoch >= now - REVISED_SECONDS);
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
@@ -358,10 +369,6 @@ impl Recorder {
         });
         records
     }
-
-    fn on(&mut self, target: IpNet, epoch: Epoch) -> impl DoubleEndedIterator<Item = &mut Open> {
-        self.open.get_mut(&target).into_iter().flatten().filter(move |open| open.covers(epoch))
-    }
 }
 
 type Standing = BTreeMap<IpNet, Option<IpNet>>;
@@ -389,11 +396,4 @@ fn own_traffic(window: &WindowCounts, standing: &Standing, open: &Open) -> Optio
         }
     }
     Some(Counted { seen, is_complete: window.is_complete, is_exact })
-}
-
-fn at(edges: &mut Vec<AtEdge>, place: usize) -> &mut AtEdge {
-    if edges.len() <= place {
-        edges.resize(place + 1, AtEdge::default());
-    }
-    &mut edges[place]
 }

@@ -88,10 +88,13 @@ fn split(number: &str, decimal: char, scaled: bool) -> Option<(&str, &str)> {
     if whole.contains(mark) {
         return Some((number, ""));
     }
-    let could_group = fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0');
+    let could_group = fraction.len() == 3
+        && !whole.is_empty()
+        && whole.bytes().all(|it| it.is_ascii_digit())
+        && !whole.starts_with('0');
     match (could_group, mark == decimal, scaled) {
         (false, ..) | (true, true, true) => Some((whole, fraction)),
-        (true, false, false) => Some((number, "")),
+        (true, false, false) if whole.len() <= 3 => Some((number, "")),
         _ => None,
     }
 }
@@ -133,7 +136,15 @@ mod tests {
         assert_eq!(parse("200,000", Unit::Packets, '.'), Ok(200_000));
         assert_eq!(parse("200.000", Unit::Packets, ','), Ok(200_000));
         assert_eq!(parse("1.125G", Unit::Bits, '.'), Ok(1_125_000_000));
-        for (text, decimal) in [("200.000", '.'), ("200,000", ','), ("1,500M", '.'), ("1.500M", ',')] {
+        for (text, decimal) in [
+            ("200.000", '.'),
+            ("200,000", ','),
+            ("1,500M", '.'),
+            ("1.500M", ','),
+            ("1500,000", '.'),
+            ("1500.000", ','),
+            ("1500,000", ','),
+        ] {
             assert!(parse(text, Unit::Bits, decimal).unwrap_err().contains("two ways"), "{text}");
         }
     }

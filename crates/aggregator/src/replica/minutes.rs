@@ -149,6 +149,7 @@ impl Replica {
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
     pub(super) fn draft_minutes(&mut self, now: Now) {
+        self.supersede_outdated(now);
         for start in self.minutes_held().chain(self.minutes_lost(now)).collect::<Vec<_>>() {
             let version =
                 self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.version).sum();

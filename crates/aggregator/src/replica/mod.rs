@@ -4,10 +4,12 @@ mod alarms;
 mod deltas;
 mod exchange;
 mod minutes;
+mod outdated;
 mod queries;
 mod tick;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwall_alarm::Detector;
@@ -79,6 +81,8 @@ pub struct Replica {
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     /// For each minute and collector, when the newest of its late records was read.
     late: BTreeMap<(Epoch, CollectorId), Time>,
+    /// The seconds whose minutes were counted under a replaced plan, and when to tell the archive.
+    outdated: Vec<(Instant, RangeInclusive<Epoch>)>,
     /// When a delta last came that was not new.
     resent_at: Instant,
     started: Now,
@@ -111,6 +115,7 @@ impl Replica {
             summed_at: now.instant,
             drafted: BTreeMap::new(),
             late: BTreeMap::new(),
+            outdated: Vec::new(),
             resent_at: now.instant,
             started: now,
             ticked: now,
@@ -142,6 +147,7 @@ impl Replica {
 
     pub fn handle_plans(&mut self, plans: Plans) {
         self.windows.set_plans(&plans, self.ticked.instant);
+        self.mark_outdated(&plans);
         self.detector.set_plans(plans.clone());
         self.plans = plans;
         self.index_members();

@@ -3,7 +3,7 @@
 use floodwall_model::{Place, Plan, Row, Time};
 use floodwall_wire::query::Status;
 
-use crate::harness::{BACKGROUND, HOST_PPS, Shard, packets, plan, victim, window_of};
+use crate::harness::{BACKGROUND, HOST_PPS, Shard, minute_of, packets, plan, victim, window_of};
 
 fn add_shard(plan: &mut Plan) {
     plan.shards += 1;
@@ -166,4 +166,24 @@ async fn a_shard_calls_no_second_quiet_from_before_the_target_moved_to_it() {
     shard.run(3.0).await;
     let first_read = shard.readings.keys().map(|(_, epoch)| *epoch).min().unwrap();
     assert!((from - 1..=from).contains(&first_read), "{} s before the move", from - first_read);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_complete_under_a_plan_that_had_been_replaced_is_marked_if_the_new_one_counts_otherwise() {
+    let add_customer: fn(&mut Plan) = |plan| add_row(plan, "203.0.113.0/24");
+    for (change, is_marked) in [(add_customer, true), (|plan| plan.policy.budget += 1, false)] {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(60 + 200).await;
+        let recent = shard.epoch() - 10;
+        shard.change_plan(|plan| {
+            change(plan);
+            plan.from = start + 60;
+        });
+        shard.run(30.0).await;
+        assert_eq!(shard.part("a", window_of(recent)).await.status == Status::Partial, is_marked);
+        for (minute, superseded) in [(start, false), (start + 60, is_marked), (start + 180, is_marked)] {
+            let part = shard.part("a", minute_of(minute)).await;
+            assert_eq!((part.saved, part.superseded), (true, superseded), "{}", minute - start);
+        }
+    }
 }

@@ -295,3 +295,17 @@ fn a_controller_that_missed_reports_asks_for_the_others_sums_once_it_hears_again
     first.end(START + 80);
     assert_eq!(first.get(1).head.totals.dropped, packets(100_000));
 }
+
+#[test]
+fn what_the_edges_drop_ahead_of_a_slow_commit_is_in_the_record() {
+    for heard_in in [START + 1, START + 3] {
+        let mut controller = Controller::new();
+        controller.hear(START..heard_in);
+        controller.tell(&attack("r1", START, None), heard_in);
+        controller.hear(heard_in..START + 80);
+        controller.end(START + 80);
+        let Record { head, curve, .. } = controller.get(1);
+        assert_eq!(head.totals.dropped, packets(100_000));
+        assert_eq!(curve.0[&START].dropped, Figure { volume: Some(packets(5000)), is_complete: true });
+    }
+}

@@ -95,6 +95,10 @@ fn is_filler(record: &StringRecord, header: &Header) -> bool {
             Column::Remark | Column::Customer if rest.starts_with(|c: char| c.is_ascii_digit()) => {
                 !has_prefix
             }
+            // A spreadsheet shows a formula's error as `#N/A` or `#REF!`.
+            Column::Prefix if rest.starts_with(char::is_alphabetic) && parse_network(rest).is_err() => {
+                cells().nth(header.place(Column::Customer)).is_none_or(str::is_empty)
+            }
             _ => rest.chars().next().is_none_or(|next| next == '#' || next.is_whitespace()) || !has_network,
         }
     });
@@ -174,11 +178,11 @@ fn check_numbers(record: &StringRecord, header: &Header) -> Result<(), String> {
             continue;
         }
         let next = record.get(index + 1).unwrap_or_default();
-        let is_scaled =
-            digits(next) <= 3 && next[digits(next)..].trim_start().starts_with(['k', 'K', 'M', 'G', 'T']);
+        let is_scaled = digits(next) <= 3
+            && next[digits(next)..].trim_start().starts_with(['k', 'K', 'M', 'G', 'T', 'E']);
         let goes_on = match header.columns.get(index + 1) {
-            Some(Column::Remark) => digits(next) == 3 || digits(next) > 0 && is_scaled,
-            _ => cell.len() == 1 && digits(next) > 0 && is_scaled,
+            Some(Column::Remark) => digits(next) == 3 || next == "00" || digits(next) > 0 && is_scaled,
+            _ => cell.len() <= 2 && digits(next) > 0 && is_scaled,
         };
         // A file that separates its cells with commas has no decimal comma. Of any other, that is only a guess.
         if header.delimiter != b',' && rate::needs_decimal_mark(cell) {

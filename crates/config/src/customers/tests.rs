@@ -223,3 +223,23 @@ fn notes_of_several_lines_may_name_addresses() {
                 peers, in order, 10.0.0.1\nfiled, 1/2/2027\"\nbolt,198.19.0.0/16,,\"5\"\" rack\n\"";
     assert_eq!(read(text).unwrap().rows().len(), 2);
 }
+
+#[test]
+fn a_row_whose_prefix_is_a_formulas_error_is_refused() {
+    for error in ["#N/A", "#REF!", "#VALUE!", "#NAME?"] {
+        let text = format!("prefix,customer,host_pps\n10.0.0.0/8,acme,1M\n{error},bolt,200k\n");
+        assert!(read(&text).unwrap_err().to_string().contains("line 3"), "{error}");
+    }
+    assert_eq!(
+        read("prefix,customer\n#a remark\n#11.0.0.0/8,old\n10.0.0.0/8,acme\n").unwrap().rows().len(),
+        1
+    );
+}
+
+#[test]
+fn a_limit_that_a_comma_may_have_cut_in_two_is_refused() {
+    for row in ["12,5k,", "2,5E+05,", "1M,2,00,000"] {
+        let text = format!("customer,prefix,host_pps,host_bps,notes,more\nacme,10.0.0.0/8,{row}\n");
+        assert!(read(&text).is_err(), "{row}");
+    }
+}
