@@ -76,7 +76,7 @@ pub async fn run(env: Env) {
         disk: env.disk.clone(),
         monitor: env.monitor.clone(),
     };
-    let (mut archive, keep_minutes) = Archive::start(env.rng.random(), around, plans.newest());
+    let (mut archive, keep_minutes) = Archive::start(env.rng.random(), around, &plans);
     let detect = async {
         serve_minutes_until_synced(&mut uplink, &mut archive).await;
         let env = &uplink.env;
@@ -106,7 +106,7 @@ async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &mut Archive) 
             input = uplink.next() => input,
         };
         match input {
-            Input::Plans(plans) => archive.set_plan(plans.newest()),
+            Input::Plans(plans) => archive.set_plans(&plans),
             Input::Message(peer, Message::Minutes(exchange)) => archive.handle_sibling(peer.name, exchange),
             Input::Message(peer, Message::Query(Query { id, request })) => {
                 let respond = responder(&uplink.env.net, peer.name, id);
@@ -233,7 +233,7 @@ impl Driver {
             Input::Message(peer, Message::Query(query)) => self.answer(peer.name, query, now),
             Input::Down(peer) => self.replica.handle_down(&peer.name),
             Input::Plans(plans) => {
-                self.archive.set_plan(plans.newest());
+                self.archive.set_plans(&plans);
                 self.replica.handle_plans(plans);
             }
             Input::Rules(rules) => self.handle_rules(&rules),

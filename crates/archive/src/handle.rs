@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Epoch, Member, NodeName, Plan, Time};
+use floodwall_model::{Epoch, Member, NodeName, Plan, Plans, Time};
 use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
 use floodwall_sketch::Question;
 use floodwall_wire::Message;
@@ -19,6 +19,7 @@ use crate::Error;
 use crate::keeper::{Input, Keeper};
 use crate::minute::{Draft, Minute};
 use crate::queries::Queries;
+use crate::salvage::Salvage;
 use crate::store::{self, Contents, Store};
 use crate::sums::{Sums, WindowCounts};
 use crate::view::{Health, View};
@@ -96,8 +97,9 @@ impl Archive {
     pub fn start(
         life: Life,
         around: Surroundings,
-        plan: &Arc<Plan>,
+        plans: &Plans,
     ) -> (Self, impl Future<Output = ()> + use<>) {
+        let plan = plans.newest();
         let (inputs, inbox) = mpsc::channel(QUEUE);
         let (publish, view) = watch::channel(View::default());
         let keeper = Keeper::new(around.me.name.clone(), life, plan.clone(), around.clock.instant());
@@ -114,7 +116,7 @@ impl Archive {
             working_ahead: Arc::default(),
             sums: keeper.sums.clone(),
         };
-        archive.set_plan(plan);
+        archive.set_plans(plans);
         (archive, keep(keeper, around, inbox, publish, queries))
     }
 
@@ -122,10 +124,11 @@ impl Archive {
         self.inputs.try_send(input).is_ok()
     }
 
-    pub fn set_plan(&mut self, plan: &Arc<Plan>) {
+    pub fn set_plans(&mut self, plans: &Plans) {
+        let plan = plans.newest();
         let replicas = plan.members.iter().filter(|member| member.shard == self.me.shard);
         let replicas = replicas.map(|member| member.name.clone()).collect();
-        self.tell(Input::Plan { replicas, plan: plan.clone() });
+        self.tell(Input::Plans { replicas, plans: plans.clone() });
         self.plan = plan.clone();
     }
 
@@ -344,6 +347,10 @@ async fn keep(
             }
             queries.finish().await;
             open(&mut keeper, &disk, may_write).await;
+            if keeper.is_new() {
+                let damaged = disk.peek_aside(store::NAME).await;
+                keeper.salvage = damaged.map(|file| Salvage::new(file, clock.now()));
+            }
             if may_write {
                 next_open = clock.instant() + REOPEN;
             }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Epoch, Instant, NodeName, Plan, Time};
-use floodwall_wire::minutes::{Exchange, Inventory, Life, Step};
+use floodwall_model::{Epoch, Instant, NodeName, Plan, Plans, Time};
+use floodwall_wire::minutes::{Exchange, Inventory, Life, Retention, Step};
 use rangemap::RangeSet;
 
 use self::upkeep::SCRUB_INTERVAL;
@@ -20,6 +20,8 @@ use crate::handle::{Late, Outlook};
 use crate::minute::{Draft, Minute, span};
 use crate::pledges::{PLEDGED_FOR, Pledges};
 use crate::repair::{Repair, expiry, lacking};
+use crate::retention;
+use crate::salvage::Salvage;
 use crate::store::{Contents, Store};
 use crate::sums::Sums;
 use crate::view::View;
@@ -38,9 +40,9 @@ pub(crate) enum Input {
     Draft(Draft),
     Outlook(Outlook),
     Late(Late),
-    Plan {
+    Plans {
         replicas: Vec<NodeName>,
-        plan: Arc<Plan>,
+        plans: Plans,
     },
     /// A query has found something wrong with this minute.
     Suspect(Epoch),
@@ -62,6 +64,10 @@ pub(crate) struct Keeper {
     /// Its disk, even if it is an old copy, has lost no minute from before this.
     reliable_before: Epoch,
     inventory: Inventory,
+    /// The newest that it knows of. The inventory has the one on its disk.
+    retention: Retention,
+    /// The file that it has set aside, until all that is sound in it has been taken over.
+    pub(crate) salvage: Option<Salvage>,
     agreements: BTreeMap<Epoch, Agreement>,
     outlook: Option<Outlook>,
     /// Saved minutes whose index is to be made again.
@@ -101,6 +107,8 @@ impl Keeper {
             is_unreadable: false,
             reliable_before: Epoch::MIN,
             inventory: Inventory::default(),
+            retention: Retention::default(),
+            salvage: None,
             agreements: BTreeMap::new(),
             outlook: None,
             unindexed: RangeSet::new(),
@@ -132,6 +140,10 @@ impl Keeper {
         self.is_writable
     }
 
+    pub(crate) fn is_new(&self) -> bool {
+        self.inventory.is_new
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.store.is_none()
     }
@@ -154,6 +166,7 @@ impl Keeper {
             self.reliable_before = oldest.start.max(newest.end - 60 * MAX_UNSAVED as Epoch);
         }
         self.struck.clear();
+        self.retention = self.retention.max(contents.inventory.retention);
         (self.inventory, self.unindexed) = (contents.inventory, contents.unindexed);
         for (start, vote) in contents.votes {
             self.agreements.entry(start).or_insert_with(|| Agreement::resume(vote));
@@ -204,10 +217,11 @@ impl Keeper {
             Input::Draft(draft) => self.handle_draft(&draft),
             Input::Outlook(outlook) => self.outlook = Some(outlook),
             Input::Late(late) => self.handle_late(&late),
-            Input::Plan { mut replicas, plan } => {
+            Input::Plans { mut replicas, plans } => {
                 replicas.sort();
                 self.repair.retain_siblings(&replicas);
-                (self.replicas, self.plan) = (replicas, plan);
+                (self.replicas, self.plan) = (replicas, plans.newest().clone());
+                self.retention = retention::follow(self.retention, &plans);
             }
             Input::Suspect(start) => self.verify(start),
         }
@@ -251,7 +265,10 @@ impl Keeper {
                 self.act(start, actions);
             }
             Exchange::Saved(start, value) => self.save(start, &value),
-            Exchange::Inventory(inventory) => self.repair.handle_inventory(from, inventory, now),
+            Exchange::Inventory(inventory) => {
+                self.retention = self.retention.max(inventory.retention);
+                self.repair.handle_inventory(from, inventory, now);
+            }
             Exchange::Greeting(greeting) => self.pledges.handle_greeting(&from, greeting, now),
             Exchange::Fetch(start) => self.send_saved(from, start),
         }
@@ -405,6 +422,7 @@ impl Keeper {
         let is_earlier =
             |minutes: &std::ops::Range<Epoch>| Some(Time::start_of(minutes.start + 60)) <= self.started_at;
         self.store.is_some()
+            && self.salvage.is_none()
             && has_heard_enough
             && self.elsewhere(|theirs| &theirs.saved, floor).is_empty()
             && self.superseded_elsewhere(floor).next().is_none()
@@ -413,7 +431,7 @@ impl Keeper {
 
     /// The epoch before which minutes are deleted.
     fn floor(&self, time: Time) -> Epoch {
-        expiry(&self.inventory.saved, self.plan.policy.retention_days, time)
+        expiry(&self.inventory.saved, self.plan.policy.retention_days.max(self.retention.days), time)
     }
 
     /// The minutes from `floor` on that are in this set of a sibling's, and not saved here.
@@ -448,7 +466,11 @@ impl Keeper {
             voted: self.voted().collect(),
             saved_elsewhere: self.elsewhere(|theirs| &theirs.saved, self.floor(time)),
             unsaved_elsewhere: self.elsewhere(|theirs| &theirs.unsaved, Epoch::MIN),
-            unknown: if self.has_heard_all() { 0..0 } else { self.reliable_before..started },
+            unknown: match &self.salvage {
+                Some(salvage) => Epoch::MIN..started.max(salvage.began_at.epoch()),
+                None if self.has_heard_all() => 0..0,
+                None => self.reliable_before..started,
+            },
             closed_before: theirs.fold(self.open_from(), Option::min).filter(|_| self.has_heard_all()),
             is_informed: self.is_informed,
             caught_up: self.caught_up,

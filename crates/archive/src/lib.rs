@@ -12,6 +12,8 @@ mod peaks;
 mod pledges;
 mod queries;
 mod repair;
+mod retention;
+mod salvage;
 mod sealed;
 mod store;
 mod sums;

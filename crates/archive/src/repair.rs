@@ -50,6 +50,8 @@ pub fn expiry(saved: &RangeSet<Epoch>, retention_days: u32, now: Time) -> Epoch 
 pub(crate) struct Repair {
     inventories: BTreeMap<NodeName, (Inventory, Instant)>,
     fetching: BTreeMap<Epoch, Instant>,
+    /// Changes whenever a fetch goes unanswered, since a sibling may be unable to read a minute that it lists.
+    asks_last_first: bool,
 }
 
 impl Repair {
@@ -78,10 +80,16 @@ impl Repair {
         floor: Epoch,
         now: Instant,
     ) -> Vec<(NodeName, Epoch)> {
-        self.fetching.retain(|start, asked_at| !saved.contains(start) && now - *asked_at < FETCH_TIMEOUT);
+        self.fetching.retain(|start, _| !saved.contains(start));
+        let overdue = self.fetching.extract_if(.., |_, asked_at| now - *asked_at >= FETCH_TIMEOUT).count();
+        self.asks_last_first ^= overdue > 0;
+        let mut siblings: Vec<_> = self.live(now).collect();
+        if self.asks_last_first {
+            siblings.reverse();
+        }
         let mut fetches = Vec::new();
         let mut asked: BTreeSet<_> = self.fetching.keys().copied().collect();
-        for (name, theirs) in self.live(now) {
+        for (name, theirs) in siblings {
             let wanted = lacking(saved, &theirs.saved, floor).filter(|start| asked.insert(*start));
             let room = MAX_FETCHES - self.fetching.len() - fetches.len();
             fetches.extend(wanted.take(room).map(|start| (name.clone(), start)));
@@ -120,6 +128,22 @@ mod tests {
     fn a_clock_that_jumps_back_deletes_nothing() {
         let saved = only(100 * DAY..140 * DAY);
         assert!(expiry(&saved, 30, Time::start_of(50 * DAY)) < 100 * DAY);
+    }
+
+    #[test]
+    fn a_minute_that_one_sibling_does_not_send_is_asked_of_the_other() {
+        let mut repair = Repair::default();
+        let asked = [Instant(0), Instant(0) + FETCH_TIMEOUT].map(|now| {
+            for name in ["a", "b"] {
+                repair.handle_inventory(
+                    name.into(),
+                    Inventory { saved: only(0..60), ..Inventory::default() },
+                    now,
+                );
+            }
+            repair.poll_fetches(&RangeSet::new(), 0, now)
+        });
+        assert_eq!(asked, [[("a".into(), 0)], [("b".into(), 0)]]);
     }
 
     #[test]

@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, ShardId};
-use floodwall_node::guarded;
-use floodwall_wire::minutes::{Inventory, Merit, Vote};
+use floodwall_node::{Format, guarded};
+use floodwall_wire::minutes::{Inventory, Merit, Retention, Vote};
 use floodwall_wire::query::{Peaks, Status};
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
@@ -36,7 +36,8 @@ use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 pub(crate) use self::reading::Suspect;
 
 pub(crate) const NAME: &str = floodwall_node::ARCHIVE;
-pub(crate) const FORMAT: u32 = 1;
+/// Releases 0.3.0 and 0.4.0 wrote the first, and would take today's index for an absence of traffic.
+pub(crate) const FORMAT: Format = Format { oldest: 1, current: 2 };
 
 const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");
 const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
@@ -48,6 +49,7 @@ const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
 const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly_peaks");
 /// Exists from the making of a database until it has been filled from both siblings.
 const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
+const RETENTION: TableDefinition<(), &[u8]> = TableDefinition::new("retention");
 
 pub(crate) const HOUR: Epoch = 3600;
 /// The version of the index, which earlier releases did not write.
@@ -170,6 +172,13 @@ impl Store {
             Err(TableError::TableDoesNotExist(_)) => false,
             table => table.map(|_| true).map_err(damage)?,
         };
+        contents.inventory.retention = match transaction.open_table(RETENTION) {
+            Err(TableError::TableDoesNotExist(_)) => Retention::default(),
+            // One that is damaged comes back from a sibling.
+            table => {
+                table.map_err(damage)?.get(())?.and_then(|held| unseal(held.value()).ok()).unwrap_or_default()
+            }
+        };
         for entry in transaction.open_table(HEADS)?.iter()? {
             // A minute that is not listed here is fetched again.
             let (start, head) = entry?;
@@ -215,6 +224,12 @@ impl Store {
 
     pub(crate) fn mark_filled(&self) -> Result<(), Error> {
         self.write(|transaction| Ok(transaction.delete_table(NEW).map(drop)?))
+    }
+
+    pub(crate) fn set_retention(&self, retention: Retention) -> Result<(), Error> {
+        self.write(|transaction| {
+            Ok(transaction.open_table(RETENTION)?.insert((), &*seal(&retention)).map(drop)?)
+        })
     }
 
     pub(crate) fn vote(&self, start: Epoch, vote: &Vote) -> Result<(), Error> {

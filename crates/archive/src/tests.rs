@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, NodeName, Plan, Policy, Time, Volume};
+use floodwall_model::{Count, Epoch, Instant, NodeName, Plan, Plans, Policy, Time, Volume};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::minutes::{Ballot, Exchange, Inventory, Step};
 use floodwall_wire::query::{Backing, Peak, Standing, Status, Subject, minutes_in};
@@ -15,6 +15,8 @@ use crate::minute::{Draft, Minute, span};
 use crate::pledges::PLEDGED_FOR;
 use crate::store::Store;
 use crate::sums::{Sums, WindowCounts};
+
+mod retention;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -68,8 +70,18 @@ fn undated_keeper(folder: &Path, name: &str) -> Keeper {
     let (store, contents) =
         Store::open(Arc::new(redb::Database::create(folder.join(name)).unwrap())).unwrap();
     keeper.handle_opened(store, contents, true);
-    keeper.handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), plan: plan(1) }, Instant(0));
+    tell_plans(&mut keeper, &[(0, 1)]);
     keeper
+}
+
+/// Each plan's first window and its days of retention, oldest first.
+fn tell_plans(keeper: &mut Keeper, plans: &[(Epoch, u32)]) {
+    let mut each = (1..)
+        .zip(plans)
+        .map(|(version, &(from, days))| Arc::new(Plan { version, from, ..Plan::clone(&plan(days)) }));
+    let mut plans = Plans::new(each.next().unwrap());
+    each.for_each(|plan| plans.push(plan));
+    keeper.handle(Input::Plans { replicas: NAMES.map(NodeName::from).into(), plans }, Instant(0));
 }
 
 fn give(keeper: &mut Keeper, start: Epoch, value: bytes::Bytes) {
@@ -120,32 +132,6 @@ fn bytes_that_are_damaged_or_of_another_minute_are_not_saved() {
     give(&mut keeper, 60, value(60).slice(1..));
     let view = keeper.view(time);
     assert!(view.inventory.saved.is_empty() && view.failure.is_none());
-}
-
-#[test]
-fn expired_minutes_are_deleted_from_disk_and_not_fetched_back() {
-    let (folder, end) = (tempfile::tempdir().unwrap(), 86_400 + 180);
-    let time = Time::start_of(end + 5);
-    let mut keepers = ["a", "b"].map(|name| {
-        let mut keeper = keeper(folder.path(), name, time);
-        // A day of minutes would take a day's worth of syncs on a real file.
-        let database = redb::Database::builder().create_with_backend(redb::backends::InMemoryBackend::new());
-        let (store, contents) = Store::open(database.unwrap().into()).unwrap();
-        keeper.handle_opened(store, contents, true);
-        minutes_in(0..end).for_each(|start| give(&mut keeper, start, value(start)));
-        keeper
-    });
-    keepers[1].handle(Input::Plan { replicas: NAMES.map(NodeName::from).into(), plan: plan(2) }, Instant(0));
-    run(&mut keepers, 5, time);
-    let on_disk = |keeper: &Keeper| -> Vec<Epoch> {
-        let store = keeper.view(time).store.unwrap();
-        minutes_in(0..300)
-            .filter(|start| store.read(*start).is_ok() || store.verify_index(*start).is_ok())
-            .collect()
-    };
-    assert_eq!(on_disk(&keepers[0]), [180, 240]);
-    assert_eq!(on_disk(&keepers[1]), [0, 60, 120, 180, 240]);
-    assert!(!keepers[0].view(time).saved_elsewhere.overlaps(&span(0)));
 }
 
 #[test]

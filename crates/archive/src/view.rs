@@ -26,7 +26,7 @@ pub(crate) struct View {
     pub(crate) saved_elsewhere: RangeSet<Epoch>,
     /// Minutes that a sibling has yet to save.
     pub(crate) unsaved_elsewhere: RangeSet<Epoch>,
-    /// Minutes that a sibling which has not been heard may hold, though this replica knows nothing of them.
+    /// Minutes that a sibling which has not been heard may hold, or a file that was set aside.
     pub(crate) unknown: Range<Epoch>,
     /// Before this, all three replicas have said that they will save nothing more.
     pub(crate) closed_before: Option<Epoch>,

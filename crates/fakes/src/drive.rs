@@ -114,8 +114,15 @@ impl Storage for Mount {
     }
 
     fn set_aside(&self, name: &str) -> io::Result<()> {
-        self.drive.lock().unwrap().synced.0.remove(name);
+        let files = &mut self.drive.lock().unwrap().synced.0;
+        if let Some(content) = files.remove(name) {
+            files.insert(format!("{name}.damaged"), content);
+        }
         Ok(())
+    }
+
+    fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
+        self.peek(&format!("{name}.damaged"))
     }
 
     fn run(&self, job: Job) {

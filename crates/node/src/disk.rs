@@ -21,6 +21,19 @@ pub const ARCHIVE: &str = "minutes";
 /// The page cache of each database. The kernel caches the file as well, and redb's default is 1 GiB.
 const CACHE_BYTES: usize = 4 << 20;
 
+/// The stamps under which a database opens. It is given the `current` one, so that older versions refuse it afterwards.
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub oldest: u32,
+    pub current: u32,
+}
+
+impl From<u32> for Format {
+    fn from(only: u32) -> Self {
+        Self { oldest: only, current: only }
+    }
+}
+
 /// A piece of blocking work.
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -32,6 +45,8 @@ pub trait Storage: Send + Sync {
     fn peek(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
     /// Moves a database out of the way, so that the next `create` makes a new one. Blocks.
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
+    /// The file that was last set aside under this name, which will only be read. Blocks.
+    fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
     fn run(&self, job: Job);
     /// The same for a job that touches no disk, and so waits for none that does.
@@ -88,8 +103,8 @@ impl Disk {
     }
 
     /// Opens the database `name`. A new one is stamped with `format`, and one with another stamp is refused.
-    pub async fn open(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
-        let (storage, name) = (self.0.clone(), name.to_owned());
+    pub async fn open(&self, name: &str, format: impl Into<Format>) -> Result<Arc<Database>, DiskError> {
+        let (storage, name, format) = (self.0.clone(), name.to_owned(), format.into());
         self.offload(move || open(&*storage, &name, format)).await
     }
 
@@ -98,7 +113,7 @@ impl Disk {
     pub async fn load<T: Send + 'static>(
         &self,
         name: &str,
-        format: u32,
+        format: impl Into<Format> + Copy,
         read: impl Fn(Arc<Database>) -> Result<T, redb::Error> + Copy + Send + Sync + 'static,
     ) -> Result<T, DiskError> {
         let load = || async {
@@ -118,7 +133,7 @@ impl Disk {
     pub async fn peek<T: Send + 'static>(
         &self,
         name: &str,
-        format: u32,
+        format: Format,
         read: fn(Arc<Database>) -> Result<T, redb::Error>,
     ) -> Result<T, DiskError> {
         let (storage, name) = (self.0.clone(), name.to_owned());
@@ -137,6 +152,12 @@ impl Disk {
         tracing::error!(damage, "the {name} database is damaged; setting it aside and starting empty");
         let (storage, owned) = (self.0.clone(), name.to_owned());
         self.offload(move || storage.set_aside(&owned)).await.map_err(|error| failed(name, error.into()))
+    }
+
+    /// The file that was last set aside under this name, if there is one.
+    pub async fn peek_aside(&self, name: &str) -> Option<Box<dyn StorageBackend>> {
+        let (storage, name) = (self.0.clone(), name.to_owned());
+        self.offload(move || storage.peek_aside(&name).ok()).await
     }
 
     /// Starts work on the disk away from the node's event loop. It runs to its end whether or not the
@@ -159,14 +180,14 @@ impl Disk {
 pub struct ReopeningDatabase {
     disk: Disk,
     name: &'static str,
-    format: u32,
+    format: Format,
     /// `None` after a failure, since redb then refuses every write until it is opened again.
     database: Arc<Mutex<Option<Arc<Database>>>>,
 }
 
 impl ReopeningDatabase {
     pub fn new(disk: Disk, name: &'static str, format: u32) -> Self {
-        Self { disk, name, format, database: Arc::default() }
+        Self { disk, name, format: format.into(), database: Arc::default() }
     }
 
     /// As [`Disk::load`]. It is called before any write.
@@ -214,12 +235,13 @@ fn write_held(
     held: &mut Option<Arc<Database>>,
     storage: &dyn Storage,
     name: &str,
-    format: u32,
+    format: Format,
     write: impl FnOnce(&Database) -> Result<(), redb::Error>,
 ) -> Result<(), DiskError> {
     let database = held.take().map_or_else(|| open(storage, name, format), Ok)?;
-    write(&database).map_err(|source| failed(name, source))?;
-    *held = Some(database);
+    // Closing it after a failure can come upon damage too.
+    *held =
+        Some(guarded(move || write(&database).map(|()| database)).map_err(|source| failed(name, source))?);
     Ok(())
 }
 
@@ -227,23 +249,23 @@ fn failed(name: &str, source: redb::Error) -> DiskError {
     DiskError::Database { name: name.to_owned(), source }
 }
 
-fn open(storage: &dyn Storage, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+fn open(storage: &dyn Storage, name: &str, format: Format) -> Result<Arc<Database>, DiskError> {
     open_with(name, format, |builder| storage.create(name, builder))
 }
 
 fn open_with(
     name: &str,
-    format: u32,
+    format: Format,
     create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
 ) -> Result<Arc<Database>, DiskError> {
     let open = || stamp(create(Database::builder().set_cache_size(CACHE_BYTES))?, format);
     match guarded(open).map_err(|source| failed(name, source))? {
-        (database, found) if found == format => Ok(Arc::new(database)),
-        (_, found) => Err(DiskError::Format { name: name.to_owned(), found, expected: format }),
+        (database, found) if found == format.current => Ok(Arc::new(database)),
+        (_, found) => Err(DiskError::Format { name: name.to_owned(), found, expected: format.current }),
     }
 }
 
-fn stamp(mut database: Database, format: u32) -> Result<(Database, u32), redb::Error> {
+fn stamp(mut database: Database, format: Format) -> Result<(Database, u32), redb::Error> {
     let found = match database.begin_read()?.open_table(FORMAT) {
         Ok(table) => redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value()),
         Err(TableError::TableDoesNotExist(_)) => None,
@@ -251,15 +273,16 @@ fn stamp(mut database: Database, format: u32) -> Result<(Database, u32), redb::E
         // Every version has this table with these types.
         Err(error) => return Err(redb::Error::Corrupted(error.to_string())),
     };
+    let found = found.filter(|found| !(format.oldest..format.current).contains(found));
     if found.is_none() {
         let transaction = database.begin_write()?;
-        transaction.open_table(FORMAT)?.insert((), format)?;
+        transaction.open_table(FORMAT)?.insert((), format.current)?;
         transaction.commit()?;
-    } else if found != Some(format) {
+    } else if found != Some(format.current) {
         // It may be a flipped bit, and not another version.
         database.check_integrity()?;
     }
-    Ok((database, found.unwrap_or(format)))
+    Ok((database, found.unwrap_or(format.current)))
 }
 
 /// The result of [`Disk::offload`]. It never comes if the node stops before the work has run.

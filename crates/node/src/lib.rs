@@ -21,7 +21,7 @@ use floodwall_model::Member;
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase, guarded, is_guarded};
+pub use disk::{ARCHIVE, Disk, DiskError, Format, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer};

@@ -130,6 +130,10 @@ impl Storage for Folder {
         }
     }
 
+    fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError> {
+        Ok(Box::new(FileBackend::new(File::open(self.path.join(format!("{name}.damaged")))?)))
+    }
+
     fn run(&self, job: Job) {
         tokio::task::spawn_blocking(job);
     }

@@ -114,4 +114,12 @@ pub struct Inventory {
     pub open_from: Option<Epoch>,
     /// Its disk has yet to be filled from both siblings.
     pub is_new: bool,
+    pub retention: Retention,
+}
+
+/// The most days that a plan has asked minutes to be kept for, `since` an operator last shortened that. The greater holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retention {
+    pub since: Epoch,
+    pub days: u32,
 }

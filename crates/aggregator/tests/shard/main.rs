@@ -3,6 +3,7 @@
 mod awaited;
 mod catching_up;
 mod crowd;
+mod damage;
 mod dual;
 mod evidence;
 mod harness;

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, Time};
-use floodwall_wire::minutes::Exchange;
+use floodwall_wire::minutes::{Exchange, Inventory};
 
 use super::Keeper;
 use crate::Error;
 use crate::minute::span;
 use crate::repair::{lacking, starts};
+use crate::salvage::Find;
 use crate::store::{HOUR, Store, hour_of};
 
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +19,9 @@ pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_DELETION: Epoch = 3600;
 /// The most minutes whose index is made again in one transaction.
 const MAX_REINDEXED: usize = 16;
+/// A file that was set aside is read in steps of at most so many pages, or so many that hold something.
+const MAX_SALVAGED_PAGES: usize = 8192;
+const MAX_SALVAGED: usize = 8;
 
 impl Keeper {
     pub(super) fn maintain(&mut self, now: Instant, time: Time) {
@@ -26,6 +30,7 @@ impl Keeper {
             let fetches = self.repair.poll_fetches(&self.inventory.saved, floor, now);
             self.outbox.extend(fetches.into_iter().map(|(from, start)| (from, Exchange::Fetch(start))));
             self.reindex();
+            self.salvage();
         }
         if now < self.next_inventory {
             return;
@@ -33,11 +38,23 @@ impl Keeper {
         self.next_inventory = now + INVENTORY_INTERVAL;
         self.inventory.unsaved = self.unsaved().map(|(start, _)| span(start)).collect();
         self.inventory.open_from = self.open_from();
-        self.tell_siblings(&Exchange::Inventory(self.inventory.clone()));
-        self.greet(now);
+        let retention = self.retention;
+        if self.inventory.retention != retention && self.write(|store| store.set_retention(retention)) {
+            self.inventory.retention = retention;
+        }
+        // An inventory also says what a replica lacks.
+        if self.salvage.is_none() {
+            self.tell_siblings(&Exchange::Inventory(Inventory { retention, ..self.inventory.clone() }));
+        }
+        // One that cannot vote is as good as absent, and its siblings must vouch for each other.
+        if self.is_writable {
+            self.greet(now);
+        }
         self.supersede(self.superseded_elsewhere(floor).collect());
         if let Some(oldest) =
             self.inventory.saved.first().map(|range| range.start).filter(|oldest| *oldest < floor)
+            // A new disk may have yet to hear of a longer retention.
+            && !self.inventory.is_new
         {
             let end = floor.min(oldest + MAX_DELETION);
             if self.write(|store| store.delete_before(end)) {
@@ -51,6 +68,21 @@ impl Keeper {
             self.next_scrub = (now + SCRUB_INTERVAL, next.map_or(Epoch::MIN, |start| start + 60));
             next.into_iter().for_each(|start| self.verify(start));
         }
+    }
+
+    fn salvage(&mut self) {
+        let Some(salvage) = &mut self.salvage else { return };
+        let pages = (0..MAX_SALVAGED_PAGES)
+            .map(|_| salvage.read_page(|start| !self.inventory.saved.contains(&start)));
+        let finds: Vec<_> = pages.filter(|finds| !finds.is_empty()).take(MAX_SALVAGED).flatten().collect();
+        for find in finds {
+            match find {
+                Find::Minute(start, value) => self.save(start, &value),
+                Find::Superseded(starts) => self.supersede(starts),
+            }
+        }
+        // After a failed write it starts over, as the store is opened again.
+        self.salvage.take_if(|salvage| salvage.is_done() && self.is_writable);
     }
 
     fn greet(&mut self, now: Instant) {

@@ -1,5 +1,5 @@
 use floodwall_fakes::World;
-use floodwall_node::DiskError;
+use floodwall_node::{DiskError, Format, ReopeningDatabase};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 
 const KEYS: TableDefinition<u32, ()> = TableDefinition::new("keys");
@@ -39,6 +39,23 @@ async fn a_database_of_another_format_is_refused_and_left_whole() {
     let refusal = world.env("edge-1").disk.open("test", 2).await;
     assert!(matches!(refusal, Err(DiskError::Format { found: 1, expected: 2, .. })));
     assert_eq!(keys_after_restart(&world).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_format_that_opens_is_refused_by_its_own_version_afterwards() {
+    let disk = World::new(1, crate::members()).env("edge-1").disk;
+    insert(&disk.open("test", 1).await.unwrap(), 1, Durability::Immediate);
+    let database = disk.open("test", Format { oldest: 1, current: 2 }).await.unwrap();
+    assert!(database.begin_read().unwrap().open_table(KEYS).unwrap().get(1).unwrap().is_some());
+    drop(database);
+    assert!(matches!(disk.open("test", 1).await, Err(DiskError::Format { found: 2, expected: 1, .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_in_the_use_of_a_database_is_taken_for_damage() {
+    let database = ReopeningDatabase::new(World::new(1, crate::members()).env("edge-1").disk, "test", 1);
+    assert!(database.write(|_| panic!("as redb may")).await.unwrap_err().is_damage());
+    database.write(|_| Ok(())).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
