@@ -8,6 +8,6 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Fix.** An empty minute is a zero only if the plan of its time held the customer or network. Otherwise it is a gap, which is left out of the summary, and a note says why. Traffic under a plan shows that it did. For other plans the kept files are read, by bisection, and a plan whose files are gone gives a gap. The live view has no figure for a network that no row overlaps.
 
-Bisection takes plans between two that agree to agree too. So an idle row that was removed and put back between two such plans still reads as zero.
+Bisection takes plans between two that agree to agree too. So an idle row that was removed and put back between two such plans read as zero, until the fix in edits-turn-zeros-into-gaps.md.
 
 **Tests.** "the time before a prefix was added" in `crates/dashboard/tests/history.test.js`, "an address that nobody owns" in `dialogs.test.js`, and those in `crates/api/src/routes/plans/owned.rs`.

@@ -39,7 +39,7 @@ with Cluster("customer,prefix\nacme,198.18.0.0/16\n") as cluster:
             # A page that is no longer in use may hold an older copy.
             data, places = file.read(), []
             for at in range(0, len(data), 4096):
-                kind, count = struct.unpack_from("<HH", data, at)
+                kind, count = struct.unpack_from("<BxH", data, at)
                 if kind == 1 and 0 < count < 100 and minute in struct.unpack_from(f"<{count}q", data, at + 4 + 4 * count):
                     places += [at] if data[at + 4 + 12 * count] == 2 and ZSTD in data[at:at + 4096] else []
             if not places:

@@ -20,6 +20,7 @@ mod released;
 mod startup;
 mod state;
 mod tap;
+mod tenure;
 
 use std::sync::Arc;
 
@@ -33,6 +34,7 @@ pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision};
 pub use tap::Tap;
+pub use tenure::Tenure;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.
 pub async fn start(

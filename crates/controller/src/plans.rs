@@ -14,6 +14,7 @@ use floodwall_model::{Epoch, Member, NodeName, Place, Plan, Plans, Role, ShardId
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Base, Draft, PackedTexts, Route};
+use crate::tenure::Tenure;
 
 /// A reload takes effect this many seconds after it is proposed, so that every node has it in time even if it is
 /// the next leader that commits it.
@@ -104,6 +105,9 @@ pub struct Registry {
     /// Snapshots hold this apart, since those of version 0.4.0 lack it.
     #[serde(skip)]
     pub(crate) retired: Retired,
+    /// The same.
+    #[serde(skip)]
+    pub(crate) tenure: Tenure,
 }
 
 impl Registry {
@@ -125,6 +129,10 @@ impl Registry {
     /// The plans on record, oldest first.
     pub fn revisions(&self) -> impl DoubleEndedIterator<Item = &Revision> {
         self.revisions.iter()
+    }
+
+    pub fn tenure(&self) -> &Tenure {
+        &self.tenure
     }
 
     /// The record of the newest plan.
@@ -319,8 +327,10 @@ impl Registry {
         match &mut self.plans {
             None => self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan }))),
             Some(plans) => {
-                plan.inherit_places(plans.newest());
+                let before = plans.newest().clone();
+                plan.inherit_places(&before);
                 push(plans, plan, if at_start { START_LEAD_SECONDS } else { RELOAD_LEAD_SECONDS }, queue, at);
+                self.tenure.note(&before, plans.newest());
             }
         }
     }

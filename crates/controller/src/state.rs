@@ -12,6 +12,7 @@ use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
 use crate::released::{v030, v040};
+use crate::tenure::Tenure;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,7 +76,7 @@ enum Snapshot {
     Released(Plans, StoredLedger, v030::Tail),
     #[serde(skip_serializing)]
     Released040(Registry, Ledger, Access, v030::PlanSource),
-    Current(Registry, Ledger, Access, v030::PlanSource, Retired),
+    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure),
 }
 
 impl From<Snapshot> for State {
@@ -83,10 +84,11 @@ impl From<Snapshot> for State {
         let (plans, ledger, tail) = match snapshot {
             Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
             Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
-            Snapshot::Current(registry, ledger, access, released, retired) => {
-                return Self { registry: Registry { retired, ..registry }, ledger, access, released };
+            Snapshot::Current(registry, ledger, access, released, retired, tenure) => {
+                return Self { registry: Registry { retired, tenure, ..registry }, ledger, access, released };
             }
             Snapshot::Released040(registry, ledger, access, released) => {
+                let registry = Registry { tenure: Tenure::since(registry.newest()), ..registry };
                 return Self { registry, ledger, access, released };
             }
         };
@@ -101,8 +103,8 @@ impl From<Snapshot> for State {
 
 impl From<State> for Snapshot {
     fn from(State { registry, ledger, access, released }: State) -> Self {
-        let retired = registry.retired.clone();
-        Self::Current(registry, ledger, access, released, retired)
+        let (retired, tenure) = (registry.retired.clone(), registry.tenure.clone());
+        Self::Current(registry, ledger, access, released, retired, tenure)
     }
 }
 

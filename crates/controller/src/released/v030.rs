@@ -6,6 +6,7 @@ use floodwall_model::{NodeName, Plan, Plans, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::plans::Registry;
+use crate::tenure::Tenure;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
@@ -29,7 +30,8 @@ pub(crate) struct Tail {
 
 impl Tail {
     pub(crate) fn into_registry(self, plans: Option<Plans>) -> Registry {
-        Registry { plans, meaning: self.source.digest, edits: self.edits, ..Registry::default() }
+        let tenure = Tenure::since(plans.as_ref().map(Plans::newest));
+        Registry { plans, tenure, meaning: self.source.digest, edits: self.edits, ..Registry::default() }
     }
 }
 

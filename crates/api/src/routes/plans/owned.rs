@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use floodwall_model::{Epoch, Plan};
 use floodwall_wire::query::Subject;
+use ipnet::IpNet;
 
 use super::texts::Texts;
 use crate::offload::offload;
@@ -22,6 +23,30 @@ pub(in crate::routes) async fn uncounted(
 ) -> Result<Vec<Epoch>, Error> {
     if idle.is_empty() || subject == Subject::Carrier {
         return Ok(Vec::new());
+    }
+    let (newest, tenure) =
+        api.controller.registry(|registry| (registry.newest().cloned(), registry.tenure().clone()));
+    let (earlier, noted) = idle.split_at(idle.partition_point(|minute| *minute < tenure.known_from()));
+    let mut found = by_old_files(api, subject.clone(), earlier.into(), busy).await?;
+    let absences = offload(move || {
+        newest.map(|plan| tenure.absences(&plan, |customer, prefix| is_part(&subject, customer, prefix)))
+    });
+    let absences = absences.await.unwrap_or_default();
+    found.extend(
+        noted.iter().filter(|minute| absences.iter().any(|it| it.start < *minute + 60 && **minute < it.end)),
+    );
+    Ok(found)
+}
+
+/// The same for minutes from before the changes of rows were noted, as under an earlier version.
+async fn by_old_files(
+    api: &Api,
+    subject: Subject,
+    idle: Vec<Epoch>,
+    busy: Vec<Epoch>,
+) -> Result<Vec<Epoch>, Error> {
+    if idle.is_empty() {
+        return Ok(idle);
     }
     let (newest, starts, texts): (_, Vec<_>, Vec<_>) = api.controller.registry(|registry| {
         let (starts, texts) = registry.revisions().map(|it| (it.at.epoch(), it.texts.clone())).unzip();
@@ -51,17 +76,16 @@ pub(in crate::routes) async fn uncounted(
 }
 
 fn holds(plan: &Plan, subject: &Subject) -> bool {
-    let customers = &plan.customers;
+    plan.customers.rows().iter().any(|row| is_part(subject, &row.customer, row.prefix))
+}
+
+/// Whether a row counts some of the subject's traffic.
+fn is_part(subject: &Subject, customer: &str, prefix: IpNet) -> bool {
     match subject {
         Subject::Carrier => true,
-        Subject::Customer(name) => customers.rows().iter().any(|row| row.customer == *name),
-        Subject::Row { customer, prefix } => customers
-            .inside(*prefix)
-            .next()
-            .is_some_and(|row| row.prefix == *prefix && row.customer == *customer),
-        Subject::Network(network) => {
-            customers.covering(*network).is_some() || customers.inside(*network).next().is_some()
-        }
+        Subject::Customer(name) => customer == name,
+        Subject::Row { customer: name, prefix: row } => customer == name && prefix == *row,
+        Subject::Network(network) => prefix.contains(network) || network.contains(&prefix),
     }
 }
 

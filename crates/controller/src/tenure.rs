@@ -1,0 +1,152 @@
+//! When each row was in the customer file.
+//!
+//! A saved minute holds nothing both of an idle row and of one that did not exist, and only the first is a zero. Earlier
+//! plans' files are too large to keep for as long as minutes are, so the rows that each plan added and removed are noted.
+
+use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwall_model::{Epoch, Plan};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// Beyond this many added and removed rows, the oldest changes are forgotten.
+const MOST_ROWS: usize = 200_000;
+
+type Rows = Vec<(String, IpNet)>;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Change {
+    from: Epoch,
+    added: Rows,
+    removed: Rows,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tenure {
+    /// Every change after this second is noted.
+    known_from: Epoch,
+    /// Oldest first.
+    changes: VecDeque<Arc<Change>>,
+}
+
+fn rows_of(plan: &Plan) -> impl Iterator<Item = (&str, IpNet)> {
+    plan.customers.rows().iter().map(|row| (&*row.customer, row.prefix))
+}
+
+fn only_in(one: &Plan, other: &Plan) -> Rows {
+    let others: HashSet<_> = rows_of(other).collect();
+    rows_of(one)
+        .filter(|row| !others.contains(row))
+        .map(|(customer, prefix)| (customer.into(), prefix))
+        .collect()
+}
+
+impl Tenure {
+    /// For a state from a version that noted no changes.
+    pub(crate) fn since(newest: Option<&Arc<Plan>>) -> Self {
+        Self { known_from: newest.map_or(0, |plan| plan.from), changes: VecDeque::new() }
+    }
+
+    pub(crate) fn note(&mut self, before: &Plan, after: &Plan) {
+        if rows_of(before).eq(rows_of(after)) {
+            return;
+        }
+        let (added, removed) = (only_in(after, before), only_in(before, after));
+        self.changes.push_back(Arc::new(Change { from: after.from, added, removed }));
+        let size = |change: &Arc<Change>| change.added.len() + change.removed.len();
+        let mut rows: usize = self.changes.iter().map(size).sum();
+        while let Some(oldest) = self.changes.pop_front_if(|_| rows > MOST_ROWS) {
+            (rows, self.known_from) = (rows - size(&oldest), self.known_from.max(oldest.from));
+        }
+    }
+
+    pub fn known_from(&self) -> Epoch {
+        self.known_from
+    }
+
+    /// The seconds from [`Self::known_from`] on in which no row was wanted, by its customer and its prefix.
+    pub fn absences(&self, newest: &Plan, is_wanted: impl Fn(&str, IpNet) -> bool) -> Vec<Range<Epoch>> {
+        let count =
+            |rows: &Rows| rows.iter().filter(|(customer, prefix)| is_wanted(customer, *prefix)).count();
+        let mut held = rows_of(newest).filter(|(customer, prefix)| is_wanted(customer, *prefix)).count();
+        let (mut absences, mut until) = (Vec::new(), Epoch::MAX);
+        for change in self.changes.iter().rev() {
+            absences.extend((held == 0).then_some(change.from..until));
+            (held, until) =
+                ((held + count(&change.removed)).saturating_sub(count(&change.added)), change.from);
+        }
+        absences.extend((held == 0).then_some(self.known_from..until));
+        absences.retain(|absence| !absence.is_empty());
+        absences
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Action, Limits, Policy, Row, Time};
+
+    use super::*;
+    use crate::plans::Queue;
+    use crate::state::State;
+
+    /// Each customer has so many rows.
+    fn adopt(state: &mut State, at: Epoch, customers: &[(&str, u32)]) -> Epoch {
+        let names = customers.iter().flat_map(|(name, rows)| (0..*rows).map(move |_| *name));
+        let row = |(number, customer): (u32, &str)| Row {
+            customer: customer.into(),
+            prefix: IpNet::new(std::net::Ipv4Addr::from(number << 8).into(), 24).unwrap(),
+            limits: Limits::NONE,
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Default::default(),
+        };
+        let customers = Vec::from_iter((1..).zip(names).map(row)).into();
+        let plan = Plan {
+            version: 0,
+            from: 0,
+            customers,
+            shards: 1,
+            members: Vec::new(),
+            policy: Policy::default(),
+        };
+        state.registry.adopt(plan, 0, false, Queue::Always, Time::start_of(at));
+        state.registry.newest().unwrap().from
+    }
+
+    fn absences(state: &State, name: &str) -> Vec<(Epoch, Epoch)> {
+        let state: State = postcard::from_bytes(&postcard::to_stdvec(state).unwrap()).unwrap();
+        let found = state
+            .registry
+            .tenure()
+            .absences(state.registry.newest().unwrap(), |customer, _| customer == name);
+        found.into_iter().map(|absence| (absence.start, absence.end)).collect()
+    }
+
+    #[test]
+    fn a_customer_is_absent_just_while_it_has_no_row_however_many_plans_follow() {
+        let mut state = State::default();
+        adopt(&mut state, 1000, &[("acme", 2), ("bolt", 1)]);
+        let removed = adopt(&mut state, 2000, &[("acme", 1)]);
+        let put_back = adopt(&mut state, 3000, &[("acme", 2), ("bolt", 1)]);
+        for turn in 0..1500 {
+            adopt(
+                &mut state,
+                4000 + 400 * turn,
+                &[("acme", 2), ("bolt", 1), ("cirrus", 1 + turn as u32 % 2)],
+            );
+        }
+        assert_eq!(absences(&state, "acme"), []);
+        assert_eq!(absences(&state, "bolt"), [(removed, put_back)]);
+        assert_eq!(absences(&state, "cirrus").last(), Some(&(0, removed)));
+    }
+
+    #[test]
+    fn nothing_is_said_of_the_time_before_a_change_that_was_too_large_to_keep() {
+        let mut state = State::default();
+        adopt(&mut state, 1000, &[("acme", 1)]);
+        let grown = adopt(&mut state, 2000, &[("acme", 1), ("bolt", MOST_ROWS as u32 + 1)]);
+        assert_eq!((state.registry.tenure().known_from(), absences(&state, "bolt")), (grown, Vec::new()));
+    }
+}
