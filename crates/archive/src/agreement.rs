@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use floodwall_model::{Instant, NodeName, Time};
-use floodwall_wire::minutes::{Ballot, Candidate, Life, Promise, Step, Vote};
+use floodwall_wire::minutes::{Ballot, Candidate, Life, Merit, Promise, Step, Vote};
 
 const REPLICAS: usize = 3;
 const MAJORITY: usize = 2;
@@ -85,6 +85,8 @@ pub(crate) struct Agreement {
     promised: Ballot,
     vote: Option<Vote>,
     candidate: Option<Candidate>,
+    /// The merit of the candidate that is on disk.
+    pub(crate) stored: Option<Merit>,
     /// Its own, while that is in its first phase.
     attempt: Option<Attempt>,
     tallies: BTreeMap<Ballot, Tally>,

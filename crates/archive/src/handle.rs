@@ -374,6 +374,9 @@ async fn keep(
                         net.send_bulk(&to, &Frame::new(&Message::Minutes(exchange)));
                     }
                 };
+                if may_write {
+                    keeper.delete_expired(clock.now());
+                }
                 for input in batch {
                     keeper.handle(input, clock.instant());
                     flush(&mut keeper);

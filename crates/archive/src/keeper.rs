@@ -171,6 +171,14 @@ impl Keeper {
         for (start, vote) in contents.votes {
             self.agreements.entry(start).or_insert_with(|| Agreement::resume(vote));
         }
+        self.agreements.values_mut().for_each(|agreement| agreement.stored = None);
+        for (start, candidate) in contents.candidates {
+            let agreement = self.agreements.entry(start).or_default();
+            agreement.stored = Some(candidate.merit);
+            if agreement.candidate().is_none() {
+                agreement.offer(candidate);
+            }
+        }
         self.agreements.retain(|start, _| !self.inventory.saved.contains(start));
         (self.store, self.is_writable, self.is_unreadable) = (Some(store), is_writable, false);
     }
@@ -384,10 +392,13 @@ impl Keeper {
         {
             tracing::error!(minute = start, "giving up a minute that could not be saved");
             self.forgotten.insert(span(start));
+            self.write(|store| store.set_candidate(start, None));
         }
         // After a step back, the minutes that are now to come will be counted again.
         self.started_at = self.started_at.map(|at| at.min(time));
-        self.agreements.range_mut(time.epoch()..).for_each(|(_, agreement)| agreement.withdraw());
+        if self.started_at.is_some() {
+            self.agreements.range_mut(time.epoch()..).for_each(|(_, agreement)| agreement.withdraw());
+        }
         if self.is_writable && self.started_at.is_some() {
             for start in self.agreements.keys().copied().collect::<Vec<_>>() {
                 let voter = self.voter(start, now);

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, ShardId};
 use floodwall_node::{Format, guarded};
-use floodwall_wire::minutes::{Inventory, Merit, Retention, Vote};
+use floodwall_wire::minutes::{Candidate, Inventory, Merit, Retention, Vote};
 use floodwall_wire::query::{Peaks, Status};
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
@@ -41,6 +41,8 @@ pub(crate) const FORMAT: Format = Format { oldest: 1, current: 2 };
 
 const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");
 const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");
+/// This replica's own versions of minutes that have long waited to be saved.
+const CANDIDATES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("candidates");
 const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
 const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
 const PAGES: TableDefinition<(Epoch, &[u8]), &[u8]> = TableDefinition::new("pages");
@@ -121,6 +123,7 @@ pub(crate) fn hour_of(epoch: Epoch) -> Epoch {
 pub(crate) struct Contents {
     pub(crate) inventory: Inventory,
     pub(crate) votes: Vec<(Epoch, Vote)>,
+    pub(crate) candidates: Vec<(Epoch, Candidate)>,
     /// The saved minutes that have an earlier release's index.
     pub(crate) unindexed: RangeSet<Epoch>,
 }
@@ -200,6 +203,17 @@ impl Store {
             let vote = vote.ok().filter(|vote| Minute::decode(start, &vote.value).is_ok());
             contents.votes.extend(vote.map(|vote| (start, vote)));
         }
+        match transaction.open_table(CANDIDATES) {
+            Err(TableError::TableDoesNotExist(_)) => {}
+            table => {
+                for entry in table.map_err(damage)?.iter()? {
+                    let (start, held) =
+                        entry.map(|(start, held)| (start.value(), unseal::<Candidate>(held.value())))?;
+                    let held = held.ok().filter(|held| Minute::decode(start, &held.value).is_ok());
+                    contents.candidates.extend(held.map(|held| (start, held)));
+                }
+            }
+        }
         Ok((Self(Arc::new(Closing(Some(database)))), contents))
     }
 
@@ -239,6 +253,17 @@ impl Store {
         })
     }
 
+    pub(crate) fn set_candidate(&self, start: Epoch, candidate: Option<&Candidate>) -> Result<(), Error> {
+        self.write(|transaction| {
+            let mut table = transaction.open_table(CANDIDATES)?;
+            match candidate {
+                Some(candidate) => table.insert(start, &*seal(candidate))?,
+                None => table.remove(start)?,
+            };
+            Ok(())
+        })
+    }
+
     /// Stores the agreed bytes of a minute, and indexes them.
     pub(crate) fn save(&self, start: Epoch, value: &[u8], plan: &Plan) -> Result<(), Error> {
         let minute = Minute::decode(start, value)?;
@@ -246,6 +271,7 @@ impl Store {
         self.write(|transaction| {
             transaction.open_table(MINUTES)?.insert(start, value)?;
             transaction.open_table(VOTES)?.remove(start)?;
+            transaction.open_table(CANDIDATES)?.remove(start)?;
             let mut hours = transaction.open_table(HOURLY_PEAKS)?;
             let held = hours.get(hour_of(start))?.and_then(|held| Hour::decode(held.value()));
             let (Hour { mut minutes, peaks }, mut highest) = (held.unwrap_or_default(), Highest::default());
@@ -288,7 +314,7 @@ impl Store {
     /// Deletes everything about the minutes that start before `end`.
     pub(crate) fn delete_before(&self, end: Epoch) -> Result<(), Error> {
         self.write(|transaction| {
-            for table in [MINUTES, VOTES, HEADS, HOURLY_PEAKS] {
+            for table in [MINUTES, VOTES, CANDIDATES, HEADS, HOURLY_PEAKS] {
                 transaction.open_table(table)?.retain_in(..end, |_, _| false)?;
             }
             transaction.open_table(SUPERSEDED)?.retain_in(..end, |_, ()| false)?;

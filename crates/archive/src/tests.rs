@@ -16,6 +16,7 @@ use crate::pledges::PLEDGED_FOR;
 use crate::store::Store;
 use crate::sums::{Sums, WindowCounts};
 
+mod full;
 mod retention;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];

@@ -86,3 +86,30 @@ async fn a_replica_that_restarts_at_once_beside_a_failed_disk_helps_to_save_the_
     let saved = Reply::Saving(Saving::Saved);
     assert_eq!(shard.ask("a", Request::Saving(start)).await, saved);
 }
+
+#[tokio::test(start_paused = true)]
+async fn minutes_that_wait_for_the_siblings_outlast_a_restart_of_all_three() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(0).await;
+    ["b", "c"].into_iter().for_each(|name| shard.kill(name));
+    shard.run(150.0).await;
+    shard.kill("a");
+    REPLICAS.into_iter().for_each(|name| shard.restart(name));
+    shard.run(30.0).await;
+    for start in [start, start + 60] {
+        let part = shard.part("b", minute_of(start)).await;
+        assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
+    }
+}
+
+/// Windows are only in memory, and collectors keep none that the replicas have confirmed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "seconds are lost")]
+async fn known_issue_the_minute_in_progress_outlasts_a_restart_of_all_three() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(30).await;
+    REPLICAS.into_iter().for_each(|name| shard.kill(name));
+    REPLICAS.into_iter().for_each(|name| shard.restart(name));
+    shard.run(60.0).await;
+    assert_eq!(packets(&shard.part("a", minute_of(start)).await), 60 * BACKGROUND, "seconds are lost");
+}

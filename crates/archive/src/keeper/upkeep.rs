@@ -15,6 +15,8 @@ use crate::store::{HOUR, Store, hour_of};
 const INVENTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// One saved minute is read back and checked this often: a month of them in five days.
 pub(super) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// A minute that is not saved within this time is put on disk meanwhile.
+const STORE_AFTER: Duration = Duration::from_secs(10);
 /// The most epochs' worth of minutes deleted in one transaction.
 const MAX_DELETION: Epoch = 3600;
 /// The most minutes whose index is made again in one transaction.
@@ -51,22 +53,39 @@ impl Keeper {
             self.greet(now);
         }
         self.supersede(self.superseded_elsewhere(floor).collect());
-        if let Some(oldest) =
-            self.inventory.saved.first().map(|range| range.start).filter(|oldest| *oldest < floor)
-            // A new disk may have yet to hear of a longer retention.
-            && !self.inventory.is_new
-        {
-            let end = floor.min(oldest + MAX_DELETION);
-            if self.write(|store| store.delete_before(end)) {
-                self.inventory.saved.remove(Epoch::MIN..end);
-                self.inventory.superseded.remove(Epoch::MIN..end);
-            }
-        }
+        self.delete_expired(time);
+        self.store_a_candidate(now);
         self.check_an_hour();
         if now >= self.next_scrub.0 {
             let next = self.saved_from(self.next_scrub.1);
             self.next_scrub = (now + SCRUB_INTERVAL, next.map_or(Epoch::MIN, |start| start + 60));
             next.into_iter().for_each(|start| self.verify(start));
+        }
+    }
+
+    /// Call it also as soon as the store has been opened, or the minutes that wait take what room a full disk has for this.
+    pub(crate) fn delete_expired(&mut self, time: Time) {
+        // A new disk may have yet to hear of a longer retention.
+        let may_delete = self.started_at.is_some() && !self.inventory.is_new;
+        let Some(oldest) = self.inventory.saved.first().filter(|_| may_delete) else { return };
+        let end = self.floor(time).min(oldest.start + MAX_DELETION);
+        if oldest.start < end && self.write(|store| store.delete_before(end)) {
+            self.inventory.saved.remove(Epoch::MIN..end);
+            self.inventory.superseded.remove(Epoch::MIN..end);
+        }
+    }
+
+    /// Lets a minute that waits for the siblings outlast a restart, unless it has been withdrawn.
+    fn store_a_candidate(&mut self, now: Instant) {
+        let due = self.agreements.iter().find_map(|(start, agreement)| {
+            let (held, since) = (agreement.candidate(), agreement.waiting_since());
+            let has_waited = held.is_none() || since.is_some_and(|since| now - since >= STORE_AFTER);
+            (has_waited && agreement.stored != held.map(|held| held.merit)).then(|| (*start, held.cloned()))
+        });
+        if let Some((start, candidate)) = due
+            && self.write(|store| store.set_candidate(start, candidate.as_ref()))
+        {
+            self.agreements.entry(start).or_default().stored = candidate.map(|candidate| candidate.merit);
         }
     }
 
