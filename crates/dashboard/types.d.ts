@@ -31,7 +31,14 @@ type Usage = {
   percentile_95: Volume;
 };
 type SavedMinutes = { points: Point[]; network: string | null; note: string | null; summary: Usage | null };
-type WindowReport = { epoch: number; status: Status; missing: Missing[]; rows: Row[]; saved?: boolean };
+type WindowReport = {
+  epoch: number;
+  status: Status;
+  missing: Missing[];
+  rows: Row[];
+  saved?: boolean;
+  superseded?: boolean;
+};
 
 type Prefix = {
   customer: string;

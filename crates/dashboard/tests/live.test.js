@@ -42,6 +42,15 @@ test("a second that is still open is a lower bound, and is not said to have had 
   await see(page, "The routers have yet to export");
 });
 
+test("a minute that later data has superseded is a lower bound", async () => {
+  const rows = [{ key: "udp", records: 60, packets: 600, bytes: 60_000, exact: true }];
+  const json = { epoch: 60, status: "complete", missing: [], saved: true, superseded: true, rows };
+  const page = await signedIn("?at=60", (page) =>
+    page.route("**/minutes/60?*", (route) => route.fulfill({ json })),
+  );
+  await seeFigure(page, "Packets", "≥ 10");
+});
+
 test("a controller that is slow to say hello does not put the page's clock ahead", async () => {
   let isFrozen = true;
   const page = await signedIn("health", (page) =>

@@ -187,6 +187,7 @@ export class Source {
     const isEmptyForGood = count.records === 0 && (report.saved ?? report.status !== "open");
     if (isEmptyForGood && !(await this.#wasCounted(report.epoch, step)))
       return { step, protocols: [], error: "It was not counted then." };
-    return { step, protocols, point: { ...report, count, exact: counted.every((row) => row.exact) } };
+    const status = report.superseded ? "partial" : report.status;
+    return { step, protocols, point: { ...report, status, count, exact: counted.every((row) => row.exact) } };
   }
 }

@@ -135,7 +135,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 report => report.with_context(|| format!("stopped at {}", moment(Time::start_of(epoch))))?,
             };
             if report.saved == Some(true) {
-                write(epoch, units::name(report.status), 60, &report.rows)?;
+                write(epoch, units::name(report.present_status()), 60, &report.rows)?;
             }
         }
     }

@@ -131,7 +131,7 @@ impl<A: Aggregators> Reader<A> {
             _ => None,
         };
         let shards = self.replicas.over_minutes(&epochs, &request, answer).await?;
-        let mut minutes = Vec::new();
+        let (mut minutes, mut is_current) = (Vec::new(), false);
         for start in minutes_in(epochs) {
             let mut parts: Vec<_> =
                 shards.iter().map(|(_, points)| point_at(points.as_deref()?, start)).collect();
@@ -141,6 +141,12 @@ impl<A: Aggregators> Reader<A> {
                 continue;
             };
             if then > parts.len() {
+                // Unless this controller is behind, a restore has undone a shard, and the minute went with it.
+                is_current =
+                    is_current || self.replicas.aggregators.committed_shards().await == Some(parts.len());
+                if is_current {
+                    continue;
+                }
                 return Err(Error::unknown_shard(parts.len()));
             }
             parts.truncate(then);

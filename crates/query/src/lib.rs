@@ -35,7 +35,9 @@ pub enum Error {
 
 impl Error {
     fn unknown_shard(shard: usize) -> Self {
-        Self::Unavailable(format!("this controller has yet to learn of shard {shard}"))
+        Self::Unavailable(format!(
+            "unless a restore has undone it, this controller has yet to learn of shard {shard}"
+        ))
     }
 
     fn catching_up() -> Self {

@@ -33,6 +33,10 @@ pub trait Aggregators: Send + Sync + 'static {
     fn has_true_time(&self) -> bool;
     /// `None` until the controller has caught up.
     fn plans(&self) -> Option<Plans>;
+    /// How many shards the cluster has, if a leader confirms that now.
+    fn committed_shards(&self) -> impl Future<Output = Option<usize>> + Send {
+        async { None }
+    }
     /// Answers `Unavailable` at once if the replica is not connected, and otherwise within `timeout`.
     fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send;
 }

@@ -94,6 +94,10 @@ impl Aggregators for Shards {
         Some(self.0.plans_or_files())
     }
 
+    async fn committed_shards(&self) -> Option<usize> {
+        self.0.read(|_, context| context.plan.shards.into()).await.ok()
+    }
+
     fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {
         self.0.ask(replica, request, timeout)
     }

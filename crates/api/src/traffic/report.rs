@@ -71,6 +71,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// As in a series, a minute that later data has superseded is partial.
+    pub fn present_status(&self) -> Status {
+        if self.superseded == Some(true) { Status::Partial } else { self.status }
+    }
+
     /// With the rows of the view's breakdown.
     pub fn of_rows(view: View, now: Time) -> Self {
         let is_minute = matches!(view.period, Period::Minute(_));
@@ -100,5 +105,21 @@ impl Report {
             })
         });
         Ok(Self { rows: rows.collect::<Result<_, _>>()?, ..Self::of_rows(view, now) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_superseded_minute_is_partial() {
+        for (superseded, status) in [(false, Status::Complete), (true, Status::Partial)] {
+            let minute = serde_json::json!({
+                "epoch": 0, "status": "complete", "missing": [], "revised": false, "saved": true, "superseded": superseded,
+                "stale": true, "age_ms": 0, "total": Count::ZERO, "rows": [],
+            });
+            assert_eq!(serde_json::from_value::<Report>(minute).unwrap().present_status(), status);
+        }
     }
 }

@@ -31,11 +31,13 @@ struct Script {
     replicas: [[Has; 3]; 2],
     /// The controllers' plan of that time has one shard, as after a restore.
     is_restored: bool,
+    /// They know of no second shard at all, and a leader says that there are so many.
+    lacks_shard: Option<usize>,
     began: Instant,
 }
 
 fn reader(replicas: [[Has; 3]; 2]) -> Reader<Script> {
-    Reader::new(Script { replicas, is_restored: false, began: Instant::now() })
+    Reader::new(Script { replicas, is_restored: false, lacks_shard: None, began: Instant::now() })
 }
 
 fn packets(packets: u64) -> Volume {
@@ -65,9 +67,16 @@ impl Aggregators for Script {
             let (customers, policy) = (Vec::new().into(), Policy::default());
             Arc::new(Plan { version, from, customers, shards, members, policy })
         };
+        if self.lacks_shard.is_some() {
+            return Some(Plans::new(plan(1, 0, 1)));
+        }
         let mut plans = Plans::new(plan(1, 0, if self.is_restored { 1 } else { 2 }));
         plans.push(plan(2, START + 900, 2));
         Some(plans)
+    }
+
+    async fn committed_shards(&self) -> Option<usize> {
+        self.lacks_shard
     }
 
     async fn ask(&self, replica: &str, request: Request, _: Duration) -> Reply {
@@ -169,8 +178,24 @@ async fn a_question_waits_for_a_minute_that_is_being_saved() {
 
 #[tokio::test(start_paused = true)]
 async fn a_saved_minute_says_how_many_shards_it_had_whatever_a_restored_plan_does() {
-    let script = Script { replicas: [[Saved; 3]; 2], is_restored: true, began: Instant::now() };
+    let script =
+        Script { replicas: [[Saved; 3]; 2], is_restored: true, lacks_shard: None, began: Instant::now() };
     assert_eq!(is_saved(&Reader::new(script)).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_of_a_shard_that_a_restore_has_undone_is_a_gap_and_one_of_a_shard_yet_to_be_learned_is_not()
+{
+    let under = |shards| {
+        Reader::new(Script {
+            replicas: [[Saved; 3]; 2],
+            is_restored: true,
+            lacks_shard: Some(shards),
+            began: Instant::now(),
+        })
+    };
+    assert!(point(&under(2)).await.is_err());
+    assert_eq!(point(&under(1)).await, Ok(None));
 }
 
 #[test]
