@@ -108,5 +108,5 @@ fn a_little_room_on_a_full_disk_goes_to_deletion_before_the_minutes_that_wait() 
         keeper.handle_tick(Instant(0) + Duration::from_secs(second), time);
     }
     let saved = keeper.view(time).inventory.saved;
-    assert_eq!(Vec::from_iter(saved), [end + 3600 - 86_400..end + 3600]);
+    assert_eq!(saved, std::iter::once(end + 3600 - 86_400..end + 3600).collect());
 }
