@@ -14,6 +14,9 @@ has changed its port. Windows, health and the roster all follow from that.
 Half of a balancer's export that stops is still missed, because its records differed. So are two routers behind one address that
 stop while only one new feed appears.
 
+The first version did not ask whether the copy was being counted. One that is 8 s slower is left out for 8 s more, and those windows
+were complete and empty. `no_window_is_complete_while_a_slower_copy_has_yet_to_take_over` showed that.
+
 Excusing the silence at the replica was the first idea. It would have needed the same again for `status` and for rules' ends.
 
 **Tests.** `a_router_that_moves_or_drops_a_destination_...` in `crates/collector/tests/streams/moves.rs` fails without the fix, and

@@ -73,9 +73,10 @@ impl Receiver {
         self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[0] <= other[1] && other[0] <= own[1])
     }
 
-    /// Whether it has gone on after the other stopped.
+    /// Whether it has gone on after the other stopped, and counts. A slower copy is left out for a while yet.
     fn has_outlasted(&self, other: &Self) -> bool {
-        self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[1] >= other[1] + OUTLASTED)
+        !self.stands_by
+            && self.clued_at.zip(other.clued_at).is_some_and(|(own, other)| own[1] >= other[1] + OUTLASTED)
     }
 
     /// Whether it began about when the other stopped, or later.

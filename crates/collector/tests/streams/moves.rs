@@ -43,3 +43,16 @@ async fn a_router_that_has_moved_is_missed_when_it_falls_silent_there() {
     let exports = [old.clone(), Export { during: 10_000..20_000, ..old.second() }];
     assert_eq!(late_windows(&exports).await, [(false, 0)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_window_is_complete_while_a_slower_copy_has_yet_to_take_over() {
+    for format in [V5, Sflow] {
+        let old = Export::new(format, 0..20_000);
+        let exports = [old.clone(), Export { during: 0..END, delay: (0, 8_000), ..old.second() }];
+        let mut rig = Rig::start(&exports, 30).await;
+        rig.run_until(END + 6_000).await;
+        let windows = rig.windows(18..36).await;
+        assert!(windows.iter().all(|(is_complete, tenths)| !is_complete || *tenths == 10), "{windows:?}");
+        assert_eq!(windows.last(), Some(&(true, 10)));
+    }
+}
