@@ -5,6 +5,8 @@ the sketch. The files follow the data's path.
 
 [bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
 
+[Documents that disagreed](documents-that-disagreed.md) says how each conflict between the manual and its promises was settled.
+
 - [The sketch](sketch.md)
 - [Counting in a lane of its own](counting-lane.md)
 - [A window is a sum of sketches](window-sums.md)
