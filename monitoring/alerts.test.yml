@@ -189,6 +189,18 @@ tests:
               runbook: docs/monitoring.md#floodwallminutesnotsaved
   - interval: 10s
     input_series:
+      - {series: 'floodwall_attack_records_full{instance="controller-0"}', values: 0x59 1x70}
+    alert_rule_test:
+      - {alertname: FloodwallAttacksNotRecorded, eval_time: 9m50s}
+      - alertname: FloodwallAttacksNotRecorded
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: "critical", instance: "controller-0"}
+            exp_annotations:
+              summary: "controller-0 has no room to record attacks"
+              runbook: docs/monitoring.md#floodwallattacksnotrecorded
+  - interval: 10s
+    input_series:
       - {series: 'floodwall_archive_damaged_minutes{instance="aggregator-0-1"}', values: 0x119 1x10}
     alert_rule_test:
       - {alertname: FloodwallMinutesDamaged, eval_time: 9m50s}

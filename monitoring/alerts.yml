@@ -127,6 +127,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged minutes on its disk"
           runbook: docs/monitoring.md#floodwallminutesdamaged
+      - alert: FloodwallAttacksNotRecorded
+        expr: floodwall_attack_records_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room to record attacks"
+          runbook: docs/monitoring.md#floodwallattacksnotrecorded
   - name: floodwall-blocking
     rules:
       - alert: FloodwallNoLeader

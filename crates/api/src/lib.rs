@@ -80,6 +80,7 @@ impl Api {
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
     pub fn router(self, tokens: &Tokens, monitor: &Monitor) -> Router {
+        self.attacks().register(monitor);
         let (routes, mut document) =
             OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -12,6 +12,7 @@
 mod curve;
 mod driver;
 mod open;
+mod packing;
 mod peers;
 mod record;
 mod recorder;

@@ -8,10 +8,11 @@ use std::time::Duration;
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
 use floodwall_model::{NodeName, Role, RuleId, Volume};
-use floodwall_node::{Frame, Net, ReopeningDatabase};
+use floodwall_node::{Disk, Frame, Monitor, Net, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
 use ipnet::IpNet;
+use prometheus_client::metrics::gauge::Gauge;
 use redb::Database;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -59,6 +60,9 @@ pub struct Attacks {
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
     pub(crate) has_caught_up: AtomicBool,
+    pub(crate) disk: Disk,
+    /// One while the disk has no room for more records.
+    pub(crate) full: Gauge,
 }
 
 impl Attacks {
@@ -70,7 +74,14 @@ impl Attacks {
             database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
+            disk: tap.disk.clone(),
+            full: Gauge::default(),
         })
+    }
+
+    pub fn register(&self, monitor: &Monitor) {
+        let help = "Whether the disk is too full for this controller to record attacks";
+        monitor.register("attack_records_full", help, self.full.clone());
     }
 
     /// Whether this controller has copied what the others had recorded when it started.
@@ -140,6 +151,7 @@ impl Attacks {
             tracing::warn!(?error, "cannot use the record of attacks");
             if error.is_damage() && database.set_aside(&error).await.is_ok() {
                 self.has_caught_up.store(false, Ordering::Relaxed);
+                self.full.set(0);
                 _ = database.load(store::open).await;
             }
         }
@@ -154,6 +166,8 @@ impl Attacks {
     pub(crate) async fn save(&self, records: Vec<Record>) -> Option<()> {
         if records.is_empty() {
             Some(())
+        } else if self.full.get() == 1 {
+            None
         } else {
             self.on_disk(|database| store::merge(database, records)).await
         }

@@ -3,22 +3,16 @@
 //! Curves are kept by minute and then by attack. A save therefore writes neighbouring pages however many attacks
 //! there are, and old curves go as one range.
 
-use std::cell::RefCell;
-use std::io::Read;
-
 use floodwall_model::{Epoch, Time};
 use rangemap::RangeSet;
 use redb::{
     Database, Error, Key, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition,
     TableError, WriteTransaction,
 };
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zstd::bulk::Compressor;
-use zstd::stream::read::Decoder;
-use zstd::zstd_safe::DCtx;
 
 use crate::curve::{Curve, Steps};
+use crate::packing::{pack, seal, unpack, unseal};
 use crate::record::{Details, Head, Record, Search};
 
 pub(crate) const NAME: &str = "attacks";
@@ -41,44 +35,18 @@ const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
 /// The minutes in which this controller has run, by their first second.
 const LIVED: TableDefinition<Epoch, ()> = TableDefinition::new("lived");
 
-/// When the records outgrow their space, the oldest go, this much time's worth at once.
-const EVICTION_MS: i64 = 600_000;
-
-thread_local! {
-    // Making a context costs more than packing a record with it.
-    static PACKER: RefCell<Compressor<'static>> = Compressor::new(1).expect("the level is valid").into();
-    static UNPACKER: RefCell<DCtx<'static>> = DCtx::create().into();
-}
-
-fn corrupted(error: impl ToString) -> Error {
-    Error::Corrupted(error.to_string())
-}
-
-fn plain(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("a record has a postcard form")
-}
-
-fn packed(value: &impl Serialize) -> Vec<u8> {
-    PACKER.with_borrow_mut(|packer| packer.compress(&plain(value))).expect("writing to memory cannot fail")
-}
-
 fn head_at(
     table: &impl ReadableTable<IndexKey, &'static [u8]>,
     key: (i64, &str),
 ) -> Result<Option<Head>, Error> {
-    table.get(key)?.map(|bytes| postcard::from_bytes(bytes.value()).map_err(corrupted)).transpose()
+    table.get(key)?.map(|bytes| unseal(key, bytes.value())).transpose()
 }
 
 fn unpacked<T: DeserializeOwned>(
     table: &impl ReadableTable<IndexKey, &'static [u8]>,
     key: (i64, &str),
 ) -> Result<Option<T>, Error> {
-    let Some(bytes) = table.get(key)? else { return Ok(None) };
-    let mut plain = Vec::new();
-    let unpack =
-        |context: &mut DCtx<'static>| Decoder::with_context(bytes.value(), context).read_to_end(&mut plain);
-    UNPACKER.with_borrow_mut(unpack).map_err(corrupted)?;
-    postcard::from_bytes(&plain).map(Some).map_err(corrupted)
+    table.get(key)?.map(|bytes| unpack(key, bytes.value())).transpose()
 }
 
 fn minute_of(epoch: Epoch) -> Epoch {
@@ -147,20 +115,21 @@ impl Writer<'_> {
             curve.merge(in_minute.iter().copied());
             head.totals.seen += curve.seen_in_flood().zip(before, u64::saturating_sub);
             head.totals.extend(&curve);
-            put(&mut self.curves, &mut self.size, key, Some(&packed(&curve)))?;
+            put(&mut self.curves, &mut self.size, key, Some(&pack(key, &curve)))?;
         }
         if let Some(details) = details {
-            put(&mut self.details, &mut self.size, key, Some(&packed(&details)))?;
+            put(&mut self.details, &mut self.size, key, Some(&pack(key, &details)))?;
             self.beginnings.insert(&*id, key.0)?;
         }
-        put(&mut self.heads, &mut self.size, key, Some(&plain(&head)))
+        put(&mut self.heads, &mut self.size, key, Some(&seal(key, &head)))
     }
 
     /// Deletes the attacks that were over by `cutoff`, and the earlier minutes of the others.
     fn delete_before(&mut self, cutoff: Time) -> Result<(), Error> {
         let mut over = Vec::new();
         for entry in self.heads.range(..(cutoff.0, ""))? {
-            let head: Head = postcard::from_bytes(entry?.1.value()).map_err(corrupted)?;
+            let (key, bytes) = entry?;
+            let head: Head = unseal(key.value(), bytes.value())?;
             over.extend((head.last_known() < cutoff).then(|| head.key()));
         }
         for (began_at, id) in over {
@@ -224,19 +193,11 @@ pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<(), Err
     write(database, |writer| records.into_iter().try_for_each(|record| writer.merge(record)))
 }
 
-/// Deletes what is older than `cutoff`, and then the oldest of the rest until `most_bytes` hold it.
-pub(crate) fn expire(database: &Database, cutoff: Time, now: Time, most_bytes: u64) -> Result<(), Error> {
-    write(database, |writer| {
-        let mut cutoff = cutoff;
-        writer.delete_before(cutoff)?;
-        while writer.size > most_bytes && cutoff < now {
-            let oldest = writer.curves.first()?.map_or(cutoff, |(key, _)| Time::start_of(key.value().0));
-            cutoff = cutoff.max(oldest).plus_ms(EVICTION_MS).min(now);
-            tracing::warn!(before = cutoff.0, "the record of attacks is full; deleting the oldest");
-            writer.delete_before(cutoff)?;
-        }
-        Ok(())
-    })
+/// Deletes what is older than `cutoff`, and returns the bytes that are left.
+pub(crate) fn expire(database: &Database, cutoff: Time) -> Result<u64, Error> {
+    let mut left = 0;
+    write(database, |writer| writer.delete_before(cutoff).map(|()| left = writer.size))?;
+    Ok(left)
 }
 
 fn with_details(transaction: &ReadTransaction, head: Head) -> Result<Record, Error> {
@@ -253,7 +214,8 @@ pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>
         if found.len() == search.limit {
             break;
         }
-        let head = postcard::from_bytes(entry?.1.value()).map_err(corrupted)?;
+        let (key, bytes) = entry?;
+        let head = unseal(key.value(), bytes.value())?;
         if search.matches(&head) {
             found.push(with_details(&transaction, head)?);
         }
@@ -295,9 +257,4 @@ pub(crate) fn get(
     });
     record.curve = steps.sample(seconds);
     failure.map(|()| Some(record))
-}
-
-#[cfg(test)]
-pub(crate) fn size(database: &Database) -> u64 {
-    database.begin_read().unwrap().open_table(SIZE).unwrap().get(()).unwrap().unwrap().value()
 }

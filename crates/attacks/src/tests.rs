@@ -6,6 +6,7 @@ use redb::Database;
 use crate::recorder::Recorder;
 use crate::{Attack, Figure, Owner, Record, Search, Steps, WindowCounts, store};
 
+mod damage;
 mod late;
 
 /// Not on a minute's boundary, so that the curves span two.
@@ -269,16 +270,16 @@ fn a_search_finds_what_overlaps_its_time_network_or_name_newest_first() {
 }
 
 #[test]
-fn a_record_goes_by_the_age_of_its_end_or_oldest_first_when_space_is_short() {
+fn a_record_goes_by_the_age_of_its_end_alone() {
     let mut controller = throughout();
     let at = |offset| Time::start_of(START + offset);
     controller.recorder.handle_attack(&attack("r2", START + 5000, Some(START + 5100)), at(5200));
     controller.save(START + 5200);
-    store::expire(&controller.database, at(79), at(6000), u64::MAX).unwrap();
+    store::expire(&controller.database, at(79)).unwrap();
     assert_eq!(controller.ids(Search::default()), ["r2", "r1"]);
-    store::expire(&controller.database, at(0), at(6000), store::size(&controller.database) - 1).unwrap();
+    store::expire(&controller.database, at(81)).unwrap();
     assert_eq!(controller.ids(Search::default()), ["r2"]);
-    store::expire(&controller.database, at(5101), at(6000), u64::MAX).unwrap();
+    assert_eq!(store::expire(&controller.database, at(5101)).unwrap(), 0);
     assert_eq!(store::get(&controller.database, "r2", &Steps::default(), None).unwrap(), None);
 }
 
@@ -304,9 +305,8 @@ fn a_database_is_new_through_restarts_until_it_has_been_filled() {
 }
 
 #[test]
-#[should_panic(expected = "deleted early")]
-fn known_issue_a_record_stays_for_its_retention_however_much_room_the_records_take() {
-    let controller = throughout();
-    store::expire(&controller.database, Time(0), Time::start_of(START + 6000), 1).unwrap();
-    assert_eq!(controller.ids(Search::default()), ["r1"], "deleted early");
+fn records_stop_growing_only_when_they_are_large_and_their_disk_is_nearly_full() {
+    const GIB: u64 = 1 << 30;
+    let cases = [(GIB, 0), (500 * GIB, 3 * GIB), (3 * GIB, GIB)];
+    assert_eq!(cases.map(|(held, free)| crate::upkeep::has_room(held, free)), [true, true, false]);
 }

@@ -19,8 +19,8 @@ use crate::store;
 const ROUND: Duration = Duration::from_secs(30);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
-/// The records share a disk with the Raft log, which they must not fill.
-const MOST_BYTES: u64 = 2 << 30;
+/// The records share a disk with the Raft log. They may always take this much, and more while they leave as much free.
+const SHARE_BYTES: u64 = 2 << 30;
 /// How many records are compared at a time.
 const PAGE: usize = 200;
 
@@ -94,9 +94,18 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     }
     let expire = move |database: &_| {
         let oldest = store::age_to(database, now, retention_days)?;
-        store::expire(database, oldest.unwrap_or(Time(0)), now, MOST_BYTES)
+        store::expire(database, oldest.unwrap_or(Time(0)))
     };
-    attacks.on_disk(expire).await
+    let is_full = !has_room(attacks.on_disk(expire).await?, attacks.disk.free_bytes().await);
+    if is_full {
+        tracing::error!("the disk is nearly full; recording no more attacks until there is room");
+    }
+    attacks.full.set(is_full.into());
+    Some(())
+}
+
+pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {
+    held_bytes < SHARE_BYTES || free_bytes >= SHARE_BYTES
 }
 
 /// Copies what a peer knows better of the attacks that have ended `since`, or else of all, and `with_lasting` of

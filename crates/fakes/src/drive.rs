@@ -125,6 +125,10 @@ impl Storage for Mount {
         self.peek(&format!("{name}.damaged"))
     }
 
+    fn free_bytes(&self) -> u64 {
+        if self.drive.lock().unwrap().full { 0 } else { u64::MAX }
+    }
+
     fn run(&self, job: Job) {
         let latency = self.drive.lock().unwrap().latency;
         self.run_after(latency, job);

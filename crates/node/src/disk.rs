@@ -47,6 +47,8 @@ pub trait Storage: Send + Sync {
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// The file that was last set aside under this name, which will only be read. Blocks.
     fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
+    /// How much more the disk can take. Blocks.
+    fn free_bytes(&self) -> u64;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
     fn run(&self, job: Job);
     /// The same for a job that touches no disk, and so waits for none that does.
@@ -158,6 +160,11 @@ impl Disk {
     pub async fn peek_aside(&self, name: &str) -> Option<Box<dyn StorageBackend>> {
         let (storage, name) = (self.0.clone(), name.to_owned());
         self.offload(move || storage.peek_aside(&name).ok()).await
+    }
+
+    pub async fn free_bytes(&self) -> u64 {
+        let storage = self.0.clone();
+        self.offload(move || storage.free_bytes()).await
     }
 
     /// Starts work on the disk away from the node's event loop. It runs to its end whether or not the

@@ -1,0 +1,64 @@
+//! Records on a disk that changes under a running controller.
+
+use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+
+use super::*;
+
+type Entry = ((i64, String), Vec<u8>);
+
+fn table(name: &str) -> TableDefinition<'_, (i64, &'static str), &'static [u8]> {
+    TableDefinition::new(name)
+}
+
+fn first_of(database: &Database, name: &str) -> Entry {
+    let table = database.begin_read().unwrap().open_table(table(name)).unwrap();
+    let (key, value) = table.first().unwrap().unwrap();
+    ((key.value().0, key.value().1.into()), value.value().into())
+}
+
+fn put(database: &Database, name: &str, ((at, id), value): &Entry) {
+    let mut transaction = database.begin_write().unwrap();
+    transaction.set_durability(redb::Durability::None).unwrap();
+    transaction.open_table(table(name)).unwrap().insert((*at, &**id), &**value).unwrap();
+    transaction.commit().unwrap();
+}
+
+fn read(database: &Database) -> Result<Option<Record>, redb::Error> {
+    store::get(database, "r1", &Steps { epochs: START - 60..START + 80, step: 1 }, None)
+}
+
+#[test]
+fn no_flipped_bit_changes_a_record_unnoticed() {
+    let Controller { database, .. } = &throughout();
+    let truth = read(database).unwrap();
+    for name in ["heads", "details", "curves"] {
+        let sound = first_of(database, name);
+        for bit in 0..8 * sound.1.len() {
+            let mut flipped = sound.clone();
+            flipped.1[bit / 8] ^= 1 << (bit % 8);
+            put(database, name, &flipped);
+            match read(database) {
+                Ok(record) => assert!(record == truth, "bit {bit} of {name}"),
+                Err(error) => assert!(matches!(error, redb::Error::Corrupted(_))),
+            }
+        }
+        put(database, name, &sound);
+    }
+}
+
+#[test]
+fn a_value_under_another_key_is_damaged() {
+    let Controller { database, .. } = &throughout();
+    let ((minute, id), curve) = first_of(database, "curves");
+    put(database, "curves", &((minute + 60, id), curve));
+    assert!(matches!(read(database), Err(redb::Error::Corrupted(_))));
+}
+
+#[test]
+fn a_head_that_an_earlier_release_wrote_has_no_checksum_and_is_read() {
+    let Controller { database, .. } = &throughout();
+    let truth = read(database).unwrap();
+    let (key, _) = first_of(database, "heads");
+    put(database, "heads", &(key, postcard::to_stdvec(&truth.as_ref().unwrap().head).unwrap()));
+    assert_eq!(read(database).unwrap(), truth);
+}
