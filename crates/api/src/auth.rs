@@ -71,19 +71,26 @@ pub(crate) async fn authorize(
     next: Next,
 ) -> Result<Response, Error> {
     let token = http::bearer(request.headers()).ok_or(Error::Unauthorized)?;
+    let needed = needed(request.method(), route.as_str().trim_start_matches("/api/v1"));
+    let digest = floodwall_keys::token_digest(token);
     let (actor, privilege) = match tokens.privilege(token) {
         Some(privilege) => {
+            // An empty disk and a stale bundle know of no renewal. Saved minutes must be served all the same.
+            if needed > Privilege::Viewer && privilege >= needed && named.controller.plans().is_none() {
+                named.controller.catch_up().await?;
+            }
             let name = FOLDER_NAMES[usize::from(privilege == Privilege::Viewer)];
             (Actor { name: name.into(), digest: None }, privilege)
         }
         None if token.starts_with(NAMED_PREFIX) => {
-            let Token { name, digest, privilege, .. } =
-                named.find(&floodwall_keys::token_digest(token), Instant::now()).await?;
+            let Token { name, digest, privilege, .. } = named.find(&digest, Instant::now()).await?;
             (Actor { name, digest: Some(digest) }, privilege)
         }
         None => return Err(Error::Unauthorized),
     };
-    let needed = needed(request.method(), route.as_str().trim_start_matches("/api/v1"));
+    if named.controller.is_revoked(&digest) {
+        return Err(Error::Unauthorized);
+    }
     if privilege < needed {
         let has = if privilege == Privilege::Viewer { "is read-only" } else { "is a responder's" };
         return Err(Error::Forbidden(format!(

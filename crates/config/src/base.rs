@@ -71,6 +71,7 @@ impl Config {
 
     /// Records that the cluster has, or had, the folder's files under this digest. The caller has the [`Turn`].
     pub fn set_base(&mut self, digest: u64) -> Result<(), Error> {
+        self.forget_keys_in_force();
         self.forget_undone_pulls()?;
         self.move_base(digest)
     }

@@ -104,6 +104,7 @@ impl Config {
         })?;
         let moved = self.nodes().zip(config.nodes()).filter(|(before, _)| before.host == old);
         config.secrets().issue(moved.map(|(_, after)| after))?;
+        self.note_keys_in_force(old)?;
         config.save()
     }
 
@@ -118,8 +119,8 @@ impl Config {
             };
             let Node { name, host, .. } = node;
             let cause = format!(
-                "this folder's key for {name} {state}; copy `secrets/` from the folder that made the newest, or make \
-                 another with `floodwall replace DIR {host} {host}`"
+                "this folder's key for {name} {state}; copy `secrets/` from the folder that made the newest, make \
+                 another with `floodwall replace DIR {host} {host}`, or retire the node"
             );
             return Err(Error::in_file(&self.dir, cause));
         }
@@ -147,6 +148,7 @@ impl Config {
             return Ok(None);
         }
         self.check_shippable(&BTreeMap::new())?;
+        self.secrets().check_tokens()?;
         let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?);
         let (base, customers) = (self.base_with(&customers), customers.text);
         let files = floodwall_keys::token_digest(&format!("{}{customers}", self.source.text));

@@ -29,11 +29,12 @@ mod secrets;
 mod source;
 #[cfg(test)]
 mod tests;
+mod unsent_keys;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use floodwall_model::{Member, Plan, Role};
+use floodwall_model::{Customers, Member, Plan, Role};
 
 pub use base::Turn;
 pub use customers::{
@@ -138,17 +139,22 @@ impl Config {
 
     /// The same, unless the file has more than so many rows.
     pub fn plan_with_at_most(&self, customers: &SourceFile, rows: usize) -> Result<Plan, Error> {
-        Ok(Plan {
+        Ok(self.plan_of(customers::parse_at_most(customers, &self.file.limits, rows)?))
+    }
+
+    /// The plan with these customers.
+    pub fn plan_of(&self, customers: Customers) -> Plan {
+        Plan {
             version: 0,
             from: 0,
-            customers: customers::parse_at_most(customers, &self.file.limits, rows)?,
+            customers,
             shards: self.shards(),
             members: self.members(),
             policy: floodwall_model::Policy {
                 exporters: self.file.exporters.clone(),
                 ..self.file.policy.clone()
             },
-        })
+        }
     }
 
     pub fn shards(&self) -> u16 {

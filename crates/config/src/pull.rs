@@ -55,11 +55,14 @@ impl Config {
         let (mut set_aside, mut pulled) = (Vec::new(), Pulled::read(&self.dir));
         for (kind, ((path, own), new)) in Kind::BOTH.into_iter().zip(own.zip(new)) {
             let old = old.as_ref().map(|old| &old[kind as usize]);
-            if own == new {
-                pulled.forget_undone(kind, &new, &self.dir)?;
+            if own != new && old == Some(&new) && pulled.missed_by(kind, &own).is_none() {
                 continue;
             }
-            if old == Some(&new) && pulled.missed_by(kind, &own).is_none() {
+            if kind == Kind::Config {
+                self.forget_keys_in_force();
+            }
+            if own == new {
+                pulled.forget_undone(kind, &new, &self.dir)?;
                 continue;
             }
             pulled.note(kind, old.unwrap_or(&own), &new);

@@ -66,6 +66,34 @@ impl Secrets {
         (all, written)
     }
 
+    /// Notes which of the folder's tokens are among the digests that the cluster has revoked.
+    pub fn note_revoked(&self, digests: &[String]) -> Result<(), Error> {
+        let mut noted = lines(&self.0.join(REVOKED_TOKENS));
+        let news =
+            Vec::from_iter(self.own_digests().filter(|own| digests.contains(own) && !noted.contains(own)));
+        if news.is_empty() {
+            return Ok(());
+        }
+        noted.extend(news);
+        self.write(REVOKED_TOKENS, &noted.join("\n"))
+    }
+
+    /// Fails if the folder's tokens are known to be revoked.
+    pub fn check_tokens(&self) -> Result<(), Error> {
+        let revoked = lines(&self.0.join(REVOKED_TOKENS));
+        if self.own_digests().any(|own| revoked.contains(&own)) {
+            let cause = "this folder's tokens have been revoked; copy `secrets/` from the folder that renewed them, \
+                         or run `floodwall token DIR --renew`";
+            return Err(Error::in_file(&self.0, cause));
+        }
+        Ok(())
+    }
+
+    fn own_digests(&self) -> impl Iterator<Item = String> {
+        let tokens = [OPERATOR_TOKEN, READ_ONLY_TOKEN].into_iter().filter_map(|name| self.token(name).ok());
+        tokens.map(|token| floodwall_keys::token_digest(&token))
+    }
+
     /// The certificate that signed every node's.
     pub fn authority_pem(&self) -> Result<String, Error> {
         self.read(AUTHORITY_CERT)
@@ -100,9 +128,8 @@ impl Secrets {
     /// Replaces both tokens. Only the folder that has the authority's key may.
     pub fn renew_tokens(&self) -> Result<(), Error> {
         self.read(AUTHORITY_KEY)?;
-        let old = [OPERATOR_TOKEN, READ_ONLY_TOKEN].into_iter().filter_map(|name| self.token(name).ok());
         let mut revoked = lines(&self.0.join(REVOKED_TOKENS));
-        revoked.extend(old.map(|token| floodwall_keys::token_digest(&token)));
+        revoked.extend(self.own_digests());
         self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
         self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())?;
         if revoked.is_empty() { Ok(()) } else { self.write(REVOKED_TOKENS, &revoked.join("\n")) }

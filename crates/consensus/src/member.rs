@@ -166,6 +166,11 @@ impl<M: Machine> Consensus<M> {
         self.seat().map(|seat| seat.charter.clone())
     }
 
+    /// Whether its disk has a charter, which an empty one has not.
+    pub fn is_chartered(&self) -> bool {
+        self.0.store.contents().charter.is_some()
+    }
+
     /// The size of the commands that no snapshot has replaced yet.
     pub fn log_bytes(&self) -> usize {
         self.0.store.contents().log.values().map(command_bytes).sum()

@@ -1,6 +1,6 @@
 //! Who may do what, and who did: the named tokens and the audit log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::{Privilege, Time};
@@ -74,6 +74,10 @@ pub struct Access {
     /// By digest.
     tokens: BTreeMap<String, Token>,
     log: VecDeque<Arc<Entry>>,
+    /// The digests of the revoked tokens, the folder's included. Snapshots hold them apart, since those of version 0.4.0
+    /// lack them.
+    #[serde(skip)]
+    pub(crate) revoked: BTreeSet<String>,
 }
 
 impl Access {
@@ -83,6 +87,11 @@ impl Access {
 
     pub fn tokens(&self) -> impl Iterator<Item = &Token> {
         self.tokens.values()
+    }
+
+    /// The digests of the revoked tokens, the folder's included.
+    pub fn revoked(&self) -> impl Iterator<Item = &String> {
+        self.revoked.iter()
     }
 
     /// The audit log, the latest entry first.
@@ -108,8 +117,17 @@ impl Access {
     }
 
     pub(crate) fn revoke(&mut self, name: String) -> Result<(), Denial> {
-        let revoked = self.tokens.extract_if(.., |_, token| token.name == name).count();
-        if revoked == 0 { Err(Denial::NoSuchToken(name)) } else { Ok(()) }
+        let token = self.tokens().find(|token| token.name == name);
+        let digest = token.map(|token| token.digest.clone()).ok_or(Denial::NoSuchToken(name))?;
+        self.revoke_digest(digest);
+        Ok(())
+    }
+
+    /// Returns the named token that had this digest, if one did.
+    pub(crate) fn revoke_digest(&mut self, digest: String) -> Option<Token> {
+        let token = self.tokens.remove(&digest);
+        self.revoked.insert(digest);
+        token
     }
 
     pub(crate) fn record(&mut self, Deed { by, action, subject, comment }: Deed, at: Time) {

@@ -15,7 +15,7 @@ use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::edge::EdgeReport;
-use floodwall_wire::link::Floor;
+use floodwall_wire::link::{Floor, ToController};
 use futures_util::FutureExt;
 use rand::Rng;
 use tokio::sync::watch;
@@ -25,8 +25,9 @@ use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
+use crate::revoking::Revoker;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, startup};
+use crate::{Base, Handle, PackedTexts, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -56,6 +57,7 @@ pub(crate) async fn run(
     let clock = &handle.0.clock;
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
+    let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {
             biased;
@@ -63,6 +65,7 @@ pub(crate) async fn run(
                 return stopped.unwrap_or_else(|panic| Stopped::Raft(panic.to_string()));
             }
             has_new_files = &mut report => driver.handle_started(has_new_files),
+            () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
@@ -105,6 +108,7 @@ struct Driver {
     propose_at: Instant,
     backlog: Backlog,
     relay: Relay,
+    revoker: Revoker,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
     /// The lowest versions that every node would take, as of the last tick.
@@ -133,6 +137,7 @@ impl Driver {
             propose_at: Instant::default(),
             backlog: Backlog::default(),
             relay: Relay::default(),
+            revoker: Revoker::default(),
             seal_key: SealKey(downlink.env.rng.random()),
             floor: Floor::default(),
             in_touch_at: None,
@@ -176,6 +181,7 @@ impl Driver {
         }
         self.metrics.observe(&state.ledger, newest);
         drop(state);
+        self.follow_revocations();
         self.handle.decide(Decider::handle_commit);
         true
     }
@@ -203,6 +209,7 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
+        self.follow_revocations();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.floor = self.handle.0.roster.floor();
@@ -219,6 +226,12 @@ impl Driver {
         plans.iter().for_each(|plans| self.relay.handle_tick(plans.newest(), &env.net));
         drop(plans);
         self.decide(Decider::handle_tick).is_some()
+    }
+
+    fn follow_revocations(&mut self) {
+        if self.caught_up {
+            self.revoker.poll(&self.handle, &mut self.downlink);
+        }
     }
 
     fn follow_touch(&mut self) {
@@ -282,6 +295,9 @@ impl Driver {
             }
             Event::Message(_, Message::PassedEvidence(replica, evidence)) => {
                 self.backlog.push(Work::Evidence(replica, evidence))
+            }
+            Event::Message(peer, Message::ToController(ToController::Revoked(copies))) => {
+                self.revoker.handle_shown(peer.name, copies)
             }
             Event::Message(peer, Message::Unheard(replicas)) => {
                 self.relay.handle_unheard(peer.name, replicas)

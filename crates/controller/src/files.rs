@@ -13,6 +13,8 @@ pub enum Base {
     Digest(u64),
     /// The operator forces them over whatever plan is in force.
     Any,
+    /// A controller could not read its customer file, so its files become no plan.
+    Faulty,
 }
 
 /// How a plan came to the cluster.
@@ -28,6 +30,14 @@ pub enum Route {
     Forced,
     /// The controllers moved rows between shards. The files are those of the plan before.
     Balanced,
+    /// The controllers revoked keys that a restore had brought back. The files are those of the plan before.
+    Revoked,
+}
+
+impl Route {
+    pub(crate) fn keeps_files(self) -> bool {
+        matches!(self, Self::Balanced | Self::Revoked)
+    }
 }
 
 /// A configuration file and a customer file.
@@ -59,10 +69,11 @@ impl PackedTexts {
 
     /// The configuration, then the customers.
     pub fn unpack(&self) -> [String; 2] {
-        self.0.each_ref().map(|packed| {
-            let bytes = zstd::decode_all(&**packed).expect("the log's checksums have passed");
-            String::from_utf8(bytes).expect("it was packed from text")
-        })
+        self.0.each_ref().map(unpack)
+    }
+
+    pub fn config(&self) -> String {
+        unpack(&self.0[0])
     }
 
     /// Leaves out the configuration's blank lines, its line ends and its path to the customer file, which are each folder's own.
@@ -81,6 +92,11 @@ impl PackedTexts {
     pub(crate) fn size(&self) -> usize {
         self.0.iter().map(Bytes::len).sum()
     }
+}
+
+fn unpack(packed: &Bytes) -> String {
+    let bytes = zstd::decode_all(&**packed).expect("the log's checksums have passed");
+    String::from_utf8(bytes).expect("it was packed from text")
 }
 
 /// Files that have no version yet.

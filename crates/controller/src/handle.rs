@@ -1,10 +1,11 @@
 //! A running controller as the HTTP API sees it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::{Calls, Consensus, Unavailable};
-use floodwall_model::{NodeName, Plan, Plans, Time};
+use floodwall_model::{Instant, NodeName, Plan, Plans, Time};
 use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
 use floodwall_rules::{Command, Context, Decider, Ledger, Refusal, Rule};
 use floodwall_wire::Message;
@@ -15,10 +16,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::startup::Started;
 use crate::state::{Change, Outcome, Proposal, State};
-use crate::{Denial, Rejection};
+use crate::{Denial, Rejection, Revocation};
 
 /// How long a change waits for a controller that has just started to learn the time.
 const TIME_PATIENCE: Duration = Duration::from_millis(2500);
+/// Every node that runs connects to a controller within this long of its start.
+const NODES_CALL_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -52,6 +55,9 @@ pub(crate) struct Shared {
     /// Set once they have been reported.
     pub(crate) started: watch::Sender<Option<Started>>,
     pub(crate) state: watch::Receiver<State>,
+    /// The revocations that it has learnt of, and that the state lacks.
+    pub(crate) unrecorded: Mutex<BTreeSet<Revocation>>,
+    started_at: Instant,
     decider: Mutex<Decider>,
 }
 
@@ -75,6 +81,8 @@ impl Handle {
             configured,
             started: watch::Sender::default(),
             listener: Default::default(),
+            unrecorded: Mutex::default(),
+            started_at: env.clock.instant(),
             decider: Mutex::default(),
         }))
     }
@@ -112,6 +120,25 @@ impl Handle {
     /// The health of the nodes that this controller has heard from.
     pub fn roster(&self) -> &Roster {
         &self.0.roster
+    }
+
+    /// Returns once a node that the roster lacks can be called down: at once, unless this controller has just started.
+    pub async fn await_roster(&self) {
+        let is_whole = || {
+            self.plans_or_files()
+                .newest()
+                .members
+                .iter()
+                .all(|member| self.0.roster.get(&member.name).is_some())
+        };
+        while self.0.clock.instant() - self.0.started_at < NODES_CALL_WITHIN && !is_whole() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// Whether this controller's disk says that it has been a member.
+    pub fn has_run_before(&self) -> bool {
+        self.0.consensus.is_chartered()
     }
 
     /// Whether a node is connected to this controller, or is this controller.

@@ -17,8 +17,10 @@ mod plans;
 mod publisher;
 mod relay;
 mod released;
+mod revoking;
 mod startup;
 mod state;
+mod strangers;
 mod tap;
 mod tenure;
 
@@ -33,6 +35,7 @@ pub use balance::balance;
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision};
+pub use revoking::Revocation;
 pub use tap::Tap;
 pub use tenure::Tenure;
 

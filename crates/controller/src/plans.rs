@@ -147,14 +147,15 @@ impl Registry {
 
     /// Whether files with this base may replace the newest plan.
     pub fn accepts(&self, base: Base) -> bool {
-        self.plans.is_none()
+        self.plans.is_none() && base != Base::Faulty
             || match base {
                 Base::Version(version) => {
-                    let files = self.revisions.iter().rfind(|revision| revision.route != Route::Balanced);
+                    let files = self.revisions.iter().rfind(|revision| !revision.route.keeps_files());
                     (files.map_or(self.version(), |it| it.version)..=self.version()).contains(&version)
                 }
                 Base::Digest(digest) => digest == self.digest(),
                 Base::Any => true,
+                Base::Faulty => false,
             }
     }
 
@@ -225,6 +226,36 @@ impl Registry {
             ..revision
         });
         Ok(Reloaded { changed: true, ..self.in_force() })
+    }
+
+    /// Each node that has revoked keys, and the generation of the last of them.
+    pub(crate) fn revoked_keys(&self) -> impl Iterator<Item = (&NodeName, u32)> {
+        let members = self.newest().into_iter().flat_map(|newest| &newest.members);
+        let replaced =
+            members.filter_map(|member| Some((&member.name, member.key_generation.checked_sub(1)?)));
+        replaced.chain(self.retired.iter().map(|(name, last)| (name, *last)))
+    }
+
+    /// Revokes each node's keys up to a generation. Returns the members that had such a key, which takes a new plan.
+    pub(crate) fn revoke_keys(&mut self, mut keys: Retired, at: Time) -> Vec<NodeName> {
+        let (revision, version, mut locked_out) = (self.revision().cloned(), self.version() + 1, Vec::new());
+        let Some(plans) = &mut self.plans else { return locked_out };
+        let mut plan = Plan { version, ..Plan::clone(plans.newest()) };
+        for member in &mut plan.members {
+            if let Some(last) = keys.remove(&member.name).filter(|last| *last >= member.key_generation) {
+                member.key_generation = last.saturating_add(1);
+                locked_out.push(member.name.clone());
+            }
+        }
+        if !locked_out.is_empty() {
+            push(plans, plan, RELOAD_LEAD_SECONDS, Queue::IfNear, at);
+            let (by, route) = (String::new(), Route::Revoked);
+            self.revisions.extend(revision.map(|files| Revision { version, at, by, route, ..files }));
+        }
+        for (name, last) in keys {
+            self.retired.entry(name).and_modify(|known| *known = last.max(*known)).or_insert(last);
+        }
+        locked_out
     }
 
     pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {

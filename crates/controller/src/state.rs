@@ -1,5 +1,6 @@
 //! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
@@ -8,6 +9,7 @@ use floodwall_rules::v030::StoredLedger;
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 
+use crate::Revocation;
 use crate::access::{Access, Actor, Deed, Denial, Token};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
@@ -38,6 +40,8 @@ pub(crate) enum Change {
     MoveRows(u64, Vec<Place>),
     /// A controller has started.
     Started(NodeName, Found),
+    /// Revocations that were made outside this log: in a folder, or before a restore.
+    Revoke(Vec<Revocation>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,7 +80,7 @@ enum Snapshot {
     Released(Plans, StoredLedger, v030::Tail),
     #[serde(skip_serializing)]
     Released040(Registry, Ledger, Access, v030::PlanSource),
-    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure),
+    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure, BTreeSet<String>),
 }
 
 impl From<Snapshot> for State {
@@ -84,7 +88,8 @@ impl From<Snapshot> for State {
         let (plans, ledger, tail) = match snapshot {
             Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
             Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
-            Snapshot::Current(registry, ledger, access, released, retired, tenure) => {
+            Snapshot::Current(registry, ledger, mut access, released, retired, tenure, revoked) => {
+                access.revoked = revoked;
                 return Self { registry: Registry { retired, tenure, ..registry }, ledger, access, released };
             }
             Snapshot::Released040(registry, ledger, access, released) => {
@@ -103,8 +108,9 @@ impl From<Snapshot> for State {
 
 impl From<State> for Snapshot {
     fn from(State { registry, ledger, access, released }: State) -> Self {
-        let (retired, tenure) = (registry.retired.clone(), registry.tenure.clone());
-        Self::Current(registry, ledger, access, released, retired, tenure)
+        let (retired, tenure, revoked) =
+            (registry.retired.clone(), registry.tenure.clone(), access.revoked.clone());
+        Self::Current(registry, ledger, access, released, retired, tenure, revoked)
     }
 }
 
@@ -138,6 +144,7 @@ impl Machine for State {
                 self.released.start(&mut self.registry, controller, draft.map(|draft| *draft), at);
             }
             Change::ReleasedReload(draft) => self.released.reload(&mut self.registry, *draft, false, at),
+            Change::Revoke(revocations) => self.revoke(revocations, at),
             Change::Unused => {}
         }
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
@@ -151,6 +158,41 @@ impl State {
     /// `None` until the first controller has reported its files.
     pub(crate) fn plans(&self) -> Option<&Plans> {
         self.registry.plans.as_ref()
+    }
+
+    pub(crate) fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        let keys = self.registry.revoked_keys().map(|(name, last)| Revocation::Keys(name.clone(), last));
+        keys.chain(self.access.revoked().cloned().map(Revocation::Token))
+    }
+
+    /// Changes when there is a new revocation.
+    pub(crate) fn revocations_mark(&self) -> (u64, usize) {
+        (self.registry.version(), self.registry.retired.len() + self.access.revoked.len())
+    }
+
+    pub(crate) fn has_revoked(&self, revocation: &Revocation) -> bool {
+        match revocation {
+            Revocation::Token(digest) => self.access.revoked.contains(digest),
+            Revocation::Keys(name, last) => {
+                self.registry.revoked_keys().any(|it| it.0 == name && it.1 >= *last)
+            }
+        }
+    }
+
+    fn revoke(&mut self, revocations: Vec<Revocation>, at: Time) {
+        let (mut keys, mut subjects) = (Retired::new(), Vec::new());
+        for revocation in revocations {
+            match revocation {
+                Revocation::Token(digest) => subjects
+                    .extend(self.access.revoke_digest(digest).map(|it| format!("the token {}", it.name))),
+                Revocation::Keys(name, last) => {
+                    keys.entry(name).and_modify(|it| *it = last.max(*it)).or_insert(last);
+                }
+            }
+        }
+        subjects.extend(self.registry.revoke_keys(keys, at).iter().map(|name| format!("the key of {name}")));
+        let by = Actor { name: "the controllers".into(), digest: None };
+        subjects.iter().for_each(|subject| self.access.record(Deed::new(&by, "revoke-again", subject), at));
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {

@@ -47,6 +47,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             );
         }
         config.check_keys(&Default::default())?;
+        config.secrets().check_tokens()?;
         config.check_hooks()?;
         if nodes.iter().all(|node| node.role != Role::Controller) {
             return report(&args, &config.site_risks(), &[]);

@@ -15,8 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::{Method, Request, StatusCode};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 
+use crate::https::Https;
 use crate::output::Exit;
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,15 +49,12 @@ impl Cluster {
     }
 }
 
-/// An HTTP client that trusts only the cluster's own authority and uses no proxy.
+/// An HTTP client that trusts only the keys of the cluster's own nodes, and uses no proxy.
 pub(crate) fn agent(config: &Config, timeout: Duration) -> Result<Agent> {
-    let authority = Certificate::from_pem(config.secrets().authority_pem()?.as_bytes())?;
-    let tls = TlsConfig::builder()
-        .root_certs(RootCerts::new_with_certs(&[authority]))
-        .unversioned_rustls_crypto_provider(floodwall_keys::provider())
-        .build();
-    let builder = Agent::config_builder().tls_config(tls).proxy(None).max_redirects(0);
-    Ok(builder.http_status_as_error(false).timeout_global(Some(timeout)).build().into())
+    let builder = Agent::config_builder().proxy(None).max_redirects(0);
+    let settings = builder.http_status_as_error(false).timeout_global(Some(timeout)).build();
+    let connector = ().chain(TcpConnector::default()).chain(Https::new(config)?);
+    Ok(Agent::with_parts(settings, connector, DefaultResolver::default()))
 }
 
 /// Whether a node has caught up and serves.
@@ -154,7 +153,7 @@ impl Client {
     /// try may be refused because the first was made.
     fn call_for_bytes(&self, method: Method, route: &Route, body: &str) -> Result<Vec<u8>> {
         let (first, mut excuses) = (self.current.get(), Vec::new());
-        let mut may_be_made = false;
+        let (mut may_be_made, mut refusal) = (false, None);
         for index in (first..self.controllers.len()).chain(0..first) {
             let controller = &self.controllers[index];
             let (status, answer) = match self.call_one(controller, &method, route, body) {
@@ -182,11 +181,16 @@ impl Client {
                 }
                 StatusCode::NOT_FOUND => bail!(Exit::NotFound(why)),
                 StatusCode::CONFLICT => bail!(Conflict(why)),
+                // Renewed tokens reach the controllers one at a time.
+                StatusCode::UNAUTHORIZED => refusal = Some(why),
                 _ if status.is_server_error() => excuses.push(format!("\n  {}: {why}", controller.name)),
                 _ => bail!(why),
             }
         }
-        bail!(Exit::Unavailable(excuses.concat()))
+        match refusal.filter(|_| !may_be_made) {
+            Some(why) => bail!(why),
+            None => bail!(Exit::Unavailable(excuses.concat())),
+        }
     }
 
     fn call_one(

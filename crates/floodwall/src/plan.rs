@@ -135,11 +135,19 @@ pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
     for copy in config.pull(old, texts(new)?, digest)? {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
-    match config.check_hooks().and_then(|()| config.check_shippable(&plans.key_generations)) {
+    match check_current(&config, &plans) {
         Ok(()) => drop(config.refresh_bundles()?),
         Err(error) => eprintln!("warning: this folder cannot reload or write bundles yet: {error}"),
     }
     Ok((version, turn))
+}
+
+/// Fails if the folder lacks hooks, keys or tokens that are in force.
+pub(crate) fn check_current(config: &Config, plans: &Plans) -> Result<()> {
+    config.secrets().note_revoked(&plans.revoked_tokens)?;
+    config.check_hooks()?;
+    config.check_shippable(&plans.key_generations)?;
+    Ok(config.secrets().check_tokens()?)
 }
 
 /// After a change that did not come from the folder's files: has the folder follow it, and reports it.

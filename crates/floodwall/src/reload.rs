@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use floodwall_api::routes::cluster::Status;
-use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::diff::{Difference, Differences, Setting, Verb};
 use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
 use floodwall_config::Config;
@@ -12,7 +11,7 @@ use floodwall_model::Time;
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster, Conflict, Route};
-use crate::{check, output, units};
+use crate::{check, output, plan, units};
 
 /// How many differences a reload lists. A dry run lists as many as it is given.
 const MOST_SHOWN: usize = 20;
@@ -38,8 +37,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     let (mut config, turn) = Config::load_to_change(&args.cluster.dir)?;
     let client = Client::new(&config)?.patient();
-    config.check_hooks()?;
-    config.check_shippable(&client.get::<Plans>(Route::new("plans"))?.key_generations)?;
+    plan::check_current(&config, &client.get(Route::new("plans"))?)?;
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
     let reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)

@@ -1,14 +1,17 @@
 //! `floodwall run`: one node, in the foreground.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
-use floodwall_controller::{Base, Files, Handle, PackedTexts};
+use floodwall_controller::{Base, Files, Handle, PackedTexts, Revocation};
 use floodwall_model::Role;
 use floodwall_node::http;
 use floodwall_process as process;
 use nix::sys::signal::Signal;
+
+use crate::retired;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.
 pub(crate) const PARENT: &str = "FLOODWALL_PARENT";
@@ -62,9 +65,25 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Controller => {
             config.secrets().claim(&config.data_dir(&node.name))?;
-            let files = files(config)?;
+            let (files, fault) = match files(config) {
+                Ok(files) => (files, None),
+                Err(fault) => (
+                    Files { plan: config.plan_of(Vec::new().into()), base: Base::Faulty, texts: None },
+                    Some(fault),
+                ),
+            };
             let texts = files.texts.clone();
             let (controller, run) = floodwall_controller::start(env, files).await?;
+            match fault {
+                Some(fault) if !controller.has_run_before() => return Err(fault),
+                Some(fault) => {
+                    tracing::error!("the customer file is not used, and the plan in force stands: {fault}")
+                }
+                None => {}
+            }
+            let (tokens, revoked) = tokens(config, node)?;
+            controller.learn_revoked(revoked.into_iter().map(Revocation::Token));
+            tokio::spawn(retired::revoke(controller.clone()));
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             let api = floodwall_api::Api::new(controller.clone(), config.clone());
             let attacks = api.attacks();
@@ -72,7 +91,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
-            let routes = api.router(&tokens(config, node)?, &monitor).merge(floodwall_dashboard::router());
+            let routes = api.router(&tokens, &monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
@@ -80,7 +99,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
 
         Role::Enforcer => {
             let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
-            let tokens = tokens(config, node)?.with_own(&config.secrets().edge_token(node)?);
+            let tokens = tokens(config, node)?.0.with_own(&config.secrets().edge_token(node)?);
             serve_http(tokens.protect(edge.routes())).await?;
             // The runtime polls its sockets once more each time that it wakes a future which is not a task.
             match tokio::spawn(run).await? {}
@@ -88,7 +107,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
     }
 }
 
-fn tokens(config: &Config, node: &Node) -> Result<http::Tokens> {
+/// The folder's tokens, and the digests of those that they replaced.
+fn tokens(config: &Config, node: &Node) -> Result<(http::Tokens, BTreeSet<String>)> {
     let (mut operator, mut read_only) = config.secrets().token_digests(node.role)?;
     let (revoked, noted) = config.secrets().revoked_tokens(&config.data_dir(&node.name));
     if let Err(error) = noted {
@@ -101,7 +121,7 @@ fn tokens(config: &Config, node: &Node) -> Result<http::Tokens> {
         );
         operator.clear();
     }
-    Ok(http::Tokens::from_digests(operator, read_only))
+    Ok((http::Tokens::from_digests(operator, read_only), revoked))
 }
 
 fn files(config: &Config) -> Result<Files> {

@@ -82,7 +82,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         if let Some(bundles) = config.refresh_bundles()? {
             eprintln!("Copy the folders in {} to their hosts again.", bundles.display());
         }
-        eprintln!("Restart the controllers and enforcers in turn. Until then each goes by the old tokens.");
+        eprintln!(
+            "Restart the controllers and enforcers in turn. The old tokens end at every controller with the first restart, and each takes the new ones with its own."
+        );
     }
     let token = match args.edge {
         Some(name) => {

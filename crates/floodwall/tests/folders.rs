@@ -241,6 +241,44 @@ fn a_stale_copy_of_the_secrets_does_not_bring_a_revoked_token_back() {
 }
 
 #[test]
+fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it() {
+    let mut cluster = on_two_hosts();
+    let second = copy_of(cluster.dir());
+    let revoked = std::mem::take(&mut cluster.token);
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+    let mut pull = Command::new(BINARY);
+    pull.arg("plan").arg(second.path()).arg("pull").env("FLOODWALL_TOKEN", &cluster.token);
+    assert!(pull.status().unwrap().success());
+    let replaced = run_in(second.path(), &["replace", OTHER_HOST, OTHER_HOST]);
+
+    cluster.kill("controller-1");
+    fs::remove_dir_all(&cluster.node("controller-1").data_dir).unwrap();
+    fs::remove_file(cluster.dir().join("secrets/revoked-tokens")).unwrap();
+    fs::write(cluster.dir().join("secrets/operator.token"), &revoked).unwrap();
+    cluster.start_all();
+    cluster.token = revoked;
+    assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.66" })).0, 401);
+    assert!(String::from_utf8(replaced.stderr).unwrap().contains("tokens have been revoked"));
+    succeed_in(second.path(), &["token", "--renew"]);
+}
+
+#[test]
+fn a_controller_with_a_faulty_customer_file_starts_only_if_it_has_run_before() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    append(cluster.dir(), "customers.csv", "dune,192.0.2.0/33\n");
+    cluster.with_role("controller").iter().for_each(|node| cluster.kill(&node.name));
+    cluster.start_all();
+    assert_eq!(ask(&cluster, "GET", "lookup/198.18.0.7", Value::Null).1["customer"], "acme");
+    let is_reported = || ask(&cluster, "GET", "plans", Value::Null).1["ignored_files"].get(2).map(drop);
+    eventually("the three to be reported", is_reported);
+
+    cluster.kill("controller-0");
+    fs::remove_dir_all(&cluster.node("controller-0").data_dir).unwrap();
+    fail_in(cluster.dir(), &["run", "controller-0"], "customers.csv: line");
+}
+
+#[test]
 fn older_files_do_not_bring_a_retired_node_back_with_its_key() {
     let mut cluster = on_two_hosts();
     cluster.start_all();
@@ -404,8 +442,7 @@ fn after_a_power_cut_a_majority_admits_a_node_that_its_files_lack() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked token is back")]
-fn known_issue_a_restore_brings_back_a_named_token_that_was_revoked_since_the_backup() {
+fn a_restore_does_not_bring_back_a_named_token_that_was_revoked_since_the_backup() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     let token = cluster.succeed(&["token", "add", "ana", "--role", "admin"]).trim().to_owned();
     let controllers = cluster.with_role("controller");
@@ -423,8 +460,7 @@ fn known_issue_a_restore_brings_back_a_named_token_that_was_revoked_since_the_ba
 }
 
 #[test]
-#[should_panic(expected = "the token was sent to a revoked key")]
-fn known_issue_the_command_line_trusts_a_controller_whose_key_has_been_replaced() {
+fn the_command_line_does_not_trust_a_controller_whose_key_has_been_replaced() {
     let mut cluster = Cluster::init(BINARY, Spec::default());
     let role = "role = \"controller\"\n";
     let text = read(cluster.dir(), "floodwall.toml").replace(role, &format!("{role}listen = '0.0.0.0'\n"));
@@ -433,7 +469,7 @@ fn known_issue_the_command_line_trusts_a_controller_whose_key_has_been_replaced(
     assert!(cluster.node("controller-0").http.starts_with("https"));
     eventually("an answer", || cluster.command(&["rules"]).status.success().then_some(()));
     cluster.succeed(&["replace", "127.0.0.1", "127.0.0.1"]);
-    cluster.command(&["reload"]);
+    cluster.succeed(&["reload"]);
     let said = String::from_utf8(cluster.command(&["rules"]).stderr).unwrap();
     assert!(said.contains("certificate"), "the token was sent to a revoked key: {said}");
 }

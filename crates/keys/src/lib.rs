@@ -110,7 +110,7 @@ impl Credentials {
     pub fn peer_client(&self) -> Result<ClientConfig, CertError> {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(self.roots()?)
+            .with_root_certificates(roots(&self.authority_pem)?)
             .with_client_auth_cert(vec![self.certificate()?], self.key()?)?;
         config.resumption = rustls::client::Resumption::disabled();
         Ok(config)
@@ -118,7 +118,8 @@ impl Credentials {
 
     /// For accepting other nodes, which must show a certificate.
     pub fn peer_server(&self) -> Result<ServerConfig, CertError> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots(&self.authority_pem)?, provider()).build()?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
@@ -135,12 +136,6 @@ impl Credentials {
             .with_single_cert(vec![self.certificate()?], self.key()?)?)
     }
 
-    fn roots(&self) -> Result<Arc<RootCertStore>, CertError> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(self.authority_pem.as_bytes())?)?;
-        Ok(Arc::new(roots))
-    }
-
     fn certificate(&self) -> Result<CertificateDer<'static>, pem::Error> {
         CertificateDer::from_pem_slice(self.cert_pem.as_bytes())
     }
@@ -148,6 +143,20 @@ impl Credentials {
     fn key(&self) -> Result<PrivateKeyDer<'static>, pem::Error> {
         PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
     }
+}
+
+/// For HTTPS requests to nodes. Whether a node's key is still in force is for the caller to check.
+pub fn https_client(authority_pem: &str) -> Result<ClientConfig, CertError> {
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots(authority_pem)?)
+        .with_no_client_auth())
+}
+
+fn roots(authority_pem: &str) -> Result<Arc<RootCertStore>, CertError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority_pem.as_bytes())?)?;
+    Ok(Arc::new(roots))
 }
 
 /// rcgen's default is P-384, whose handshakes ring takes several milliseconds over.

@@ -1,8 +1,9 @@
 //! The event loop of a controller: the other end of every node's [`Uplink`](crate::Uplink).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use floodwall_model::{NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
@@ -91,6 +92,7 @@ pub struct Downlink {
     rules: Option<RuleSet>,
     /// The whole rule set, encoded for the first node that needed it.
     whole_rules: Option<Frame>,
+    revoked: BTreeSet<Bytes>,
 }
 
 impl Downlink {
@@ -109,6 +111,7 @@ impl Downlink {
             plans: None,
             rules: None,
             whole_rules: None,
+            revoked: BTreeSet::new(),
             env,
         }
     }
@@ -146,6 +149,14 @@ impl Downlink {
         if RuleSet::is_advanced_by(self.rules.as_ref(), &update) {
             self.rules.get_or_insert_default().apply(update);
             self.whole_rules = None;
+        }
+    }
+
+    /// Has every node keep these sealed revocations. A node shows them again in a [`ToController::Revoked`].
+    pub fn publish_revocations(&mut self, sealed: impl Iterator<Item = Bytes>) {
+        let news = Vec::from_iter(sealed.filter(|it| self.revoked.insert(it.clone())));
+        if !news.is_empty() {
+            self.tell(&NODES, &Message::FromController(FromController::Revoked(news)));
         }
     }
 
@@ -194,10 +205,7 @@ impl Downlink {
                 self.roster
                     .change(&peer.name, |node| (node.up, node.ready, node.since) = (false, false, now));
             }
-            Event::Message(peer, Message::ToController(message)) => {
-                self.handle_link(&peer, message);
-                return None;
-            }
+            Event::Message(peer, Message::ToController(message)) => return self.handle_link(peer, message),
             Event::Message(peer, Message::FromController(FromController::Pong(pong))) => {
                 if self.true_time.handle_pong(&peer.name, &pong, self.env.clock.instant()) {
                     self.reporter.hurry(&peer.name);
@@ -222,11 +230,16 @@ impl Downlink {
             let whole = || Frame::new(&Message::Rules(rules.clone().into()));
             self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));
         }
+        if !self.revoked.is_empty() {
+            let all = FromController::Revoked(self.revoked.iter().cloned().collect());
+            self.env.net.send(&peer.name, &Message::FromController(all));
+        }
     }
 
-    fn handle_link(&mut self, from: &Peer, message: ToController) {
+    fn handle_link(&mut self, from: Peer, message: ToController) -> Option<Event> {
         match message {
-            ToController::Ping(ping) => self.handle_ping(from, &ping),
+            ToController::Revoked(_) => return Some(Event::Message(from, Message::ToController(message))),
+            ToController::Ping(ping) => self.handle_ping(&from, &ping),
             ToController::Health(health) => self.roster.handle_health(&from.name, health),
             ToController::WantPlan(digest) => {
                 if let Some(frame) = self.publisher.frame(digest) {
@@ -234,6 +247,7 @@ impl Downlink {
                 }
             }
         }
+        None
     }
 
     fn handle_ping(&mut self, from: &Peer, ping: &Ping) {

@@ -24,7 +24,7 @@ pub use clock::{Arrivals, Clock};
 pub use disk::{ARCHIVE, Disk, DiskError, Format, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
-pub use net::{Event, Frame, Inbox, Net, Peer};
+pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
 pub use rules::{RuleFeed, RuleSet};
 pub use uplink::{Input, Uplink};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_model::{NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note, Testimony};
-use floodwall_wire::link::FromController;
+use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Fetcher, Membership};
@@ -184,6 +184,7 @@ impl Uplink {
             Event::Up(peer) => {
                 if peer.role == Role::Controller {
                     self.reporter.handle_up(&peer.name);
+                    self.show_revocations(&peer.name);
                 }
                 self.ready.push_back(Input::Up(peer));
             }
@@ -201,6 +202,13 @@ impl Uplink {
             }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
+        }
+    }
+
+    fn show_revocations(&self, controller: &str) {
+        let revoked = Vec::from_iter(self.fetcher.cache.revoked().iter().cloned());
+        if !revoked.is_empty() {
+            self.env.net.send(controller, &Message::ToController(ToController::Revoked(revoked)));
         }
     }
 
@@ -245,14 +253,14 @@ impl Uplink {
                 self.poll_plans();
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(bytes),
-            // A controller with an older plan has yet to learn that this node was added.
+            FromController::Revoked(revocations) => self.fetcher.cache.keep_revoked(revocations),
             FromController::Farewell(plan) => {
-                if self
-                    .plans
-                    .clone()
-                    .or_else(|| self.fetcher.cached())
-                    .is_some_and(|it| it.newest().version < plan)
-                {
+                // A controller with an older plan has yet to learn that this node was added, and so it may have been
+                // since the farewell was sent, if another controller has admitted it.
+                let held = self.plans.clone().or_else(|| self.fetcher.cached());
+                let is_overtaken =
+                    plan == PLAN_IN_FORCE && !self.env.net.connected(Role::Controller).is_empty();
+                if held.is_some_and(|it| it.newest().version < plan) && !is_overtaken {
                     self.ready.push_back(Input::Message(
                         from.clone(),
                         Message::FromController(FromController::Farewell(plan)),

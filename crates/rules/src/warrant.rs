@@ -12,6 +12,7 @@ use bytes::Bytes;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, RuleId, Time};
 use ipnet::IpNet;
 use ring::hmac;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Context;
@@ -28,6 +29,20 @@ impl fmt::Debug for SealKey {
 }
 
 impl SealKey {
+    /// A value as other nodes can keep it, but not alter it.
+    pub fn seal(&self, value: &impl Serialize) -> Bytes {
+        let mut bytes = postcard::to_stdvec(value).expect("sealed values have a postcard form");
+        let seal = hmac::sign(&self.hmac(), &bytes);
+        bytes.extend_from_slice(seal.as_ref());
+        bytes.into()
+    }
+
+    pub fn open<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
+        let (bytes, seal) = sealed.split_last_chunk::<SEAL_BYTES>()?;
+        hmac::verify(&self.hmac(), bytes, seal).ok()?;
+        postcard::from_bytes(bytes).ok()
+    }
+
     fn hmac(&self) -> hmac::Key {
         hmac::Key::new(hmac::HMAC_SHA256, &self.0)
     }
@@ -57,16 +72,11 @@ pub(crate) struct Warrant {
 
 impl Warrant {
     pub(crate) fn seal(&self, key: &SealKey) -> Bytes {
-        let mut bytes = postcard::to_stdvec(self).expect("a warrant has a postcard form");
-        let seal = hmac::sign(&key.hmac(), &bytes);
-        bytes.extend_from_slice(seal.as_ref());
-        bytes.into()
+        key.seal(self)
     }
 
     pub(crate) fn open(sealed: &[u8], key: &SealKey) -> Option<Self> {
-        let (bytes, seal) = sealed.split_last_chunk::<SEAL_BYTES>()?;
-        hmac::verify(&key.hmac(), bytes, seal).ok()?;
-        postcard::from_bytes(bytes).ok()
+        key.open(sealed)
     }
 
     /// Whether the target's rule has since ended, been lifted, or been restated by an operator.

@@ -14,6 +14,8 @@ pub enum ToController {
     Health(Health),
     /// Asks for an offered plan.
     WantPlan(PlanDigest),
+    /// The sealed revocations that the node has been given. Sent on connecting, if there are any.
+    Revoked(Vec<Bytes>),
 }
 
 /// From a controller, to any node.
@@ -24,9 +26,15 @@ pub enum FromController {
     Offer(Vec<PlanId>),
     /// A plan in postcard form, compressed. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
-    /// The plan of this version lacks the enforcer. The transport gives this in place of a connection.
+    /// The plan of this version lacks the enforcer, or with [`PLAN_IN_FORCE`], that plan does. The transport gives this
+    /// in place of a connection.
     Farewell(u64),
+    /// Sealed revocations of keys and tokens, for the node to keep.
+    Revoked(Vec<Bytes>),
 }
+
+/// The newest plan, as a controller has confirmed it with a majority since the enforcer called.
+pub const PLAN_IN_FORCE: u64 = u64::MAX;
 
 /// Times are microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

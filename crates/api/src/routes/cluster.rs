@@ -81,6 +81,7 @@ fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHealth>)> + us
 /// The leader, and every node's health.
 #[utoipa::path(get, path = "/status", tag = "cluster", responses((status = OK, body = Status)))]
 pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
+    api.controller.await_roster().await;
     Json(Status {
         leader: api.controller.leader(),
         controller: api.controller.name().clone(),

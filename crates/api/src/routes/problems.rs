@@ -166,7 +166,11 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     add(
         ignored
             .iter()
-            .map(|name| format!("{name} started with edited files that are not based on the plan in force"))
+            .map(|name| {
+                format!(
+                    "{name} started with edited files that are not based on the plan in force, or are faulty"
+                )
+            })
             .collect(),
         "those files are not used, and `floodwall plan DIR diff` shows how they differ",
         false,

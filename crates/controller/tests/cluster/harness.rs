@@ -56,7 +56,7 @@ pub(crate) struct Cluster {
     pub(crate) edge: Option<floodwall_enforcer::Handle>,
     /// Each replica's newest plan, and its rule set.
     pub(crate) held: Arc<Mutex<BTreeMap<&'static str, Held>>>,
-    replicas: BTreeMap<&'static str, Net>,
+    pub(crate) replicas: BTreeMap<&'static str, Net>,
     tasks: BTreeMap<&'static str, JoinSet<()>>,
 }
 

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use floodwall_controller::{Actor, Base, Deed, Files, Route};
+use floodwall_controller::{Actor, Base, Deed, Files, Revocation, Route};
 use floodwall_fakes::DiskImage;
-use floodwall_model::{ClassSet, Plan};
-use floodwall_rules::{Block, Command, Withdrawal};
+use floodwall_model::{ClassSet, Plan, Role};
+use floodwall_rules::{Block, Command, SealKey, Withdrawal};
+use floodwall_wire::Message;
+use floodwall_wire::link::ToController;
 use tokio::time::sleep;
 
 use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host, plan};
@@ -108,4 +110,116 @@ async fn nodes_that_were_out_of_reach_follow_whatever_numbers_the_new_history_ha
         sleep(Duration::from_secs(10)).await;
         assert_all_follow(&cluster, &format!("{rules_since} rules and {plans_since} plans on")).await;
     }
+}
+
+/// Whether the plan that a replica goes by refuses the edge's first key. The fake network takes any.
+fn is_first_key_revoked(cluster: &Cluster) -> bool {
+    let (plan, _) = &cluster.held.lock().unwrap()[REPLICAS[0]];
+    plan.members.iter().any(|member| *member.name == *EDGE && member.key_generation > 0)
+}
+
+fn without_the_edge() -> Plan {
+    let mut plan = plan("acme");
+    plan.members.retain(|member| *member.name != *EDGE);
+    plan
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked() {
+    let mut cluster = Cluster::running(1).await;
+    let backup = cluster.world.disk_image(cluster.roles()[0]);
+    force(&cluster, without_the_edge()).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill(EDGE);
+    REPLICAS.into_iter().for_each(|name| cluster.kill(name));
+    restore(&mut cluster, backup).await;
+    for name in [REPLICAS[0], EDGE] {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(3)).await;
+    assert!(is_first_key_revoked(&cluster));
+
+    force(&cluster, plan("bolt")).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(is_first_key_revoked(&cluster));
+}
+
+/// The edge runs, and no plan has listed it.
+async fn without_an_edge_so_far() -> Cluster {
+    let mut cluster = Cluster::running(1).await;
+    cluster.files.values_mut().for_each(|files| *files = without_the_edge().into());
+    let nodes = || REPLICAS.into_iter().chain([EDGE]);
+    for name in nodes() {
+        cluster.kill(name);
+        cluster.world.restore_disk(name, DiskImage::default());
+    }
+    restore(&mut cluster, DiskImage::default()).await;
+    for name in nodes() {
+        cluster.start(name).await;
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_was_added_since_the_backup_is_cleared_until_it_is_added_again() {
+    let mut cluster = without_an_edge_so_far().await;
+    let nodes = || REPLICAS.into_iter().chain([EDGE]);
+    let backup = cluster.world.disk_image(cluster.roles()[0]);
+    force(&cluster, plan("acme")).await;
+    block(&cluster, 1).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.filters().len(), 1);
+
+    nodes().for_each(|name| cluster.kill(name));
+    restore(&mut cluster, backup).await;
+    for name in nodes() {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.filters(), [].into());
+
+    force(&cluster, plan("acme")).await;
+    block(&cluster, 2).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_all_follow(&cluster, "once it is a member again").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nodes_own_word_revokes_nothing() {
+    let cluster = Cluster::running(1).await;
+    let real = cluster.controllers["c0"].peek(|ledger| *ledger.seal_key().unwrap());
+    for (key, stays) in [(SealKey([7; 32]), true), (real, false)] {
+        let copy = key.seal(&("revoked", Revocation::Keys(EDGE.into(), 0)));
+        let shown = Message::ToController(ToController::Revoked(vec![copy]));
+        cluster.replicas[REPLICAS[0]].broadcast_role(Role::Controller, &shown);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(is_first_key_revoked(&cluster), !stays);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_is_behind_or_cut_off_does_not_clear_an_edge_that_was_added_meanwhile() {
+    let mut cluster = without_an_edge_so_far().await;
+    let [leader, other, behind] = cluster.roles();
+    [leader, other].into_iter().for_each(|name| cluster.world.cut(name, behind));
+    let controller = &cluster.controllers[leader];
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    controller.reload(deed, plan("acme").into(), Route::Checked).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    cluster.flood(host(1));
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.filters().len(), 1);
+    [leader, other].into_iter().for_each(|name| cluster.kill(name));
+    cluster.assert_filters_stay(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_has_just_started_waits_for_the_nodes_before_it_calls_any_down() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.kill(EDGE);
+    cluster.start("c0").await;
+    let controller = &cluster.controllers["c0"];
+    assert_eq!(controller.roster().nodes().len(), 1);
+    controller.await_roster().await;
+    assert_eq!(controller.roster().nodes().len(), CONTROLLERS.len() + REPLICAS.len());
 }

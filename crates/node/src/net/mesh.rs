@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
 use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
-use floodwall_wire::link::FromController;
+use floodwall_wire::link::{FromController, PLAN_IN_FORCE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,6 +33,11 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Greets an enforcer that is no member, and is followed by the version of the plan that says so. One that was away
 /// while it was retired would otherwise keep its filters for good.
 const FAREWELL: [u8; KEEPALIVE.len()] = [u8::MAX; _];
+/// How long a farewell waits to be confirmed.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
+
+/// An enforcer that has called and is no member, and the means to confirm that the plan in force lacks it too.
+pub type Stranger = (NodeName, oneshot::Sender<()>);
 
 /// A stream, and the generation of the key with which its other end proved who it is.
 pub struct Verified {
@@ -89,6 +94,7 @@ pub struct Mesh {
     pub admitted: watch::Sender<Option<Admitted>>,
     /// That plan's version, or zero.
     plan: AtomicU64,
+    pub(super) strangers: OnceLock<mpsc::Sender<Stranger>>,
     /// `None` once stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -123,6 +129,7 @@ impl Mesh {
             links: RwLock::default(),
             admitted: watch::Sender::default(),
             plan: AtomicU64::new(0),
+            strangers: OnceLock::new(),
             tasks: Some(JoinSet::new()).into(),
         });
         mesh.admit(mesh.configured.iter());
@@ -147,8 +154,14 @@ impl Mesh {
         self.metrics.refused.inc();
         let plan = self.plan.load(Ordering::Acquire);
         if link.is_none() && (peer.role, self.me.role) == (Role::Enforcer, Role::Controller) && plan > 0 {
-            let (mut stream, farewell) = (stream.stream, [&FAREWELL[..], &plan.to_be_bytes()].concat());
-            let say = async move { stream.write_all(&farewell).await.and(stream.shutdown().await) };
+            let (mut stream, (confirm, confirmed)) = (stream.stream, oneshot::channel());
+            drop(self.strangers.get().map(move |all| all.try_send((peer.name.clone(), confirm))));
+            let say = async move {
+                let is_confirmed = matches!(timeout(CONFIRM_WITHIN, confirmed).await, Ok(Ok(())));
+                let plan = if is_confirmed { PLAN_IN_FORCE } else { plan };
+                let farewell = [&FAREWELL[..], &plan.to_be_bytes()].concat();
+                stream.write_all(&farewell).await.and(stream.shutdown().await)
+            };
             tokio::spawn(self.dial.host(Box::pin(async { drop(timeout(DIAL_TIMEOUT, say).await) })));
         }
     }

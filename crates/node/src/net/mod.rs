@@ -19,7 +19,7 @@ use floodwall_wire::Message;
 use tokio::sync::mpsc;
 
 pub use lobby::{Lobby, Proof};
-pub use mesh::{Admitted, Dial, Dialling, Mesh, Task, Verified};
+pub use mesh::{Admitted, Dial, Dialling, Mesh, Stranger, Task, Verified};
 
 /// The other end of a connection, as its certificate names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,6 +124,13 @@ impl Net {
     /// The connected peers that have this role, by name.
     pub fn connected(&self, role: Role) -> Vec<NodeName> {
         self.0.connected(role)
+    }
+
+    /// For a controller: the enforcers that call and are no members. Only the first caller gets any.
+    pub fn strangers(&self, most_waiting: usize) -> mpsc::Receiver<Stranger> {
+        let (sender, strangers) = mpsc::channel(most_waiting);
+        _ = self.0.strangers.set(sender);
+        strangers
     }
 
     pub(crate) fn set_members(&self, members: &[Member], plan: u64) {

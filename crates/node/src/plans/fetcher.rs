@@ -24,7 +24,7 @@ pub(crate) struct Fetcher {
     net: Net,
     disk: Disk,
     clock: Clock,
-    cache: Cache,
+    pub(crate) cache: Cache,
     /// The node keeps no plan, and so needs only each newest one.
     forgets: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,

@@ -43,6 +43,8 @@ pub struct Plans {
     /// For each node whose key has been replaced, the lowest generation that is not revoked.
     #[schema(value_type = BTreeMap<String, u32>)]
     pub key_generations: BTreeMap<NodeName, u32>,
+    /// The SHA-256 of each revoked token, by which a folder can tell that its own have been renewed.
+    pub revoked_tokens: Vec<String>,
     /// The latest first.
     pub plans: Vec<PlanRecord>,
 }
@@ -55,7 +57,8 @@ pub struct PlanRecord {
     pub at: Time,
     /// The token's name. Empty for the files that the controllers started with.
     pub by: String,
-    /// `start`, `checked`, `unchecked`, `forced`, or `balanced` where the controllers only moved rows between shards.
+    /// `start`, `checked`, `unchecked`, `forced`, `balanced` where the controllers only moved rows between shards, or
+    /// `revoked` where they only revoked keys that a restore had brought back.
     #[schema(value_type = String)]
     pub route: Route,
     pub rows: usize,
@@ -74,6 +77,7 @@ impl From<&Revision> for PlanRecord {
 #[utoipa::path(get, path = "/plans", tag = "plans", responses((status = OK, body = Plans)))]
 pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
     api.controller.catch_up().await?;
+    let revoked_tokens = api.controller.access(|access| access.revoked().cloned().collect());
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
         Some(Plans {
@@ -86,6 +90,7 @@ pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
             key_generations: (newest.members.iter().filter(|member| member.key_generation > 0))
                 .map(|member| (member.name.clone(), member.key_generation))
                 .collect(),
+            revoked_tokens,
             plans: registry.revisions().rev().map(PlanRecord::from).collect(),
         })
     });
