@@ -8,6 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use floodwall_keys::generation;
 use floodwall_model::{NodeName, Role};
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
@@ -57,6 +58,7 @@ impl Config {
     /// Adds nodes. The new ones come last in [`Config::nodes`].
     pub fn add(&self, nodes: &[Placement]) -> Result<Self, Error> {
         let taken = Tables {
+            draws_keys: true,
             names: self.nodes().map(|node| node.name.clone()).chain(self.secrets().holders()).collect(),
             ports: self.nodes().flat_map(|node| node.ports().map(|port| (node.host.clone(), port))).collect(),
         };
@@ -98,7 +100,7 @@ impl Config {
                 if new.host != old {
                     table.remove("listen");
                 }
-                table["key_generation"] = value(i64::from(next.max(now)));
+                table["key_generation"] = value(i64::from(next.max(now).max(generation::DRAWN.end)));
                 set_machine(table, new);
             }
         })?;
@@ -111,10 +113,11 @@ impl Config {
     /// Fails if the folder has a revoked key, or none, for one of its nodes. `in_force` has the cluster's generations.
     pub fn check_keys(&self, in_force: &BTreeMap<NodeName, u32>) -> Result<(), Error> {
         for node in self.local_nodes()? {
-            let least = node.member().key_generation.max(in_force.get(&*node.name).copied().unwrap_or(0));
+            let planned = in_force.get(&*node.name).copied().unwrap_or(0);
+            let planned = generation::after(node.member().key_generation, planned);
             let state = match self.secrets().generation(node) {
-                Ok(generation) if generation >= least => continue,
-                Ok(_) => "has been revoked".into(),
+                Ok(held) if generation::is_valid(held, planned) => continue,
+                Ok(_) => "has been revoked, or is not the one in the plan".into(),
                 Err(error) => format!("cannot be used ({error})"),
             };
             let Node { name, host, .. } = node;
@@ -138,7 +141,7 @@ impl Config {
     }
 
     /// A cluster on loopback needs no bundles, and a bundle cannot make others.
-    fn has_bundles(&self) -> bool {
+    pub fn has_bundles(&self) -> bool {
         self.nodes().any(|node| node.host != Machine::loopback().host) && !self.dir.join(THIS_HOST).exists()
     }
 
@@ -209,6 +212,8 @@ impl Config {
 /// Writes `[[node]]` tables with names and ports that are not yet taken.
 #[derive(Default)]
 struct Tables {
+    /// The nodes are added to a cluster, as another folder's may be under the same names.
+    draws_keys: bool,
     names: BTreeSet<String>,
     ports: BTreeSet<(String, u16)>,
 }
@@ -239,6 +244,9 @@ impl Tables {
                 port.ok_or_else(|| format!("the ports of {host}, counted from {base_port}, pass 65535"))?;
             self.ports.insert((host.clone(), port));
             table[key] = value(i64::from(port));
+        }
+        if self.draws_keys {
+            table["key_generation"] = value(i64::from(generation::draw()));
         }
         Ok(table)
     }

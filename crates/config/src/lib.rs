@@ -12,6 +12,7 @@
 
 mod base;
 mod customers;
+mod download;
 pub mod edge;
 mod edit;
 mod error;
@@ -41,6 +42,7 @@ pub use customers::{
     Cells, RowEdits, as_text_cell, edit_rows, ignored_columns, is_setting, parse_customers, rows_of,
     settings_of, write_customers,
 };
+pub use download::split_download;
 pub use error::Error;
 pub use file::File;
 pub use hook::{Hook, HookFormat, HookKind, HookUrl, Script, Webhook};

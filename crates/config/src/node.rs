@@ -26,7 +26,7 @@ pub struct Node {
     /// A group of machines that can fail together.
     pub site: Option<String>,
     listen: Option<IpAddr>,
-    /// `floodwall replace` raises it, which revokes the node's earlier keys.
+    /// `floodwall add` draws it, and `floodwall replace` raises it, which revokes the node's earlier keys.
     #[serde(default)]
     key_generation: u32,
     http_port: NonZeroU16,

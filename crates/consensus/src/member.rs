@@ -42,7 +42,7 @@ pub enum Unavailable {
     Rejoining,
     #[error("this controller cannot reach a leader that has a majority")]
     NoLeader,
-    #[error("the leader was lost before it answered, so the change may or may not take effect")]
+    #[error("the leader was lost, or could not commit in time, so the change may or may not take effect")]
     Interrupted,
 }
 

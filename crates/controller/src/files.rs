@@ -35,7 +35,8 @@ pub enum Route {
 }
 
 impl Route {
-    pub(crate) fn keeps_files(self) -> bool {
+    /// Whether the controllers made the plan from the files of the one before.
+    pub fn keeps_files(self) -> bool {
         matches!(self, Self::Balanced | Self::Revoked)
     }
 }

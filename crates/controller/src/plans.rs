@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use floodwall_keys::generation;
 use floodwall_model::{Epoch, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -232,7 +233,7 @@ impl Registry {
     pub(crate) fn revoked_keys(&self) -> impl Iterator<Item = (&NodeName, u32)> {
         let members = self.newest().into_iter().flat_map(|newest| &newest.members);
         let replaced =
-            members.filter_map(|member| Some((&member.name, member.key_generation.checked_sub(1)?)));
+            members.filter_map(|member| Some((&member.name, generation::previous(member.key_generation)?)));
         replaced.chain(self.retired.iter().map(|(name, last)| (name, *last)))
     }
 
@@ -243,7 +244,7 @@ impl Registry {
         let mut plan = Plan { version, ..Plan::clone(plans.newest()) };
         for member in &mut plan.members {
             if let Some(last) = keys.remove(&member.name).filter(|last| *last >= member.key_generation) {
-                member.key_generation = last.saturating_add(1);
+                member.key_generation = generation::next(last);
                 locked_out.push(member.name.clone());
             }
         }
@@ -352,7 +353,7 @@ impl Registry {
             members.map(|member| (&member.name, member.key_generation)).collect();
         for member in &mut plan.members {
             member.key_generation =
-                member.key_generation.max(generations.get(&member.name).copied().unwrap_or(0));
+                generation::after(generations.get(&member.name).copied().unwrap_or(0), member.key_generation);
         }
         (plan.version, self.meaning) = (self.version() + 1, meaning);
         match &mut self.plans {

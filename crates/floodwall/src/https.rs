@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use floodwall_config::Config;
+use floodwall_keys::generation;
 use floodwall_model::NodeName;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -31,7 +32,9 @@ impl Https {
     fn check(&self, url: &str, connection: &ClientConnection) -> io::Result<()> {
         let holder = connection.peer_certificates().and_then(|chain| floodwall_keys::holder(chain.first()?));
         let why = match holder.zip(self.nodes.get(url)) {
-            Some((holder, (name, least))) if holder.name == *name && holder.key_generation >= *least => {
+            Some((holder, (name, least)))
+                if holder.name == *name && generation::is_valid(holder.key_generation, *least) =>
+            {
                 return Ok(());
             }
             Some((holder, (name, _))) if holder.name == *name => {

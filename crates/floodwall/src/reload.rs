@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use floodwall_api::routes::cluster::Status;
+use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::diff::{Difference, Differences, Setting, Verb};
 use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
-use floodwall_config::Config;
+use floodwall_config::{Config, split_download};
 use floodwall_model::Time;
 use ureq::http::Method;
 
@@ -37,7 +38,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     let (mut config, turn) = Config::load_to_change(&args.cluster.dir)?;
     let client = Client::new(&config)?.patient();
-    plan::check_current(&config, &client.get(Route::new("plans"))?)?;
+    let plans = client.get(Route::new("plans"))?;
+    plan::check_current(&config, &plans)?;
+    take_download(&config, &client, &plans, args.force)?;
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
     let reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
@@ -47,6 +50,49 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     drop(turn);
     report(&args.cluster, &client, &reloaded)
+}
+
+/// A file from the dashboard names its own base. The line is removed, since it would not hold for the next edit.
+fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: bool) -> Result<()> {
+    let customers = config.customers_source()?;
+    let Some((version, rest)) = split_download(&customers.text) else { return Ok(()) };
+    let last_edit = plans.plans.iter().find(|plan| !plan.route.keeps_files()).map_or(0, |plan| plan.version);
+    // A file that came by another way than this has kept its line in the plan.
+    let kept = split_download(&plan::files(client, None)?.customers).map(|(version, _)| version);
+    ensure!(
+        is_forced || (last_edit..=plans.version).contains(&version) || kept == Some(version),
+        "{} was downloaded from plan {version}, and is not based on plan {}, which is in force. Download it again, or \
+         replace the plan anyway with `floodwall reload DIR --force`",
+        customers.path.display(),
+        plans.version
+    );
+    config.plan_with(&customers)?;
+    Ok(config.write_customers(rest)?)
+}
+
+/// For a command that is about to write bundles, which carry the folder's edges and hooks to every machine. Fails if the
+/// cluster says that they would undo a change. After a loss it cannot answer, and the command must work all the same.
+pub(crate) fn check_based(config: &Config) -> Result<Option<Plans>> {
+    if !config.has_bundles() {
+        return Ok(None);
+    }
+    let ask = || {
+        let client = Client::new(config)?;
+        anyhow::Ok((client.get::<Plans>(Route::new("plans"))?, differences(config, &client)?))
+    };
+    let Ok((plans, tried)) = ask() else {
+        eprintln!(
+            "note: no controller said whether this folder is up to date, and a stale folder's bundles undo changes"
+        );
+        return Ok(None);
+    };
+    ensure!(
+        !tried.stale,
+        "this folder is not based on plan {}, which is in force, so its bundles could undo what was changed since; run \
+         `floodwall plan DIR pull` first, or for a restore, stop the controllers",
+        tried.version
+    );
+    Ok(Some(plans))
 }
 
 /// A command whose change is committed does not fail.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Machine, Placement};
 use floodwall_model::Role;
 
-use crate::output;
+use crate::{output, reload};
 
 #[derive(clap::Args)]
 pub(crate) struct Add {
@@ -57,6 +57,7 @@ fn parse_machine(text: &str) -> Result<Machine, std::convert::Infallible> {
 
 pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
     let (before, _turn) = Config::load_to_change(&dir)?;
+    reload::check_based(&before)?;
     let (role, together) = match what {
         Addition::Collector => (Role::Collector, 1),
         Addition::Enforcer => (Role::Enforcer, 1),
@@ -92,12 +93,14 @@ pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
 
 pub(crate) fn retire(Retire { dir, nodes }: Retire) -> Result<()> {
     let (before, _turn) = Config::load_to_change(&dir)?;
+    reload::check_based(&before)?;
     let after = before.retire(&nodes)?;
     finish(&after, "Point their routers elsewhere, apply the change with `floodwall reload`, then stop them.")
 }
 
 pub(crate) fn replace(Replace { dir, old, new }: Replace) -> Result<()> {
     let (before, _turn) = Config::load_to_change(&dir)?;
+    reload::check_based(&before)?;
     let after = before.replace_host(&old, &with_site(&before, &new))?;
     finish(
         &after,

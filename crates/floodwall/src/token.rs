@@ -8,7 +8,7 @@ use ureq::http::Method;
 
 use crate::client::{Cluster, Route};
 use crate::output::{self, Table};
-use crate::units;
+use crate::{reload, units};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -77,7 +77,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let secrets = config.secrets();
     if args.renew {
         let (config, _turn) = Config::load_to_change(config.dir())?;
-        config.check_shippable(&Default::default())?;
+        config.check_shippable(
+            &reload::check_based(&config)?.map(|it| it.key_generations).unwrap_or_default(),
+        )?;
         secrets.renew_tokens()?;
         if let Some(bundles) = config.refresh_bundles()? {
             eprintln!("Copy the folders in {} to their hosts again.", bundles.display());

@@ -332,6 +332,91 @@ fn a_folder_with_revoked_keys_ships_none() {
 }
 
 #[test]
+fn a_stale_folder_writes_no_bundles_while_the_cluster_can_tell() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    cluster.succeed(&["reload"]);
+    let second = copy_of(cluster.dir());
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+    let before = read(second.path(), "floodwall.toml");
+    for words in [
+        &["token", "--renew"][..],
+        &["add", "collector", "--on", OTHER_HOST],
+        &["retire", "enforcer-0"],
+        &["replace", OTHER_HOST, "127.0.0.3"],
+    ] {
+        fail_in(second.path(), words, "not based on plan");
+    }
+    assert_eq!(read(second.path(), "floodwall.toml"), before);
+}
+
+#[test]
+fn a_downloaded_file_is_reloaded_only_while_its_plan_is_in_force() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let first = in_force(&cluster, "customers");
+    let save = |row| {
+        fs::write(cluster.dir().join("customers.csv"), format!("# Based on plan 1\n{first}{row}")).unwrap();
+    };
+    save("cirrus,203.0.113.0/24\n");
+    cluster.succeed(&["reload"]);
+    append(cluster.dir(), "customers.csv", "elm,198.51.100.0/24\n");
+    cluster.succeed(&["reload"]);
+    save("dune,192.0.2.0/24\n");
+    fail_in(cluster.dir(), &["reload"], "not based on plan 3");
+    cluster.succeed(&["reload", "--force"]);
+}
+
+/// Runs a node from another folder than the cluster's, until it is dropped.
+struct Stray(std::process::Child);
+
+impl Stray {
+    fn start(folder: &Path, name: &str) -> Self {
+        let log = fs::File::create(folder.join("log")).unwrap();
+        Self(Command::new(BINARY).arg("run").arg(folder).arg(name).stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for Stray {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_node_that_another_folder_added_under_the_same_name_is_refused() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let second = copy_of(cluster.dir());
+    cluster.succeed(&["add", "collector", "--on", OTHER_HOST]);
+    succeed_in(second.path(), &["add", "collector", "--on", "127.0.0.3"]);
+    cluster.succeed(&["reload"]);
+    let _twin = Stray::start(second.path(), "collector-1");
+    let log = eventually("an answer from the cluster", || {
+        Some(read(second.path(), "log"))
+            .filter(|log| log.contains("as a member") || log.contains("plans received"))
+    });
+    assert!(!log.contains("plans received"), "the twin was admitted");
+    succeed_in(second.path(), &["plan", "pull"]);
+    fail_in(second.path(), &["reload"], "key for collector-1");
+}
+
+#[test]
+fn a_replaced_enforcer_clears_its_edge_once_its_successor_runs() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    let holds =
+        |cluster: &Cluster| cluster.get("enforcer-1", "/api/v1/filters").1["filters"].get(0).is_some();
+    eventually("the filter", || holds(&cluster).then_some(()));
+    let moved = copy_of(cluster.dir());
+    succeed_in(moved.path(), &["replace", OTHER_HOST, "127.0.0.3"]);
+    succeed_in(moved.path(), &["reload"]);
+    assert!(holds(&cluster), "nothing has taken its place yet");
+    let _successor = Stray::start(moved.path(), "enforcer-1");
+    eventually("the old edge to be cleared", || (!holds(&cluster)).then_some(()));
+}
+
+#[test]
 fn a_bad_customer_file_reaches_no_bundle() {
     let cluster = on_two_hosts();
     fs::write(cluster.dir().join("customers.csv"), "").unwrap();

@@ -4,6 +4,8 @@
 //! Certificates do not expire, because a node must be able to connect with a clock that is wrong by any amount.
 //! One is revoked by retiring its node, or by giving that a key of a later generation.
 
+pub mod generation;
+
 use std::sync::Arc;
 
 use floodwall_model::{Member, NodeName, Role};

@@ -26,8 +26,8 @@ pub enum FromController {
     Offer(Vec<PlanId>),
     /// A plan in postcard form, compressed. It is decoded away from the event loop, because it may be large.
     Plan(Bytes),
-    /// The plan of this version lacks the enforcer, or with [`PLAN_IN_FORCE`], that plan does. The transport gives this
-    /// in place of a connection.
+    /// The plan of this version lacks the enforcer, or see [`PLAN_IN_FORCE`] and [`SUCCEEDED`]. The transport gives
+    /// this in place of a connection.
     Farewell(u64),
     /// Sealed revocations of keys and tokens, for the node to keep.
     Revoked(Vec<Bytes>),
@@ -35,6 +35,8 @@ pub enum FromController {
 
 /// The newest plan, as a controller has confirmed it with a majority since the enforcer called.
 pub const PLAN_IN_FORCE: u64 = u64::MAX;
+/// The enforcer's key is not the plan's, and another process has connected with that.
+pub const SUCCEEDED: u64 = u64::MAX - 1;
 
 /// Times are microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

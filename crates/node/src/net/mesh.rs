@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
+use floodwall_keys::generation;
 use floodwall_model::{Member, NodeName, Role};
 use floodwall_wire::Message;
-use floodwall_wire::link::{FromController, PLAN_IN_FORCE};
+use floodwall_wire::link::{FromController, PLAN_IN_FORCE, SUCCEEDED};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -72,7 +73,7 @@ fn dials(from: &Member, to: &Member) -> bool {
 
 /// Whether a certificate with a member's name, and this role and generation, is still that member's.
 fn is_holder(member: &Member, role: Role, key_generation: u32) -> bool {
-    member.role == role && member.key_generation <= key_generation
+    member.role == role && generation::is_valid(key_generation, member.key_generation)
 }
 
 /// The peers that are members, each with the earliest generation of its key that is not revoked.
@@ -106,6 +107,17 @@ struct Link {
     accepted: mpsc::Sender<Verified>,
     /// `None` while it is not connected.
     outbox: Mutex<Option<Outbox>>,
+    /// That of the key with which it last connected.
+    key_generation: AtomicU32,
+}
+
+impl Link {
+    fn is_connected_with_a_valid_key(&self) -> bool {
+        let (is_connected, held) =
+            (self.outbox.lock().unwrap().is_some(), self.key_generation.load(Ordering::Acquire));
+        is_connected
+            && self.member.borrow().as_ref().is_some_and(|it| generation::is_valid(held, it.key_generation))
+    }
 }
 
 impl Mesh {
@@ -153,17 +165,27 @@ impl Mesh {
         }
         self.metrics.refused.inc();
         let plan = self.plan.load(Ordering::Acquire);
-        if link.is_none() && (peer.role, self.me.role) == (Role::Enforcer, Role::Controller) && plan > 0 {
-            let (mut stream, (confirm, confirmed)) = (stream.stream, oneshot::channel());
-            drop(self.strangers.get().map(move |all| all.try_send((peer.name.clone(), confirm))));
-            let say = async move {
-                let is_confirmed = matches!(timeout(CONFIRM_WITHIN, confirmed).await, Ok(Ok(())));
-                let plan = if is_confirmed { PLAN_IN_FORCE } else { plan };
-                let farewell = [&FAREWELL[..], &plan.to_be_bytes()].concat();
-                stream.write_all(&farewell).await.and(stream.shutdown().await)
-            };
-            tokio::spawn(self.dial.host(Box::pin(async { drop(timeout(DIAL_TIMEOUT, say).await) })));
+        if (peer.role, self.me.role) != (Role::Enforcer, Role::Controller) || plan == 0 {
+            return;
         }
+        let (confirm, confirmed) = oneshot::channel();
+        let plan = match link {
+            None => {
+                drop(self.strangers.get().map(move |all| all.try_send((peer.name.clone(), confirm))));
+                plan
+            }
+            // Until its successor runs, an enforcer with a replaced key may be all that guards its edge.
+            Some(link) if link.is_connected_with_a_valid_key() => SUCCEEDED,
+            Some(_) => return,
+        };
+        let mut stream = stream.stream;
+        let say = async move {
+            let is_confirmed = matches!(timeout(CONFIRM_WITHIN, confirmed).await, Ok(Ok(())));
+            let plan = if is_confirmed { PLAN_IN_FORCE } else { plan };
+            let farewell = [&FAREWELL[..], &plan.to_be_bytes()].concat();
+            stream.write_all(&farewell).await.and(stream.shutdown().await)
+        };
+        tokio::spawn(self.dial.host(Box::pin(async { drop(timeout(DIAL_TIMEOUT, say).await) })));
     }
 
     pub(super) fn send(&self, to: &str, frame: &Frame, lane: Lane) -> bool {
@@ -218,7 +240,12 @@ impl Mesh {
         for name in peers.keys() {
             links.entry((*name).clone()).or_insert_with(|| {
                 let (accepted, incoming) = mpsc::channel(2);
-                let link = Arc::new(Link { member: watch::Sender::new(None), accepted, outbox: None.into() });
+                let link = Arc::new(Link {
+                    member: watch::Sender::new(None),
+                    accepted,
+                    outbox: None.into(),
+                    key_generation: 0.into(),
+                });
                 tasks.spawn(self.dial.host(Box::pin(self.clone().tend(link.clone(), incoming))));
                 link
             });
@@ -227,7 +254,7 @@ impl Mesh {
             // An older plan does not bring a revoked key back.
             let revoked_below = link.member.borrow().as_ref().map_or(0, |known| known.key_generation);
             let member = peers.get(name).map(|&member| Member {
-                key_generation: member.key_generation.max(revoked_below),
+                key_generation: generation::after(revoked_below, member.key_generation),
                 ..member.clone()
             });
             link.member.send_if_modified(|known| std::mem::replace(known, member) != *known);
@@ -246,6 +273,7 @@ impl Mesh {
                 Some(stream) = self.connect(member.as_ref(), replacement.take(), &mut incoming) => stream,
             };
             let Some(peer) = member.as_ref().map(Peer::from) else { continue };
+            link.key_generation.store(key_generation, Ordering::Release);
             self.open(&link, &peer).await;
             let mut connection = Connection::new(stream, self.me.role, &peer, &link.outbox, self.origin);
             // A new address leaves a working connection alone: the certificate says who it is with.
@@ -333,7 +361,7 @@ impl Mesh {
 
     async fn dial_once(&self, member: &Member, address: &str) -> io::Result<Verified> {
         let mut verified = self.dial.dial(&Peer::from(member), address).await?;
-        if verified.key_generation < member.key_generation {
+        if !generation::is_valid(verified.key_generation, member.key_generation) {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its key has been replaced"));
         }
         let mut greeting = KEEPALIVE;
