@@ -138,3 +138,18 @@ impl Access {
         self.log.push_back(Arc::new(Entry { number, at, by: by.name, action, subject, comment }));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::Time;
+
+    use crate::{Access, Actor, Deed};
+
+    #[test]
+    #[should_panic(expected = "pushed out")]
+    fn known_issue_an_audit_entry_outlasts_any_number_of_newer_ones() {
+        let (mut access, by) = (Access::default(), Actor { name: "night shift".into(), digest: None });
+        (0..=50_000).for_each(|number| access.record(Deed::new(&by, "block", number), Time(0)));
+        assert_eq!(access.log().map(|entry| entry.number).min(), Some(1), "pushed out");
+    }
+}
