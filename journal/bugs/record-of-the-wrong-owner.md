@@ -10,4 +10,4 @@
 
 **Test.** `a_flood_that_is_exported_after_its_target_has_changed_hands_is_the_earlier_owners` and `a_controller_that_hears_of_a_rule_after_its_target_has_changed_hands_keeps_the_owners_apart` failed with their parts of the fix taken out. `regressions/api/late_flood_goes_to_the_next_customer.py` and `old_owners_record_gets_the_next_owners_flood.py` are right, and so are `record_ends_before_it_begins.py` and `two_quick_reloads_share_a_record_id.py` in `regressions/history/`.
 
-**What failed on the way.** Dating the earlier owner's record by its flood looked simpler. But a record's key is its detection, and a restart after the plans are forgotten would then have made a second record. So such a record ends before its detection on disk, and the API shows the later of the two times.
+**What failed on the way.** Dating the earlier owner's record by its flood looked simpler. But a record's key is its detection, and a restart after the plans are forgotten would then have made a second record. So such a record ends before its detection on disk, and the API shows the later of the two times. The soak then found that a paused controller could hand a record over before it heard that the rule had ended. The end now applies to the earlier owner too, and searches leave out the record that never began (`a_controller_that_hears_of_a_new_owner_before_an_earlier_end_leaves_that_owner_no_record`, seen to fail first).

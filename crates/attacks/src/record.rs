@@ -229,7 +229,9 @@ pub struct Search {
 
 impl Search {
     pub(crate) fn matches(&self, head: &Head) -> bool {
-        self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
+        let never_began = head.is_inherited() && head.ended_at.is_some_and(|at| at < head.began_at);
+        !never_began
+            && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && is_found_by(&self.text, &head.customer, head.target)

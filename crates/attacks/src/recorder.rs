@@ -136,6 +136,13 @@ impl Recorder {
         let on_target = self.open.entry(attack.target).or_default();
         on_target.extend(new);
         on_target[index].follow(attack);
+        // A controller can hear of a change of hands before it hears that the rule had ended by then.
+        let is_overtaken = |open: &&mut Open| {
+            *open.head.rule() == *attack.id
+                && attack.ended_at.is_some()
+                && open.head.ended_at > attack.ended_at
+        };
+        on_target.iter_mut().filter(is_overtaken).for_each(|open| open.follow(attack));
         // What a customer got stays its own, so the target's next owner has a record of its own.
         for Owner { customer, since } in [&attack.owner].into_iter().chain(&attack.later_owners) {
             let open = &mut on_target[index];

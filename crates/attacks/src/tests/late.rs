@@ -309,3 +309,15 @@ fn what_the_edges_drop_ahead_of_a_slow_commit_is_in_the_record() {
         assert_eq!(curve.0[&START].dropped, Figure { volume: Some(packets(5000)), is_complete: true });
     }
 }
+
+#[test]
+fn a_controller_that_hears_of_a_new_owner_before_an_earlier_end_leaves_that_owner_no_record() {
+    let (mut controller, acme) = (Controller::new(), attack("r1", START, None));
+    controller.tell(&acme, START);
+    controller.run(START..START + 20, 1, &[]);
+    controller.tell(&Attack { later_owners: vec![owner("Bolt", START + 22)], ..acme.clone() }, START + 24);
+    controller.tell(&ended(&acme, START + 20), START + 24);
+    controller.run(START + 24..START + 40, 1, &[]);
+    assert_eq!(controller.ids(Search::default()), ["r1"]);
+    assert_eq!(controller.get(1).head.ended_at, Some(Time::start_of(START + 20)));
+}
