@@ -7,8 +7,9 @@ Known from the project's own measurements ([signs by time](../signs-by-time.md))
 **Fix, in part.** The half goes by the replica's place in its shard. Together they cover the whole second, and any burst of a second fills one replica's half. None does more work than before.
 
 **Tried and dropped.** Counting every sign mends a lone replica too. But in one pair of simultaneous runs of the checker's `overload` on seed 11101, with development builds, that had 51 late findings and the old way had none.
-A second pair said nothing, since the machine was too busy for the checker's own routers.
+That is weak evidence, since the old way later failed too.
 
-**Open.** The lateness, and a burst while a replica is down as well. `known_issue_a_starved_replica_proves_every_burst` is unchanged.
+**Open.** `overload` still fails on that seed, with development builds on a very busy machine. Side by side, it had 3 findings of missed floods and 62 of late ones before this change, and 1 and 54 after. It passed once in four runs before, and in none of three after. In three of those runs its own routers fell behind.
+A burst is also missed while a replica is down. `known_issue_a_starved_replica_proves_every_burst` is unchanged.
 
 **Test.** `load::one_of_three_starved_replicas_proves_every_burst` failed before.
