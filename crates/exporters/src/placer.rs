@@ -156,13 +156,13 @@ impl Placer {
         self.other.and_then(|other| other.hidden).max(self.main.hidden)
     }
 
-    /// A flow that far outlasts any step that may be hiding shows its own rate, and needs no ceiling. This is how much of
-    /// its start may lie over an earlier record.
+    /// A flow that outlasts any step that may be hiding shows its own rate, and needs no ceiling. This is how much of
+    /// its start may lie over an earlier record, and by how much the step may have shortened it.
     #[inline(always)]
     pub(crate) fn overlap(&self, flow: Span) -> Option<Ms> {
         self.hidden()?;
         let step = self.other.map_or(0, |other| other.step).max(self.main.step);
-        (flow.to - flow.from >= (step * 10 / 3).max(Ceiling::LONGEST_FLOW)).then_some(step)
+        (flow.to - flow.from >= (step * 3 / 2).max(Ceiling::LONGEST_FLOW)).then_some(step)
     }
 
     /// Whether the header was written before a step back, and has been overtaken.

@@ -61,6 +61,8 @@ pub(crate) struct Ration {
     groups: [Group; GROUPS],
     /// The allowance that a group can save up, as a time.
     pause: f32,
+    /// The usual pause, if it is long enough to crowd a span.
+    margin: Ms,
     silence: Option<Span>,
     /// Where the last sample that was spread had been stamped.
     pub(crate) spread_until: Ms,
@@ -69,11 +71,14 @@ pub(crate) struct Ration {
 impl Ration {
     pub(crate) fn new(usual_pause: Ms) -> Self {
         let (all, pause) = (Group::default(), (usual_pause + STEADY / 4) as f32);
-        Self { all, groups: [all; GROUPS], pause, silence: None, spread_until: LONG_AGO }
+        let margin = if usual_pause > STEADY { usual_pause } else { 0 };
+        Self { all, groups: [all; GROUPS], pause, margin, silence: None, spread_until: LONG_AGO }
     }
 
     pub(crate) fn spread_over(&mut self, silence: Span) {
-        self.silence = Some(silence);
+        // The turns on either side each stand for a usual pause, which a span would then hold twice.
+        let silence = Span { from: silence.from + self.margin, to: silence.to - self.margin };
+        self.silence = (silence.from < silence.to).then_some(silence);
         // What a group has saved up would come on top of what is spread.
         for group in self.groups.iter_mut().chain([&mut self.all]) {
             (group.spread, group.allowed) = (0.0, 0.0);

@@ -3,6 +3,9 @@
 //! Its samples all have their datagram's time. With four turns a second, a correction or a jitter of a millisecond can
 //! move a fifth into the same span, which is a quarter more traffic. That turn is placed a little later, in the next span.
 //! If that is too far to move it, it is counted where it is, but is no evidence.
+//!
+//! A timer that quickens, or turns at uneven times, can put nearly two seconds of traffic into a span. Only so much of a
+//! turn is evidence as its span has room for.
 
 use std::collections::VecDeque;
 
@@ -14,9 +17,17 @@ use crate::span::{Ms, SECOND};
 use crate::stall::LEAST;
 
 /// One more turn of this length cannot lift 0.9 times a limit over it.
-const SHORT: Ms = 100;
+pub(crate) const SHORT: Ms = 100;
+/// No agent that keeps to the standard waits longer before it sends a sample.
+pub(crate) const LONGEST_TURN: Ms = SECOND;
+/// A span with more of the agent's time than this can lift 0.9 times a limit over it.
+const FULL: Ms = SECOND + SHORT + SHORT / 10;
+/// How much of it may be evidence in a span with a large turn. Datagrams with no pause between them get more, since a
+/// flood that begins sends them too.
+const ROOM: Ms = SECOND + EXACT;
+const ROOM_WITH_NO_PAUSE: Ms = SECOND + SECOND / 4;
 /// The datagrams of one turn leave within this time.
-const BURST: Ms = 20;
+pub(crate) const BURST: Ms = 20;
 /// The slices in one of the detector's spans.
 const SLICES: i64 = SECOND / SLICE_MS;
 
@@ -26,15 +37,23 @@ struct Turn {
     length: Ms,
     /// Where its last datagram was placed.
     placed: Time,
-    is_evidence: bool,
+    /// [`Turns::proved`] before it.
+    proved_before: Ms,
+    /// The part of it that is evidence, and the samples by which its datagrams have fallen short of that.
+    part: f32,
+    due: f32,
     samples: usize,
 }
 
-/// The long turns of the last span.
+/// The turns of the last span.
 #[derive(Default)]
 pub(crate) struct Turns {
-    long: VecDeque<Turn>,
-    newest: Option<Stamp>,
+    recent: VecDeque<Turn>,
+    newest: Option<(Stamp, Time)>,
+    /// Keeps the stamps running on when they jump, or begin to come from another clock.
+    skew: Ms,
+    /// How much of the agent's time has been evidence.
+    proved: Ms,
 }
 
 fn slice(time: Time) -> i64 {
@@ -42,58 +61,96 @@ fn slice(time: Time) -> i64 {
 }
 
 impl Turn {
-    /// Whether a span with this turn in it has no room for a shorter one, as when a timer quickens in a flood.
-    fn crowds_out(&self, stamp: Stamp, length: Ms, placed: Time) -> bool {
-        let since = stamp - self.stamp;
-        self.is_evidence
-            && self.samples as f32 >= LEAST
-            && (length * 5 / 4..2 * SECOND).contains(&self.length)
-            && since >= BURST
-            && slice(placed) - slice(self.placed) < SLICES
-            && since + self.length > SECOND + SECOND / 4
+    /// Whether its samples, on top of a second's innocent traffic, can beat chance.
+    fn is_large(&self) -> bool {
+        self.samples as f32 >= LEAST && (2 * SHORT..2 * LONGEST_TURN).contains(&self.length)
+    }
+
+    /// Whether a span that begins with this turn has no place for one with this stamp.
+    fn has_one_too_many(&self, stamp: Stamp) -> bool {
+        stamp - self.stamp >= SECOND - STEADY && stamp - self.stamp + self.length > FULL
+    }
+
+    /// Whether the next of its samples are evidence, so that its `part` of all of them are.
+    fn admit(&mut self, samples: usize) -> bool {
+        self.due += self.part * samples as f32;
+        let is_evidence = self.part > 0.0 && self.due >= samples as f32;
+        self.due -= if is_evidence { samples as f32 } else { 0.0 };
+        is_evidence
     }
 }
 
 impl Turns {
-    /// Takes a datagram's stamp and place, and its samples unless they are a backlog. If its samples are evidence, returns how much later they must be placed.
+    /// Takes a datagram's stamp and place, and its samples unless they are a backlog. If its samples are evidence,
+    /// returns how much later they must be placed.
     pub(crate) fn admit(&mut self, stamp: Stamp, placed: Time, samples: usize) -> Option<Ms> {
-        if self.newest.is_some_and(|newest| (1..SECOND).contains(&(newest - stamp))) {
+        let Some((newest, newest_placed)) = self.newest else {
+            self.newest = Some((stamp, placed));
+            self.recent.push_back(Turn {
+                stamp,
+                length: 0,
+                placed,
+                proved_before: 0,
+                part: 1.0,
+                due: 0.0,
+                samples,
+            });
+            return Some(0);
+        };
+        let jump = (stamp + self.skew - newest) - (placed.0 - newest_placed.0);
+        self.skew -= if jump.abs() > SECOND { jump } else { 0 };
+        let stamp = stamp + self.skew;
+        let length = stamp - newest;
+        if (1 - SECOND..0).contains(&length) {
             // It was overtaken.
             return Some(0);
         }
-        let length = self.newest.replace(stamp).map_or(0, |last| stamp - last);
-        let is_crowded_out = self.long.iter().any(|turn| turn.crowds_out(stamp, length, placed));
-        if length < SHORT {
-            let Some(turn) = self.long.back_mut().filter(|turn| (0..BURST).contains(&(stamp - turn.stamp)))
+        self.newest = Some((stamp, placed));
+        if length <= BURST {
+            let Some(turn) = self.recent.back_mut().filter(|turn| (0..BURST).contains(&(stamp - turn.stamp)))
             else {
-                return (!is_crowded_out).then_some(0);
+                let room = ROOM_WITH_NO_PAUSE - self.taken(placed);
+                self.proved += length.min(room).max(0);
+                return (length < room).then_some(0);
             };
             (turn.placed, turn.samples) = (turn.placed.max(placed), turn.samples + samples);
-            return turn.is_evidence.then_some((turn.placed.0 - placed.0).min(EXACT));
+            return turn.admit(samples).then_some((turn.placed.0 - placed.0).min(EXACT));
         }
-        self.long.retain(|turn| (0..SLICES).contains(&(slice(placed) - slice(turn.placed))));
-        if self.long.len() as i64 == SLICES {
-            self.long.pop_front();
+        // A stream's first turn is taken to have been as long as its second.
+        if let Some(first) =
+            self.recent.back_mut().filter(|turn| turn.length == 0 && newest - turn.stamp < BURST)
+        {
+            (first.length, first.proved_before) = (length, -length.min(LONGEST_TURN));
         }
-        let is_one_too_many = |first: &&Turn| {
-            stamp - first.stamp >= SECOND - STEADY
-                && stamp - first.stamp + first.length > SECOND + SHORT + SHORT / 10
-        };
-        let crowded = self
-            .long
-            .front()
-            .filter(is_one_too_many)
-            .filter(|_| self.long.iter().all(|turn| turn.is_evidence));
+        // The last turn may have been moved to after this one.
+        self.recent
+            .retain(|turn| (-EXACT / SLICE_MS..SLICES).contains(&(slice(placed) - slice(turn.placed))));
+        if self.recent.len() as i64 == SECOND / BURST {
+            self.recent.pop_front();
+        }
+        let crowded =
+            self.recent.iter().find(|turn| turn.length >= SHORT && length >= SHORT).filter(|first| {
+                first.has_one_too_many(stamp) && self.recent.iter().all(|turn| turn.part > 0.0)
+            });
         let later = crowded.map_or(0, |first| (slice(first.placed) + SLICES) * SLICE_MS - placed.0);
-        let later = Some(later).filter(|later| *later < EXACT && !is_crowded_out);
-        self.long.push_back(Turn {
-            stamp,
-            length,
-            placed: placed.plus_ms(later.unwrap_or(0)),
-            is_evidence: later.is_some(),
-            samples,
-        });
-        later
+        // A large turn that cannot be left behind takes its room.
+        let later =
+            if later < EXACT { Some(later) } else { crowded.is_some_and(Turn::is_large).then_some(0) };
+        let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN));
+        let proved = later.map_or(0, |_| (ROOM - self.taken(placed)).clamp(0, counted));
+        let part = proved as f32 / counted as f32;
+        let mut turn = Turn { stamp, length, placed, proved_before: self.proved, part, due: 0.0, samples };
+        let is_evidence = turn.admit(samples);
+        self.recent.push_back(turn);
+        self.proved += proved;
+        later.filter(|_| is_evidence)
+    }
+
+    /// How much of the agent's time is evidence in the fullest span that has a large turn in it, and reaches `placed`.
+    fn taken(&self, placed: Time) -> Ms {
+        let first =
+            self.recent.iter().find(|turn| turn.is_large() && slice(placed) - slice(turn.placed) < SLICES);
+        first.map_or(0, |first| self.proved - first.proved_before)
     }
 }
 

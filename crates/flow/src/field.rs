@@ -229,6 +229,12 @@ impl Offsets {
         })
     }
 
+    /// The two numbers in a field of sixteen bytes.
+    pub(crate) fn halves(&self, id: u16) -> Option<[Number; 2]> {
+        self.exact(id, 16)
+            .map(|offset| [8, 16].map(|end| Number { end: offset + end, len: 8, mask: u64::MAX }))
+    }
+
     /// The offset of a field that must have exactly this length.
     pub(crate) fn exact(&self, id: u16, len: u16) -> Option<u16> {
         self.0.iter().find(|field| field.id == id && field.len == len).map(|field| field.offset)

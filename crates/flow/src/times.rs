@@ -6,11 +6,13 @@ use crate::{FlowTimes, Format};
 /// Seconds from 1900, where NTP time starts, to 1970.
 const NTP_TO_UNIX_S: u32 = 2_208_988_800;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 enum Unit {
     Uptime,
     Milliseconds,
     Ntp,
+    /// pmacct gives eight bytes of seconds, and then these of microseconds.
+    Timeval([Number; 2]),
     MicrosecondsBeforeExport,
     Seconds,
     /// The record has a duration and nothing else.
@@ -51,6 +53,11 @@ struct Duration {
 
 impl TimeFields {
     pub(crate) fn new(format: Format, offsets: &Offsets) -> Option<Self> {
+        if let [Some([start, start_us]), Some([end, end_us])] =
+            [id::START_MICROSECONDS, id::END_MICROSECONDS].map(|id| offsets.halves(id))
+        {
+            return Some(Self { unit: Unit::Timeval([start_us, end_us]), start, end, duration: None });
+        }
         // A v9 header has its uptime to the millisecond and its clock only to the second.
         let preferred =
             (format == Format::NetflowV9).then_some((Unit::Uptime, id::START_UPTIME, id::END_UPTIME));
@@ -70,7 +77,7 @@ impl TimeFields {
             })
             .into_iter()
             .find(|duration| duration.field.is_present() && !is_pair(&(unit, start, end)));
-        (unit != Unit::Absent || duration.is_some()).then_some(Self {
+        (!matches!(unit, Unit::Absent) || duration.is_some()).then_some(Self {
             unit,
             start: start.or(end),
             end: end.or(start),
@@ -88,7 +95,7 @@ impl TimeFields {
     pub(crate) fn read_plain(&self, record: &Row) -> FlowTimes {
         match [self.start.read(record), self.end.read(record)].map(signed) {
             [0, 0] => FlowTimes::Unknown,
-            [start, end] if self.unit == Unit::Uptime => {
+            [start, end] if matches!(self.unit, Unit::Uptime) => {
                 FlowTimes::Uptime { start_ms: start as u32, end_ms: end as u32 }
             }
             [start_ms, end_ms] => FlowTimes::Unix { start_ms, end_ms },
@@ -105,6 +112,9 @@ impl TimeFields {
             Unit::Uptime | Unit::Milliseconds => raw.map(signed),
             Unit::Seconds => raw.map(|seconds| signed(seconds.saturating_mul(1000))),
             Unit::Ntp => raw.map(ntp_to_unix_ms),
+            Unit::Timeval(micros) => [0, 1].map(|end| {
+                signed(raw[end].saturating_mul(1000).saturating_add(micros[end].read(record) / 1000))
+            }),
         };
         if let Some(duration) = self.duration {
             let ms = signed(duration.field.read(record) / duration.units_per_ms);

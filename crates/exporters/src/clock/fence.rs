@@ -103,6 +103,8 @@ impl Placement {
             self.slews = Slews::NONE;
         } else if fall.min(most) > 0 && slew == COARSE_SLEW {
             self.slews.note(fall.min(most), now);
+        } else if fall.min(most) > 0 && slew == QUICK_SLEW {
+            self.slews.note_quick(fall.min(most), now);
         }
         self.slewed_at =
             if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };

@@ -182,9 +182,12 @@ impl Clock {
             (false, _) => COARSE_SLEW,
         };
         let is_doubted = self.steps.doubted_since(now + STEADY).is_some();
+        // A tick that is seen closely still blurs a steady router's moves by a pause.
+        let steady = STEADY + self.coarseness().min(PATH);
         let tolerated = match blur {
             // A step that hid in a delay shows only as a small fall at the delay's end.
-            0 if risen > STEADY || (is_doubted && self.steps.was_late(now)) => EXACT,
+            0 if risen > steady || (is_doubted && self.steps.was_late(now)) => EXACT,
+            0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause
                 && self.front.as_ref().is_some_and(|front| front.leapt_at >= now) =>

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::fence::QUICK_SLEW;
 use crate::lags::LONGEST_LAG;
 use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -17,10 +18,13 @@ pub(crate) struct Slews {
     sum: Ms,
     /// Since this moment it has fallen too little to matter.
     slight_since: Ms,
+    /// When a quick slew last made it leap, and the sum of that slew's leaps.
+    leap: (Ms, Ms),
 }
 
 impl Slews {
-    pub(super) const NONE: Self = Self { falls: VecDeque::new(), sum: 0, slight_since: LONG_AGO };
+    pub(super) const NONE: Self =
+        Self { falls: VecDeque::new(), sum: 0, slight_since: LONG_AGO, leap: (LONG_AGO, 0) };
 
     pub(super) fn note(&mut self, fall: Ms, now: Ms) {
         if self.falls.back().is_none_or(|(last, _)| now - last >= GRAIN) {
@@ -32,14 +36,25 @@ impl Slews {
         self.slight_since = notable.checked_sub(1).map_or(LONG_AGO, |last| self.falls[last].0);
     }
 
+    /// A quick slew is not undone, or it would crowd short flows. Between two turns of a slow timer it adds up to a leap.
+    pub(super) fn note_quick(&mut self, fall: Ms, now: Ms) {
+        if fall > TOLERANCE {
+            self.leap = (now, fall + if now - self.leap.0 < 2 * SECOND { self.leap.1 } else { 0 });
+        }
+    }
+
     /// Moves a flow that the present offset has placed.
     #[inline(always)]
     pub(crate) fn undo(&self, span: Span) -> Span {
-        if span.from >= self.slight_since {
+        let (leapt_at, leap) = self.leap;
+        if span.from >= self.slight_since.max(leapt_at) {
             return span;
         }
+        // A flow's start is kept off the end of its last record.
+        let overlap =
+            if span.from < leapt_at { (leap - TOLERANCE).min((span.to - span.from) / QUICK_SLEW) } else { 0 };
         let to = span.to + self.since(span.to);
-        Span { from: (span.from + self.since(span.from)).min(to), to }
+        Span { from: (span.from + self.since(span.from) + overlap).min(to), to }
     }
 
     fn since(&self, moment: Ms) -> Ms {

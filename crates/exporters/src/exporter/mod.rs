@@ -224,7 +224,7 @@ impl Exporter {
             stream,
             cx.counters,
         );
-        stream.ports.correct(&mut datagram.records, arrived);
+        stream.ports.correct(datagram, arrived);
         stream.pass_on(datagram, arrived, &mut cx);
 
         if let Some(records) = undone {
@@ -337,7 +337,7 @@ impl Exporter {
         }
         unfinished.unknown_sets = unknown_sets;
         stream.timeline.observe_stamps(datagram);
-        stream.ports.correct(&mut datagram.records, unfinished.arrived);
+        stream.ports.correct(datagram, unfinished.arrived);
         let mut cx = Context {
             router: &self.router,
             rate_changes: &self.rate_changes,

@@ -9,8 +9,9 @@ use floodwall_model::Time;
 use super::Context;
 use crate::clock::{Ceiling, STEADY, Slews};
 use crate::gaps::{Marks, Reason};
+use crate::header_rate::Change;
 use crate::placer::{Placed, Placer};
-use crate::span::{LONG_AGO, Ms, Span};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stall::Stall;
 use crate::{Flows, Sending};
 
@@ -21,6 +22,7 @@ pub(super) struct Batch<'a> {
     pub(super) slews: &'a Slews,
     pub(super) is_evidence: bool,
     pub(super) stall: Option<&'a mut Stall>,
+    pub(super) rate_change: Option<Change>,
     /// How old the traffic in a datagram can be.
     pub(super) lag: Ms,
     pub(super) marks: &'a mut Marks,
@@ -89,8 +91,12 @@ impl Batch<'_> {
         let are_alike = |a: &Record, b: &Record| {
             a.times == b.times && a.sampling_rate == b.sampling_rate && a.is_suspect == b.is_suspect
         };
-        let (stream, sending, is_usual, mut counted) =
-            (&datagram.header.stream, &sending, !is_backlog && !may_have_changed, 0);
+        let (stream, sending, is_usual, mut counted) = (
+            &datagram.header.stream,
+            &sending,
+            !is_backlog && !may_have_changed && self.rate_change.is_none(),
+            0,
+        );
         for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
             let (record, first) = (&records[0], counted == 0);
             let Some(rate) = record.sampling_rate else { continue };
@@ -156,6 +162,13 @@ impl Batch<'_> {
             self.marks.add(Reason::RateChange, placed.span, 1.0);
             flows.rate = lowest.get();
         }
+        if let Some(change) = self.rate_change.filter(|change| stamped.from < change.at) {
+            placed.proved *= (f64::from(change.old.get()) / f64::from(flows.rate)).min(1.0);
+            // A router that sends within a second is believed.
+            if change.at - stamped.from > SECOND {
+                self.marks.add(Reason::RateChange, stamped, 1.0);
+            }
+        }
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
         let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
         if beyond > 0.0 && !placed.is_astray {
@@ -163,6 +176,9 @@ impl Batch<'_> {
             let overlap = self.placer.overlap(stamped);
             let through = overlap.filter(|overlap| *overlap > STEADY).map(|overlap| stamped.from + overlap);
             placed.fence.through = placed.fence.through.max(through.unwrap_or(LONG_AGO));
+            // A step of three tenths of its length cannot lift three quarters of a limit over it.
+            let harmless = (stamped.to - stamped.from) * 3 / 10;
+            placed.fence.shortened = placed.fence.shortened.max(overlap.unwrap_or(0) - harmless);
             flows.is_evidence &= overlap.is_some() || self.ceiling.admit(stamped, packets, hidden);
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
@@ -190,7 +206,7 @@ impl Batch<'_> {
     ) -> u64 {
         let &Placed { span, fence, is_astray, .. } = placed;
         let beyond = if is_astray || !flows.is_evidence { 0 } else { (span.to - fence.through).max(0) };
-        let part = beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
+        let part = placed.proved * beyond as f64 / (span.to - span.from + 1 + fence.shortened) as f64;
         // A step may have made the flow older than any that windows wait for.
         let earliest = fence.earliest.max(cx.outlet.windows.next().from);
         let moved = |time: Ms| {

@@ -17,6 +17,8 @@ use crate::Flows;
 use crate::backlog::Backlog;
 use crate::clock::{Arrival, Ceiling, STEADY};
 use crate::gaps::{Marks, Reason};
+use crate::header_rate::HeaderRate;
+use crate::holdover::Holdover;
 use crate::lags::{LONGEST_LAG, Lags};
 use crate::numbering::Numbers;
 use crate::pace::Pace;
@@ -70,7 +72,9 @@ pub(crate) struct Stream {
     /// The time whose traffic steps may have misplaced.
     steps: Marks,
     ceiling: Ceiling,
+    header_rate: HeaderRate,
     turns: Turns,
+    holdover: Holdover,
     pub(crate) backlog: Backlog,
     waiting: VecDeque<Waiting>,
     /// No datagram waits before then, since there has been no room for those that did.
@@ -107,7 +111,9 @@ impl Stream {
             stepped_at: LONG_AGO,
             steps: Marks::default(),
             ceiling: Ceiling::default(),
+            header_rate: HeaderRate::default(),
             turns: Turns::default(),
+            holdover: Holdover::NONE,
             backlog: Backlog::new(arrived),
             waiting: VecDeque::new(),
             unheld_until: LONG_AGO,

@@ -103,8 +103,12 @@ impl Stream {
                 Time(at + shift),
                 if judge.stall.is_some() { 0 } else { records },
             );
-            (stall, is_evidence, placer.later) =
-                (judge.stall, judge.is_evidence && later.is_some(), later.unwrap_or(0));
+            let held = self.holdover.observe(at, records);
+            if let Some(held) = &held {
+                self.marks.add(Reason::Stall, Span::between(held.since, at), 0.0);
+            }
+            is_evidence = judge.is_evidence && later.is_some() && held.is_none_or(|held| held.is_evidence);
+            (stall, placer.later) = (judge.stall, later.unwrap_or(0));
             let epoch = |moment: Ms| Time(moment + shift).epoch();
             if let Some(Late { span, .. }) =
                 judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
@@ -135,6 +139,10 @@ impl Stream {
             slews,
             is_evidence,
             stall,
+            rate_change: self
+                .header_rate
+                .observe(datagram, arrived)
+                .filter(|_| cx.router.sampling_rate.is_none()),
             lag,
             marks,
             steps,

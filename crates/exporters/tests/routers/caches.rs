@@ -6,6 +6,7 @@ use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
 use crate::mixes::for_each_seed;
+use crate::rig::Rig;
 
 /// The first records of every cache have come by then, and its router has warmed up.
 const WARM: i64 = 22_000;
@@ -108,4 +109,24 @@ fn a_queue_on_the_path_delays_a_caches_lasting_flood_by_no_more_than_its_length(
         // A disturbance lasts until a datagram shows its end.
         check_blocked(&export, worth, 1_000 + length + cache.scan).map_err(|why| format!("{why}: {what}"))
     });
+}
+
+/// The scans are those of a real softflowd. Each sends one more second of flows, however much it has slipped.
+#[test]
+fn a_short_flood_is_blocked_though_the_scan_of_its_cache_has_just_slipped() {
+    let phases = [(0, 10), (5, 240), (11, 81), (16, 580), (21, 900)];
+    for scan in 8..28 {
+        // A scan sends its newest flows first.
+        let mut rig = Rig::with(Format::Ipfix, |router| (router.period, router.half_are_prompt) = (1, true));
+        for now in rig.now..50_000 {
+            let (router, second) = (rig.router(), now / 1_000 - 16);
+            let phase = phases.iter().rfind(|(from, _)| *from <= second).map(|(_, phase)| *phase);
+            (router.sending, router.lag) = (Some(now % 1_000) == phase, 15_000 + now % 1_000);
+            (router.per_second, router.flow_ms, router.flow_packets) =
+                if now == scan * 1_000 + 681 { (Some(1_000), 2_300, 1_035) } else { (Some(0), 0, 1) };
+            router.others = usize::from(now % 20 == 2);
+            rig.run_to(now + 1);
+        }
+        assert!(blocked_at(evidence(&rig), 200.0).is_some(), "the flood of second {scan} was missed");
+    }
 }

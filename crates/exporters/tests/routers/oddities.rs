@@ -49,6 +49,12 @@ fn udp_with_no_ports_is_a_fragment_unless_its_router_gives_tcp_none_either() {
 }
 
 #[test]
+fn udp_is_no_fragment_from_a_flow_cache_that_has_never_given_a_port() {
+    let mut rig = Rig::with(Format::NetflowV5, |router| router.head.has_no_ports = true);
+    assert!(rig.run_to(15_000).counted.iter().all(|flow| !flow.is_fragment));
+}
+
+#[test]
 fn a_router_whose_datagrams_each_come_from_a_new_port_is_followed() {
     for format in [Format::NetflowV9, Format::Ipfix, Format::Sflow] {
         let mut rig = Rig::with(format, |_| ());

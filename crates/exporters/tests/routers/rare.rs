@@ -51,8 +51,9 @@ replay! {
     known_issue_complete_windows_are_right_12015015: check_disturbed_windows(12_015_015) => "was placed at";
     known_issue_complete_windows_are_right_5017398: check_disturbed_windows(5_017_398) => "was placed at";
     known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
-    known_issue_steady_windows_are_complete_12007787: check_steady_windows(12_007_787) => "outside";
-    known_issue_steady_windows_are_complete_12011377: check_steady_windows(12_011_377) => "outside";
+    steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
+    steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172) => "blocked at";
-    known_issue_a_caches_first_seconds_block_nobody: check_steady_cache(21_578) => "blocked at";
+    a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
+    a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }

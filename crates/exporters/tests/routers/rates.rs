@@ -95,3 +95,24 @@ fn health_says_when_an_announced_rate_changed_and_from_what() {
     let warnings = rig.run_to(CHANGE + 105_100).health().warnings;
     assert!(warnings[0].starts_with("announced 1 in 1000 in place of 1 in 4000, 100 s ago"), "{warnings:?}");
 }
+
+#[test]
+fn flows_that_were_in_a_v5_cache_when_its_rate_rose_are_evidence_only_at_the_old_one() {
+    for lag in [0, 700, 3_000] {
+        let mut rig = Rig::with(Format::NetflowV5, |router| (router.lag, router.flow_ms) = (lag, 0));
+        rig.run_to(CHANGE).router().head.rate = 4_000;
+        rig.run_to(25_000);
+        let proved = |from: i64| {
+            let flows = rig.counted.iter().filter(|flow| (from..from + 1_000).contains(&flow.start));
+            flows.filter(|flow| flow.is_evidence).map(|flow| flow.packets * u64::from(flow.rate)).sum::<u64>()
+        };
+        assert!((5_000..CHANGE - 1_020).step_by(50).all(|from| proved(from) <= 205_000), "a lag of {lag}");
+        assert_eq!(proved(CHANGE + 50), 800_000);
+        if lag > 1_000 {
+            rig.assert_partial(7..10, "sampling rate changed")
+        } else {
+            rig.assert_complete(7..13)
+        }
+        rig.assert_complete(13..18);
+    }
+}

@@ -139,6 +139,16 @@ fn every_kind_of_time_field_gives_the_same_span() {
 }
 
 #[test]
+fn pmaccts_microsecond_times_are_seconds_and_microseconds() {
+    let (start_ms, end_ms) = (HEADER_MS - 2_263, HEADER_MS - 984);
+    let stamp = |id, ms: i64| (id, [ms / 1000, ms % 1000 * 1000 + 7].map(i64::to_be_bytes).concat());
+    for format in [V9, Ipfix] {
+        let times = record(format, &flow(&[stamp(155, end_ms), stamp(154, start_ms)])).times;
+        assert_eq!(times, FlowTimes::Unix { start_ms, end_ms });
+    }
+}
+
+#[test]
 fn absent_or_zero_times_are_unknown() {
     assert_eq!(record(Ipfix, &flow(&[])).times, FlowTimes::Unknown);
     assert_eq!(record(Ipfix, &flow(&[number(152, 8, 0), number(153, 8, 0)])).times, FlowTimes::Unknown);
