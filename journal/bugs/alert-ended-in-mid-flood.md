@@ -2,11 +2,11 @@
 
 **Found by** an independent, model-run test of the core.
 
-**How it showed.** Behind a 90 s timeout, an alert ended after 61 s, and the flood had neither rule nor alert for 29 s.
+**How it showed.** Behind a 90 s timeout, an alert ended after 61 s, and the flood had neither rule nor alert for 29 s. A second test saw the same with the collector cut off for 66 s (`regressions/history/alert_ends_while_its_collector_is_away.py`).
 
 **Cause.** Replicas read only targets that have rules, so an alert was quiet whenever no crossing came, even if none could.
 
-**Fix.** Each second, a replica names the proved floods without a rule whose next long record is not due yet, or whose collectors are missing (`aggregator/src/unruled.rs`). That restarts the alert's count. It also keeps [an uncommitted filter](uncommitted-filter-leaves.md).
+**Fix.** Each second, a replica names the proved floods without a rule whose next long record is not due yet, or whose collectors are missing (`aggregator/src/unruled.rs`). That restarts the alert's count. While all of a shard's replicas are away nobody says so, which is a known issue. It also keeps [an uncommitted filter](uncommitted-filter-leaves.md).
 
 **Tests.** `crates/rules/tests/lifecycle/unseen.rs`, `a_flood_without_a_rule_is_unseen_...` in `crates/aggregator/tests/shard/awaited.rs`, and `regressions/rules/alert_ends_in_mid_flood.py`.
 

@@ -10,6 +10,6 @@
 
 **A dead edge, a silent router and a controller's restart.** Missing records and drops count at their peak for up to ten minutes, and a failover may restart the count. That is what is promised. Rules that went 78 s after floods under slow disks are explained, by reading only, by the count starting at the commit.
 
-**The checker's `wide-row`.** Two rules had once stayed over a minute too long there. That did not recur in this tree, and its cause was not traced.
+**The checker's `wide-row`.** Two rules had once stayed over a minute too long there. On a debug build and a very busy machine, one of five runs passed. In the two that were traced, the counts restarted as the carpet began on the /11, because its shard's replicas fell behind, and a second had no reading or lacked deltas. Such a second is not quiet, so this is the known issue of starved replicas. It was not run on a release build.
 
 The last three moved from the known issues to [the manual](../../docs/detection.md#when-a-rule-ends).

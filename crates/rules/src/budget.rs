@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
 use floodwall_wire::rules::Advice;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use crate::flood::{Flood, LARGE};
 pub(crate) use crate::policy::places;
@@ -109,7 +110,7 @@ pub(crate) fn allot(
     let ordinary = ledger.rules().len().clamp(places(&context.plan.policy, false), budget);
     let large = floods.iter().filter(|flood| flood.is_large()).count();
     let is_wanted = |cover: &Permit<'_>, inside: &[Claim<'_>]| {
-        !ledger.is_paused() && free_routes.is_none_or(|free| added_routes(cover, inside) <= free as usize)
+        !ledger.is_paused() && free_routes.is_none_or(|free| has_routes_for(cover, inside, free as usize))
     };
     let mut groups = group(floods, budget.min(ordinary + large), is_wanted, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
@@ -145,14 +146,28 @@ pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
     if ledger.is_paused() || ledger.rules().len() <= room_for {
         return Vec::new();
     }
-    let groups = group(&[], room_for, |cover, inside| added_routes(cover, inside) == 0, context);
+    let groups = group(&[], room_for, |cover, inside| has_routes_for(cover, inside, 0), context);
     groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
 }
 
-/// How many more ranges a cover spares than the rules inside it. Each takes a route.
-fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>]) -> usize {
-    let spared = inside.iter().filter_map(|claim| claim.rule()).map(|rule| rule.filter.except.len());
-    cover.except.len().saturating_sub(spared.sum())
+/// Whether an edge with `free` routes can take a cover. Each range that it spares beyond those of the rules inside takes
+/// one. It may use those that it frees, if one is left over.
+fn has_routes_for(cover: &Permit<'_>, inside: &[Claim<'_>], free: usize) -> bool {
+    let filters = || inside.iter().filter_map(|claim| claim.rule()).map(|rule| &rule.filter);
+    let added = cover.except.len().saturating_sub(filters().map(|filter| filter.except.len()).sum());
+    // Smaller covers come first, so only two rules may be left to merge.
+    let shared = filters().fold(ClassSet::ALL, |shared, filter| shared & filter.classes);
+    let freed = if filters().count() > 1 { routes(shared) } else { 0 };
+    added <= free || added < free + freed
+}
+
+/// The fewest FlowSpec routes that match these classes. The signatures with a port share one.
+fn routes(classes: ClassSet) -> usize {
+    if classes == ClassSet::ALL {
+        return 1;
+    }
+    let signatures = classes.signatures().map(|class| class.matched_port().is_none().then_some(class));
+    classes.whole_protocols().count() + signatures.unique().count()
 }
 
 impl Decider {

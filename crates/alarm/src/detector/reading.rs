@@ -21,7 +21,8 @@ pub struct Seen {
     pub classes: Vec<(Class, Volume)>,
     /// In the second itself.
     pub in_second: Vec<(Class, Volume)>,
-    /// The same for the hosts and subnets inside it that are nearest to each of their limits.
+    /// The same for the hosts and subnets inside it that are nearest to each of their limits. Empty if it is over its
+    /// own, as under a carpet, which would take long to sort by host.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
     /// What each collector has lately brought of the second itself.
     pub collectors: Vec<(CollectorId, Volume)>,
@@ -57,7 +58,7 @@ impl Detector {
         Seen {
             classes: by_class(shares.iter(), &(busiest.1 - SECOND..busiest.1)),
             in_second: by_class(shares.iter(), &second),
-            busiest: self.busiest(target, row, &second),
+            busiest: if busiest.0 < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
             collectors: volumes((0..).zip(collectors)),
         }
     }

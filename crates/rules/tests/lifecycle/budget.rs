@@ -90,10 +90,13 @@ fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_ca
 
 #[test]
 fn an_edge_that_is_short_of_routes_has_the_closest_neighbours_share_rules() {
-    let mut rig = with_budget(10, &["10.0.0.4/32", "10.0.0.6/32", "10.0.0.200/32", "10.0.9.1/32"]);
+    let mut rig = with_budget(10, &[]);
+    for host in ["10.0.0.4/32", "10.0.0.6/32", "10.0.0.200/32", "10.0.9.1/32"] {
+        rig.flood(host, Class::Udp);
+    }
     rig.pass(2, &Second { room_for: Some(3), ..Second::quiet() });
     assert_eq!(rig.targets(), ["10.0.0.4/30", "10.0.0.200/32", "10.0.9.1/32"]);
-    // The next cover would have to spare another customer, which takes a route.
+    // The next cover would have to spare another customer, which takes the one route that it frees.
     rig.pass(2, &Second { room_for: Some(1), ..Second::quiet() });
     assert_eq!(rig.targets(), ["10.0.0.0/24", "10.0.9.1/32"]);
 }

@@ -69,3 +69,16 @@ fn hosts_that_are_each_seen_to_be_under_their_limit_hold_no_cover() {
     // The drops that are not in the export may all be one host's.
     assert_held(&mut covered(1), &second(2100));
 }
+
+#[test]
+fn a_full_edge_gets_a_cover_that_spares_a_range_if_that_frees_routes() {
+    for (classes, targets) in [(&[Class::Udp][..], 2), (&[Class::Udp, Class::Tcp, Class::Gre], 1)] {
+        let mut rig = Rig::new();
+        rig.replan(|plan| plan.policy.never_block = vec![net("10.0.0.3/32")]);
+        for host in ["10.0.0.1/32", "10.0.0.6/32"] {
+            classes.iter().for_each(|class| rig.flood(host, *class));
+        }
+        rig.pass(2, &Second { room_for: Some(1), ..Second::quiet() });
+        assert_eq!(rig.targets().len(), targets, "{classes:?}");
+    }
+}

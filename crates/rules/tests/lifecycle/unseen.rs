@@ -1,6 +1,6 @@
 //! Floods without a rule, of which no proof can come for now.
 
-use floodwall_model::Class;
+use floodwall_model::{Class, Member, Role};
 use floodwall_rules::Command;
 
 use crate::rig::*;
@@ -38,4 +38,23 @@ fn an_uncommitted_filter_that_has_dropped_nothing_gets_its_rule_if_its_flood_may
         }
         assert_eq!((is_dismissed, rig.targets().len()), (!is_unseen, usize::from(is_unseen)));
     }
+}
+
+#[test]
+#[should_panic(expected = "the alert lasted")]
+fn known_issue_an_alert_stays_while_no_replica_of_its_shard_is_heard() {
+    let mut rig = Rig::new();
+    rig.replan(|plan| {
+        let (name, role, shard) = ("replica-0".into(), Role::Aggregator, Some(0));
+        plan.members.push(Member { name, role, shard, ..plan.members[0].clone() });
+    });
+    rig.apply(Command::Pause(true)).unwrap();
+    rig.flood(VICTIM, Class::Udp);
+    rig.pass(100, &Second::quiet());
+    let lasted = (0..100).find(|_| {
+        rig.hear_unseen("10.0.0.8/32");
+        rig.pass(1, &Second::quiet());
+        rig.unblocked(VICTIM).is_none()
+    });
+    assert!(matches!(lasted, Some(59..=61)), "the alert lasted {lasted:?} s more");
 }
