@@ -22,7 +22,18 @@ if "OWN_NETWORK" not in os.environ:
         sys.exit(2)
     os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, *sys.argv])
 
-from ops_rig import CONTROL, HOSTS, Cluster, NotJudged, judge, machines, read, say, until, write
+from ops_rig import (
+    CONTROL,
+    HOSTS,
+    Cluster,
+    NotJudged,
+    judge,
+    machines,
+    read,
+    say,
+    until,
+    write,
+)
 
 VICTIM, NFTABLES = "198.18.2.7", 'edge.kind = "nftables"\n'
 

@@ -10,7 +10,6 @@ With --control A pulls first. It needs root and `nft`, and runs in a network nam
 import os
 import subprocess
 import sys
-import time
 
 if "OWN_NETWORK" not in os.environ:
     os.environ["OWN_NETWORK"] = "1"
@@ -20,7 +19,17 @@ if "OWN_NETWORK" not in os.environ:
     os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, *sys.argv])
 
 import load_rig
-from ops_rig import CONTROL, Cluster, NotJudged, copy_folder, judge, machines, read, until, write
+from ops_rig import (
+    CONTROL,
+    Cluster,
+    NotJudged,
+    copy_folder,
+    judge,
+    machines,
+    read,
+    until,
+    write,
+)
 
 VICTIM = "198.18.2.7"
 

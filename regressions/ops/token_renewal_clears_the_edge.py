@@ -21,7 +21,18 @@ if "OWN_NETWORK" not in os.environ:
     os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, *sys.argv])
 
 import load_rig
-from ops_rig import CONTROL, Cluster, NotJudged, copy_folder, judge, machines, read, say, until, write
+from ops_rig import (
+    CONTROL,
+    Cluster,
+    NotJudged,
+    copy_folder,
+    judge,
+    machines,
+    read,
+    say,
+    until,
+    write,
+)
 
 VICTIM = "198.18.2.7"
 
