@@ -37,18 +37,19 @@ fn check_burst(rig: &Rig, worth: i64, from: i64) -> Result<(), String> {
 
 #[test]
 fn the_end_of_one_flood_is_no_stall_and_does_not_hide_the_next() {
-    for_each_seed(0..100, |dice| {
-        let (hold, usual, first) =
-            (dice.pick(&[20, 100, 250]), dice.pick(&[10, 40, 200]), dice.pick(&[300, 1_000, 4_000]));
-        let (end, worth) = (dice.roll(10_000..18_000), dice.pick(&[25, 200]));
-        let from = end + dice.roll(1_500..6_000);
-        let rig = play(dice, hold, from + 15_000, |now| {
-            let victim = if (from..from + 2_000).contains(&now) { 2 * worth } else { 0 };
-            (victim, usual + if (8_000..end).contains(&now) { first } else { 0 }, 1_000)
-        });
-        check_burst(&rig, worth, from)
-            .map_err(|why| format!("{why}: {first} to {usual} at {end}, held {hold}"))
+    for_each_seed(0..100, check_flood_after_flood);
+}
+
+pub(crate) fn check_flood_after_flood(dice: &mut Dice) -> Result<(), String> {
+    let (hold, usual, first) =
+        (dice.pick(&[20, 100, 250]), dice.pick(&[10, 40, 200]), dice.pick(&[300, 1_000, 4_000]));
+    let (end, worth) = (dice.roll(10_000..18_000), dice.pick(&[25, 200]));
+    let from = end + dice.roll(1_500..6_000);
+    let rig = play(dice, hold, from + 15_000, |now| {
+        let victim = if (from..from + 2_000).contains(&now) { 2 * worth } else { 0 };
+        (victim, usual + if (8_000..end).contains(&now) { first } else { 0 }, 1_000)
     });
+    check_burst(&rig, worth, from).map_err(|why| format!("{why}: {first} to {usual} at {end}, held {hold}"))
 }
 
 #[test]

@@ -40,28 +40,30 @@ fn a_flood_through_a_steady_cache_is_blocked_in_time() {
 
 #[test]
 fn a_steady_caches_records_are_all_evidence_where_they_passed_and_its_windows_are_complete() {
-    for_each_seed(0..150, |dice| {
-        let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
-        let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
-        let check = || {
-            let exact = if cache.format == Format::Ipfix { 1_000 } else { 50 };
-            for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
-                let record = truth[flow.number].0;
-                let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
-                if !flow.is_evidence || flow.packets != record.packets || off > exact {
-                    return Err(format!("{}..{} was doubted, or is {off} off", record.start, record.end));
-                }
+    for_each_seed(0..150, check_steady_records);
+}
+
+pub(crate) fn check_steady_records(dice: &mut Dice) -> Result<(), String> {
+    let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
+    let (Export { rig, truth }, _, what) = flood(&cache, dice, from, 6_000);
+    let check = || {
+        let exact = if cache.format == Format::Ipfix { 1_000 } else { 50 };
+        for flow in rig.counted.iter().filter(|flow| truth[flow.number].0.start > WARM) {
+            let record = truth[flow.number].0;
+            let off = (flow.start - record.start).abs().max((flow.end - record.end).abs());
+            if !flow.is_evidence || flow.packets != record.packets || off > exact {
+                return Err(format!("{}..{} was doubted, or is {off} off", record.start, record.end));
             }
-            for window in WARM / 1_000..(rig.now - cache.reach()) / 1_000 - 6 {
-                match rig.verdicts.get(&window).map(Vec::as_slice) {
-                    Some([.., (_, gaps)]) if gaps.is_empty() => {}
-                    verdicts => return Err(format!("window {window} is {verdicts:?}")),
-                }
+        }
+        for window in WARM / 1_000..(rig.now - cache.reach()) / 1_000 - 6 {
+            match rig.verdicts.get(&window).map(Vec::as_slice) {
+                Some([.., (_, gaps)]) if gaps.is_empty() => {}
+                verdicts => return Err(format!("window {window} is {verdicts:?}")),
             }
-            Ok(())
-        };
-        check().map_err(|why| format!("{why}: {what}"))
-    });
+        }
+        Ok(())
+    };
+    check().map_err(|why| format!("{why}: {what}"))
 }
 
 #[test]

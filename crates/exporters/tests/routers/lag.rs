@@ -1,5 +1,6 @@
 use floodwall_flow::Format;
 
+use crate::detector::{blocked_at, evidence};
 use crate::rig::{FLOW_FORMATS, Rig, Router};
 
 #[test]
@@ -105,4 +106,28 @@ fn a_long_flow_whose_times_cannot_be_placed_is_still_spread_over_its_length() {
 fn a_window_that_cannot_wait_for_a_timeout_is_not_called_complete() {
     let mut rig = Rig::with(Format::NetflowV9, |router| router.head.options = Some((1000, 1_800)));
     rig.run_to(170_000).assert_partial(5..15, "longer than");
+}
+
+#[test]
+#[should_panic(expected = "a slow download")]
+fn known_issue_a_long_flow_with_no_times_blocks_nobody() {
+    // Its times are in two elements that are not read. It has 100 packets a second for a minute.
+    let mut rig = Rig::with(Format::Ipfix, |router| {
+        (router.head.times, router.per_second, router.flow_packets) = (Some((16, 17, 4)), Some(0), 6_000);
+    });
+    rig.run_to(70_000).router().per_second = Some(1_000);
+    rig.run_to(70_001).router().per_second = Some(0);
+    assert_eq!(blocked_at(evidence(rig.run_to(75_000)), 200.0), None, "a slow download was blocked");
+}
+
+#[test]
+#[should_panic(expected = "old flows")]
+fn known_issue_flows_that_are_all_over_ten_minutes_old_block_nobody() {
+    for format in FLOW_FORMATS {
+        let mut rig = Rig::with(format, |router| (router.lag, router.period) = (660_000, 5_000));
+        rig.run_to(20_000).router().per_second = Some(0);
+        rig.run_to(690_000);
+        assert_eq!(rig.counted.iter().map(|flow| flow.packets).sum::<u64>(), rig.truth.len() as u64);
+        assert_eq!(blocked_at(evidence(&rig), 200.0 / 0.75), None, "old flows in {format:?} were blocked");
+    }
 }

@@ -397,21 +397,6 @@ impl Run {
         self.mix.faults.iter().filter_map(outgrows).max().unwrap_or(0)
     }
 
-    /// A small step ahead does not show in whole seconds, and sends the same bytes as a hole in the traffic. These are
-    /// the victim's samples read that way.
-    pub(crate) fn read_at_their_stamps(&self) -> Option<Vec<Evidence>> {
-        let [(at, Fault::Step { by: by @ 1.. })] = self.mix.faults[..] else { return None };
-        let mut samples = self.truth();
-        for sample in &mut samples {
-            let has_left = sample.at < self.mix.arrival(self.sends_around(at).1);
-            for time in [&mut sample.start, &mut sample.end] {
-                let is_before = if self.mix.stamps_at_export { has_left } else { *time < at };
-                *time += if is_before { 0 } else { by };
-            }
-        }
-        (self.mix.format == Format::Ipfix).then_some(samples)
-    }
-
     /// An sFlow path that becomes slower near a flood's start sends the same bytes as an agent that stalls while its
     /// uptime stands still. These are the victim's samples read that way: spread evenly from the silence to `flood`'s end.
     pub(crate) fn read_as_a_backlog(&self, flood: Range<i64>) -> Option<Vec<Evidence>> {

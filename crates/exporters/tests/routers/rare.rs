@@ -2,7 +2,8 @@
 
 use floodwall_flow::Format;
 
-use crate::caches::{check_cache_that_steps, check_steady_cache};
+use crate::agents::check_flood_after_flood;
+use crate::caches::{check_cache_that_steps, check_steady_cache, check_steady_records};
 use crate::mix::Dice;
 use crate::mixes::{
     check_disturbed_windows, check_lasting_when_disturbed, check_one_second, check_prompt_detection,
@@ -54,6 +55,9 @@ replay! {
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172) => "blocked at";
+    known_issue_a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755) => "blocked at None";
+    known_issue_windows_after_a_stream_thins_are_complete: check_flood_after_flood(158) => "stalled";
+    known_issue_a_steady_caches_records_are_evidence: check_steady_records(20_303) => "was doubted";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
