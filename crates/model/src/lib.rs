@@ -14,6 +14,7 @@ mod privilege;
 mod ranges;
 pub mod routers;
 mod rule;
+mod sieve;
 mod time;
 
 pub use class::{Class, ClassSet, Protocol};
@@ -28,4 +29,5 @@ pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};
 pub use privilege::Privilege;
 pub use ranges::Ranges;
 pub use rule::{Action, Crossing, Filter, RuleId};
+pub use sieve::Sieve;
 pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, Time};

@@ -13,7 +13,7 @@ const MAX_PATH_DELAY_MS: u32 = 5_000;
 /// The longest active timeout that is honoured, whether configured or announced.
 pub const MAX_ACTIVE_TIMEOUT_S: u32 = 3_600;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Datagrams from anywhere else are dropped unread.
@@ -29,7 +29,7 @@ impl Default for Settings {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Router {
     /// The source address of its datagrams, or the address that an sFlow agent gives for itself.

@@ -29,6 +29,7 @@ use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally};
 use crate::silence::Listener;
+use crate::verdict::is_outdated;
 use crate::{Ledger, Origin, Rule, Shares, Unblocked, budget, is_fresh, survey};
 
 /// How often quiet seconds are counted.
@@ -323,6 +324,9 @@ impl Decider {
                 watch.last_crossing = Some(crossing);
                 return;
             }
+        }
+        if is_outdated(&crossing, context.plans) {
+            return;
         }
         let matched = rule.map(|rule| rule.matched()).unwrap_or_default();
         self.pending.handle_flood(Flood::new(crossing, context.instant), matched, context);

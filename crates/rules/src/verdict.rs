@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Plan, Time};
+use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
@@ -67,6 +67,16 @@ fn is_better_apart(flood: &Flood, rule: &Rule, context: Context<'_>) -> bool {
         && !flood.classes.without(rule.filter.classes).is_empty()
         && has_room(flood, 0, context)
         && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
+}
+
+/// Whether a crossing is from a replica that had missed a plan, which has other limits for it or sifts its traffic otherwise.
+pub(crate) fn is_outdated(crossing: &Crossing, plans: &Plans) -> bool {
+    let in_force = plans.at(crossing.span_end.plus_ms(-1).epoch());
+    plans.version(crossing.plan).filter(|used| used.version < in_force.version).is_some_and(|used| {
+        let [was, is] = [used, in_force]
+            .map(|plan| plan.customers.covering(crossing.target).map(|id| &plan.customers.row(id).limits));
+        was != is || Sieve::of(used).is_outdated_by(Sieve::of(in_force))
+    })
 }
 
 /// Whether evidence is from before a rule's end.

@@ -267,6 +267,30 @@ fn a_limit_from_one_plan_never_blocks_under_the_policy_of_the_next() {
 }
 
 #[test]
+fn proof_from_a_replica_that_has_missed_a_plan_counts_unless_that_plan_would_judge_it_otherwise() {
+    type Change = fn(&mut floodwall_model::Plan);
+    let trust: Change = |plan| plan.policy.trusted.push(net("192.0.2.1/32"));
+    let raise: Change = |plan| {
+        let mut rows = rows();
+        rows.iter_mut().for_each(|row| row.limits.host = limit(10 * LIMIT));
+        plan.customers = rows.into();
+    };
+    let unrelated: Change = |plan| plan.policy.budget += 1;
+    for (change, begins_in, rules) in [(trust, -2, 0), (raise, -2, 0), (unrelated, -2, 1), (trust, 2, 1)] {
+        let mut rig = Rig::new();
+        let (crossing, from) = (rig.crossing(VICTIM, Class::Udp), rig.now.epoch() + begins_in);
+        rig.replan(|plan| {
+            change(plan);
+            plan.from = from;
+        });
+        rig.hear(crossing);
+        assert_eq!(rig.provisional().len(), rules);
+        rig.lead();
+        assert_eq!(rig.targets().len(), rules);
+    }
+}
+
+#[test]
 fn a_limit_that_nobody_chose_raises_an_alert_and_neither_starts_nor_widens_a_rule() {
     let mut rig = Rig::new();
     for (class, classes) in [(Class::Udp, None), (Class::Tcp, Some(Protocol::Udp.classes()))] {
