@@ -14,6 +14,7 @@ mod combiner;
 mod detector;
 mod forwarder;
 mod scale;
+mod sieves;
 
 use std::net::IpAddr;
 

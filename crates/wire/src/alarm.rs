@@ -4,7 +4,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 
-use floodwall_model::{Class, ClassSet, NodeName, Time};
+use floodwall_model::{Class, ClassSet, NodeName, Sieve, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,8 @@ impl<const N: usize> Signs<N> {
 pub struct Run {
     pub source: Source,
     pub rate: u32,
+    /// The settings under which the collector took its records in.
+    pub sieve: Sieve,
     /// How many slices before their arrival its records were sent, roughly.
     pub delay: u16,
     /// It was kept from before its hosts were watched.

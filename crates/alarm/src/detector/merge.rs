@@ -42,7 +42,11 @@ impl Detector {
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));
-            let sent = read - Slice::from(ages.min().unwrap_or(i16::MAX)) - Slice::from(run.delay);
+            let arrived = read - Slice::from(ages.min().unwrap_or(i16::MAX));
+            let sent = arrived - Slice::from(run.delay);
+            if run.sieve.plan <= self.plans.newest().version {
+                self.sifted_at = self.sifted_at.max(self.time(arrived).min(self.now));
+            }
             let (had, first) = (self.tree.copies.note(run.source, collector, sent), pieces.len());
             self.add_sums((collector, run, read), &run.sums.v4, &mut pieces);
             self.add_sums((collector, run, read), &run.sums.v6, &mut pieces);
@@ -131,6 +135,9 @@ impl Detector {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
         for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
+            // A collector that has missed a plan may count a trusted source, or scale by a rate that has been corrected.
+            let is_outdated = run.sieve.is_outdated_by(self.sieves.at(self.time(read - Slice::from(age))));
+            let tag = if is_outdated { tag.doubted() } else { tag };
             // A watch that is only asked to reach further back is no less whole for that.
             let is_backfill = run.is_backfill && i64::from(age) * SLICE_MS <= BACKFILL_MS[0];
             let amount = Amount([

@@ -43,6 +43,7 @@ use self::track::{Test, Track, WARM_MS};
 use self::tree::Tree;
 use self::warmth::Warmth;
 use crate::scale::Scale;
+use crate::sieves::Sieves;
 use crate::slice_of;
 
 /// A collector's number at one replica.
@@ -71,6 +72,11 @@ pub struct Detector {
     plan: Arc<Plan>,
     /// Those before it within the horizon, the oldest first, each with the second at which it ended.
     earlier_plans: Vec<(Arc<Plan>, Epoch)>,
+    sieves: Sieves,
+    /// When the newest evidence arrived that was sifted under a plan which this replica had too.
+    sifted_at: Time,
+    /// What came before this was sifted under a plan that both had taken to be in force, and that was not.
+    sifted_from: Slice,
     now: Time,
     collectors: Collectors,
     warmth: Warmth,
@@ -103,6 +109,9 @@ impl Detector {
             carriers: Carriers::default(),
             tree: Tree::new(&plan),
             earlier_plans: Vec::new(),
+            sieves: Sieves::new(&plans),
+            sifted_at: Time(i64::MIN),
+            sifted_from: Slice::MIN,
             plan,
             plans,
             now,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, Time};
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, Sieve, Time};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -11,6 +11,7 @@ use super::proof::prove;
 use super::series::{Condensed, Piece, Slice};
 use super::track::Test;
 use super::{Detector, level_of};
+use crate::sieves::Sieves;
 use crate::{HORIZON, SECOND};
 
 /// How often the rows that a coming plan makes inside a flooded target are judged.
@@ -18,6 +19,10 @@ const COMING_MS: i64 = 500;
 
 impl Detector {
     pub fn set_plans(&mut self, plans: Plans) {
+        self.sieves = Sieves::new(&plans);
+        if self.sieves.outdate(Sieve::of(self.plans.newest()), self.sifted_at) {
+            self.sifted_from = self.slice(self.sifted_at) + 1;
+        }
         self.plans = plans;
         for prefix in self.tree.prefixes() {
             if let Some(track) = self.tree.track(prefix).filter(|track| track.level != Level::Host) {
@@ -94,7 +99,7 @@ impl Detector {
             let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;
             self.slice(Time::start_of(*until)) - if is_alike { SECOND - 1 } else { 0 }
         });
-        lowered.unwrap_or(Slice::MIN).max(self.slice(self.now) - HORIZON)
+        lowered.unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
     }
 
     /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits. Returns the work done.

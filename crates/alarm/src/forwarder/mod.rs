@@ -27,6 +27,7 @@ use self::recent::Tick;
 use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
 use self::watched::Watched;
+use crate::sieves::Sieves;
 use crate::slice_of;
 
 /// The longest between two alarms to a shard.
@@ -50,6 +51,7 @@ const DELAY_STEP: i64 = 8;
 /// Call [`Self::begin`] for each datagram, [`Self::add`] for each of its samples, and [`Self::poll_alarms`] at each tick.
 pub struct Forwarder {
     plans: Plans,
+    sieves: Sieves,
     watched: Watched,
     v4: Family<Ipv4Addr>,
     v6: Family<Ipv6Addr>,
@@ -75,6 +77,7 @@ impl Forwarder {
         let plan = plans.at(now.epoch());
         Self {
             out: Outgoing::new(Routes::new(plan.clone(), plans.newest()), seed),
+            sieves: Sieves::new(&plans),
             plans,
             watched: Watched::default(),
             v4: Family::new(),
@@ -97,7 +100,7 @@ impl Forwarder {
         {
             self.out.routes = Routes::new(self.out.routes.plan.clone(), plans.newest());
         }
-        self.plans = plans;
+        (self.sieves, self.plans) = (Sieves::new(&plans), plans);
     }
 
     pub fn handle_watch(&mut self, replica: &NodeName, watch: &Watch) {
@@ -115,9 +118,9 @@ impl Forwarder {
     /// Says where the samples that follow come from, and when their datagram was sent and arrived.
     #[inline]
     pub fn begin(&mut self, source: Source, sent: Time, arrived: Time) {
-        let arrived = slice_of(arrived);
+        let (sieve, arrived) = (self.sieves.at(arrived), slice_of(arrived));
         let delay = ((arrived - slice_of(sent)) / DELAY_STEP * DELAY_STEP).clamp(0, u16::MAX.into()) as u16;
-        let origin = DatagramOrigin { source, rate: self.origin.rate, arrived, delay };
+        let origin = DatagramOrigin { source, rate: self.origin.rate, sieve, arrived, delay };
         if origin != self.origin {
             self.origin = DatagramOrigin { rate: 0, ..origin };
         }

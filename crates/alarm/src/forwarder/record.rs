@@ -1,5 +1,6 @@
 //! A sample as the lane keeps it.
 
+use floodwall_model::Sieve;
 use floodwall_wire::alarm::Tag;
 use floodwall_wire::dual::Source;
 
@@ -8,6 +9,7 @@ use floodwall_wire::dual::Source;
 pub(super) struct DatagramOrigin {
     pub(super) source: Source,
     pub(super) rate: u32,
+    pub(super) sieve: Sieve,
     /// The slice in which they arrived.
     pub(super) arrived: i64,
     /// How many slices before that they were sent, roughly.

@@ -5,6 +5,7 @@ mod floods;
 mod known_issues;
 mod lane;
 mod load;
+mod missed_plans;
 mod network;
 mod pieces;
 mod protocols;

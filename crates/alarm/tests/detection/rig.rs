@@ -62,8 +62,8 @@ pub(crate) fn delay(crossing: &Crossing, onset: i64) -> i64 {
 
 pub(crate) struct Shard {
     pub(crate) detector: Detector,
-    forwarders: Vec<Forwarder>,
-    plans: Plans,
+    pub(crate) forwarders: Vec<Forwarder>,
+    pub(crate) plans: Plans,
     /// Each sample with the time at which it reaches its collector. They are dealt to the collectors in turn.
     pub(crate) samples: Vec<(Time, Sample)>,
     /// The same for one router that exports to collectors of the test's choice, with the time of sending.
