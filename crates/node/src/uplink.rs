@@ -10,7 +10,7 @@ use floodwall_wire::consensus::{Mark, Note, Testimony};
 use floodwall_wire::link::{FromController, PLAN_IN_FORCE, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
-use crate::plans::{Fetcher, Membership};
+use crate::plans::{Fetcher, Membership, Relay};
 use crate::reporter::Reporter;
 use crate::time::NodeTime;
 use crate::{Env, Event, Peer, RuleFeed, RuleSet};
@@ -56,6 +56,8 @@ pub struct Uplink {
     reporter: Reporter,
     true_time: NodeTime,
     fetcher: Fetcher,
+    /// Only a replica gives it plans.
+    relay: Relay,
     membership: Membership,
     rules: Option<Arc<RuleSet>>,
     feed: RuleFeed,
@@ -78,6 +80,7 @@ impl Uplink {
             fetcher: Fetcher::open(&env).await,
             true_time: NodeTime::new(reporter.longest_round),
             reporter,
+            relay: Relay::default(),
             membership: Membership::default(),
             rules: None,
             feed: RuleFeed::default(),
@@ -170,6 +173,7 @@ impl Uplink {
                 self.fetcher.handle_decoded(decoded);
                 self.poll_plans();
             }
+            () = self.relay.changed() => self.poll_plans(),
             event = self.env.inbox.recv() => self.handle_event(event),
         }
     }
@@ -185,6 +189,8 @@ impl Uplink {
                 if peer.role == Role::Controller {
                     self.reporter.handle_up(&peer.name);
                     self.show_revocations(&peer.name);
+                } else if peer.role == Role::Collector {
+                    self.relay.handle_up(&self.env.net, &peer.name);
                 }
                 self.ready.push_back(Input::Up(peer));
             }
@@ -199,6 +205,9 @@ impl Uplink {
             Event::Message(peer, Message::FromController(message)) => self.handle_link(&peer, message),
             Event::Message(peer, Message::Rules(update)) if self.env.me.role != Role::Enforcer => {
                 self.handle_rules(&peer.name, update);
+            }
+            Event::Message(peer, Message::ToController(ToController::WantPlan(digest))) => {
+                self.relay.handle_want(&self.env.net, &peer.name, digest);
             }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
@@ -249,10 +258,10 @@ impl Uplink {
                 }
             }
             FromController::Offer(offer) => {
-                self.fetcher.handle_offer(&from.name, offer);
+                self.fetcher.handle_offer(from, offer);
                 self.poll_plans();
             }
-            FromController::Plan(bytes) => self.fetcher.handle_plan(bytes),
+            FromController::Plan(bytes) => self.fetcher.handle_plan(from, bytes),
             FromController::Revoked(revocations) => self.fetcher.cache.keep_revoked(revocations),
             FromController::Farewell(plan) => {
                 // A controller with an older plan has yet to learn that this node was added, and so it may have been
@@ -275,8 +284,12 @@ impl Uplink {
             tracing::info!(version = plans.newest().version, from = plans.newest().from, "plans received");
             self.membership = Membership::default();
             self.ready.push_back(Input::Plans(plans.clone()));
+            if self.env.me.role == Role::Aggregator {
+                self.relay.set_plans(&self.env.disk, plans.clone());
+            }
             self.plans = Some(plans);
         }
+        self.relay.update(&self.env.net, |plans| self.fetcher.is_offered(plans));
         self.reporter.floor.plan = self.fetcher.floor();
         if let Some(plans) = &self.plans {
             self.membership.update(&self.env.net, plans, self.env.clock.now());

@@ -78,6 +78,12 @@ impl Message {
     pub fn allowed(&self, from: Role, to: Role) -> bool {
         use Role::{Aggregator, Collector, Controller, Enforcer};
         match self {
+            Self::ToController(link::ToController::WantPlan(_)) if to == Aggregator => from == Collector,
+            Self::FromController(link::FromController::Offer(_) | link::FromController::Plan(_))
+                if from == Aggregator =>
+            {
+                to == Collector
+            }
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 

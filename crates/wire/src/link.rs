@@ -1,4 +1,4 @@
-//! Between every node and every controller: time, plans and health.
+//! Between every node and every controller: time, plans and health. Replicas also pass plans on to collectors.
 
 use std::sync::Arc;
 
@@ -78,7 +78,7 @@ pub struct Hearsay {
 /// The XXH3 hash of a plan's postcard form.
 pub type PlanDigest = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PlanId {
     pub version: u64,
     pub digest: PlanDigest,

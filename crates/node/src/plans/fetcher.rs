@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Instant, NodeName, Plan, Plans};
+use floodwall_model::{Instant, NodeName, Plan, Plans, Role};
 use floodwall_wire::Message;
 use floodwall_wire::link::{PlanDigest, PlanId, ToController};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cache::Cache;
-use crate::{Clock, Disk, Env, Net, Offloaded};
+use super::relay::Relayed;
+use crate::{Clock, Disk, Env, Net, Offloaded, Peer};
 
 /// A request that a connected controller has left unanswered for this long is made again.
 const RETRY: Duration = Duration::from_secs(10);
@@ -28,11 +29,12 @@ pub(crate) struct Fetcher {
     /// The node keeps no plan, and so needs only each newest one.
     forgets: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
+    relayed: Relayed,
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
     adopted: Vec<PlanId>,
     /// One plan is fetched at a time: from whom, which, and since when.
-    asked: Option<(NodeName, PlanDigest, Instant)>,
+    asked: Option<(Vec<NodeName>, PlanDigest, Instant)>,
     decoding: Option<Offloaded<Decoded>>,
 }
 
@@ -46,6 +48,7 @@ impl Fetcher {
             cache,
             forgets: false,
             offers: BTreeMap::new(),
+            relayed: Relayed::default(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
             asked: None,
@@ -60,12 +63,20 @@ impl Fetcher {
         collect(plans)
     }
 
-    pub(crate) fn handle_offer(&mut self, from: &NodeName, mut offer: Vec<PlanId>) {
+    pub(crate) fn handle_offer(&mut self, from: &Peer, mut offer: Vec<PlanId>) {
         if self.forgets {
             keep_newest(&mut offer);
         }
-        self.asked.take_if(|(asked, digest, _)| asked == from && offer.iter().all(|id| id.digest != *digest));
-        self.offers.insert(from.clone(), offer);
+        self.asked.take_if(|(asked, digest, _)| {
+            asked.contains(&from.name) && offer.iter().all(|id| id.digest != *digest)
+        });
+        let offers = if from.role == Role::Controller { &mut self.offers } else { &mut self.relayed.offers };
+        offers.insert(from.name.clone(), offer);
+    }
+
+    /// Whether a controller is offering just these plans.
+    pub(crate) fn is_offered(&self, plans: &[PlanId]) -> bool {
+        self.offers.values().any(|offer| offer == plans)
     }
 
     /// Lets go of the plans in memory. From now on, only the newest plan of an offer counts.
@@ -75,13 +86,16 @@ impl Fetcher {
         self.offers.values_mut().chain([&mut self.adopted]).for_each(keep_newest);
     }
 
-    pub(crate) fn handle_down(&mut self, controller: &NodeName) {
-        self.offers.remove(controller);
-        self.asked.take_if(|(asked, ..)| asked == controller);
+    pub(crate) fn handle_down(&mut self, peer: &NodeName) {
+        self.offers.remove(peer);
+        self.relayed.offers.remove(peer);
+        self.asked.take_if(|(asked, ..)| asked.contains(peer));
     }
 
-    pub(crate) fn handle_plan(&mut self, bytes: Bytes) {
-        if self.decoding.is_none() {
+    pub(crate) fn handle_plan(&mut self, from: &Peer, bytes: Bytes) {
+        let bytes =
+            if from.role == Role::Controller { Some(bytes) } else { self.relayed.confirm(&from.name, bytes) };
+        if let Some(bytes) = bytes.filter(|_| self.decoding.is_none()) {
             let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
             self.decoding = Some(self.disk.compute(decode));
         }
@@ -105,7 +119,8 @@ impl Fetcher {
             Ok(plan) => {
                 self.asked = None;
                 self.held.insert(digest, plan);
-                let offered = self.offers.values().flatten().map(|id| id.digest);
+                let offered =
+                    self.offers.values().chain(self.relayed.offers.values()).flatten().map(|id| id.digest);
                 self.cache.save(digest, bytes, offered.collect());
             }
             Err(error) => tracing::error!(%error, "a controller sent a plan that cannot be read"),
@@ -121,15 +136,17 @@ impl Fetcher {
 
     /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
     pub(crate) fn poll_plans(&mut self) -> Option<Plans> {
-        let (from, offer) = self.offers.iter().max_by_key(|(_, offer)| rank(offer))?;
+        // Of equal offers the last wins, which is a controller's.
+        let direct = self.offers.iter().map(|(name, offer)| (vec![name.clone()], offer));
+        let (from, offer) = self.relayed.agreed().chain(direct).max_by_key(|(_, offer)| rank(offer))?;
         if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor() {
             return None;
         }
         if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {
             let now = self.clock.instant();
             if self.decoding.is_none() && self.asked.as_ref().is_none_or(|(.., at)| now - *at > RETRY) {
-                self.asked = Some((from.clone(), lacking.digest, now));
-                self.net.send(from, &Message::ToController(ToController::WantPlan(lacking.digest)));
+                self.net.broadcast(&from, &Message::ToController(ToController::WantPlan(lacking.digest)));
+                self.asked = Some((from, lacking.digest, now));
             }
             return None;
         }

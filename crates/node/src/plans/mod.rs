@@ -7,6 +7,7 @@
 mod cache;
 mod fetcher;
 mod publisher;
+mod relay;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +17,7 @@ use floodwall_model::{Member, Plan, Plans, Time};
 
 pub(crate) use fetcher::Fetcher;
 pub(crate) use publisher::Publisher;
+pub(crate) use relay::Relay;
 
 use crate::Net;
 

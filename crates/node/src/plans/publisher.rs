@@ -1,4 +1,4 @@
-//! A controller's side of the handing out of plans.
+//! The giving side of the handing out of plans.
 
 use std::sync::Arc;
 
@@ -51,8 +51,12 @@ impl Publisher {
         self.encoding = None;
     }
 
+    pub(super) fn ids(&self) -> Vec<PlanId> {
+        self.offered.iter().map(|encoded| encoded.id).collect()
+    }
+
     pub(crate) fn offer(&self) -> Option<Message> {
-        let ids: Vec<_> = self.offered.iter().map(|encoded| encoded.id).collect();
+        let ids = self.ids();
         (!ids.is_empty()).then_some(Message::FromController(FromController::Offer(ids)))
     }
 

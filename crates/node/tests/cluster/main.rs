@@ -3,6 +3,7 @@
 mod disk;
 mod network;
 mod plans;
+mod relay;
 mod rules;
 mod time;
 

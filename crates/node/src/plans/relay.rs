@@ -1,0 +1,85 @@
+//! Plans that reach a collector through the replicas, when it hears no controller that has them.
+//!
+//! One breached replica must not be able to change a collector's plan. So two must offer it, and both must send the same
+//! bytes, since a digest is easy to forge.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use floodwall_model::{NodeName, Plans, Role};
+use floodwall_wire::Message;
+use floodwall_wire::link::{FromController, PlanDigest, PlanId};
+
+use super::Publisher;
+use crate::{Disk, Net};
+
+/// A replica's side.
+#[derive(Default)]
+pub(crate) struct Relay {
+    publisher: Publisher,
+    /// What the collectors have been offered.
+    offered: Vec<PlanId>,
+}
+
+impl Relay {
+    pub(crate) fn set_plans(&mut self, disk: &Disk, plans: Plans) {
+        self.publisher.publish(disk, plans);
+    }
+
+    /// Waits until there is more to offer. Dropping the future loses nothing.
+    pub(crate) async fn changed(&mut self) {
+        self.publisher.changed().await;
+    }
+
+    /// Offers its plans only while a controller offers it the same. After a restore, they may be of an abandoned history.
+    pub(crate) fn update(&mut self, net: &Net, is_offered: impl FnOnce(&[PlanId]) -> bool) {
+        let offer = Some(self.publisher.ids()).filter(|ids| is_offered(ids)).unwrap_or_default();
+        if self.offered != offer {
+            self.offered = offer;
+            net.broadcast_role(Role::Collector, &self.offer());
+        }
+    }
+
+    pub(crate) fn handle_up(&self, net: &Net, collector: &str) {
+        if !self.offered.is_empty() {
+            net.send(collector, &self.offer());
+        }
+    }
+
+    pub(crate) fn handle_want(&self, net: &Net, collector: &str, digest: PlanDigest) {
+        if let Some(frame) = self.publisher.frame(digest) {
+            net.send_bulk(collector, frame);
+        }
+    }
+
+    fn offer(&self) -> Message {
+        Message::FromController(FromController::Offer(self.offered.clone()))
+    }
+}
+
+/// A collector's side.
+#[derive(Default)]
+pub(super) struct Relayed {
+    pub(super) offers: BTreeMap<NodeName, Vec<PlanId>>,
+    /// The first of a plan's two copies, and who sent it.
+    copy: Option<(NodeName, Bytes)>,
+}
+
+impl Relayed {
+    /// The offers that two replicas make, each with those two.
+    pub(super) fn agreed(&self) -> impl Iterator<Item = (Vec<NodeName>, &Vec<PlanId>)> {
+        let mut first = BTreeMap::new();
+        self.offers.iter().filter_map(move |(name, offer)| {
+            Some((vec![first.insert(offer, name)?.clone(), name.clone()], offer))
+        })
+    }
+
+    /// Returns a plan's bytes once a second replica has sent the same.
+    pub(super) fn confirm(&mut self, from: &NodeName, bytes: Bytes) -> Option<Bytes> {
+        let confirmed = self.copy.take_if(|(sender, copy)| sender != from && *copy == bytes);
+        if confirmed.is_none() {
+            self.copy = Some((from.clone(), bytes));
+        }
+        confirmed.map(|(_, bytes)| bytes)
+    }
+}

@@ -1,0 +1,92 @@
+//! Plans that reach a collector through the replicas.
+
+use floodwall_fakes::{World, member};
+use floodwall_model::{Member, Plans, Role};
+
+use crate::{COLLECTOR, CONTROLLERS, Cluster, members, plan, wait_ms};
+
+const REPLICAS: [&str; 3] = ["replica-a", "replica-b", "replica-c"];
+
+fn all() -> Vec<Member> {
+    [members(), REPLICAS.map(|name| member(name, Role::Aggregator, Some(0))).into()].concat()
+}
+
+impl Cluster {
+    fn publish(&self, controllers: &[&str], version: u64) {
+        for controller in controllers {
+            let plans = Plans::new(plan(version, 0, all()));
+            self.order(controller, |downlink| downlink.publish_plans(plans));
+        }
+    }
+
+    fn cut_off(&self, nodes: &[&str], controllers: &[&str]) {
+        for node in nodes {
+            for controller in controllers {
+                self.world.cut(node, controller);
+                self.world.cut(controller, node);
+            }
+        }
+    }
+
+    fn collectors_plan(&self) -> u64 {
+        self.seen(COLLECTOR).plans.unwrap().newest().version
+    }
+}
+
+/// Every node has plan 2.
+async fn cluster() -> Cluster {
+    let mut cluster = Cluster { world: World::new(1, all()), nodes: Default::default() };
+    cluster.start(&CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 2);
+    wait_ms(100).await;
+    cluster.start(&REPLICAS);
+    cluster.start(&[COLLECTOR]);
+    wait_ms(3000).await;
+    assert_eq!(cluster.collectors_plan(), 2);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_that_hears_no_controller_with_the_newest_plan_gets_it_from_two_replicas() {
+    for unheard in [&CONTROLLERS[..], &CONTROLLERS[..2]] {
+        let mut cluster = cluster().await;
+        cluster.crash(REPLICAS[0]);
+        cluster.cut_off(&[COLLECTOR], unheard);
+        cluster.publish(unheard, 3);
+        wait_ms(500).await;
+        assert_eq!(cluster.collectors_plan(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_whose_request_reaches_no_controller_has_the_plan_before_a_reload_takes_effect() {
+    let cluster = cluster().await;
+    CONTROLLERS.iter().for_each(|controller| cluster.world.cut(COLLECTOR, controller));
+    cluster.publish(&CONTROLLERS, 3);
+    wait_ms(5000).await;
+    assert_eq!(cluster.collectors_plan(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replicas_word_changes_no_plan() {
+    let cluster = cluster().await;
+    cluster.cut_off(&[COLLECTOR, REPLICAS[0], REPLICAS[1]], &CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 3);
+    wait_ms(20_000).await;
+    assert_eq!(cluster.seen(REPLICAS[2]).plans.unwrap().newest().version, 3);
+    assert_eq!(cluster.collectors_plan(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_do_not_pass_on_a_plan_that_a_restore_has_abandoned() {
+    let mut cluster = cluster().await;
+    cluster.publish(&CONTROLLERS, 9);
+    wait_ms(500).await;
+    cluster.start(&CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 2);
+    wait_ms(3000).await;
+    cluster.start(&[COLLECTOR]);
+    wait_ms(3000).await;
+    assert_eq!(cluster.seen(REPLICAS[0]).plans.unwrap().newest().version, 9);
+    assert_eq!(cluster.collectors_plan(), 2);
+}
