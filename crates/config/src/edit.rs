@@ -110,17 +110,22 @@ impl Config {
         config.save()
     }
 
-    /// Fails if the folder has a revoked key, or none, for one of its nodes. `in_force` has the cluster's generations.
+    /// Fails if the folder has a revoked key, another host's or none for one of its nodes. `in_force` has the cluster's generations.
     pub fn check_keys(&self, in_force: &BTreeMap<NodeName, u32>) -> Result<(), Error> {
         for node in self.local_nodes()? {
             let planned = in_force.get(&*node.name).copied().unwrap_or(0);
             let planned = generation::after(node.member().key_generation, planned);
+            let Node { name, host, .. } = node;
+            let names_host =
+                || self.secrets().credentials(node).is_ok_and(|it| it.names_host(host).unwrap_or(false));
             let state = match self.secrets().generation(node) {
-                Ok(held) if generation::is_valid(held, planned) => continue,
-                Ok(_) => "has been revoked, or is not the one in the plan".into(),
+                Ok(held) if !generation::is_valid(held, planned) => {
+                    "has been revoked, or is not the one in the plan".into()
+                }
+                Ok(_) if node.http_listen().ip().is_loopback() || names_host() => continue,
+                Ok(_) => format!("has a certificate that is not for {host}"),
                 Err(error) => format!("cannot be used ({error})"),
             };
-            let Node { name, host, .. } = node;
             let cause = format!(
                 "this folder's key for {name} {state}; copy `secrets/` from the folder that made the newest, make \
                  another with `floodwall replace DIR {host} {host}`, or retire the node"

@@ -162,6 +162,19 @@ fn a_bundle_holds_only_its_own_hosts_secrets_and_follows_a_replacement() {
 }
 
 #[test]
+fn a_folder_whose_own_replacement_lost_to_another_writes_no_bundles_with_its_certificate() {
+    let mut layout = SIZES.on_loopback();
+    for (index, node) in layout.nodes.iter_mut().enumerate() {
+        node.machine = Machine { host: format!("192.0.2.{index}"), site: None };
+    }
+    let (folder, config) = create(&layout);
+    let own = config.replace_host("192.0.2.9", &Machine { host: "192.0.2.77".into(), site: None }).unwrap();
+    fs::write(&own.source().path, own.source().text.replace("192.0.2.77", "192.0.2.88")).unwrap();
+    let error = Config::load(folder.path()).unwrap().refresh_bundles().unwrap_err().to_string();
+    assert!(error.contains("is not for 192.0.2.88"), "{error}");
+}
+
+#[test]
 fn a_renewed_token_is_private_whatever_the_old_file_was_and_a_failed_write_keeps_the_old_one() {
     let (folder, config) = create(&SIZES.on_loopback());
     let path = folder.path().join("secrets/operator.token");

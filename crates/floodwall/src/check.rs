@@ -3,10 +3,10 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use floodwall_api::advice;
 use floodwall_api::routes::cluster::Exporters;
-use floodwall_config::{Config, LimitTable, Node, SourceFile, ignored_columns, parse_customers};
+use floodwall_config::{Config, LimitTable, SourceFile, ignored_columns, parse_customers};
 use floodwall_model::{Customers, Role, Row};
 use serde_json::json;
 
@@ -38,14 +38,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
     } else {
         let config = Config::load(&args.path)?;
         let nodes = config.local_nodes()?;
-        for node in &nodes {
-            let Node { name, host, .. } = node;
-            let is_plain = node.http_listen().ip().is_loopback();
-            ensure!(
-                config.secrets().credentials(node)?.names_host(host)? || is_plain,
-                "{name}'s certificate is not for {host}; `floodwall replace DIR {host} {host}` makes one that is"
-            );
-        }
         config.check_keys(&Default::default())?;
         config.secrets().check_tokens()?;
         config.check_hooks()?;

@@ -42,9 +42,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
     plan::check_current(&config, &plans)?;
     take_download(&config, &client, &plans, args.force)?;
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
-    let reloaded: Reloaded = client
+    let mut reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
         .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
+    // If an answer was lost, the second try found the first one's plan.
+    reloaded.changed |= reloaded.digest != plans.digest;
     if let Err(error) = config.set_base(digest(&reloaded.digest)?).and_then(|()| config.refresh_bundles()) {
         warn_of_stale_folder(error.into());
     }

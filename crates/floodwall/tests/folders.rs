@@ -452,6 +452,24 @@ fn a_new_cluster_does_not_start_on_the_data_of_another() {
 fn a_change_whose_answer_is_lost_is_not_reported_as_refused() {
     let cluster = Cluster::start(BINARY, Spec::default());
     cluster.succeed(&["token", "add", "ana", "--role", "viewer"]);
+    let folder = losing_an_answer(&cluster);
+    assert_eq!(run_in(folder.path(), &["token", "revoke", "ana"]).status.code(), Some(3));
+    assert!(!cluster.succeed(&["token", "list"]).contains("ana"));
+}
+
+#[test]
+fn a_reload_whose_answer_was_lost_does_not_say_that_nothing_changed() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let folder = losing_an_answer(&cluster);
+    append(folder.path(), "customers.csv", "elm,198.51.100.0/24\n");
+    for expected in ["Plan 2 is in effect", "Nothing changed"] {
+        let output = run_in(folder.path(), &["reload"]);
+        assert!(String::from_utf8_lossy(&output.stdout).contains(expected), "{output:?}");
+    }
+}
+
+/// A copy of the cluster's folder, whose commands lose the answer to their first change.
+fn losing_an_answer(cluster: &Cluster) -> TempDir {
     let (folder, is_lost) = (copy_of(cluster.dir()), Arc::<AtomicBool>::default());
     let text =
         cluster.with_role("controller").iter().fold(read(folder.path(), "floodwall.toml"), |text, node| {
@@ -460,23 +478,25 @@ fn a_change_whose_answer_is_lost_is_not_reported_as_refused() {
             text.replace(&format!("http_port = {port}"), &format!("http_port = {relay}"))
         });
     fs::write(folder.path().join("floodwall.toml"), text).unwrap();
-    assert_eq!(run_in(folder.path(), &["token", "revoke", "ana"]).status.code(), Some(3));
-    assert!(!cluster.succeed(&["token", "list"]).contains("ana"));
+    folder
 }
 
-/// Passes on requests that have no body, and loses the answer to the first `DELETE`. Returns its port.
+/// Passes on requests, and loses the answer to the first that is no `GET`. Returns its port.
 fn relay_to(url: &str, has_lost: Arc<AtomicBool>) -> u16 {
     let (listener, to) = (TcpListener::bind("127.0.0.1:0").unwrap(), url.replace("http://", ""));
     let port = listener.local_addr().unwrap().port();
     std::thread::spawn(move || {
         for mut client in listener.incoming().flatten() {
-            let lines =
-                BufReader::new(&client).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            let mut request = BufReader::new(&client);
+            let lines = (&mut request).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
             let head: String = lines.map(|line| line + "\r\n").collect();
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let mut body = request.take(length.unwrap_or(0));
             let (Ok(mut server), mut answer) = (TcpStream::connect(&to), Vec::new()) else { return };
             _ = write!(server, "{head}connection: close\r\n\r\n")
-                .and_then(|()| server.read_to_end(&mut answer));
-            if !head.starts_with("DELETE") || has_lost.swap(true, Ordering::SeqCst) {
+                .and_then(|()| std::io::copy(&mut body, &mut server))
+                .and_then(|_| server.read_to_end(&mut answer));
+            if head.starts_with("GET") || has_lost.swap(true, Ordering::SeqCst) {
                 _ = client.write_all(&answer);
             }
         }
