@@ -86,7 +86,7 @@ impl fmt::Display for Device {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bgp {
     /// GoBGP's gRPC address.
@@ -110,7 +110,7 @@ impl Bgp {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Flowspec {
     #[serde(default)]
@@ -124,7 +124,7 @@ pub struct Flowspec {
 }
 
 /// Diversion by an ordinary route for the prefix around a target.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Divert {
     pub next_hop_v4: Ipv4Addr,
@@ -146,12 +146,22 @@ fn length<const LENGTH: u8>() -> u8 {
 }
 
 /// The three forms of RFC 8955, section 7.4.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum RouteTarget {
     ShortAs(u16, u32),
     Address(Ipv4Addr, u16),
     LongAs(u32, u16),
+}
+
+impl From<RouteTarget> for String {
+    fn from(target: RouteTarget) -> Self {
+        match target {
+            RouteTarget::ShortAs(owner, number) => format!("{owner}:{number}"),
+            RouteTarget::Address(owner, number) => format!("{owner}:{number}"),
+            RouteTarget::LongAs(owner, number) => format!("{owner}:{number}"),
+        }
+    }
 }
 
 impl TryFrom<String> for RouteTarget {
@@ -167,7 +177,7 @@ impl TryFrom<String> for RouteTarget {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Blackhole {
     /// The addresses that the routers discard traffic for.
@@ -177,8 +187,8 @@ pub struct Blackhole {
     pub communities: Vec<Community>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum Community {
     Standard([u16; 2]),
     /// RFC 8092.
@@ -192,6 +202,15 @@ impl Community {
     /// RFC 7999 asks that a blackhole route be kept from spreading.
     fn for_blackholes() -> Vec<Self> {
         vec![Self::BLACKHOLE, Self::NO_EXPORT]
+    }
+}
+
+impl From<Community> for String {
+    fn from(community: Community) -> Self {
+        match community {
+            Community::Standard([owner, value]) => format!("{owner}:{value}"),
+            Community::Large([owner, first, second]) => format!("{owner}:{first}:{second}"),
+        }
     }
 }
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Mitigation, Volume};
+use floodwall_policy::Guard;
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
@@ -53,18 +54,29 @@ trait Edge {
     /// Whether it holds nothing of ours.
     fn is_empty(&self) -> bool;
 
+    /// Whether it holds anything of a filter.
+    fn has(&self, filter: &Filter, terms: Terms<'_>) -> bool;
+
+    /// Whether it holds all that these filters call for.
+    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool;
+
+    /// The filters that take up its budget, as far as a reading tells them.
+    fn found(&self, _wanted: &Filters) -> Filters {
+        Filters::new()
+    }
+
     /// How much of the budget a filter takes here.
     fn routes(&self, _filter: &Filter, _beside: &Filters, _trusted: &[IpNet]) -> usize {
         0
     }
 
     /// Why a filter lacks some or all of its effect, although it is applied.
-    fn obstacle(&self, _filter: &Filter) -> Option<String> {
+    fn obstacle(&self, _filter: &Filter, _terms: Terms<'_>) -> Option<String> {
         None
     }
 
     /// The part of an applied filter that is in effect.
-    fn carried(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
+    fn carried(&self, filter: &Arc<Filter>, _terms: Terms<'_>) -> Option<Arc<Filter>> {
         Some(filter.clone())
     }
 
@@ -81,10 +93,18 @@ trait Edge {
 struct Terms<'a> {
     /// Sources that every filter spares.
     trusted: &'a [IpNet],
+    guard: &'a Guard,
     /// The most routes that the edge may hold at any moment.
     budget: usize,
     /// Whatever else is ours is removed.
     prune: bool,
+}
+
+impl<'a> Terms<'a> {
+    fn of(order: &'a Order) -> Self {
+        let prune = order.authority == Authority::Current;
+        Self { trusted: &order.trusted, guard: &order.guard, budget: order.budget.all, prune }
+    }
 }
 
 /// A back end's ties to the rest of the enforcer.
@@ -104,6 +124,8 @@ pub(crate) struct Keeper {
     changed: BTreeSet<IpNet>,
     /// The last order, less its changes.
     order: Option<Order>,
+    /// The authority with which this process last set the edge. Until it has pruned, only the edge can tell what it holds.
+    applied: Option<Authority>,
 }
 
 /// Whether a kind of edge does anything for a filter.
@@ -137,7 +159,7 @@ impl Keeper {
     ) -> Self {
         let changed = handle.installed().entries.keys().copied().collect();
         let (filters, beyond, large) = Default::default();
-        Self { orders, handle, done, filters, beyond, large, changed, order: None }
+        Self { orders, handle, done, filters, beyond, large, changed, order: None, applied: None }
     }
 
     pub(crate) async fn run(self) -> Infallible {
@@ -201,18 +223,30 @@ impl Keeper {
             self.handle.installed().has_answered = true;
         }
         self.take_orders();
-        let Some(order) = self.order.as_ref().filter(|it| it.authority > Authority::Saved || edge.is_empty())
-        else {
-            return Ok(());
-        };
-        let held = self.handle.installed().filters();
+        let Some(order) = &self.order else { return Ok(()) };
+        let (terms, held) = (Terms::of(order), self.handle.installed().filters());
+        let has_pruned = self.applied == Some(Authority::Current);
+        let found = if has_pruned { Filters::new() } else { edge.found(&self.filters) };
         let (filters, free) = {
-            let routes = |filter: &Filter| edge.routes(filter, &self.filters, &order.trusted);
+            let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, &order.trusted);
             let room = Room { budget: order.budget, large: &self.large, routes };
-            (room.fit(&self.filters, &held), room.free(&self.filters, order.rules))
+            let standing = if found.is_empty() { &held } else { &found };
+            (room.fit(&self.filters, standing), room.free(&self.filters, order.rules))
         };
-        let prune = order.authority == Authority::Current;
-        edge.apply(&filters, Terms { trusted: &order.trusted, budget: order.budget.all, prune }).await?;
+        let may_apply = order.authority > Authority::Saved
+            || self.applied.is_some()
+            || edge.is_empty()
+            || edge.agrees_with(&filters, terms);
+        if !may_apply {
+            let carried = |it: &Arc<Filter>| edge.carried(it, terms).filter(|_| edge.has(it, terms));
+            let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
+            installed.handle_installed(&filters, filters.keys().copied().collect(), None, now);
+            installed.handle_carried(carried, now);
+            return edge.check();
+        }
+        edge.apply(&filters, terms).await?;
+        let prune = terms.prune;
+        self.applied = Some(order.authority);
 
         // What was not pruned still drops, so it stays listed and its rule has not ended here.
         let gone: Vec<_> = held.keys().filter(|target| !filters.contains_key(target)).collect();
@@ -221,7 +255,7 @@ impl Keeper {
         self.changed.clear();
         let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
         installed.handle_installed(&filters, changed, version, now);
-        installed.handle_carried(|filter| edge.carried(filter), now);
+        installed.handle_carried(|filter| edge.carried(filter, terms), now);
 
         let is_whole = |filter: &Arc<Filter>| {
             installed.entries.get(&filter.target).is_some_and(|entry| entry.carried.as_ref() == Some(filter))
@@ -231,7 +265,7 @@ impl Keeper {
         let shortfall = targets.first().copied().map(|first| {
             let why = match self.filters.get(&first) {
                 None => "this edge has no `flowspec`, and the rule is not diverted or blackholed".into(),
-                Some(filter) => (edge.obstacle(filter)).unwrap_or_else(|| {
+                Some(filter) => (edge.obstacle(filter, terms)).unwrap_or_else(|| {
                     format!("the budget of {} FlowSpec routes is spent", order.budget.all)
                 }),
             };
@@ -249,10 +283,7 @@ impl Keeper {
         let order = self.order.as_ref().filter(|order| order.authority == Authority::Current)?;
         let filter =
             |target: &IpNet| Some((*target, self.filters.get(target).or(self.beyond.get(target))?.clone()));
-        Some(Handover {
-            filters: lacking.into_iter().filter_map(filter).collect(),
-            trusted: order.trusted.clone(),
-        })
+        Some(Handover { filters: lacking.into_iter().filter_map(filter).collect(), order: order.clone() })
     }
 
     fn take_orders(&mut self) {

@@ -10,7 +10,7 @@ use floodwall_wire::edge::{Counting, Drops, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
-use crate::wanted::Filters;
+use crate::wanted::{Filters, Order};
 
 /// Counters that are posted from outside cover a second if a report came within this long of its end.
 const POSTED_WITHIN: Duration = Duration::from_secs(3);
@@ -38,7 +38,7 @@ pub(crate) struct Shortfall {
 #[derive(Clone, Debug)]
 pub(crate) struct Handover {
     pub(crate) filters: Filters,
-    pub(crate) trusted: Vec<IpNet>,
+    pub(crate) order: Order,
 }
 
 #[derive(Debug, Default)]

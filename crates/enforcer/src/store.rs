@@ -1,10 +1,10 @@
 //! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
 //! devices that may hold filters, so that none is forgotten when the enforcer is given another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_config::edge::Device;
+use floodwall_config::edge::{Bgp, Device};
 use floodwall_model::{Filter, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
 use redb::{Database, ReadableDatabase, TableDefinition, TableError};
@@ -14,9 +14,12 @@ use serde::{Deserialize, Serialize};
 const FORMAT: u32 = 1;
 const SAVED: Table = TableDefinition::new("rules");
 const DEVICES: Table = TableDefinition::new("devices");
+/// The settings of the GoBGP daemons among the devices, each as JSON.
+const SPEAKERS: Table = TableDefinition::new("speakers");
 
 type Table = TableDefinition<'static, (), &'static [u8]>;
-pub(crate) type Devices = BTreeSet<Device>;
+/// With each GoBGP's settings, unless a version before 0.5.0 saved it.
+pub(crate) type Devices = BTreeMap<Device, Option<Bgp>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Saved {
@@ -32,15 +35,15 @@ impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
     pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Devices), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
-        let both = |database: &Database| Ok((read(database, SAVED)?, read(database, DEVICES)?));
+        let both = |database: &Database| Ok((read(database, SAVED)?, read_devices(database)?));
         let (saved, devices) = match file.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (None, None)
+                (None, Devices::new())
             }
             saved => saved?,
         };
-        Ok((Self(Arc::new(file)), saved, devices.unwrap_or_default()))
+        Ok((Self(Arc::new(file)), saved, devices))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
@@ -52,8 +55,22 @@ impl Store {
     }
 
     pub(crate) fn save_devices(&self, devices: Devices) -> Offloaded<Result<(), DiskError>> {
-        self.0.write(move |database| write(database, DEVICES, &devices))
+        let json = |bgp| serde_json::to_string(bgp).expect("settings have a JSON form");
+        let speakers: Vec<_> = devices.values().flatten().map(json).collect();
+        let devices: BTreeSet<_> = devices.into_keys().collect();
+        self.0.write(move |database| {
+            write(database, SPEAKERS, &speakers)?;
+            write(database, DEVICES, &devices)
+        })
     }
+}
+
+fn read_devices(database: &Database) -> Result<Devices, redb::Error> {
+    let speakers: Vec<String> = read(database, SPEAKERS)?.unwrap_or_default();
+    let speakers: Vec<Bgp> = speakers.iter().filter_map(|json| serde_json::from_str(json).ok()).collect();
+    let settings = |device| speakers.iter().find(|bgp| Device::Gobgp(bgp.api) == device).cloned();
+    let devices: BTreeSet<Device> = read(database, DEVICES)?.unwrap_or_default();
+    Ok(devices.into_iter().map(|device| (device, settings(device))).collect())
 }
 
 fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option<T>, redb::Error> {

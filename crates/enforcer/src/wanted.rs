@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
@@ -21,7 +21,7 @@ pub(crate) type Filters = BTreeMap<IpNet, Arc<Filter>>;
 /// How far a set can be trusted to be the current one, and so what may be done to a real edge for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Authority {
-    /// From this node's disk, which may be an old copy. It may only fill an edge that is empty.
+    /// From this node's disk, which may be an old copy. It counts only for an edge that was found empty, or holding it.
     Saved,
     /// From a controller that may lag. It may add and change, but not remove.
     Heard,
@@ -37,14 +37,22 @@ pub(crate) struct Budget {
     pub(crate) all: usize,
 }
 
-/// Whether a wider filter stops all that a narrower one does.
-pub(crate) fn covers(wider: &Filter, filter: &Filter) -> bool {
-    filter.classes.without(wider.classes).is_empty()
-        && !wider.except.iter().any(|spared| spared.contains(&filter.target))
+/// Whether a wider filter stops these classes of traffic to a target inside it.
+pub(crate) fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
+    classes.without(wider.classes).is_empty() && !wider.except.iter().any(|spared| spared.contains(&target))
+}
+
+/// The filters that are wider than a target and hold it, the narrowest first.
+pub(crate) fn around(target: IpNet, among: &Filters) -> impl Iterator<Item = &Arc<Filter>> {
+    std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| among.get(&net))
+}
+
+pub(crate) fn cover_of(target: IpNet, classes: ClassSet, among: &Filters) -> Option<&Arc<Filter>> {
+    around(target, among).find(|cover| covers(cover, target, classes))
 }
 
 /// How what an edge should hold has changed since the last order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Order {
     /// The version of the committed set, once there is one.
     pub(crate) version: Option<u64>,
@@ -52,6 +60,7 @@ pub(crate) struct Order {
     pub(crate) changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     /// Sources that every filter spares.
     pub(crate) trusted: Vec<IpNet>,
+    pub(crate) guard: Arc<Guard>,
     pub(crate) authority: Authority,
     pub(crate) budget: Budget,
     /// More targets that may take the last tenth of the budget.
@@ -63,7 +72,7 @@ pub(crate) struct Order {
 #[derive(Debug)]
 pub(crate) struct Wanted {
     me: NodeName,
-    guard: Guard,
+    guard: Arc<Guard>,
     /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
     is_retired: bool,
     /// The version of `committed`, once there is a set.
@@ -87,7 +96,7 @@ impl Wanted {
     pub(crate) fn new(me: NodeName, plan: &Plan, saved: Option<RuleUpdate>) -> Self {
         let mut wanted = Self {
             me,
-            guard: Guard::new(plan),
+            guard: Guard::new(plan).into(),
             is_retired: false,
             version: None,
             committed: ByTarget::default(),
@@ -115,7 +124,7 @@ impl Wanted {
 
     pub(crate) fn handle_plan(&mut self, plan: &Plan) {
         self.follow_members(plan);
-        self.guard = Guard::new(plan);
+        self.guard = Guard::new(plan).into();
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
         targets.into_iter().for_each(|target| self.refresh(target));
@@ -191,6 +200,7 @@ impl Wanted {
             version: self.version,
             changes: std::mem::take(&mut self.changes),
             trusted: policy::outermost(self.guard.policy.trusted.iter().copied()),
+            guard: self.guard.clone(),
             // Controllers that cannot vote send no set, and their filters must still reach the edge.
             authority: self.authority.max(if has_provisional { Authority::Heard } else { Authority::Saved }),
             budget: Budget {
@@ -333,7 +343,9 @@ impl Wanted {
 
     fn is_covered(&self, filter: &Filter) -> bool {
         let wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
-        wider.filter_map(|net| self.committed.get(&net)).any(|cover| covers(cover, filter))
+        wider
+            .filter_map(|net| self.committed.get(&net))
+            .any(|cover| covers(cover, filter.target, filter.classes))
     }
 
     /// Works out a target's filter again.

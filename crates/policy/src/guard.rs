@@ -45,12 +45,10 @@ impl Guard {
     /// The filter as the plan allows it, if that differs: sparing all that the plan spares, at a step that its row accepts.
     pub fn correct(&self, filter: &Filter) -> Result<Option<Filter>, Forbidden> {
         let target = filter.target.trunc();
-        let (before, after) = self.rows.split_at(self.rows.partition_point(|row| row.prefix <= target));
-        let parent = |row: &&Row| Some(&self.rows[row.parent as usize]).filter(|it| it.prefix != row.prefix);
-        let row = std::iter::successors(before.last(), parent).find(|row| row.prefix.contains(&target));
+        let (row, inside) = self.rows_at(target);
         let row = row.ok_or(Forbidden::OutsideCustomers)?;
         let terms = |row: &Row| self.terms[row.terms as usize];
-        let others = (after.iter().take_while(|inner| target.contains(&inner.prefix)))
+        let others = inside
             .filter(|inner| inner.customer != row.customer || terms(inner).accepts_less_than(terms(row)))
             .map(|inner| inner.prefix);
         let except = outermost(
@@ -60,6 +58,25 @@ impl Guard {
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
         let is_changed = except != filter.except || mitigation != filter.mitigation;
         Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
+    }
+
+    /// Whether a route may divert a whole prefix: it holds no never-block address, and none whose row has not opted in.
+    pub fn may_divert(&self, prefix: IpNet) -> bool {
+        let has_opted_in = |row: &Row| {
+            let terms = self.terms[row.terms as usize];
+            terms.is_diverted() && !terms.alert_only
+        };
+        let (around, inside) = self.rows_at(prefix);
+        around.into_iter().chain(inside).all(has_opted_in)
+            && !self.policy.never_block.iter().any(|never| prefix.contains(never) || never.contains(&prefix))
+    }
+
+    /// The narrowest row that holds a target, and the narrower ones inside it.
+    fn rows_at(&self, target: IpNet) -> (Option<&Row>, impl Iterator<Item = &Row>) {
+        let (before, after) = self.rows.split_at(self.rows.partition_point(|row| row.prefix <= target));
+        let parent = |row: &&Row| Some(&self.rows[row.parent as usize]).filter(|it| it.prefix != row.prefix);
+        let row = std::iter::successors(before.last(), parent).find(|row| row.prefix.contains(&target));
+        (row, after.iter().take_while(move |inner| target.contains(&inner.prefix)))
     }
 }
 
@@ -79,6 +96,23 @@ mod tests {
     fn prefix() -> impl Strategy<Value = IpNet> {
         (any::<u8>(), 23..=32u8)
             .prop_map(|(last, length)| IpNet::new_assert([10, 0, 0, last].into(), length).trunc())
+    }
+
+    #[test]
+    fn a_rule_that_may_be_diverted_spares_its_customers_row_that_may_not() {
+        let row = |prefix: &str, divert| floodwall_model::Row {
+            customer: "acme".into(),
+            prefix: prefix.parse().unwrap(),
+            limits: Limits::NONE,
+            action: Action::Drop,
+            alert_only: false,
+            escalation: Escalation { divert, ..Escalation::NONE },
+        };
+        let rows = vec![row("10.0.0.0/24", Threshold::Always), row("10.0.0.0/28", Threshold::Never)];
+        let (outer, inner, policy) = (rows[0].prefix, rows[1].prefix, Policy::default());
+        let plan =
+            Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members: Vec::new(), policy };
+        assert_eq!(crate::permit(&plan, outer).unwrap().except, [inner]);
     }
 
     proptest! {

@@ -4,7 +4,7 @@ mod guard;
 pub mod version;
 
 use floodwall_model::{
-    Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Time, Volume,
+    Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
 };
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -112,9 +112,14 @@ impl Terms {
         Self { action, alert_only, escalation }
     }
 
+    fn is_diverted(self) -> bool {
+        self.escalation.divert != Threshold::Never
+    }
+
     fn accepts_less_than(self, outer: Self) -> bool {
         (self.alert_only && !outer.alert_only)
             || outer.escalation.blackhole.is_lower_than(self.escalation.blackhole)
+            || (outer.is_diverted() && !self.is_diverted())
             || (self.action != Action::Drop && self.action != outer.action)
     }
 }

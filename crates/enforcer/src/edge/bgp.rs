@@ -11,7 +11,7 @@ mod gobgp;
 mod nlri;
 mod routes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_config::edge::Bgp;
@@ -23,7 +23,7 @@ use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
 use self::routes::{Route, Routes};
 use super::{Edge, EdgeError, Terms};
-use crate::wanted::Filters;
+use crate::wanted::{Filters, cover_of};
 
 pub(super) struct Speaker {
     settings: Bgp,
@@ -54,10 +54,13 @@ impl Speaker {
         }
     }
 
-    /// For a former edge, whose settings are no longer known.
+    /// For a former edge, whose settings were never saved.
     pub(super) async fn withdraw_all_but(&mut self, kept: &Filters) -> Result<(), EdgeError> {
         self.inspect().await?;
-        let may_go = |route: &Route| !kept.keys().any(|it| it.contains(&route.target));
+        let may_go = |route: &Route| {
+            let is_around = |it: &IpNet| route.target.contains(it);
+            !kept.keys().any(|it| it.contains(&route.target) || is_around(it))
+        };
         self.update(changes::between(&self.held, &Routes::new(), 0, may_go)).await
     }
 
@@ -74,6 +77,17 @@ impl Speaker {
             self.read_table().await?;
         }
         Ok(())
+    }
+
+    /// GoBGP sends its table to a new session in any order. So while it has none, it gets no block that spares anything.
+    fn wanted(&self, filters: &Filters, terms: Terms<'_>) -> Routes {
+        let mut routes = routes::routes(filters, terms, &self.settings, &self.in_doubt);
+        let is_unheard = |key: &Key| key.safi == FLOWSPEC && !self.negotiated.contains(&(key.afi, key.safi));
+        let spares = |filter: &Arc<Filter>| routes::spared(filter, terms.trusted).next().is_some();
+        routes.retain(|key, route| {
+            route.spares || !is_unheard(key) || !filters.get(&route.target).is_some_and(spares)
+        });
+        routes
     }
 
     /// Why a route does not reach the routers.
@@ -120,6 +134,40 @@ impl Edge for Speaker {
         self.held.is_empty()
     }
 
+    fn has(&self, filter: &Filter, terms: Terms<'_>) -> bool {
+        routes::essential(filter, &self.settings, terms.guard).iter().any(|key| self.held.contains_key(key))
+    }
+
+    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool {
+        self.wanted(filters, terms).keys().all(|key| self.held.contains_key(key))
+    }
+
+    /// Routes tell a filter's target and classes. The rest is that of its rule, or of the cover that replaced it.
+    fn found(&self, wanted: &Filters) -> Filters {
+        let Some(flowspec) = &self.settings.flowspec else { return Filters::new() };
+        let mut matched = BTreeMap::<IpNet, ClassSet>::new();
+        for (key, _) in self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && !route.spares) {
+            if let Some(target) = key.destination() {
+                let classes = matched.entry(target).or_default();
+                *classes = *classes | key.classes(target, flowspec.single_protocols);
+            }
+        }
+        let filter = |(target, classes): (IpNet, ClassSet)| {
+            let filter = match wanted.get(&target) {
+                Some(own) => Filter { classes: classes & own.classes, ..Filter::clone(own) },
+                None => {
+                    let cover = cover_of(target, classes, wanted)?;
+                    let except = cover.except.iter().copied().filter(|it| target.contains(it)).collect();
+                    Filter { target, classes, except, ..Filter::clone(cover) }
+                }
+            };
+            let may_be_redirected = classes == ClassSet::ALL;
+            let mitigation = if may_be_redirected { filter.mitigation } else { Mitigation::Filter };
+            (!filter.classes.is_empty()).then(|| (target, Arc::new(Filter { mitigation, ..filter })))
+        };
+        matched.into_iter().filter_map(filter).collect()
+    }
+
     /// Diversions and blackholes are ordinary routes, of which routers hold a million.
     fn routes(&self, filter: &Filter, beside: &Filters, trusted: &[IpNet]) -> usize {
         self.settings
@@ -128,13 +176,13 @@ impl Edge for Speaker {
             .map_or(0, |flowspec| routes::flowspec_count(filter, beside, trusted, flowspec))
     }
 
-    fn obstacle(&self, filter: &Filter) -> Option<String> {
-        routes::essential(filter, &self.settings).iter().find_map(|key| self.hindrance(key))
+    fn obstacle(&self, filter: &Filter, terms: Terms<'_>) -> Option<String> {
+        routes::essential(filter, &self.settings, terms.guard).iter().find_map(|key| self.hindrance(key))
     }
 
     /// A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
-    fn carried(&self, filter: &Arc<Filter>) -> Option<Arc<Filter>> {
-        if self.obstacle(filter).is_none() {
+    fn carried(&self, filter: &Arc<Filter>, terms: Terms<'_>) -> Option<Arc<Filter>> {
+        if self.obstacle(filter, terms).is_none() {
             return Some(filter.clone());
         }
         let matching = routes::matching(filter, self.settings.flowspec.as_ref()?);
@@ -150,7 +198,7 @@ impl Edge for Speaker {
     }
 
     async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let wanted = routes::routes(filters, terms.trusted, &self.settings, &self.in_doubt);
+        let wanted = self.wanted(filters, terms);
         self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
         self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();
         Ok(())

@@ -3,31 +3,39 @@
 //! No rule's end would ever reach them, so each is remembered on disk until it has been cleared. It keeps
 //! each filter that the new edge does not carry, so that the move lets no flood through.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io::ErrorKind;
 
-use floodwall_config::edge::{Bgp, Device};
+use floodwall_config::edge::{Bgp, Device, Settings};
+use floodwall_model::Filter;
 use tokio::net::TcpStream;
 
 use super::bgp::Speaker;
 use super::nftables::Nftables;
+use super::room::Room;
 use super::{Edge, EdgeError, INSPECT_EVERY, PATIENCE, Terms};
 use crate::Handle;
 use crate::installed::Handover;
 use crate::store::{Devices, Store};
+use crate::wanted::Filters;
 
 /// Runs until the disk names the present edge and no other, and then rests.
 pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Infallible {
-    let present = Devices::from_iter(handle.settings.device());
+    let bgp = if let Settings::Bgp(bgp) = &*handle.settings { Some(bgp.clone()) } else { None };
+    let present = Devices::from_iter(handle.settings.device().map(|device| (device, bgp)));
+    let former = |devices: &Devices| -> Devices {
+        devices.clone().into_iter().filter(|(device, _)| !present.contains_key(device)).collect()
+    };
     let mut devices = saved.clone();
     let trouble = |device: &Device, why: &str| format!("has yet to clear its former edge, {device}: {why}");
     let waiting = |device: &Device| trouble(device, "the new one must take over first");
-    handle.installed().leftovers = (&devices - &present).first().map(waiting);
-    let mut nftables = Nftables::default();
+    handle.installed().leftovers = former(&devices).keys().next().map(waiting);
+    let mut edges = Edges::default();
     while saved != present {
         // One that never answered, as with a mistake in the settings, could never be cleared either.
         if handle.installed().has_answered {
-            devices.extend(&present);
+            devices.extend(present.clone());
         }
         if devices != saved && store.save_devices(devices.clone()).await.is_ok() {
             saved.clone_from(&devices);
@@ -35,8 +43,8 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
         let handover = handle.installed().handover.clone();
         if let Some(handover) = handover {
             let mut leftovers = None;
-            for device in &devices - &present {
-                let reduced = reduce(device, &handover, &mut nftables, &handle);
+            for (device, settings) in former(&devices) {
+                let reduced = edges.reduce(device, settings, &handover, &handle);
                 match tokio::time::timeout(PATIENCE, reduced).await.unwrap_or(Err(EdgeError::Timeout)) {
                     Ok(()) if !handover.filters.is_empty() => leftovers = Some(waiting(&device)),
                     Ok(()) => {
@@ -53,22 +61,41 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
     std::future::pending().await
 }
 
-/// Removes all but what is still to be handed over.
-async fn reduce(
-    device: Device,
-    kept: &Handover,
-    nftables: &mut Nftables,
-    handle: &Handle,
-) -> Result<(), EdgeError> {
-    match device {
-        Device::Nftables => {
-            handle.count_drops(nftables.inspect().await?);
-            nftables.apply(&kept.filters, Terms { trusted: &kept.trusted, budget: 0, prune: true }).await
-        }
-        Device::Gobgp(api) => match TcpStream::connect(api).await {
+/// What was last known of the former edges.
+#[derive(Default)]
+struct Edges {
+    nftables: Nftables,
+    speakers: BTreeMap<Device, Speaker>,
+}
+
+impl Edges {
+    /// Has an edge hold what is still to be handed over, and nothing else.
+    async fn reduce(
+        &mut self,
+        device: Device,
+        settings: Option<Bgp>,
+        kept: &Handover,
+        handle: &Handle,
+    ) -> Result<(), EdgeError> {
+        let Device::Gobgp(api) = device else { return follow(&mut self.nftables, kept, handle).await };
+        match (TcpStream::connect(api).await, settings) {
             // It has stopped, and its routes went with it.
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(()),
-            _ => Speaker::new(Bgp::empty(api)).withdraw_all_but(&kept.filters).await,
-        },
+            (Err(error), _) if error.kind() == ErrorKind::ConnectionRefused => Ok(()),
+            (_, Some(settings)) => {
+                follow(self.speakers.entry(device).or_insert_with(|| Speaker::new(settings)), kept, handle)
+                    .await
+            }
+            (_, None) => Speaker::new(Bgp::empty(api)).withdraw_all_but(&kept.filters).await,
+        }
     }
+}
+
+async fn follow(edge: &mut impl Edge, kept: &Handover, handle: &Handle) -> Result<(), EdgeError> {
+    handle.count_drops(edge.inspect().await?);
+    let Handover { filters, order } = kept;
+    let filters = {
+        let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, &order.trusted);
+        Room { budget: order.budget, large: &BTreeSet::new(), routes }.fit(filters, &edge.found(filters))
+    };
+    edge.apply(&filters, Terms::of(order)).await
 }

@@ -33,7 +33,7 @@ const NAMED_PROTOCOLS: [u8; 6] = [1, 6, 17, 47, 50, 58];
 /// from the link itself can have that hop limit (RFC 4861).
 const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Nftables {
     /// Each chain's rules, by their comments.
     chains: BTreeMap<String, Vec<String>>,
@@ -55,7 +55,15 @@ impl Edge for Nftables {
     }
 
     fn is_empty(&self) -> bool {
-        self.chains.keys().all(|name| target_of(name).is_none())
+        self.chains.iter().all(|(name, rules)| target_of(name).is_none() || rules.is_empty())
+    }
+
+    fn has(&self, filter: &Filter, _: Terms<'_>) -> bool {
+        [BASE, &name_of(filter.target)].iter().all(|it| self.chains.get(*it).is_some_and(|it| !it.is_empty()))
+    }
+
+    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool {
+        self.clone().script(filters, terms.trusted, false).is_empty()
     }
 
     async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
@@ -203,7 +211,10 @@ fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
         for protocol in classes.whole_protocols() {
             let numbers = NAMED_PROTOCOLS.iter();
             if protocol == Protocol::Other {
-                matches.push(numbers.map(|number| format!("meta l4proto != {number}")).join(" "));
+                let none_in = |field| numbers.clone().map(|number| format!("{field} != {number}")).join(" ");
+                matches.push(none_in("meta l4proto"));
+                // The kernel finds no protocol in a later fragment of an extension header.
+                matches.extend((family == "ip6").then(|| none_in("frag nexthdr") + " frag frag-off != 0"));
             } else {
                 let own = numbers.filter(|number| Class::of(**number, 0, 0, false).protocol() == protocol);
                 matches.extend(own.map(|number| format!("meta l4proto {number}")));

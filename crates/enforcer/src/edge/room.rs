@@ -5,20 +5,20 @@
 //! blocked already goes first, so that a new flood, a widening or a cover never lets an old one through. Only large
 //! floods and operators' rules may take the last tenth.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_model::Filter;
+use floodwall_model::{Action, Filter};
 use ipnet::IpNet;
 
-use crate::wanted::{Budget, Filters, covers};
+use crate::wanted::{Budget, Filters, around, cover_of, covers};
 
 /// How a set of filters stands against an edge's budget.
 pub(super) struct Room<'a, R> {
     pub(super) budget: Budget,
     /// The targets that may take the last tenth.
     pub(super) large: &'a BTreeSet<IpNet>,
-    /// How many routes a filter takes.
+    /// How many routes a filter takes beside others.
     pub(super) routes: R,
 }
 
@@ -26,23 +26,44 @@ pub(super) struct Room<'a, R> {
 #[derive(Default)]
 struct Chosen {
     filters: Filters,
+    routes: BTreeMap<IpNet, usize>,
     used: usize,
     used_by_large: usize,
 }
 
-impl<R: Fn(&Filter) -> usize> Room<'_, R> {
-    /// What the edge should hold of `wanted`, if it has `held` now. A cover that does not fit leaves the filters that
-    /// it replaces standing.
+impl<R: Fn(&Filter, &Filters) -> usize> Room<'_, R> {
+    /// What the edge should hold of `wanted`, if it has `held` now. It starts from what is held, and makes each change
+    /// that fits. A cover that does not fit leaves the filters that it replaces standing.
     pub(super) fn fit(&self, wanted: &Filters, held: &Filters) -> Filters {
-        let mut kept: Vec<_> = held.values().filter_map(|old| self.kept(old, wanted)).collect();
-        // A new plan can make held filters larger, and those give way first.
-        kept.sort_by_cached_key(|it| (self.routes)(it).saturating_sub((self.routes)(&held[&it.target])));
-        let mut chosen = Chosen::default();
-        for filter in kept {
-            if wanted.contains_key(&filter.target) || cover_of(&filter, &chosen.filters).is_none() {
-                self.admit(&mut chosen, filter, wanted, true);
+        let (mut chosen, mut changed) = (Chosen::default(), Vec::new());
+        for old in held.values() {
+            let is_needed = wanted.contains_key(&old.target)
+                || cover_of(old.target, old.classes, &chosen.filters).is_none();
+            if let Some(new) = successor(old, wanted).filter(|_| is_needed) {
+                chosen.filters.insert(old.target, old.clone());
+                changed.extend((new != *old).then_some((old, new)));
             }
         }
+        let targets: Vec<_> = chosen.filters.keys().copied().collect();
+        self.count(&mut chosen, targets);
+
+        // A filter must drop no more than its rule now does. One that has no room for that gives way itself.
+        let mut cramped = changed.clone();
+        cramped.retain(|(old, new)| !self.admit(&mut chosen, least(old, new), wanted, true));
+        for (old, new) in cramped {
+            if !self.admit(&mut chosen, least(old, &new), wanted, true) {
+                self.set(&mut chosen, old.target, None);
+            }
+        }
+        // A new plan can lower the budget, or add a route to every filter.
+        while let Some(last) = chosen.filters.keys().next_back().filter(|_| chosen.used > self.budget.all) {
+            let last = *last;
+            self.set(&mut chosen, last, None);
+        }
+        for (_, new) in changed {
+            self.admit(&mut chosen, new, wanted, true);
+        }
+
         let (large, ordinary): (Vec<_>, Vec<_>) = wanted.values().partition(|it| self.is_large(it));
         // A cover frees routes for those that were waiting, wherever it sorts.
         for filter in large.iter().chain(&ordinary).chain(&large).chain(&ordinary) {
@@ -57,7 +78,7 @@ impl<R: Fn(&Filter) -> usize> Room<'_, R> {
     /// `rules` there is room for at their mean size.
     pub(super) fn free(&self, wanted: &Filters, rules: usize) -> Result<u32, u32> {
         // No cover can make room for a filter that takes more than the whole budget.
-        let sizes = wanted.values().map(|it| ((self.routes)(it), self.is_large(it)));
+        let sizes = wanted.values().map(|it| ((self.routes)(it, wanted), self.is_large(it)));
         let (needed, by_large) = (sizes.filter(|(routes, _)| *routes <= self.budget.all))
             .fold((0, 0), |(all, large), (routes, is_large)| {
                 (all + routes, large + routes * usize::from(is_large))
@@ -74,44 +95,78 @@ impl<R: Fn(&Filter) -> usize> Room<'_, R> {
         self.budget.all.min(self.budget.ordinary + used_by_large)
     }
 
-    /// The least that must stay of a held filter.
-    fn kept(&self, old: &Filter, wanted: &Filters) -> Option<Arc<Filter>> {
-        if let Some(new) = wanted.get(&old.target) {
-            let narrower = Filter { classes: old.classes & new.classes, ..Filter::clone(new) };
-            let is_smaller = !narrower.classes.is_empty() && (self.routes)(&narrower) < (self.routes)(new);
-            return Some(if is_smaller { Arc::new(narrower) } else { new.clone() });
+    /// Adds a filter if it fits in place of those that it replaces, and returns whether it did.
+    fn admit(&self, chosen: &mut Chosen, filter: Arc<Filter>, wanted: &Filters, may_take_all: bool) -> bool {
+        let most = if may_take_all { self.budget.all } else { self.allowed(chosen.used_by_large) };
+        let (target, most) = (filter.target, most.max(chosen.used));
+        let is_replaced = |old: &&Arc<Filter>| {
+            old.target == target
+                || (!wanted.contains_key(&old.target) && covers(&filter, old.target, old.classes))
+        };
+        let replaced: Vec<_> = inside(target, &chosen.filters).filter(is_replaced).cloned().collect();
+        for old in replaced.iter().filter(|old| old.target != target) {
+            self.set(chosen, old.target, None);
         }
-        let cover = cover_of(old, wanted)?;
-        let except = cover.except.iter().copied().filter(|spared| old.target.contains(spared)).collect();
-        Some(Arc::new(Filter { except, action: cover.action, mitigation: cover.mitigation, ..old.clone() }))
+        self.set(chosen, target, Some(filter));
+        let fits = chosen.used <= most;
+        if !fits {
+            self.set(chosen, target, None);
+            replaced.into_iter().for_each(|old| self.set(chosen, old.target, Some(old)));
+        }
+        fits
     }
 
-    /// Adds a filter if it fits in place of those that it replaces.
-    fn admit(&self, chosen: &mut Chosen, filter: Arc<Filter>, wanted: &Filters, may_take_all: bool) {
-        let inside = chosen.filters.range(filter.target..).take_while(|(it, _)| filter.target.contains(*it));
-        let is_replaced = |old: &&Arc<Filter>| {
-            old.target == filter.target || (!wanted.contains_key(&old.target) && covers(&filter, old))
+    /// Changes a target's filter. Its routes may be repeated at the filters and the spared ranges inside it.
+    fn set(&self, chosen: &mut Chosen, target: IpNet, filter: Option<Arc<Filter>>) {
+        match filter {
+            Some(filter) => chosen.filters.insert(target, filter),
+            None => chosen.filters.remove(&target),
         };
-        let replaced: Vec<_> = inside.map(|(_, old)| old).filter(is_replaced).cloned().collect();
-        let freed: usize = replaced.iter().map(|old| (self.routes)(old)).sum();
-        let used = chosen.used - freed + (self.routes)(&filter);
-        let most = if may_take_all { self.budget.all } else { self.allowed(chosen.used_by_large) };
-        if used > most.max(chosen.used) {
-            return;
+        let sparing = around(target, &chosen.filters)
+            .filter(|wider| wider.except.iter().any(|spared| target.contains(spared)));
+        let others = inside(target, &chosen.filters).chain(sparing).map(|other| other.target);
+        let targets = others.filter(|other| *other != target).chain([target]).collect();
+        self.count(chosen, targets);
+    }
+
+    fn count(&self, chosen: &mut Chosen, targets: Vec<IpNet>) {
+        for target in targets {
+            let routes = chosen.filters.get(&target).map_or(0, |it| (self.routes)(it, &chosen.filters));
+            let before = chosen.routes.insert(target, routes).unwrap_or(0);
+            chosen.used = chosen.used - before + routes;
+            if self.large.contains(&target) {
+                chosen.used_by_large = chosen.used_by_large - before + routes;
+            }
         }
-        let of_large = |filter: &Filter| if self.is_large(filter) { (self.routes)(filter) } else { 0 };
-        for old in replaced {
-            chosen.used_by_large -= of_large(&old);
-            chosen.filters.remove(&old.target);
-        }
-        (chosen.used, chosen.used_by_large) = (used, chosen.used_by_large + of_large(&filter));
-        chosen.filters.insert(filter.target, filter);
     }
 }
 
-fn cover_of<'a>(filter: &Filter, among: &'a Filters) -> Option<&'a Arc<Filter>> {
-    let mut wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
-    wider.find_map(|net| among.get(&net).filter(|cover| covers(cover, filter)))
+/// What a held filter becomes under its rule, or the cover that replaced that, before it matches anything more.
+fn successor(old: &Filter, wanted: &Filters) -> Option<Arc<Filter>> {
+    if let Some(new) = wanted.get(&old.target) {
+        let classes = old.classes & new.classes;
+        let is_widened = !classes.is_empty() && classes != new.classes;
+        return Some(if is_widened {
+            Arc::new(Filter { classes, ..Filter::clone(new) })
+        } else {
+            new.clone()
+        });
+    }
+    let cover = cover_of(old.target, old.classes, wanted)?;
+    let except = cover.except.iter().copied().filter(|spared| old.target.contains(spared)).collect();
+    Some(Arc::new(Filter { except, action: cover.action, mitigation: cover.mitigation, ..old.clone() }))
+}
+
+/// A filter's successor, with no stronger action or step than it had.
+fn least(old: &Filter, new: &Filter) -> Arc<Filter> {
+    let action = if new.action == Action::Drop { old.action } else { new.action };
+    let mitigation = std::cmp::min_by_key(old.mitigation, new.mitigation, |step| step.strength());
+    Arc::new(Filter { action, mitigation, ..new.clone() })
+}
+
+/// The filters on a target and inside it.
+fn inside(target: IpNet, among: &Filters) -> impl Iterator<Item = &Arc<Filter>> {
+    among.range(target..).map(|(_, filter)| filter).take_while(move |filter| target.contains(&filter.target))
 }
 
 #[cfg(test)]
@@ -136,8 +191,12 @@ mod tests {
     const TWO: &[Class] = &[Class::Ntp, Class::Syn];
     static NONE: BTreeSet<IpNet> = BTreeSet::new();
 
-    fn room(ordinary: usize, all: usize, large: &BTreeSet<IpNet>) -> Room<'_, impl Fn(&Filter) -> usize> {
-        let routes = |filter: &Filter| filter.classes.iter().count() + filter.except.len();
+    fn room(
+        ordinary: usize,
+        all: usize,
+        large: &BTreeSet<IpNet>,
+    ) -> Room<'_, impl Fn(&Filter, &Filters) -> usize> {
+        let routes = |filter: &Filter, _: &Filters| filter.classes.iter().count() + filter.except.len();
         Room { budget: Budget { ordinary, all }, large, routes }
     }
 
@@ -158,8 +217,9 @@ mod tests {
         let free = |sizes: &[usize]| {
             let hosts: Vec<_> = (0..sizes.len()).map(|last| format!("10.0.0.{last}/32")).collect();
             let wanted = filters(&hosts.iter().map(|host| (&**host, ONE)).collect::<Vec<_>>());
-            let routes =
-                |filter: &Filter| sizes[hosts.iter().position(|it| **it == *filter.rule_id).unwrap()];
+            let routes = |filter: &Filter, _: &Filters| {
+                sizes[hosts.iter().position(|it| **it == *filter.rule_id).unwrap()]
+            };
             Room { budget: Budget { ordinary: 300, all: 300 }, large: &NONE, routes }
                 .free(&wanted, sizes.len())
         };

@@ -7,5 +7,6 @@ mod gobgp4;
 mod nftables;
 mod rig;
 mod simulated;
+mod standing;
 mod truth;
 mod vendors;

@@ -215,3 +215,16 @@ async fn a_filter_on_icmp_leaves_its_target_able_to_find_its_neighbours() {
     forged.send_to(&[136, 0, 0, 0, 0, 0, 0, 0], &victim.into()).unwrap();
     until(1, || rig.handle.filters()[0].dropped.packets).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn later_fragments_of_an_extension_header_are_other_traffic() {
+    let rig = start().await;
+    rig.install(1, &[filter("2001:db8::7/128", &[Class::Other])]).await;
+    let sender = Socket::new(Domain::IPV6, Type::RAW, Some(44.into())).unwrap();
+    let victim: SocketAddr = "[2001:db8::7]:0".parse().unwrap();
+    for next_header in [17, 51, 60] {
+        sender.send_to(&[next_header, 0, 4, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 0], &victim.into()).unwrap();
+    }
+    until(2, || rig.handle.filters()[0].dropped.packets).await;
+}

@@ -76,6 +76,31 @@ impl Key {
         let address = if self.afi == 1 { IpAddr::from(*octets.first_chunk::<4>()?) } else { octets.into() };
         IpNet::new(address, length).ok()
     }
+
+    /// The classes that a FlowSpec route to this target was made for.
+    pub(super) fn classes(&self, target: IpNet, single_protocols: bool) -> ClassSet {
+        let is_for = |classes: &ClassSet| {
+            matching(target, *classes, single_protocols).iter().any(|(_, key)| key == self)
+        };
+        let start = flowspec_key(target, &of(17, vec![component::SOURCE_PORT])).nlri;
+        let Some(mut terms) = self.nlri[1..].strip_prefix(&start[1..]) else {
+            let signatures = [Class::Syn.into(), Class::Fragment.into(), ClassSet::ALL];
+            let mut kinds = Protocol::ALL.map(Protocol::classes).into_iter().chain(signatures);
+            return kinds.find(is_for).unwrap_or_default();
+        };
+        let mut ports = Vec::new();
+        while let [operator, rest @ ..] = terms
+            && let Some((port, rest)) =
+                rest.split_at_checked(1 + usize::from(operator & operator::TWO_BYTES != 0))
+        {
+            ports.push(port.iter().fold(0, |port, byte| port << 8 | u16::from(*byte)));
+            terms = rest;
+        }
+        ClassSet::ALL
+            .iter()
+            .filter(|class| class.matched_port().is_some_and(|it| ports.contains(&it)))
+            .collect()
+    }
 }
 
 /// The FlowSpec routes that together match these classes of traffic to a target, each with the classes that it is for.
@@ -88,7 +113,6 @@ pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool)
     if classes == ClassSet::ALL {
         return vec![(classes, Key::to(target))];
     }
-    let of = |protocol, rest: Vec<u8>| [terms(component::PROTOCOL, &[(EQUAL, protocol)]), rest].concat();
     let mut matches = Vec::new();
     for protocol in classes.whole_protocols() {
         let numbers =
@@ -117,6 +141,11 @@ pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool)
         matches.extend(signatures.contains(class).then(|| ([class].into_iter().collect(), rest)));
     }
     matches.iter().map(|(classes, rest)| (*classes, flowspec_key(target, rest))).collect()
+}
+
+/// The components that match a protocol, followed by the `rest`.
+fn of(protocol: u16, rest: Vec<u8>) -> Vec<u8> {
+    [terms(component::PROTOCOL, &[(operator::EQUAL, protocol)]), rest].concat()
 }
 
 /// The terms that match these rising numbers, as values and ranges.

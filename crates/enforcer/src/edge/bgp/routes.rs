@@ -12,12 +12,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
 use floodwall_model::{Action, ClassSet, Filter, Mitigation};
-use floodwall_policy as policy;
+use floodwall_policy::{self as policy, Guard};
 use ipnet::IpNet;
 
 use super::attributes;
 use super::nlri::{self, Key};
-use crate::wanted::Filters;
+use crate::edge::Terms;
+use crate::wanted::{Filters, around};
 
 pub(super) type Routes = BTreeMap<Key, Route>;
 
@@ -33,7 +34,7 @@ pub(super) struct Route {
 /// `in_doubt` has the routes that GoBGP may keep to itself. A redirect among them does not replace its filter.
 pub(super) fn routes(
     filters: &Filters,
-    trusted: &[IpNet],
+    Terms { trusted, guard, .. }: Terms<'_>,
     settings: &Bgp,
     in_doubt: &BTreeSet<Key>,
 ) -> Routes {
@@ -64,7 +65,7 @@ pub(super) fn routes(
         };
         for filter in at(Mitigation::Divert) {
             let route = unicast(filter, divert.next_hop_v4, divert.next_hop_v6, &divert.communities);
-            for prefix in covering(filter, divert).into_iter().filter(is_open) {
+            for prefix in covering(filter, divert, guard).into_iter().filter(is_open) {
                 routes.entry(Key::unicast(prefix)).or_insert_with(|| route.clone());
             }
         }
@@ -73,13 +74,13 @@ pub(super) fn routes(
 }
 
 /// The routes that must reach the routers for a filter to take its step.
-pub(super) fn essential(filter: &Filter, settings: &Bgp) -> Vec<Key> {
+pub(super) fn essential(filter: &Filter, settings: &Bgp, guard: &Guard) -> Vec<Key> {
     match filter.step() {
         Mitigation::Blackhole if settings.blackhole.is_some() => {
             policy::remainder(filter.target, &filter.except).into_iter().map(Key::unicast).collect()
         }
         Mitigation::Divert if settings.divert.is_some() || settings.redirect().is_some() => {
-            let prefixes = settings.divert.iter().flat_map(|divert| covering(filter, divert));
+            let prefixes = settings.divert.iter().flat_map(|divert| covering(filter, divert, guard));
             prefixes.map(Key::unicast).chain(settings.redirect().map(|_| Key::to(filter.target))).collect()
         }
         _ => settings
@@ -102,6 +103,7 @@ pub(super) fn flowspec_count(
     let mut keys = BTreeSet::new();
     for part in parts(filter, beside, flowspec) {
         keys.extend(matching(&part, flowspec).into_iter().map(|(_, key)| key).chain(spared(&part, trusted)));
+        keys.extend(is_redirected(&part, flowspec).then(|| Key::to(part.target)));
     }
     keys.len()
 }
@@ -109,9 +111,7 @@ pub(super) fn flowspec_count(
 /// A filter, and the repetitions of those among `filters` that it would hide.
 fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
     let around = |range: IpNet| {
-        let wider =
-            std::iter::successors(range.supernet(), IpNet::supernet).filter_map(|net| filters.get(&net));
-        wider.filter(move |wider| !wider.except.iter().any(|spared| spared.contains(&range)))
+        around(range, filters).filter(move |wider| !wider.except.iter().any(|spared| spared.contains(&range)))
     };
     let repeated =
         |wider: &Filter, target, classes| Filter { target, classes, except: Vec::new(), ..wider.clone() };
@@ -169,17 +169,22 @@ pub(super) fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<(ClassSet, K
 }
 
 /// The routes with no action that go with a filter. Neighbouring ranges share one.
-fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
+pub(super) fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
     let sources = trusted.iter().filter(|source| nlri::afi(**source) == nlri::afi(filter.target));
     let sources = sources.map(|source| Key::between(*source, filter.target));
     IpNet::aggregate(&filter.except).into_iter().map(Key::to).chain(sources)
 }
 
-/// The prefixes that divert a target. They leave out what it spares as far as their length allows.
-fn covering(filter: &Filter, divert: &Divert) -> Vec<IpNet> {
+/// The prefixes that divert a target. They are widened to the set length as far as that takes nobody who must be left alone.
+fn covering(filter: &Filter, divert: &Divert, guard: &Guard) -> Vec<IpNet> {
     let longest = if filter.target.addr().is_ipv4() { divert.length_v4 } else { divert.length_v6 };
-    let widened = |piece: IpNet| IpNet::new_assert(piece.addr(), piece.prefix_len().min(longest));
-    policy::outermost(policy::remainder(filter.target, &filter.except).into_iter().map(widened))
+    let wider = |net: &IpNet| {
+        let is_open =
+            |wider: &IpNet| !filter.except.iter().any(|it| wider.contains(it)) && guard.may_divert(*wider);
+        net.supernet().filter(|wider| wider.prefix_len() >= longest && is_open(wider))
+    };
+    let pieces = policy::remainder(filter.target, &filter.except).into_iter();
+    policy::outermost(pieces.filter_map(|piece| std::iter::successors(Some(piece), wider).last()))
 }
 
 fn unicast(filter: &Filter, v4: Ipv4Addr, v6: Ipv6Addr, communities: &[Community]) -> Route {

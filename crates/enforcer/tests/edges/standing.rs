@@ -1,0 +1,183 @@
+//! What works at an edge stays there, through a full budget, a restart and a move, and what is spared stays spared.
+
+use floodwall_fakes::DiskImage;
+use floodwall_model::{Action, Class, Filter, Mitigation};
+use floodwall_testkit::{Network, Speakers, shell};
+use floodwall_wire::edge::Lacks;
+
+use crate::bgp::{DISCARD, expect};
+use crate::rig::*;
+
+const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
+const BLACKHOLE: &str = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
+const DIVERT: &str =
+    "divert = { next_hop_v4 = '192.0.2.77', next_hop_v6 = '100::7', communities = ['64500:777'] }";
+const HOST: &str = "10.0.0.7/32";
+
+fn only(target: &str) -> Lacks {
+    Lacks::Only([net(target)].into())
+}
+
+fn udp_hosts(count: u8) -> Vec<Filter> {
+    (0..count).map(|host| filter(&format!("10.0.4.{host}/32"), &[Class::Udp])).collect()
+}
+
+fn at(mitigation: Mitigation, target: &str) -> Filter {
+    Filter { mitigation, ..filter(target, &[Class::Udp]) }
+}
+
+fn routes(speakers: &Speakers) -> Vec<String> {
+    speakers.received().into_keys().collect()
+}
+
+async fn restart_alone(rig: &mut Rig) {
+    wait_ms(2500).await;
+    rig.restart(|world| CONTROLLERS.iter().for_each(|name| world.isolate(name))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.replan(|policy| policy.budget = 6);
+    let last = filter("10.0.9.1/32", &[Class::Ntp, Class::Dns, Class::Gre]);
+    let members = ["10.0.8.1/32", "10.0.8.6/32"].map(|host| filter(host, &[Class::Udp]));
+    rig.install(1, &[&udp_hosts(2)[..], &members, std::slice::from_ref(&last)].concat()).await;
+    until(6, || routes(&speakers).len()).await;
+    let before = routes(&speakers);
+
+    let widened = filter("10.0.4.0/32", &[Class::Udp, Class::Tcp]);
+    let except = ["10.0.8.2/32", "10.0.8.4/32"].map(net).into();
+    let cover = Filter { except, ..filter("10.0.8.0/29", &[Class::Udp]) };
+    let new = filter(HOST, &[Class::Udp]);
+    let waiting = Lacks::Only([new.target, widened.target, cover.target].into());
+    let filters = [new, widened, udp_hosts(2).remove(1), cover, last];
+    for (version, is_wiped) in [(2, false), (4, true)] {
+        rig.commit(version, &filters);
+        until((Some(version), waiting.clone()), || rig.lacks()).await;
+        wait_ms(2500).await;
+        rig.restart(|world| {
+            is_wiped.then(|| world.restore_disk(ENFORCER, DiskImage::default())).unwrap_or(())
+        })
+        .await;
+        rig.commit(version + 1, &filters);
+        until(Some(version + 1), || rig.lacks().0).await;
+        wait_ms(1500).await;
+        assert_eq!((routes(&speakers), rig.targets().len()), (before.clone(), 5));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing() {
+    let _speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.replan(|policy| policy.budget = 9);
+    let limit = |host| Filter { action: Action::RateLimit { bps: 8000 }, ..host };
+    let mut filters: Vec<_> = udp_hosts(8).into_iter().map(limit).collect();
+    rig.install(1, &filters).await;
+    filters.push(filter("10.0.4.0/24", &[Class::Ntp]));
+    rig.commit(2, &filters);
+    until(Some(2), || rig.lacks().0).await;
+    assert_eq!((rig.lacks().1, rig.targets().len()), (only("10.0.4.0/24"), 8));
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn redirects_inside_a_wider_rule_leave_no_block_without_what_it_spares() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;
+    rig.replan(|policy| policy.budget = 7);
+    let divert = |host| Filter { mitigation: Mitigation::Divert, ..host };
+    let mut filters: Vec<_> = udp_hosts(3).into_iter().map(divert).collect();
+    filters.push(filter("10.0.4.0/24", &[Class::Udp]));
+    rig.install(1, &filters).await;
+    until(7, || routes(&speakers).len()).await;
+    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")]);
+    until((only("10.0.4.0/24"), 3), || (rig.lacks().1, routes(&speakers).len())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_diversion_stops_short_of_never_block_addresses_and_of_customers_who_did_not_ask() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("kind = 'bgp'\napi = '127.0.0.1:50051'\n{DIVERT}")).await;
+    rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")]);
+    rig.install(1, &["10.0.1.7/32", "10.0.4.7/32", "10.0.5.7/32"].map(|host| at(Mitigation::Divert, host)))
+        .await;
+    until(3, || routes(&speakers).len()).await;
+    assert_eq!(routes(&speakers), ["10.0.1.0/25", "10.0.4.0/27", "10.0.5.0/24"]);
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_former_gobgp_follows_the_rules_and_the_plan_until_the_new_one_takes_over() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(&format!("{FLOWSPEC}\n{BLACKHOLE}\n{DIVERT}")).await;
+    let filters = [
+        at(Mitigation::Blackhole, "10.0.2.0/30"),
+        at(Mitigation::Divert, "10.0.4.7/32"),
+        filter("10.0.2.1/32", &[Class::Tcp]),
+    ];
+    rig.install(1, &filters).await;
+    rig.move_to("kind = 'bgp'\napi = '127.0.0.1:50052'\nflowspec = {}").await;
+    rig.commit(2, &filters[..2]);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.2.2/31")]);
+    expect(
+        &speakers,
+        &[
+            ("10.0.2.0/31", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)"),
+            ("10.0.4.0/24", "next_hop: 192.0.2.77; community: (64500,777)"),
+            ("flow4 { dst 10.0.2.0/30; proto 17; }", DISCARD),
+            ("flow4 { dst 10.0.2.2/31; }", ""),
+            ("flow4 { dst 10.0.4.7/32; proto 17; }", DISCARD),
+        ],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn without_a_session_gobgp_has_no_block_that_it_could_send_ahead_of_what_that_spares() {
+    let mut speakers = Speakers::start();
+    let rig = Rig::start(FLOWSPEC).await;
+    let rib = || shell("gobgp --host 127.0.0.1 --port 50051 global rib -a ipv4-flowspec");
+    rig.install(1, &[filter("10.0.1.0/24", &[]), filter(HOST, &[])]).await;
+    speakers.bird = None;
+    until([false, true, true], || ["10.0.1.0/24", "10.0.1.128/25", HOST].map(|it| rib().contains(it))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn an_enforcer_that_restarts_alone_repairs_what_it_found() {
+    Network::enter();
+    let mut rig = Rig::start("kind = 'nftables'").await;
+    rig.install(1, &[filter(HOST, &[]), filter("10.0.0.8/32", &[])]).await;
+    restart_alone(&mut rig).await;
+    for damage in ["table inet floodwall", "chain inet floodwall to_10.0.0.7/32"] {
+        wait_ms(1500).await;
+        shell(&format!("nft flush {damage}"));
+        until(2, || shell("nft list ruleset").matches(" drop ").count()).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn an_enforcer_that_restarts_alone_lists_only_what_its_edge_drops() {
+    let mut speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[filter(HOST, &[]), filter("10.0.0.8/32", &[])]).await;
+    wait_ms(2500).await;
+    let old = rig.world.disk_image(ENFORCER);
+    rig.install(2, &[filter(HOST, &[])]).await;
+    rig.restart(|world| {
+        world.restore_disk(ENFORCER, old);
+        CONTROLLERS.iter().for_each(|name| world.isolate(name));
+    })
+    .await;
+    until(vec![HOST.to_owned()], || rig.targets()).await;
+    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+    speakers.bird = None;
+    until(0, || rig.targets().len()).await;
+}
