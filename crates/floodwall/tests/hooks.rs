@@ -424,6 +424,33 @@ fn the_pager_is_not_told_that_a_flood_is_blocked_while_no_edge_has_its_rule() {
     );
 }
 
+#[test]
+fn a_leader_that_is_paused_as_it_waits_for_the_edges_does_not_reopen_a_resolved_incident() {
+    let pagerduty = Listener::answering(202);
+    let hook = format!(
+        "[[hook]]\nname = 'pager'\nformat = 'pagerduty'\nurl = '{}'\ntoken_file = 'key'",
+        pagerduty.url
+    );
+    let mut cluster = init(Spec::default(), &hook);
+    fs::write(cluster.dir().join("secrets/key"), "k".repeat(32)).unwrap();
+    cluster.start_all();
+    cluster.kill("enforcer-0");
+    let (leader, other) = roles(&cluster);
+    let id = block(&cluster, other, json!({"target": "198.18.0.1"}));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.pause(leader);
+    withdraw(&cluster, other, &id);
+    let last_action = || {
+        let requests = pagerduty.heard.requests.lock().unwrap();
+        Some(requests.last()?.2["event_action"].as_str()?.to_owned())
+    };
+    eventually("the incident's end", || last_action().filter(|action| action == "resolve"));
+    cluster.resume(leader);
+    eventually("the old leader to catch up", || (backlog(&cluster, leader, "pager")? == 0).then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    eventually("the incident to stay resolved", || last_action().filter(|action| action == "resolve"));
+}
+
 fn flood_until_heard(cluster: &Cluster, listener: &Listener) {
     let router = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut sequence = 0;

@@ -14,6 +14,8 @@ use floodwall_model::Time;
 use floodwall_rules::{Ban, EventKind, Ledger, Rule};
 use ipnet::IpNet;
 
+use crate::members::Members;
+
 /// Calls run one after another, unless one has waited this long. Then all that are due begin.
 const PROMPT_MS: i64 = 1000;
 const MOST_RUNNING: usize = 256;
@@ -40,6 +42,7 @@ pub(crate) struct Bans {
     begun: BTreeMap<IpNet, Arc<Rule>>,
     /// Targets that version 0.4.0, which kept no record, banned and has yet to unban.
     unrecorded: BTreeSet<IpNet>,
+    members: Members,
     due_since: BTreeMap<IpNet, Time>,
     /// The calls that this process has begun, until the ledger has their ends.
     running: BTreeMap<IpNet, Ban>,
@@ -47,8 +50,8 @@ pub(crate) struct Bans {
 
 impl Bans {
     pub(crate) fn new(hook: &str, takes_cidr: bool) -> Self {
-        let (begun, unrecorded, due_since, running) = Default::default();
-        Self { hook: hook.into(), takes_cidr, begun, unrecorded, due_since, running }
+        let (begun, unrecorded, members, due_since, running) = Default::default();
+        Self { hook: hook.into(), takes_cidr, begun, unrecorded, members, due_since, running }
     }
 
     /// Takes in the events after `read`.
@@ -64,6 +67,7 @@ impl Bans {
             } else if !ledger.hooks().bans.contains_key(&self.hook)
                 && ledger.progress().hooks.contains_key(&self.hook)
                 && !started.contains(&target)
+                && !self.begun.contains_key(&target)
                 && (event.kind == EventKind::End || event.rule.is_lifted())
                 && self.takes(target)
             {
@@ -78,7 +82,8 @@ impl Bans {
         let record = ledger.hooks().bans.get(&self.hook).unwrap_or(&none);
         self.running.retain(|_, call| now.ms_since(call.called_at) < LONGEST_MS);
         self.begun.retain(|_, rule| now.ms_since(rule.acknowledged_at) < RECENT_MS);
-        let ruled = ledger.rules().map(|rule| rule.target());
+        self.members.follow(ledger);
+        let ruled = ledger.rules().map(|rule| rule.target()).chain(self.members.replaced.keys().copied());
         let others = record.keys().chain(self.begun.keys()).chain(&self.unrecorded).copied();
         let targets: BTreeSet<_> = ruled.chain(others).filter(|it| !self.running.contains_key(it)).collect();
         let mut calls: Vec<_> =
@@ -117,8 +122,12 @@ impl Bans {
         let last = record.get(&target);
         let was_on = last.map_or(self.unrecorded.contains(&target), |last| last.is_on);
         let own = ledger.rule(target).filter(|rule| self.bans(rule));
-        let rule = own.or(self.begun.get(&target).filter(|_| !was_on));
-        if rule.is_none() && was_on && self.is_under_unbanned_cover(target, record, ledger) {
+        let cover = self.unbanned_cover(target, record, ledger);
+        let member = self.members.replaced.get(&target).map(|(member, _)| member);
+        let stand_in =
+            member.filter(|member| self.bans(member) && cover.is_some_and(|cover| !self.bans(cover)));
+        let rule = own.or(stand_in).or(self.begun.get(&target).filter(|_| !was_on));
+        if rule.is_none() && was_on && cover.is_some() {
             return None;
         }
         let is_on = rule.is_some();
@@ -138,11 +147,27 @@ impl Bans {
         })
     }
 
-    /// A ban outlasts its rule while the cover that replaced that rule has no ban of its own.
-    fn is_under_unbanned_cover(&self, target: IpNet, record: &BTreeMap<IpNet, Ban>, ledger: &Ledger) -> bool {
-        let cover = ledger.answering(target).filter(|rule| rule.target() != target && !rule.is_lifted());
-        cover.is_some_and(|cover| {
-            !cover.filter.except.iter().any(|spared| target.contains(spared))
+    /// The cover that replaced a target's rule, while that has no ban of its own. If the history has forgotten that rule,
+    /// any cover around it may have.
+    fn unbanned_cover<'a>(
+        &self,
+        target: IpNet,
+        record: &BTreeMap<IpNet, Ban>,
+        ledger: &'a Ledger,
+    ) -> Option<&'a Arc<Rule>> {
+        let cover = match self.members.replaced.get(&target) {
+            _ if ledger.rule(target).is_some() => None,
+            Some((_, cover)) => ledger.rule(*cover),
+            None if self.members.remembered.contains(&target) => None,
+            None => ledger.answering(target),
+        };
+        cover.filter(|cover| {
+            !cover.is_lifted()
+                && !cover
+                    .filter
+                    .except
+                    .iter()
+                    .any(|spared| target.contains(spared) || spared.contains(&target))
                 && !record.get(&cover.target()).is_some_and(|ban| ban.is_on && ban.has_ended)
         })
     }

@@ -12,6 +12,7 @@
 mod banning;
 mod bans;
 mod courier;
+mod members;
 mod message;
 mod metrics;
 mod notice;
@@ -95,6 +96,11 @@ impl Sender {
             rule.peak = rule.peak.zip(peak, u64::max);
         }
         event
+    }
+
+    /// A read needs a majority, so a leader that wakes from a pause learns by one that it is deposed.
+    async fn still_leads(&self) -> bool {
+        self.controller.read(|_, _| courier::leads(&self.controller)).await.unwrap_or(false)
     }
 
     /// How many edges have an event's rule, once all do or they have had their time.

@@ -1,11 +1,11 @@
 //! Posts an event to a URL.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use floodwall_config::{HookFormat, HookUrl, Secrets};
 use floodwall_rules::{Event, EventKind};
 use ureq::Agent;
-use ureq::http::{HeaderValue, Request, StatusCode, Uri, header, request};
+use ureq::http::{HeaderMap, HeaderValue, Request, StatusCode, Uri, header, request};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::message::Reach;
@@ -75,6 +75,10 @@ impl Webhook {
             let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
             let reach = if blocks { sender.reach(event).await } else { Reach::All };
             let event = sender.with_recorded_peak(event).await;
+            // That took time, in which a successor may have delivered this event and later ones.
+            if !sender.still_leads().await {
+                return Err(Failure::Undelivered("this controller may no longer lead".into()));
+            }
             match self.settings.format {
                 HookFormat::Slack => message::slack(&event, reach, dashboard).to_string(),
                 _ => message::pagerduty(&event, reach, dashboard, &token).to_string(),
@@ -85,9 +89,7 @@ impl Webhook {
         let post = tokio::task::spawn_blocking(move || {
             let mut answer = agent.run(request?)?;
             let _ = answer.body_mut().with_config().limit(MOST_READ_BYTES).read_to_vec();
-            let wait =
-                answer.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
-            Ok((answer.status(), wait.map(Duration::from_secs)))
+            Ok((answer.status(), asked_wait(answer.headers(), SystemTime::now())))
         });
         match post.await.map_err(|panic| Failure::Undelivered(panic.to_string()))? {
             Ok((status, _)) if status.is_success() => Ok(()),
@@ -98,6 +100,39 @@ impl Webhook {
             Ok((status, None)) => Err(Failure::Undelivered(format!("it answered {status}"))),
             Err(ureq::Error::BadUri(_)) => Err(Failure::Undelivered("its URL cannot be used".into())),
             Err(error) => Err(Failure::Undelivered(error.to_string())),
+        }
+    }
+}
+
+/// `Retry-After` gives seconds, or a date on the receiver's clock.
+fn asked_wait(headers: &HeaderMap, now: SystemTime) -> Option<Duration> {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(text(name)?).ok();
+    match text(header::RETRY_AFTER)?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => date(header::RETRY_AFTER)?.duration_since(date(header::DATE).unwrap_or(now)).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_is_given_in_seconds_or_as_a_date_on_the_receivers_clock() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let date = |seconds| httpdate::fmt_http_date(at(seconds));
+        for (retry_after, sent, wait) in [
+            ("30".into(), None, Some(30)),
+            (date(1030), None, Some(30)),
+            (date(530), Some(date(500)), Some(30)),
+            (date(900), None, None),
+            ("soon".into(), None, None),
+        ] {
+            let headers =
+                sent.map(|sent| (header::DATE, sent)).into_iter().chain([(header::RETRY_AFTER, retry_after)]);
+            let headers = headers.map(|(name, text)| (name, text.parse().unwrap())).collect();
+            assert_eq!(asked_wait(&headers, at(1000)), wait.map(Duration::from_secs));
         }
     }
 }

@@ -206,9 +206,9 @@ impl Edges {
         self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.room_for).min()
     }
 
-    /// How many more routes the fullest edge has for ordinary floods, if any edge counts routes.
-    pub(crate) fn free_routes(&self) -> Option<u32> {
-        self.by_name.values().filter_map(|edge| edge.free_routes).min()
+    /// How many more routes the fullest edge in reach has for ordinary floods, if any edge counts routes.
+    pub(crate) fn free_routes(&self, now: Instant) -> Option<u32> {
+        self.by_name.values().filter(|edge| edge.is_reachable(now)).filter_map(|edge| edge.free_routes).min()
     }
 
     /// Whether an edge in reach has held a provisional filter for longer than a commit should take.

@@ -41,7 +41,7 @@ impl Decider {
     fn decisions(&mut self, recounted: bool, context: Context<'_>) -> Vec<Command> {
         let Context { ledger, plan, instant, .. } = context;
         let may_settle = recounted && instant >= self.settle_at && self.edges.has_overdue_filters(instant);
-        let free_routes = self.edges.free_routes();
+        let free_routes = self.edges.free_routes(instant);
         let (mut allotment, is_whole) = self.pending.decide(may_settle, free_routes, context);
         let is_idle = allotment.decisions.is_empty() && allotment.evicted.is_empty();
         if is_idle && ledger.rules().len() > budget::places(&plan.policy, true) {

@@ -88,3 +88,18 @@ async fn a_route_that_gobgps_import_policy_rejects_is_reported() {
         assert_eq!(state(), (true, vec![]));
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+#[should_panic(expected = "it is listed")]
+async fn known_issue_a_route_that_an_export_policy_withholds_is_not_installed() {
+    let _speakers = Speakers::with(&format!(
+        "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
+    ));
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[]).await;
+    rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+    until(Some(2), || rig.lacks().0).await;
+    wait_ms(2500).await;
+    assert!(rig.targets().is_empty(), "it is listed");
+}

@@ -225,6 +225,17 @@ fn a_ban_from_before_there_was_a_record_still_gets_its_unban() {
 }
 
 #[test]
+fn a_scripts_first_rule_gets_its_ban_though_it_ends_just_after_its_start_is_read() {
+    let mut rig = Rig::new(false);
+    rig.apply(Command::Delivered(Progress { hooks: [("script".into(), 0)].into(), others: 0 }));
+    rig.block(HOST);
+    rig.bans.handle_events(&rig.ledger, 0, rig.now);
+    rig.read = rig.ledger.last_event();
+    rig.withdraw(HOST);
+    rig.expect(&[("ban", HOST), ("unban", HOST)]);
+}
+
+#[test]
 fn a_hook_that_is_added_begins_at_the_present_however_far_behind_another_is() {
     let mut rig = Rig::new(false);
     rig.block(HOST);
@@ -254,4 +265,59 @@ fn a_hook_loses_its_place_once_no_controller_has_it() {
         rig.apply(Command::Hooked(HookNews::Configured(controller.into(), [].into())));
         assert_eq!(rig.ledger.progress().of("old"), place);
     }
+}
+
+#[test]
+fn a_ban_outlasts_its_rule_just_if_a_cover_replaced_that_whoever_takes_the_cover_over() {
+    let mut rig = Rig::new(false);
+    rig.flood(HOST, &[]);
+    rig.expect(&[("ban", HOST)]);
+    rig.flood("198.18.0.0/28", &[HOST]);
+    rig.flood(SUBNET, &["198.18.0.0/28"]);
+    rig.block("198.18.0.9/32");
+    rig.expect(&[("ban", "198.18.0.9/32")]);
+    rig.withdraw("198.18.0.9/32");
+    rig.expect(&[("unban", "198.18.0.9/32")]);
+    rig.block(SUBNET);
+    rig.expect(&[]);
+    rig.withdraw(SUBNET);
+    rig.expect(&[("unban", HOST)]);
+}
+
+#[test]
+fn the_hosts_of_a_cover_that_comes_to_spare_a_range_are_banned_in_its_place() {
+    let mut rig = Rig::new(true);
+    rig.flood(HOST, &[]);
+    rig.expect(&[("ban", HOST)]);
+    rig.flood(SUBNET, &[HOST]);
+    rig.expect(&[("ban", SUBNET), ("unban", HOST)]);
+    rig.spare(&["198.18.0.53/32"]);
+    rig.expect(&[("unban", SUBNET), ("ban", HOST)]);
+    rig.spare(&["198.18.0.4/30"]);
+    rig.expect(&[("unban", HOST)]);
+}
+
+#[test]
+fn the_hosts_of_a_cover_are_banned_again_when_its_lifted_filter_is_put_back() {
+    let mut rig = Rig::new(false);
+    rig.flood(HOST, &[]);
+    rig.expect(&[("ban", HOST)]);
+    rig.flood(SUBNET, &[HOST]);
+    for (command, verb) in [(Command::Lift as fn(_) -> _, "unban"), (Command::Restore, "ban")] {
+        let rule = rig.ledger.rule(SUBNET.parse().unwrap()).unwrap();
+        rig.apply(command(vec![(rule.target(), rule.id().clone(), rule.version)]));
+        rig.expect(&[(verb, HOST)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "events are gone")]
+fn known_issue_a_hook_that_is_far_behind_still_hears_every_event() {
+    let mut rig = Rig::new(false);
+    rig.apply(Command::Delivered(Progress { hooks: [("failing".into(), 0)].into(), others: 0 }));
+    for _ in 0..5001 {
+        rig.block(HOST);
+        rig.withdraw(HOST);
+    }
+    assert_eq!(rig.ledger.events_after(0).len(), 10_002, "events are gone");
 }

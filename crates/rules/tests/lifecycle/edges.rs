@@ -86,3 +86,15 @@ fn with_no_edge_no_rule_is_installed() {
     assert_eq!(states(&rig), [State::Pending; 2]);
     assert_eq!(rig.rule(OTHER).installed_at, None);
 }
+
+#[test]
+fn a_dead_edge_that_was_full_keeps_no_flood_from_a_rule() {
+    let mut rig = Rig::new();
+    rig.replan(|plan| plan.policy.budget = 2);
+    rig.flood("10.0.1.1/32", Class::Ntp);
+    rig.flood("10.0.3.1/32", Class::Ntp);
+    rig.report("edge-0", EdgeReport { free_routes: Some(0), ..EdgeReport::default() });
+    rig.pass(20, &Second::quiet().dropped([None, Some(0)]));
+    rig.flood("2001:db8::7/128", Class::Ntp);
+    assert_eq!(rig.targets(), ["10.0.0.0/22", "2001:db8::7/128"]);
+}

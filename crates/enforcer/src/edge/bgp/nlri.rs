@@ -201,3 +201,33 @@ pub(super) fn octets(address: IpAddr) -> Vec<u8> {
 pub(super) fn afi(net: IpNet) -> u8 {
     if net.addr().is_ipv4() { 1 } else { 2 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_routes_for_any_two_classes_tell_those_classes() {
+        for (target, single_protocols) in [("10.0.0.7/32", false), ("2001:db8::/47", true)] {
+            let target = target.parse().unwrap();
+            for (first, second) in ClassSet::ALL.iter().cartesian_product(ClassSet::ALL.iter().collect_vec())
+            {
+                let classes = ClassSet::from_iter([first, second]).as_matched();
+                let routes =
+                    matching(target, classes, single_protocols).into_iter().dedup_by(|a, b| a.0 == b.0);
+                let told =
+                    routes.fold(ClassSet::NONE, |all, (_, key)| all | key.classes(target, single_protocols));
+                assert_eq!(told, classes);
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "no route matches")]
+    fn known_issue_icmp_routes_match_all_that_counts_as_icmp() {
+        let target = "10.0.0.7/32".parse().unwrap();
+        let routes = matching(target, Class::of(58, 0, 0, false).into(), true);
+        let for_58 = flowspec_key(target, &of(58, Vec::new()));
+        assert!(routes.iter().any(|(_, key)| *key == for_58), "no route matches");
+    }
+}
