@@ -58,7 +58,9 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
         until((Some(version), waiting.clone()), || rig.lacks()).await;
         wait_ms(2500).await;
         rig.restart(|world| {
-            is_wiped.then(|| world.restore_disk(ENFORCER, DiskImage::default())).unwrap_or(())
+            if is_wiped {
+                world.restore_disk(ENFORCER, DiskImage::default())
+            }
         })
         .await;
         rig.commit(version + 1, &filters);
