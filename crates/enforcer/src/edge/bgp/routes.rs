@@ -191,3 +191,62 @@ fn unicast(filter: &Filter, v4: Ipv4Addr, v6: Ipv6Addr, communities: &[Community
     let next_hop: IpAddr = if filter.target.addr().is_ipv4() { v4.into() } else { v6.into() };
     Route { attributes: attributes::common(next_hop, communities), spares: false, target: filter.target }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodwall_model::{Class, Plan, Policy};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::edge::room::Room;
+    use crate::wanted::Budget;
+
+    const BUDGET: usize = 12;
+
+    /// A filter inside one /27, which spares a never-block address.
+    fn any_filter(seed: u64) -> Filter {
+        let dice = xxh3_64(&seed.to_le_bytes()).to_le_bytes().map(usize::from);
+        let address = Ipv4Addr::new(10, 0, 0, dice[0] as u8 & 0x1e).into();
+        let target = IpNet::new_assert(address, [27, 28, 30, 32, 32, 32][dice[1] % 6]).trunc();
+        let kinds = [Class::Udp, Class::Ntp, Class::Dns, Class::Syn, Class::Gre];
+        let classes = ClassSet::from_iter([kinds[dice[2] % 5], kinds[dice[3] % 5]]).as_matched();
+        let never: IpNet = "10.0.0.5/32".parse().unwrap();
+        Filter {
+            rule_id: seed.to_string().into(),
+            target,
+            classes: if dice[4] < 30 { ClassSet::ALL } else { classes },
+            except: target.contains(&never).then_some(never).into_iter().collect(),
+            action: if dice[5] < 90 { Action::RateLimit { bps: 8000 } } else { Action::Drop },
+            mitigation: if dice[6] < 60 { Mitigation::Divert } else { Mitigation::Filter },
+        }
+    }
+
+    #[test]
+    fn however_filters_nest_their_routes_fit_and_a_new_one_displaces_none() {
+        let settings: Bgp = toml::from_str("api = '127.0.0.1:1'\nflowspec.redirect = '64500:1'").unwrap();
+        let (customers, policy) = (Vec::new().into(), Policy::default());
+        let guard =
+            Guard::new(&Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
+        let room = Room {
+            budget: Budget { ordinary: BUDGET, all: BUDGET },
+            large: &BTreeSet::new(),
+            routes: |filter: &Filter, beside: &Filters| {
+                flowspec_count(filter, beside, &[], settings.flowspec.as_ref().unwrap())
+            },
+        };
+        for run in 0..300 {
+            let (mut wanted, mut held) = (Filters::new(), Filters::new());
+            for seed in run * 20..(run + 1) * 20 {
+                let filter = any_filter(seed);
+                let is_new = wanted.insert(filter.target, Arc::new(filter)).is_none();
+                let next = room.fit(&wanted, &held);
+                assert!(routes(&next, terms, &settings, &BTreeSet::new()).len() <= BUDGET, "seed {seed}");
+                assert!(!is_new || held.keys().all(|target| next.contains_key(target)), "seed {seed}");
+                held = next;
+            }
+        }
+    }
+}
