@@ -101,7 +101,7 @@ Steps of the time of day in v5 and v9, which 0.3.0's mixes had and the later one
 | A lasting flood soon after an sFlow silence is not due until the mean since the silence is over 0.75 times the limit. | Until then, innocent traffic that rose as the silence began sends the same bytes. |
 | A deadline has the path's jitter and one tick more. | A few milliseconds of placement can move the proof to a one-second timer's next burst. |
 
-The last six were argued for after seeds had failed. Two more were refused. One was a second of misplacement behind an idle IPFIX router, whose first datagram of each second still shows the tick.
+The last six were argued for after seeds had failed. [Some have since been taken back](bugs/allowances-in-the-mixes.md). Two more were refused. One was a second of misplacement behind an idle IPFIX router, whose first datagram of each second still shows the tick.
 The other was a deadline that waits until the mean since a silence is over the limit itself.
 
 Two checks are stricter than the text. A steady router's records must be passed on in the tick that reads them, since the time to block depends on it. And from 200 records a second innocent traffic
