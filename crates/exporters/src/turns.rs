@@ -43,6 +43,8 @@ struct Turn {
     part: f32,
     due: f32,
     samples: usize,
+    /// The samples that have come just after it, unless its agent is known to send large turns.
+    following: Option<usize>,
 }
 
 /// The turns of the last span.
@@ -54,6 +56,7 @@ pub(crate) struct Turns {
     skew: Ms,
     /// How much of the agent's time has been evidence.
     proved: Ms,
+    last_large: Option<Stamp>,
 }
 
 fn slice(time: Time) -> i64 {
@@ -63,7 +66,9 @@ fn slice(time: Time) -> i64 {
 impl Turn {
     /// Whether its samples, on top of a second's innocent traffic, can beat chance.
     fn is_large(&self) -> bool {
-        self.samples as f32 >= LEAST && (2 * SHORT..2 * LONGEST_TURN).contains(&self.length)
+        // If they keep coming as fast, they were a flood's first, and had not piled up.
+        let has_piled_up = self.following.is_none_or(|following| following < 2 * self.samples);
+        has_piled_up && self.samples as f32 >= LEAST && (2 * SHORT..2 * LONGEST_TURN).contains(&self.length)
     }
 
     /// Whether a span that begins with this turn has no place for one with this stamp.
@@ -94,6 +99,7 @@ impl Turns {
                 part: 1.0,
                 due: 0.0,
                 samples,
+                following: None,
             });
             return Some(0);
         };
@@ -106,6 +112,9 @@ impl Turns {
             return Some(0);
         }
         self.newest = Some((stamp, placed));
+        for turn in self.recent.iter_mut().filter(|turn| (BURST..2 * SHORT).contains(&(stamp - turn.stamp))) {
+            turn.following = turn.following.map(|following| following + samples);
+        }
         if length <= BURST {
             let Some(turn) = self.recent.back_mut().filter(|turn| (0..BURST).contains(&(stamp - turn.stamp)))
             else {
@@ -122,6 +131,11 @@ impl Turns {
         {
             (first.length, first.proved_before) = (length, -length.min(LONGEST_TURN));
         }
+        if length >= 2 * SHORT {
+            self.last_large =
+                self.recent.iter().rfind(|turn| turn.is_large()).map(|turn| turn.stamp).or(self.last_large);
+        }
+        let following = self.last_large.is_none_or(|last| stamp - last > 3 * LONGEST_TURN).then_some(0);
         // The last turn may have been moved to after this one.
         self.recent
             .retain(|turn| (-EXACT / SLICE_MS..SLICES).contains(&(slice(placed) - slice(turn.placed))));
@@ -139,7 +153,8 @@ impl Turns {
         let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN));
         let proved = later.map_or(0, |_| (ROOM - self.taken(placed)).clamp(0, counted));
         let part = proved as f32 / counted as f32;
-        let mut turn = Turn { stamp, length, placed, proved_before: self.proved, part, due: 0.0, samples };
+        let mut turn =
+            Turn { stamp, length, placed, proved_before: self.proved, part, due: 0.0, samples, following };
         let is_evidence = turn.admit(samples);
         self.recent.push_back(turn);
         self.proved += proved;

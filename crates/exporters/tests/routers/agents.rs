@@ -140,3 +140,15 @@ fn a_timer_that_quickens_in_a_flood_does_not_get_its_neighbour_blocked() {
         assert!(blocked_at(evidence(rig.run_to(22_000)), 300.0).is_some());
     }
 }
+
+#[test]
+fn a_large_burst_after_an_agents_usual_pause_is_blocked() {
+    for_each_seed(0..60, |dice| {
+        let (usual, worth, from) =
+            (dice.pick(&[1, 2, 4]), dice.pick(&[2_000, 5_000]), dice.roll(10_000..14_000));
+        let rig = play(dice, 20, from + 8_000, |now| {
+            (if (from..from + 1_000).contains(&now) { worth * 3 / 2 } else { usual }, 0, 100)
+        });
+        check_burst(&rig, worth, from).map_err(|why| format!("{why}: over {usual}"))
+    });
+}
