@@ -89,6 +89,7 @@ impl Route {
 
 pub(crate) struct Client {
     agent: Agent,
+    probe: Agent,
     token: String,
     controllers: Vec<Member>,
     /// The controller to try first: the last that answered.
@@ -110,6 +111,7 @@ impl Client {
         drop(healthy);
         Ok(Self {
             agent: agent(config, READ_TIMEOUT)?,
+            probe,
             token,
             controllers,
             current: first.recv().unwrap_or(0).into(),
@@ -120,6 +122,15 @@ impl Client {
     /// For requests that work through whole customer files or long periods.
     pub(crate) fn patient(self) -> Self {
         Self { is_patient: true, ..self }
+    }
+
+    /// Tries this controller first from now on, if it answers a probe.
+    pub(crate) fn prefer(&self, name: &str) {
+        if let Some(index) =
+            self.controllers.iter().position(|it| *it.name == *name && is_healthy(&self.probe, it))
+        {
+            self.current.set(index);
+        }
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, route: Route) -> Result<T> {

@@ -41,6 +41,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let plans = client.get(Route::new("plans"))?;
     plan::check_current(&config, &plans)?;
     take_download(&config, &client, &plans, args.force)?;
+    // A follower whose key the plan revokes is cut off before it hears of the commit.
+    if let Ok(Status { leader: Some(leader), .. }) = client.get(Route::new("status")) {
+        client.prefer(&leader);
+    }
     let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
     let mut reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
