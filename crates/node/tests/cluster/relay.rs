@@ -90,3 +90,15 @@ async fn replicas_do_not_pass_on_a_plan_that_a_restore_has_abandoned() {
     assert_eq!(cluster.seen(REPLICAS[0]).plans.unwrap().newest().version, 9);
     assert_eq!(cluster.collectors_plan(), 2);
 }
+
+/// Plans would have to be signed for one replica's word to be enough.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has missed the plan")]
+async fn known_issue_a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan() {
+    let mut cluster = cluster().await;
+    REPLICAS[..2].iter().for_each(|name| cluster.crash(name));
+    cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 3);
+    wait_ms(20_000).await;
+    assert_eq!(cluster.collectors_plan(), 3, "it has missed the plan");
+}
