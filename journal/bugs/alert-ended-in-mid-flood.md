@@ -6,7 +6,7 @@
 
 **Cause.** Replicas read only targets that have rules, so an alert was quiet whenever no crossing came, even if none could.
 
-**Fix.** Each second, a replica names the proved floods without a rule whose next long record is not due yet, or whose collectors are missing (`aggregator/src/unruled.rs`). That restarts the alert's count. While all of a shard's replicas are away nobody says so, which is a known issue. It also keeps [an uncommitted filter](uncommitted-filter-leaves.md).
+**Fix.** Each second, a replica names the proved floods without a rule whose next long record is not due yet, or whose collectors are missing (`aggregator/src/unruled.rs`). That restarts the alert's count. A replica speaks even when it has none to name, and a shard of which none is heard holds its alerts too. It also keeps [an uncommitted filter](uncommitted-filter-leaves.md).
 
 **Tests.** `crates/rules/tests/lifecycle/unseen.rs`, `a_flood_without_a_rule_is_unseen_...` in `crates/aggregator/tests/shard/awaited.rs`, and `regressions/rules/alert_ends_in_mid_flood.py`.
 

@@ -50,7 +50,7 @@ impl Unruled {
         sources: &Sources,
     ) -> Vec<Evidence> {
         let &Sources { streams, now, epoch, .. } = sources;
-        if std::mem::replace(&mut self.polled_in, epoch) == epoch || self.floods.is_empty() {
+        if std::mem::replace(&mut self.polled_in, epoch) == epoch {
             return Vec::new();
         }
         // For how many seconds after a record each collector may bring no other. Nothing names a flood's exporters until
@@ -72,6 +72,7 @@ impl Unruled {
             }
             now < *until
         });
-        unseen.chunks(AT_ONCE).map(|targets| Evidence::Unseen(targets.to_vec())).collect()
+        let parts = unseen.chunks(AT_ONCE).map(<[_]>::to_vec).chain(unseen.is_empty().then(Vec::new));
+        parts.map(Evidence::Unseen).collect()
     }
 }

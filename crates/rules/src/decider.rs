@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{
-    ClassSet, Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, Time, Volume,
+    ClassSet, Crossing, Epoch, Instant, Mitigation, NodeName, Plan, Plans, RuleId, ShardId, Time, Volume,
 };
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::{Counting, EdgeReport};
@@ -34,6 +34,8 @@ use crate::{Ledger, Origin, Rule, Shares, Unblocked, budget, is_fresh, survey};
 
 /// How often quiet seconds are counted.
 const RECOUNT: Duration = Duration::from_millis(400);
+/// A replica speaks every second, and after this long is taken to be away.
+const REPLICA_SILENCE: Duration = Duration::from_secs(3);
 /// How often a flood that found no place looks for a cover again.
 const RETRY_COVER: Duration = Duration::from_secs(4);
 /// A filter that is still provisional is sent again this often, with a new warrant.
@@ -67,6 +69,8 @@ pub struct Decider {
     pub(crate) pending: Pending,
     pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
+    /// When each replica last said which floods may be going on unseen.
+    replicas_heard: BTreeMap<NodeName, Instant>,
     pub(crate) edges: Edges,
     openings: Openings,
     pub(crate) hearings: BTreeMap<IpNet, Hearing>,
@@ -128,6 +132,7 @@ impl Decider {
             }
             Evidence::Readings { .. } => {}
             Evidence::Unseen(targets) => {
+                self.replicas_heard.insert(replica.clone(), context.instant);
                 for target in targets {
                     self.alerts.entry(target).and_modify(|watch| watch.crossed = context.instant);
                     self.hearings.entry(target).and_modify(|hearing| hearing.is_unseen = true);
@@ -261,6 +266,7 @@ impl Decider {
             for alert in context.ledger.alerts() {
                 self.alert_watch(alert, context.instant);
             }
+            self.hold_unheard_alerts(context);
             self.hearings.retain(|_, hearing| hearing.is_open(context.instant));
             self.recount(context);
             self.pending.resend(RENEW_WARRANTS, context.instant);
@@ -398,6 +404,21 @@ impl Decider {
     fn alert_watch(&mut self, alert: &Rule, now: Instant) -> &mut AlertWatch {
         let new = || AlertWatch { crossed: now, rate: alert.measured(), retry_at: now + RETRY_COVER };
         self.alerts.entry(alert.target()).or_insert_with(new)
+    }
+
+    /// Nothing is known of the floods on a shard whose replicas are all silent.
+    fn hold_unheard_alerts(&mut self, Context { plan, instant, .. }: Context<'_>) {
+        self.replicas_heard.retain(|_, at| instant - *at < REPLICA_SILENCE);
+        let is_unheard = |shard: &ShardId| {
+            let heard = plan.replicas(*shard).map(|replica| self.replicas_heard.contains_key(&replica.name));
+            heard.max() == Some(false)
+        };
+        let unheard: Vec<_> = (0..plan.shards).filter(is_unheard).collect();
+        for (target, watch) in self.alerts.iter_mut().filter(|_| !unheard.is_empty()) {
+            if plan.shard_for(*target).is_some_and(|shard| unheard.contains(&shard)) {
+                watch.crossed = instant;
+            }
+        }
     }
 
     /// Starts every count again if true time has stepped: the seconds that it skipped were never quiet.

@@ -15,7 +15,7 @@ pub enum Evidence {
     /// again if more arrives for it. What they lack is named once for all, or it would be most of the message.
     Readings { epoch: Epoch, missing: Vec<Missing>, readings: Vec<Reading> },
     /// Floods that were proved, have no rule, and may be going on unseen: their collector is missing, or their next long
-    /// record is not due yet. Sent each second while there are any.
+    /// record is not due yet. Sent each second, even if there are none.
     Unseen(Vec<IpNet>),
 }
 

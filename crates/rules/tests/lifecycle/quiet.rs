@@ -471,7 +471,7 @@ fn a_controller_that_restarts_after_the_drops_have_stopped_still_knows_how_large
 /// A controller that is behind with the edges' reports stays behind if that makes counting dear.
 #[test]
 fn counting_costs_no_more_when_edges_fell_silent_in_many_different_seconds() {
-    let cost = |different_seconds: usize| {
+    let rig = |different_seconds: usize| {
         let mut rig = Rig::new();
         let edges: Vec<_> = (2..400).map(|index| format!("edge-{index}")).collect();
         rig.replan(|plan| {
@@ -485,14 +485,18 @@ fn counting_costs_no_more_when_edges_fell_silent_in_many_different_seconds() {
             let heard = edges.iter().enumerate().filter(|(index, _)| second <= index % different_seconds);
             heard.for_each(|(_, edge)| rig.report_provisional_drops(edge, VICTIM));
         }
-        let second = |_| {
+        rig
+    };
+    // The two take turns, so that whatever else the machine does slows both alike.
+    let (mut rigs, mut least) = ([rig(1), rig(50)], [std::time::Duration::MAX; 2]);
+    for _ in 0..20 {
+        for (rig, least) in rigs.iter_mut().zip(&mut least) {
             let began = std::time::Instant::now();
             rig.pass(1, &Second::quiet());
-            began.elapsed()
-        };
-        (0..20).map(second).min().unwrap()
-    };
-    let (together, apart) = (cost(1), cost(50));
+            *least = began.elapsed().min(*least);
+        }
+    }
+    let [together, apart] = least;
     assert!(apart < 2 * together, "{apart:?} against {together:?}");
 }
 

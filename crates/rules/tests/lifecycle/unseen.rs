@@ -41,8 +41,7 @@ fn an_uncommitted_filter_that_has_dropped_nothing_gets_its_rule_if_its_flood_may
 }
 
 #[test]
-#[should_panic(expected = "the alert lasted")]
-fn known_issue_an_alert_stays_while_no_replica_of_its_shard_is_heard() {
+fn an_alert_stays_while_no_replica_of_its_shard_is_heard() {
     let mut rig = Rig::new();
     rig.replan(|plan| {
         let (name, role, shard) = ("replica-0".into(), Role::Aggregator, Some(0));
