@@ -237,10 +237,10 @@ impl Readings {
         &mut self,
         collector: CollectorId,
         attribution: Attribution,
-        is_copy: impl Fn(IpAddr) -> bool,
+        counted_part: impl Fn(IpAddr) -> f64,
     ) {
         if let Some(watch) = self.watches.get_mut(&attribution.target) {
-            watch.handle_attribution(collector, attribution.epoch, attribution.detail, is_copy);
+            watch.handle_attribution(collector, attribution.epoch, attribution.detail, counted_part);
         }
     }
 

@@ -85,10 +85,11 @@ fn heaviest<K: Ord>(entries: Vec<(K, Volume)>) -> Vec<(K, Volume)> {
 }
 
 /// Ports and sources are not listed by exporter, so they shrink by the copies' share of the packets.
-fn without_copies(mut detail: Detail, is_copy: impl Fn(IpAddr) -> bool) -> Detail {
-    fn shrink<K>(entries: &mut Vec<(K, Volume)>, kept: f64) {
-        let part = |amount: u64| (amount as f64 * kept).round() as u64;
-        entries.retain_mut(|(_, volume)| {
+fn without_copies(mut detail: Detail, counted_part: impl Fn(IpAddr) -> f64) -> Detail {
+    fn shrink<K>(entries: &mut Vec<(K, Volume)>, kept: impl Fn(&K) -> f64) {
+        entries.retain_mut(|(key, volume)| {
+            let kept = kept(key);
+            let part = |amount: u64| (amount as f64 * kept).round() as u64;
             *volume = Volume { packets: part(volume.packets), bytes: part(volume.bytes) };
             volume.packets > 0
         });
@@ -96,12 +97,12 @@ fn without_copies(mut detail: Detail, is_copy: impl Fn(IpAddr) -> bool) -> Detai
     let packets =
         |detail: &Detail| detail.exporters.iter().map(|(_, volume)| volume.packets as f64).sum::<f64>();
     let all = packets(&detail);
-    detail.exporters.retain(|(exporter, _)| !is_copy(*exporter));
+    shrink(&mut detail.exporters, |exporter| counted_part(*exporter));
     let kept = packets(&detail) / all;
     if kept < 1.0 {
-        shrink(&mut detail.source_ports, kept);
-        shrink(&mut detail.destination_ports, kept);
-        shrink(&mut detail.source_networks, kept);
+        shrink(&mut detail.source_ports, |_| kept);
+        shrink(&mut detail.destination_ports, |_| kept);
+        shrink(&mut detail.source_networks, |_| kept);
     }
     detail
 }
@@ -128,13 +129,13 @@ impl RuledFlood {
         Self { elsewhere: Epoch::MIN..epoch, ..self }
     }
 
-    /// `is_copy` tells the exporters that count at another collector.
+    /// `counted_part` tells how much of each exporter's records are no copies.
     pub(crate) fn handle_attribution(
         &mut self,
         collector: CollectorId,
         epoch: Epoch,
         attributed: Detail,
-        is_copy: impl Fn(IpAddr) -> bool,
+        counted_part: impl Fn(IpAddr) -> f64,
     ) {
         let share = self.shares.entry(collector).or_default();
         for (address, volume) in &attributed.exporters {
@@ -144,7 +145,7 @@ impl RuledFlood {
         if attributed.source_networks.is_empty() {
             return;
         }
-        let attributed = without_copies(attributed, is_copy);
+        let attributed = without_copies(attributed, counted_part);
         let detail = self.details.entry(epoch).or_default();
         detail.exporters.extend(attributed.exporters);
         detail.source_ports.extend(attributed.source_ports);
@@ -413,8 +414,20 @@ mod tests {
         };
         let both = detail(&[(shared, volume(300)), (own, volume(100))], 400);
         let mut watch = RuledFlood::new(true);
-        watch.handle_attribution(0, 5, detail(&[(shared, volume(300))], 300), |_| false);
-        watch.handle_attribution(1, 5, both.clone(), |exporter| exporter == shared);
+        watch.handle_attribution(0, 5, detail(&[(shared, volume(300))], 300), |_| 1.0);
+        watch.handle_attribution(1, 5, both.clone(), |exporter| f64::from(exporter != shared));
         assert_eq!(watch.take_detail(5), both);
+    }
+
+    #[test]
+    fn an_exporter_that_sends_two_copies_here_is_described_once() {
+        let [twice, once, elsewhere] = [1, 2, 3].map(|host| IpAddr::from([192, 0, 2, host]));
+        let packets = |packets| Volume { packets, bytes: 0 };
+        let exporters = vec![(twice, packets(200)), (once, packets(100)), (elsewhere, packets(100))];
+        let detail = Detail { exporters, source_ports: vec![(53, packets(400))], ..Detail::default() };
+        let parts = BTreeMap::from([(twice, 0.5), (once, 1.0), (elsewhere, 0.0)]);
+        let detail = without_copies(detail, |exporter| parts[&exporter]);
+        assert_eq!(detail.exporters, [(twice, packets(100)), (once, packets(100))]);
+        assert_eq!(detail.source_ports, [(53, packets(200))]);
     }
 }

@@ -228,15 +228,22 @@ impl Arbiter {
         sources.map(move |(.., source)| Feed::new(*source, id))
     }
 
-    /// Whether another collector's or exporter's copy of this one is being counted instead.
-    pub(crate) fn leaves_out(&self, id: CollectorId, exporter: IpAddr) -> bool {
-        self.feeds_of(id, exporter).any(|feed| {
+    /// The part of an exporter's records that counts at this collector. It is none if another collector's or exporter's
+    /// copy is counted instead, and a half if it sends two copies here.
+    pub(crate) fn counted_part(&self, id: CollectorId, exporter: IpAddr) -> f64 {
+        let (mut feeds, mut copies) = (0, 0);
+        for feed in self.feeds_of(id, exporter) {
             let mut peers = self.receivers.peers(feed).peekable();
             let is_counted_here = |(other, peer): (Feed, &Receiver)| {
                 !peer.stands_by && self.feeds_of(id, exporter).any(|own| own == other)
             };
-            self.receivers.all[&feed].stands_by && peers.peek().is_some() && !peers.any(is_counted_here)
-        })
+            let is_copy = self.receivers.all[&feed].stands_by && peers.peek().is_some();
+            if is_copy && !peers.any(is_counted_here) {
+                return 0.0;
+            }
+            (feeds, copies) = (feeds + 1, copies + i32::from(is_copy));
+        }
+        1.0 - f64::from(copies) / f64::from(feeds.max(1))
     }
 
     /// Whether a gap cost a window nothing, because every stream of that exporter counts at another collector.

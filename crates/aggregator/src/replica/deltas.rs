@@ -73,8 +73,8 @@ impl Replica {
             }
         }
         for attribution in delta.attributions {
-            let is_copy = |exporter| self.arbiter.leaves_out(stream.0, exporter);
-            self.readings.handle_attribution(stream.0, attribution, is_copy);
+            let counted_part = |exporter| self.arbiter.counted_part(stream.0, exporter);
+            self.readings.handle_attribution(stream.0, attribution, counted_part);
         }
     }
 
