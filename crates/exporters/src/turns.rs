@@ -174,6 +174,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a split turn")]
+    fn known_issue_a_turn_that_a_short_pause_splits_takes_its_room() {
+        let mut turns = Turns::default();
+        for (at, samples) in [(0, 740), (1_000, 740), (2_000, 6), (2_025, 734)] {
+            turns.admit(Stamp(at), Time(at), samples);
+        }
+        assert_eq!(turns.admit(Stamp(2_800), Time(2_800), 1_200), None, "a split turn left room");
+    }
+
+    #[test]
     fn no_span_of_the_detector_gets_a_fifth_turn_after_a_correction_at_any_phase() {
         for phase in 0..100 {
             let mut turns = Turns::default();
