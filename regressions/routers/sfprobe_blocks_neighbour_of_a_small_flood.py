@@ -17,7 +17,7 @@ from routers_rig import CONTROL, HOST
 
 probes_rig.own_network("pmacctd")
 with routers_rig.Cluster(customers="customer,prefix,host_pps\nacme,198.18.0.0/16,1000\n") as cluster, \
-        probes_rig.Probe(cluster, f"pmacctd sampling_rate: {os.environ.get('RATE', 1)}; plugins: sfprobe; sfprobe_receiver: TO") as probe:
+        probes_rig.Probe(cluster, f"pmacctd sampling_rate: {os.environ.get('RATE', '1')}; plugins: sfprobe; sfprobe_receiver: TO") as probe:
     began, latest = routers_rig.next_second(), 0
     start, steady = time.monotonic(), probes_rig.udp(HOST)
     for tick, elapsed in rig.ticks(60):
