@@ -13,3 +13,5 @@ Two promises contradict each other here. `complete` is final, and an undisturbed
 **Test.** `what_was_complete_under_a_plan_that_had_been_replaced_is_marked_if_the_new_one_counts_otherwise`, seen to fail first. `regressions/counts/complete_under_a_plan_that_was_replaced.py` is right. The tester's version wanted the saved minute's status to change. A saved minute never changes, so the project's copy accepts `superseded`.
 
 **What failed on the way.** A check at the controller, by the versions in each answer, would miss a plan that only adds a row, since that routes like the old one.
+
+**Still open.** A replica knows what it completed only from its memory. If all of them restart before the plan comes, the earlier minutes stay complete.

@@ -117,6 +117,7 @@ async fn save(attacks: &Attacks) {
             continue;
         }
         sleep(2 * LISTEN_EVERY).await;
+        *attacks.current_at.lock().unwrap() = Some(tokio::time::Instant::now());
         let records = attacks.recorder().poll_records(attacks.controller.now());
         attacks.save(records).await;
     }

@@ -140,6 +140,16 @@ impl Open {
         }
     }
 
+    /// Forgets an alert's unsaved seconds that may hold a narrower flood, which it has only now heard of. Returns whether
+    /// there were any.
+    pub(crate) fn take_back_from(&mut self, epoch: Epoch) -> bool {
+        let has_any = !self.has_filter && !self.curve.0.split_off(&epoch).is_empty();
+        if has_any {
+            self.details.vectors.clear();
+        }
+        has_any
+    }
+
     pub(crate) fn forget_before(&mut self, epoch: Epoch) {
         (self.readings, self.settled) = (self.readings.split_off(&epoch), self.settled.split_off(&epoch));
     }
@@ -213,8 +223,11 @@ impl Open {
     /// window is under the limit, or the reading has nine tenths of it. An alert has no readings.
     fn own_part(&self, epoch: Epoch, Counted { seen, is_complete, is_exact }: Counted) -> Second {
         let load = |seen: &[(Class, Volume)]| self.load(seen).unwrap_or_default();
+        let target = self.head.target;
+        // A wider target may hold a flood whose rule this controller has yet to hear of.
+        let is_own = is_exact && !self.has_exempt_traffic && target.prefix_len() == target.max_prefix_len();
         let (seen, is_whole) = match self.readings.get(&epoch) {
-            _ if !self.has_filter || is_exact && !self.has_exempt_traffic => (seen, true),
+            _ if !self.has_filter || is_own => (seen, true),
             Some(read) => (read.clone(), load(&seen) < 1.0 || load(read) >= 0.9 * load(&seen)),
             None if load(&seen) < 1.0 => (seen, true),
             None => (Vec::new(), false),

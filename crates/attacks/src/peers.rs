@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use redb::Database;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::curve::Steps;
 use crate::record::{Head, Record, Search};
@@ -60,6 +61,8 @@ pub struct Attacks {
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
     pub(crate) has_caught_up: AtomicBool,
+    /// When the ledger was last known to be current.
+    pub(crate) current_at: Mutex<Option<Instant>>,
     pub(crate) disk: Disk,
     /// One while the disk has no room for more records.
     pub(crate) full: Gauge,
@@ -74,6 +77,7 @@ impl Attacks {
             database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
+            current_at: Mutex::default(),
             disk: tap.disk.clone(),
             full: Gauge::default(),
         })
@@ -138,15 +142,15 @@ impl Attacks {
         self.recorder.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// `None` if the disk failed. The database is then opened again for its next use, or replaced if it is damaged.
+    /// `None` if the disk failed. The database is then opened again for its next use, or replaced if its pages are damaged.
     pub(crate) async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
     ) -> Option<T> {
         let (sender, result) = oneshot::channel();
         let database = self.database.lock().await;
-        let outcome =
-            database.write(move |database| work(database).map(|value| drop(sender.send(value)))).await;
+        let work = move |database: &_| store::mending(database, work).map(|value| drop(sender.send(value)));
+        let outcome = database.write(work).await;
         if let Err(error) = outcome {
             tracing::warn!(?error, "cannot use the record of attacks");
             if error.is_damage() && database.set_aside(&error).await.is_ok() {
@@ -155,7 +159,11 @@ impl Attacks {
                 _ = database.load(store::open).await;
             }
         }
-        result.await.ok()
+        let value = result.await.ok()?;
+        if value.is_none() {
+            self.has_caught_up.store(false, Ordering::Relaxed);
+        }
+        value
     }
 
     pub(crate) fn controllers(&self) -> Vec<NodeName> {
@@ -179,7 +187,8 @@ impl Attacks {
             Ok(Exchange::Question(id, question)) => {
                 let attacks = self.clone();
                 tokio::spawn(async move {
-                    let answer = tokio::time::timeout(PATIENCE, attacks.answer(question)).await;
+                    let answer =
+                        tokio::time::timeout(PATIENCE, attacks.answer(question, attacks.is_current())).await;
                     attacks.send(&peer, &Exchange::Answer(id, answer.ok().flatten()))
                 });
             }
@@ -211,12 +220,17 @@ impl Attacks {
 
     pub(crate) async fn ask(&self, name: &NodeName, question: Question) -> Option<Vec<Record>> {
         if name == self.controller.name() {
-            return tokio::time::timeout(PATIENCE, self.answer(question)).await.ok()?;
+            return tokio::time::timeout(PATIENCE, self.answer(question, true)).await.ok()?;
         }
         self.calls.call(name, PATIENCE, |id| self.send(name, &Exchange::Question(id, question))).await?
     }
 
-    async fn answer(&self, question: Question) -> Option<Vec<Record>> {
+    /// What is unsaved may run past an end that this controller has not heard of, so others get it only if it is current.
+    fn is_current(&self) -> bool {
+        self.current_at.lock().unwrap().is_some_and(|at| at.elapsed() < PATIENCE)
+    }
+
+    async fn answer(&self, question: Question, with_unsaved: bool) -> Option<Vec<Record>> {
         match question {
             Question::Search(search) => {
                 let mut found = self.on_disk(move |database| store::search(database, &search)).await?;
@@ -227,7 +241,7 @@ impl Attacks {
                 Some(found)
             }
             Question::Get(id, steps) => {
-                let unsaved = self.recorder().unsaved(&id, self.controller.now());
+                let unsaved = self.recorder().unsaved(&id, self.controller.now()).filter(|_| with_unsaved);
                 Some(Vec::from_iter(
                     self.on_disk(move |database| store::get(database, &id, &steps, unsaved)).await?,
                 ))

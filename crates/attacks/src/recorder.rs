@@ -80,8 +80,8 @@ pub struct Present {
 pub(crate) struct Recorder {
     /// A target has two for a moment when one follows the other.
     open: HashMap<IpNet, Vec<Open>>,
-    /// The last second of each target's newest ended record, for as long as its window is kept.
-    ended_in: HashMap<IpNet, Epoch>,
+    /// The last second of each target's newest ended record, and its row, for as long as its window is kept.
+    ended_in: HashMap<IpNet, (Epoch, Option<IpNet>)>,
     edges: IndexSet<NodeName>,
     /// The edges that have reported each recent second.
     reported: BTreeMap<Epoch, BTreeSet<usize>>,
@@ -112,8 +112,10 @@ impl Recorder {
     pub(crate) fn raise_drops(&mut self, theirs: &Record) {
         let mut on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
         if let Some(open) = on_target.rfind(|open| open.head.rule() == theirs.head.rule()) {
-            // The target changed hands before this controller listened.
-            if theirs.head.succeeds(&open.head) {
+            // The target changed hands before this controller listened, perhaps at a time that it can only guess.
+            let is_guessed =
+                open.awaits_peers && theirs.head.is_inherited() && theirs.head.customer == open.head.customer;
+            if theirs.head.succeeds(&open.head) || is_guessed {
                 let head =
                     Head { totals: Totals::default(), ended_at: open.head.ended_at, ..theirs.head.clone() };
                 (open.head, open.lead, open.details_saved_at) = (head, None, None);
@@ -156,8 +158,8 @@ impl Recorder {
             }
         }
         if let Some(epoch) = attack.ended_at.map(Time::epoch) {
-            let last = self.ended_in.entry(attack.target).or_insert(epoch);
-            *last = epoch.max(*last);
+            let last = self.ended_in.entry(attack.target).or_insert((epoch, attack.row));
+            *last = (epoch, attack.row).max(*last);
         }
     }
 
@@ -172,12 +174,19 @@ impl Recorder {
                 *at(&mut edges, self.edges.insert_full(name).0) = earlier;
             }
         }
+        let onset = attack.proved_at.epoch() - LEAD_SECONDS;
+        for wider in std::iter::successors(target.supernet(), IpNet::supernet) {
+            let around = self.open.get_mut(&wider).into_iter().flatten();
+            if around.fold(false, |has_any, open| open.take_back_from(onset) | has_any) {
+                self.schedule.want(onset..=now.epoch());
+            }
+        }
         let mut open = Open::new(head, attack.has_filter, began_at.epoch(), edges, now);
         if open.is_followed {
             open.awaits_peers = !attack.are_owners_known;
             self.needs_peers |= open.awaits_peers;
             let previous = self.ended_in.get(&target);
-            open.free_from = previous.map_or(Epoch::MIN, |last| began_at.epoch().min(*last) + 1);
+            open.free_from = previous.map_or(Epoch::MIN, |(last, _)| began_at.epoch().min(*last) + 1);
             let proved_in = attack.proved_at.epoch();
             if attack.proof.is_some() && !open.is_inherited() && open.free_from <= began_at.epoch() {
                 let owned_from = attack.owner.since.epoch().min(proved_in).max(open.free_from);
@@ -263,9 +272,10 @@ impl Recorder {
 
     /// The targets of the attacks that had not ended by a second, with their rows.
     fn standing_in(&self, epoch: Epoch) -> Standing {
-        let all = self.open.values().flatten();
-        let standing = all.filter(|open| open.head.ended_at.is_none_or(|at| epoch <= at.epoch()));
-        standing.map(|open| (open.head.target, open.row)).collect()
+        let ended = self.ended_in.iter().filter(|(_, (last, _))| epoch <= *last);
+        let going_on = self.open.values().flatten().filter(|open| open.head.ended_at.is_none());
+        let ended = ended.map(|(target, (_, row))| (*target, *row));
+        ended.chain(going_on.map(|open| (open.head.target, open.row))).collect()
     }
 
     /// A report that comes twice, directly and through another controller, counts once.
@@ -299,7 +309,7 @@ impl Recorder {
             reports.retain(|report| (now - UNCLAIMED_SECONDS..=now + 1).contains(&report.epoch));
             !reports.is_empty()
         });
-        self.ended_in.retain(|_, epoch| *epoch >= now - REVISED_SECONDS);
+        self.ended_in.retain(|_, (epoch, _)| *epoch >= now - REVISED_SECONDS);
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
             open.forget_before(now - REVISED_SECONDS);

@@ -3,6 +3,8 @@
 //! Curves are kept by minute and then by attack. A save therefore writes neighbouring pages however many attacks
 //! there are, and old curves go as one range.
 
+use std::collections::BTreeSet;
+
 use floodwall_model::{Epoch, Time};
 use rangemap::RangeSet;
 use redb::{
@@ -124,6 +126,17 @@ impl Writer<'_> {
         put(&mut self.heads, &mut self.size, key, Some(&seal(key, &head)))
     }
 
+    fn delete(&mut self, ids: &BTreeSet<String>) -> Result<(), Error> {
+        for table in [&mut self.heads, &mut self.details, &mut self.curves] {
+            table.retain(|(_, id), bytes| {
+                let stays = !ids.contains(id);
+                self.size = self.size.saturating_sub(if stays { 0 } else { bytes.len() as u64 });
+                stays
+            })?;
+        }
+        Ok(self.beginnings.retain(|id, _| !ids.contains(id))?)
+    }
+
     /// Deletes the attacks that were over by `cutoff`, and the earlier minutes of the others.
     fn delete_before(&mut self, cutoff: Time) -> Result<(), Error> {
         let mut over = Vec::new();
@@ -149,12 +162,49 @@ impl Writer<'_> {
 
 /// Makes the tables of a new database, and returns the attacks that had not ended.
 pub(crate) fn open(database: &Database) -> Result<Vec<Record>, Error> {
-    let is_empty = matches!(database.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_)));
-    if is_empty {
+    let unfinished = Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() };
+    let found = mending(database, |database| search(database, &unfinished))?;
+    found.map_or_else(|| search(database, &unfinished), Ok)
+}
+
+/// Does some work, in a database that may be without its tables. `None` if the work met a damaged value. The records
+/// that have one are then deleted, and the database counts as new until it has been refilled.
+pub(crate) fn mending<T>(
+    database: &Database,
+    work: impl FnOnce(&Database) -> Result<T, Error>,
+) -> Result<Option<T>, Error> {
+    if matches!(database.begin_read()?.open_table(HEADS), Err(TableError::TableDoesNotExist(_))) {
         set_new(database, true)?;
+        write(database, |_| Ok(()))?;
     }
-    write(database, |_| Ok(()))?;
-    search(database, &Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() })
+    let damage = match work(database) {
+        Err(damage @ Error::Corrupted(_)) => damage,
+        outcome => return outcome.map(Some),
+    };
+    let transaction = database.begin_read()?;
+    let mut ids = damaged(&transaction, HEADS, unseal::<Head>)?;
+    ids.extend(damaged(&transaction, DETAILS, unpack::<Details>)?);
+    ids.extend(damaged(&transaction, CURVES, unpack::<Curve>)?);
+    if ids.is_empty() {
+        return Err(damage);
+    }
+    tracing::error!(?ids, "records of attacks are damaged, and will be copied from the other controllers");
+    set_new(database, true)?;
+    write(database, |writer| writer.delete(&ids)).map(|()| None)
+}
+
+/// The ids under which a table has a value that cannot be read.
+fn damaged<T>(
+    transaction: &ReadTransaction,
+    table: Definition,
+    read: impl Fn((i64, &str), &[u8]) -> Result<T, Error>,
+) -> Result<BTreeSet<String>, Error> {
+    let mut ids = BTreeSet::new();
+    for entry in transaction.open_table(table)?.iter()? {
+        let (key, bytes) = entry?;
+        ids.extend(read(key.value(), bytes.value()).is_err().then(|| key.value().1.to_owned()));
+    }
+    Ok(ids)
 }
 
 pub(crate) fn is_new(database: &Database) -> Result<bool, Error> {

@@ -64,6 +64,8 @@ struct Controller {
     database: Database,
     /// The aggregators read the target.
     has_readings: bool,
+    /// Its ledger is, so that it may save.
+    is_current: bool,
     _folder: tempfile::TempDir,
 }
 
@@ -72,7 +74,13 @@ impl Controller {
         let folder = tempfile::tempdir().unwrap();
         let database = Database::create(folder.path().join("attacks")).unwrap();
         store::open(&database).unwrap();
-        Self { recorder: Recorder::default(), database, has_readings: true, _folder: folder }
+        Self {
+            recorder: Recorder::default(),
+            database,
+            has_readings: true,
+            is_current: true,
+            _folder: folder,
+        }
     }
 
     fn restart(&mut self, now: Epoch) {
@@ -99,7 +107,9 @@ impl Controller {
     }
 
     fn save(&mut self, now: Epoch) {
-        store::merge(&self.database, self.recorder.poll_records(Time::start_of(now))).unwrap();
+        if self.is_current {
+            store::merge(&self.database, self.recorder.poll_records(Time::start_of(now))).unwrap();
+        }
     }
 
     fn end(&mut self, at: Epoch) {

@@ -62,3 +62,31 @@ fn a_head_that_an_earlier_release_wrote_has_no_checksum_and_is_read() {
     put(database, "heads", &(key, postcard::to_stdvec(&truth.as_ref().unwrap().head).unwrap()));
     assert_eq!(read(database).unwrap(), truth);
 }
+
+#[test]
+fn a_damaged_value_costs_only_its_own_record() {
+    for name in ["heads", "details", "curves"] {
+        let mut controller = throughout();
+        controller
+            .recorder
+            .handle_attack(&attack("r2", START + 200, Some(START + 300)), Time::start_of(START + 300));
+        controller.save(START + 320);
+        let (database, truth) = (&controller.database, read(&controller.database).unwrap());
+        store::set_new(database, false).unwrap();
+        let mut flipped = first_of(database, name);
+        *flipped.1.last_mut().unwrap() ^= 1;
+        put(database, name, &flipped);
+        assert!(store::mending(database, read).unwrap().is_none() && store::is_new(database).unwrap());
+        assert_eq!(controller.ids(Search::default()), ["r2"]);
+        store::merge(database, Vec::from_iter(truth.clone())).unwrap();
+        assert_eq!(read(database).unwrap(), truth);
+    }
+}
+
+#[test]
+fn a_database_that_was_made_without_its_tables_gets_them_and_counts_as_new() {
+    let folder = tempfile::tempdir().unwrap();
+    let database = Database::create(folder.path().join("attacks")).unwrap();
+    assert_eq!(store::mending(&database, store::is_new).unwrap(), Some(true));
+    assert_eq!(read(&database).unwrap(), None);
+}

@@ -321,3 +321,51 @@ fn a_controller_that_hears_of_a_new_owner_before_an_earlier_end_leaves_that_owne
     assert_eq!(controller.ids(Search::default()), ["r1"]);
     assert_eq!(controller.get(1).head.ended_at, Some(Time::start_of(START + 20)));
 }
+
+#[test]
+fn a_subnets_record_leaves_out_a_hosts_flood_that_its_controller_hears_of_late() {
+    let subnet = "198.18.0.0/24".parse().unwrap();
+    for has_filter in [false, true] {
+        let mut controller = Controller::new();
+        let floods = [(subnet, START..START + 30, 2000), (target(), START + 10..START + 18, 90_000)];
+        controller.tell(&Attack { target: subnet, has_filter, ..attack("r1", START, None) }, START);
+        controller.run(START..START + 8, 1, &floods);
+        // It is cut off from the leader, and so saves nothing.
+        controller.is_current = false;
+        controller.run(START + 8..START + 22, 1, &floods);
+        controller.is_current = true;
+        controller.tell(&attack("r2", START + 10, None), START + 22);
+        controller.run(START + 22..START + 40, 1, &floods);
+        assert!(controller.get(1).head.totals.peak.packets <= 2000, "{has_filter}");
+    }
+}
+
+#[test]
+fn a_subnets_alert_leaves_out_a_hosts_flood_that_ended_before_a_restart() {
+    let (mut controller, subnet) = (Controller::new(), "198.18.0.0/24".parse().unwrap());
+    let floods = [(subnet, START..START + 200, 2000), (target(), START + 10..START + 18, 90_000)];
+    let host = Attack { has_filter: false, ..attack("r2", START + 10, Some(START + 78)) };
+    controller.tell(&host, START + 86);
+    controller.tell(&Attack { target: subnet, has_filter: false, ..attack("r1", START, None) }, START + 86);
+    controller.run(START + 86..START + 130, 1, &floods);
+    assert_eq!(controller.get(1).head.totals.peak, packets(2000));
+}
+
+#[test]
+fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_others_record() {
+    let (mut peer, mut returning, acme) = (Controller::new(), Controller::new(), attack("r1", START, None));
+    for controller in [&mut peer, &mut returning] {
+        controller.tell(&acme, START);
+        controller.run(START..START + 20, 1, &[]);
+    }
+    peer.tell(&Attack { later_owners: vec![owner("Bolt", START + 30)], ..acme.clone() }, START + 30);
+    let id = format!("r1.{}", START + 30);
+    returning.recorder = Recorder::default();
+    returning.recorder.resume(store::open(&returning.database).unwrap());
+    returning
+        .tell(&Attack { owner: owner("Bolt", START + 90), are_owners_known: false, ..acme }, START + 400);
+    returning.recorder.raise_drops(&peer.recorder.unsaved(&id, Time::start_of(START + 400)).unwrap());
+    returning.recorder.handle_caught_up();
+    returning.save(START + 401);
+    assert_eq!(returning.ids(Search::default()), [&id, "r1"]);
+}
