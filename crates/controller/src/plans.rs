@@ -237,6 +237,14 @@ impl Registry {
         replaced.chain(self.retired.iter().map(|(name, last)| (name, *last)))
     }
 
+    /// Whether a node's keys up to this generation are refused. It must hold after [`Self::revoke_keys`], since a
+    /// revocation is proposed until it does.
+    pub(crate) fn has_revoked(&self, name: &NodeName, last: u32) -> bool {
+        let mut members = self.newest().into_iter().flat_map(|newest| &newest.members);
+        members.any(|member| member.name == *name && member.key_generation > last)
+            || self.retired.get(name).is_some_and(|known| *known >= last)
+    }
+
     /// Revokes each node's keys up to a generation. Returns the members that had such a key, which takes a new plan.
     pub(crate) fn revoke_keys(&mut self, mut keys: Retired, at: Time) -> Vec<NodeName> {
         let (revision, version, mut locked_out) = (self.revision().cloned(), self.version() + 1, Vec::new());

@@ -173,9 +173,7 @@ impl State {
     pub(crate) fn has_revoked(&self, revocation: &Revocation) -> bool {
         match revocation {
             Revocation::Token(digest) => self.access.revoked.contains(digest),
-            Revocation::Keys(name, last) => {
-                self.registry.revoked_keys().any(|it| it.0 == name && it.1 >= *last)
-            }
+            Revocation::Keys(name, last) => self.registry.has_revoked(name, *last),
         }
     }
 

@@ -144,6 +144,22 @@ async fn the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked() {
     assert!(is_first_key_revoked(&cluster));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_retired_key_is_not_revoked_over_and_over_once_its_name_is_given_out_again() {
+    let cluster = Cluster::running(1).await;
+    force(&cluster, without_the_edge()).await;
+    let mut again = plan("acme");
+    let edge = again.members.iter_mut().find(|member| *member.name == *EDGE).unwrap();
+    edge.key_generation = floodwall_keys::generation::DRAWN.start;
+    force(&cluster, again).await;
+    sleep(Duration::from_secs(1)).await;
+    let disk = || Vec::from_iter(cluster.world.disk_image("c0").files().map(|(_, bytes)| bytes));
+    let before = disk();
+    cluster.controllers["c0"].learn_revoked([Revocation::Keys(EDGE.into(), 0)]);
+    sleep(Duration::from_millis(300)).await;
+    assert!(disk() == before, "there was nothing to commit");
+}
+
 /// The edge runs, and no plan has listed it.
 async fn without_an_edge_so_far() -> Cluster {
     let mut cluster = Cluster::running(1).await;
