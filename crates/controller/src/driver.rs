@@ -14,7 +14,7 @@ use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
-use floodwall_wire::edge::EdgeReport;
+use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::link::{Floor, ToController};
 use futures_util::FutureExt;
 use rand::Rng;
@@ -310,6 +310,7 @@ impl Driver {
                     self.publisher.stand_in(now);
                 }
                 self.relay.handle_report(&peer.name, now);
+                net.set_carries_all(&peer.name, matches!(&report.lacks, Lacks::Only(it) if it.is_empty()));
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }

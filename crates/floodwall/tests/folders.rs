@@ -417,6 +417,28 @@ fn a_replaced_enforcer_clears_its_edge_once_its_successor_runs() {
 }
 
 #[test]
+fn a_replaced_enforcer_keeps_its_filters_while_its_successors_edge_fails() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    let holds = || cluster.get("enforcer-1", "/api/v1/filters").1["filters"].get(0).is_some();
+    eventually("the filter", || holds().then_some(()));
+    let (moved, silent) = (copy_of(cluster.dir()), TcpListener::bind("127.0.0.1:0").unwrap());
+    succeed_in(moved.path(), &["replace", OTHER_HOST, "127.0.0.3"]);
+    let edge =
+        format!("edge.kind = 'bgp'\nedge.api = '{}'\nedge.flowspec = {{}}\n", silent.local_addr().unwrap());
+    append(moved.path(), "floodwall.toml", &edge);
+    succeed_in(moved.path(), &["reload"]);
+    let _successor = Stray::start(moved.path(), "enforcer-1");
+    eventually("the new edge to fail", || {
+        read(moved.path(), "log").contains("the edge is failing").then_some(())
+    });
+    // The old enforcer calls each controller twice a second.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(holds());
+}
+
+#[test]
 fn a_bad_customer_file_reaches_no_bundle() {
     let cluster = on_two_hosts();
     fs::write(cluster.dir().join("customers.csv"), "").unwrap();

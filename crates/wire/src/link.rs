@@ -35,7 +35,7 @@ pub enum FromController {
 
 /// The newest plan, as a controller has confirmed it with a majority since the enforcer called.
 pub const PLAN_IN_FORCE: u64 = u64::MAX;
-/// The enforcer's key is not the plan's, and another process has connected with that.
+/// The enforcer's key is not the plan's, and another process has connected with that and carries every filter.
 pub const SUCCEEDED: u64 = u64::MAX - 1;
 
 /// Times are microseconds.

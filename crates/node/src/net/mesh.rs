@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
@@ -109,6 +109,8 @@ struct Link {
     outbox: Mutex<Option<Outbox>>,
     /// That of the key with which it last connected.
     key_generation: AtomicU32,
+    /// It is an enforcer whose last report on this connection said that its edge lacks no filter.
+    carries_all: AtomicBool,
 }
 
 impl Link {
@@ -174,8 +176,12 @@ impl Mesh {
                 drop(self.strangers.get().map(move |all| all.try_send((peer.name.clone(), confirm))));
                 plan
             }
-            // Until its successor runs, an enforcer with a replaced key may be all that guards its edge.
-            Some(link) if link.is_connected_with_a_valid_key() => SUCCEEDED,
+            // Until its successor's edge works, an enforcer with a replaced key may be all that stops a flood.
+            Some(link)
+                if link.is_connected_with_a_valid_key() && link.carries_all.load(Ordering::Acquire) =>
+            {
+                SUCCEEDED
+            }
             Some(_) => return,
         };
         let mut stream = stream.stream;
@@ -195,6 +201,12 @@ impl Mesh {
             self.metrics.sent_bytes.inc_by(frame.0.len() as u64);
         }
         queued
+    }
+
+    pub(super) fn set_carries_all(&self, enforcer: &str, carries_all: bool) {
+        if let Some(link) = self.links.read().unwrap().get(enforcer) {
+            link.carries_all.store(carries_all, Ordering::Release);
+        }
     }
 
     pub(super) fn backlog(&self, to: &str) -> Option<usize> {
@@ -245,6 +257,7 @@ impl Mesh {
                     accepted,
                     outbox: None.into(),
                     key_generation: 0.into(),
+                    carries_all: false.into(),
                 });
                 tasks.spawn(self.dial.host(Box::pin(self.clone().tend(link.clone(), incoming))));
                 link
@@ -273,6 +286,7 @@ impl Mesh {
                 Some(stream) = self.connect(member.as_ref(), replacement.take(), &mut incoming) => stream,
             };
             let Some(peer) = member.as_ref().map(Peer::from) else { continue };
+            link.carries_all.store(false, Ordering::Release);
             link.key_generation.store(key_generation, Ordering::Release);
             self.open(&link, &peer).await;
             let mut connection = Connection::new(stream, self.me.role, &peer, &link.outbox, self.origin);

@@ -133,6 +133,12 @@ impl Net {
         strangers
     }
 
+    /// For a controller: notes whether an enforcer's edge has every filter. While it does, an enforcer whose key it has
+    /// replaced is told to clear its own.
+    pub fn set_carries_all(&self, enforcer: &str, carries_all: bool) {
+        self.0.set_carries_all(enforcer, carries_all);
+    }
+
     pub(crate) fn set_members(&self, members: &[Member], plan: u64) {
         self.0.set_members(members, plan);
     }
