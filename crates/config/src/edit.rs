@@ -79,8 +79,10 @@ impl Config {
                 return Err(Error::in_file(&self.source.path, cause));
             }
         }
-        self.edit_nodes(|tables| tables.retain(|table| !names.iter().any(|name| has(table, "name", name))))?
-            .save()
+        let config = self
+            .edit_nodes(|tables| tables.retain(|table| !names.iter().any(|name| has(table, "name", name))))?;
+        self.forget_pulled_nodes(names)?;
+        config.save()
     }
 
     /// Moves every node of one machine to another. They keep their names and get new keys, which revoke the old.

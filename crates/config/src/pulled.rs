@@ -113,6 +113,16 @@ impl Pulled {
         self.write(dir)
     }
 
+    fn forget(&mut self, kind: Kind, dir: &Path, is_void: impl Fn(&Change) -> bool) -> Result<(), Error> {
+        let pulls = self.pulls(kind);
+        if !pulls.iter().flatten().any(&is_void) {
+            return Ok(());
+        }
+        pulls.iter_mut().for_each(|changes| changes.retain(|change| !is_void(change)));
+        pulls.retain(|changes| !changes.is_empty());
+        self.write(dir)
+    }
+
     fn pulls(&mut self, kind: Kind) -> &mut Vec<Vec<Change>> {
         match kind {
             Kind::Config => &mut self.config,
@@ -132,6 +142,11 @@ impl Config {
                 "{path} may be an older copy: it takes back a change to {row} that was made elsewhere"
             ))
         })
+    }
+
+    /// For nodes that are removed on purpose, which takes back any pull that added them.
+    pub(crate) fn forget_pulled_nodes(&self, names: &[String]) -> Result<(), Error> {
+        Pulled::read(&self.dir).forget(Kind::Config, &self.dir, |change| names.contains(&change.row))
     }
 
     /// For when the folder's files have come into force.

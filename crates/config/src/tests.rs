@@ -141,6 +141,16 @@ fn a_retired_name_is_not_reused_and_a_refused_change_writes_nothing() {
 }
 
 #[test]
+fn retiring_a_node_that_a_pull_brought_makes_no_older_copy() {
+    let (_folder, mut config) = create(&SIZES.on_loopback());
+    let (both, customers) = (config.source.text.clone(), config.customers_source().unwrap());
+    config = config.retire(&["collector-1".into()]).unwrap();
+    let old = [config.source.text.clone(), customers.text.clone()];
+    config.pull(Some(old), [both, customers.text.clone()], 1).unwrap();
+    assert_eq!(config.retire(&["collector-1".into()]).unwrap().older_copy(&customers), None);
+}
+
+#[test]
 fn a_bundle_holds_only_its_own_hosts_secrets_and_follows_a_replacement() {
     let mut layout = SIZES.on_loopback();
     for (index, node) in layout.nodes.iter_mut().enumerate() {
