@@ -106,11 +106,15 @@ impl Pulled {
         missed
     }
 
-    /// This text is in force, so the pulls that it takes back were taken back on purpose.
+    /// This text is in force, so the pulls and single changes that it takes back were taken back on purpose.
     pub(crate) fn forget_undone(&mut self, kind: Kind, text: &str, dir: &Path) -> Result<(), Error> {
-        let Some((place, _)) = self.missed_by(kind, text) else { return Ok(()) };
-        self.pulls(kind).truncate(place);
-        self.write(dir)
+        if let Some((place, _)) = self.missed_by(kind, text) {
+            self.pulls(kind).truncate(place);
+            self.write(dir)?;
+        }
+        let has_pulls = !self.pulls(kind).is_empty();
+        let Some(rows) = has_pulls.then(|| kind.rows(text)).flatten() else { return Ok(()) };
+        self.forget(kind, dir, |change| value(&rows, &change.row, &change.cell) == Some(&change.before))
     }
 
     fn forget(&mut self, kind: Kind, dir: &Path, is_void: impl Fn(&Change) -> bool) -> Result<(), Error> {
@@ -201,9 +205,21 @@ mod tests {
         format!("customer,prefix,host_pps,host_bps\n{}", rows.replace(' ', "\n"))
     }
 
-    fn after_pulls(versions: &[&str]) -> impl FnMut(&str) -> bool + use<> {
+    fn come_into_force(pulled: &mut Pulled, rows: &str) {
+        pulled.forget_undone(Kind::Customers, &file(rows), tempfile::tempdir().unwrap().path()).unwrap();
+    }
+
+    fn pull_each(versions: &[&str]) -> Pulled {
         let mut pulled = Pulled::default();
-        versions.windows(2).for_each(|pair| pulled.note(Kind::Customers, &file(pair[0]), &file(pair[1])));
+        for pair in versions.windows(2) {
+            pulled.note(Kind::Customers, &file(pair[0]), &file(pair[1]));
+            come_into_force(&mut pulled, pair[1]);
+        }
+        pulled
+    }
+
+    fn after_pulls(versions: &[&str]) -> impl FnMut(&str) -> bool + use<> {
+        let mut pulled = pull_each(versions);
         move |rows| pulled.missed_by(Kind::Customers, &file(rows)).is_some()
     }
 
@@ -222,6 +238,14 @@ mod tests {
         for rows in ["a,10.0.0.1,3k b,10.0.0.2", "a,10.0.0.1,4k b,10.0.0.2", "a,10.0.0.1,3k", "b,10.0.0.2"] {
             assert!(!is_older(rows), "{rows}");
         }
+    }
+
+    #[test]
+    fn a_change_that_the_plan_in_force_lacks_too_is_not_missed() {
+        let mut pulled = pull_each(&["a,10.0.0.1", "a,10.0.0.1 b,10.0.0.2", "a,10.0.0.1,3k b,10.0.0.2"]);
+        come_into_force(&mut pulled, "a,10.0.0.1,3k");
+        assert_eq!(pulled.missed_by(Kind::Customers, &file("a,10.0.0.1,9k")), None);
+        assert!(pulled.missed_by(Kind::Customers, &file("a,10.0.0.1")).is_some());
     }
 
     #[test]
