@@ -55,10 +55,11 @@ impl Config {
         config.save()
     }
 
-    /// Adds nodes. The new ones come last in [`Config::nodes`].
-    pub fn add(&self, nodes: &[Placement]) -> Result<Self, Error> {
+    /// Adds nodes. The new ones come last in [`Config::nodes`]. `retired` has former nodes' last revoked generations.
+    pub fn add(&self, nodes: &[Placement], retired: BTreeMap<NodeName, u32>) -> Result<Self, Error> {
         let taken = Tables {
             draws_keys: true,
+            retired,
             names: self.nodes().map(|node| node.name.clone()).chain(self.secrets().holders()).collect(),
             ports: self.nodes().flat_map(|node| node.ports().map(|port| (node.host.clone(), port))).collect(),
         };
@@ -93,16 +94,13 @@ impl Config {
         // The file may be older than the last keys, and after a restore the whole folder is. The time is past them all.
         let issued = |node| self.secrets().generation(node).unwrap_or(0).max(node.member().key_generation);
         let known = self.nodes().filter(|node| node.host == old).map(issued).max().unwrap_or(0);
-        let now = UNIX_EPOCH.elapsed().map_or(0, |since| u32::try_from(since.as_secs()).unwrap_or(0));
-        let next = known
-            .checked_add(1)
-            .ok_or_else(|| Error::in_file(&self.source.path, "`key_generation` is too high"))?;
+        let next = generation_after(known).map_err(|cause| Error::in_file(&self.source.path, cause))?;
         let config = self.edit_nodes(|tables| {
             for table in tables.iter_mut().filter(|table| has(table, "host", old)) {
                 if new.host != old {
                     table.remove("listen");
                 }
-                table["key_generation"] = value(i64::from(next.max(now).max(generation::DRAWN.end)));
+                table["key_generation"] = value(i64::from(next));
                 set_machine(table, new);
             }
         })?;
@@ -221,6 +219,7 @@ impl Config {
 struct Tables {
     /// The nodes are added to a cluster, as another folder's may be under the same names.
     draws_keys: bool,
+    retired: BTreeMap<NodeName, u32>,
     names: BTreeSet<String>,
     ports: BTreeSet<(String, u16)>,
 }
@@ -234,7 +233,8 @@ impl Tables {
         let mut table = Table::new();
         let stem = node.shard.map_or(node.role.to_string(), |shard| format!("{}-{shard}", node.role));
         let name = (0..u32::MAX).map(|n| format!("{stem}-{n}")).find(|name| self.names.insert(name.clone()));
-        table["name"] = value(name.ok_or("every name is taken")?);
+        let name = name.ok_or("every name is taken")?;
+        table["name"] = value(&name);
         table["role"] = value(node.role.to_string());
         table["shard"] = node.shard.map_or(Item::None, |shard| value(i64::from(shard)));
         set_machine(&mut table, &node.machine);
@@ -253,10 +253,17 @@ impl Tables {
             table[key] = value(i64::from(port));
         }
         if self.draws_keys {
-            table["key_generation"] = value(i64::from(generation::draw()));
+            let later = self.retired.get(name.as_str()).copied().map(generation_after).transpose()?;
+            table["key_generation"] = value(i64::from(later.unwrap_or_else(generation::draw)));
         }
         Ok(table)
     }
+}
+
+/// The generation of a key that revokes this one, and any other that was made before now.
+fn generation_after(known: u32) -> Result<u32, &'static str> {
+    let now = UNIX_EPOCH.elapsed().map_or(0, |since| u32::try_from(since.as_secs()).unwrap_or(0));
+    Ok(known.checked_add(1).ok_or("`key_generation` is too high")?.max(now).max(generation::DRAWN.end))
 }
 
 fn set_machine(table: &mut Table, machine: &Machine) {

@@ -130,7 +130,7 @@ fn a_new_cluster_does_not_overwrite_another_customer_file() {
 fn a_retired_name_is_not_reused_and_a_refused_change_writes_nothing() {
     let (folder, config) = create(&SIZES.on_loopback());
     let collector = Placement { role: Role::Collector, shard: None, machine: Machine::loopback() };
-    let config = config.retire(&["collector-1".into()]).unwrap().add(&[collector]).unwrap();
+    let config = config.retire(&["collector-1".into()]).unwrap().add(&[collector], [].into()).unwrap();
     let added = config.nodes().last().unwrap();
     assert_eq!(added.name, "collector-2");
     assert!(config.secrets().credentials(added).is_ok());
@@ -215,7 +215,9 @@ fn secrets_that_root_writes_stay_readable_by_the_clusters_user() {
     let path = |name| folder.path().join("secrets").join(name);
     ["", "operator.token"].into_iter().for_each(|name| chown(path(name), Some(4321), Some(4321)).unwrap());
     config.secrets().renew_tokens().unwrap();
-    config.add(&[Placement { role: Role::Enforcer, shard: None, machine: Machine::loopback() }]).unwrap();
+    config
+        .add(&[Placement { role: Role::Enforcer, shard: None, machine: Machine::loopback() }], [].into())
+        .unwrap();
     assert_eq!(
         ["operator.token", "enforcer-1.key"].map(|name| fs::metadata(path(name)).unwrap().uid()),
         [4321; 2]

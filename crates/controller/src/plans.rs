@@ -141,6 +141,11 @@ impl Registry {
         self.revisions.back()
     }
 
+    /// The names that are no members and have had keys, each with the generation of the last that is revoked.
+    pub fn retired(&self) -> &BTreeMap<NodeName, u32> {
+        &self.retired
+    }
+
     /// The controllers that last started with edited files which were not used.
     pub fn ignored(&self) -> impl Iterator<Item = &NodeName> {
         self.ignored.iter()

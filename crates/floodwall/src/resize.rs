@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Machine, Placement};
 use floodwall_model::Role;
 
+use crate::client::{Client, Route};
 use crate::{output, reload};
 
 #[derive(clap::Args)]
@@ -57,7 +58,11 @@ fn parse_machine(text: &str) -> Result<Machine, std::convert::Infallible> {
 
 pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
     let (before, _turn) = Config::load_to_change(&dir)?;
-    reload::check_based(&before)?;
+    let plans = if before.has_bundles() {
+        reload::check_based(&before)?
+    } else {
+        Client::new(&before).and_then(|client| client.get(Route::new("plans"))).ok()
+    };
     let (role, together) = match what {
         Addition::Collector => (Role::Collector, 1),
         Addition::Enforcer => (Role::Enforcer, 1),
@@ -83,7 +88,7 @@ pub(crate) fn add(Add { dir, what, mut machines }: Add) -> Result<()> {
             machine: with_site(&before, machine),
         }));
     }
-    let after = before.add(&nodes)?;
+    let after = before.add(&nodes, plans.map(|it| it.retired_keys).unwrap_or_default())?;
     for node in after.nodes().skip(before.nodes().count()) {
         let flows = node.flows().map(|flows| format!(", taking flows at {flows}"));
         output::line(format!("Added {} on {}{}.", node.name, node.host, flows.unwrap_or_default()))?;

@@ -401,6 +401,21 @@ fn a_node_that_another_folder_added_under_the_same_name_is_refused() {
 }
 
 #[test]
+fn a_folder_that_never_knew_a_former_node_can_give_its_name_out_again() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let second = copy_of(cluster.dir());
+    cluster.succeed(&["add", "collector", "--on", OTHER_HOST]);
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+    cluster.succeed(&["retire", "collector-1"]);
+    cluster.succeed(&["reload"]);
+    succeed_in(second.path(), &["plan", "pull"]);
+    succeed_in(second.path(), &["add", "collector"]);
+    succeed_in(second.path(), &["reload"]);
+    assert!(in_force(&cluster, "config").contains("collector-1"));
+}
+
+#[test]
 fn a_replaced_enforcer_clears_its_edge_once_its_successor_runs() {
     let mut cluster = on_two_hosts();
     cluster.start_all();

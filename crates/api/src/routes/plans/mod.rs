@@ -43,6 +43,10 @@ pub struct Plans {
     /// For each node whose key has been replaced, the lowest generation that is not revoked.
     #[schema(value_type = BTreeMap<String, u32>)]
     pub key_generations: BTreeMap<NodeName, u32>,
+    /// For each former node, the last generation that is revoked. A node that takes its name needs a later key.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u32>)]
+    pub retired_keys: BTreeMap<NodeName, u32>,
     /// The SHA-256 of each revoked token, by which a folder can tell that its own have been renewed.
     pub revoked_tokens: Vec<String>,
     /// The latest first.
@@ -90,6 +94,7 @@ pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
             key_generations: (newest.members.iter().filter(|member| member.key_generation > 0))
                 .map(|member| (member.name.clone(), member.key_generation))
                 .collect(),
+            retired_keys: registry.retired().clone(),
             revoked_tokens,
             plans: registry.revisions().rev().map(PlanRecord::from).collect(),
         })
