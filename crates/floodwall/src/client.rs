@@ -33,6 +33,11 @@ const PATIENT_TIMEOUT: Duration = Duration::from_secs(600);
 #[error("{0}")]
 pub(crate) struct Conflict(String);
 
+/// No controller took the request, and some refused its token.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unauthorized(String);
+
 /// The arguments of every command that asks a running cluster.
 #[derive(clap::Args)]
 pub(crate) struct Cluster {
@@ -199,7 +204,7 @@ impl Client {
             }
         }
         match refusal.filter(|_| !may_be_made) {
-            Some(why) => bail!(why),
+            Some(why) => bail!(Unauthorized(why)),
             None => bail!(Exit::Unavailable(excuses.concat())),
         }
     }

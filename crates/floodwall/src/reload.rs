@@ -11,7 +11,7 @@ use floodwall_config::{Config, split_download};
 use floodwall_model::Time;
 use ureq::http::Method;
 
-use crate::client::{Client, Cluster, Conflict, Route};
+use crate::client::{Client, Cluster, Conflict, Route, Unauthorized};
 use crate::{check, output, plan, units};
 
 /// How many differences a reload lists. A dry run lists as many as it is given.
@@ -86,7 +86,14 @@ pub(crate) fn check_based(config: &Config) -> Result<Option<Plans>> {
         let client = Client::new(config)?;
         anyhow::Ok((client.get::<Plans>(Route::new("plans"))?, differences(config, &client)?))
     };
-    let Ok((plans, tried)) = ask() else {
+    let answer = ask();
+    ensure!(
+        !answer.as_ref().is_err_and(anyhow::Error::is::<Unauthorized>),
+        "the controllers refuse this token, so this folder may be out of date, and its bundles could undo changes; copy \
+         `secrets/` from the folder that renewed the tokens, finish a renewal by restarting the controllers, or put an \
+         admin token in FLOODWALL_TOKEN"
+    );
+    let Ok((plans, tried)) = answer else {
         eprintln!(
             "note: no controller said whether this folder is up to date, and a stale folder's bundles undo changes"
         );

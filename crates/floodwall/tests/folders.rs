@@ -247,10 +247,20 @@ fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_ref
     let revoked = std::mem::take(&mut cluster.token);
     cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
     cluster.start_all();
-    let mut pull = Command::new(BINARY);
-    pull.arg("plan").arg(second.path()).arg("pull").env("FLOODWALL_TOKEN", &cluster.token);
-    assert!(pull.status().unwrap().success());
-    let replaced = run_in(second.path(), &["replace", OTHER_HOST, OTHER_HOST]);
+    fail_in(second.path(), &["token", "--renew"], "the controllers refuse this token");
+    let valid = cluster.token.clone();
+    let as_admin = |words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command
+            .arg(words[0])
+            .arg(second.path())
+            .args(&words[1..])
+            .env("FLOODWALL_TOKEN", &valid)
+            .output()
+            .unwrap()
+    };
+    assert!(as_admin(&["plan", "pull"]).status.success());
+    let replaced = as_admin(&["replace", OTHER_HOST, OTHER_HOST]);
 
     cluster.kill("controller-1");
     fs::remove_dir_all(&cluster.node("controller-1").data_dir).unwrap();
@@ -260,7 +270,7 @@ fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_ref
     cluster.token = revoked;
     assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.66" })).0, 401);
     assert!(String::from_utf8(replaced.stderr).unwrap().contains("tokens have been revoked"));
-    succeed_in(second.path(), &["token", "--renew"]);
+    assert!(as_admin(&["token", "--renew"]).status.success());
 }
 
 #[test]
