@@ -36,6 +36,9 @@ struct Change {
     cell: String,
     before: String,
     after: String,
+    /// The cell had this value before an earlier pull, so an older copy can have it too.
+    #[serde(default)]
+    is_return: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,46 +75,52 @@ impl Pulled {
     /// Notes that a pull takes a file from one text to another.
     pub(crate) fn note(&mut self, kind: Kind, old: &str, new: &str) {
         let Some((old, new)) = kind.rows(old).zip(kind.rows(new)) else { return };
-        let mut changes = Vec::new();
+        let (pulls, mut changes) = (self.pulls(kind), Vec::new());
         for row in BTreeSet::from_iter(old.keys().chain(new.keys())) {
             let cells = [&old, &new].into_iter().filter_map(|rows| rows.get(row)).flat_map(Cells::keys);
             changes.extend(BTreeSet::from_iter(cells).into_iter().filter_map(|cell| {
                 let (before, after) =
                     (value(&old, row, cell)?.to_owned(), value(&new, row, cell)?.to_owned());
-                (before != after).then(|| Change { row: row.clone(), cell: cell.clone(), before, after })
+                (before != after).then(|| Change {
+                    row: row.clone(),
+                    cell: cell.clone(),
+                    before,
+                    after,
+                    is_return: false,
+                })
             }));
         }
         changes.truncate(MOST_CHANGES);
-        let pulls = self.pulls(kind);
+        for new in &mut changes {
+            let mut earlier = pulls.iter().flatten();
+            new.is_return =
+                earlier.any(|it| (&it.row, &it.cell, &it.before) == (&new.row, &new.cell, &new.after));
+        }
         if !changes.is_empty() && pulls.last() != Some(&changes) {
             pulls.push(changes);
             pulls.drain(..pulls.len().saturating_sub(MOST_PULLS));
         }
     }
 
-    /// If a text is from before some pull: that pull's place, and a row that the text would put back.
-    pub(crate) fn missed_by(&mut self, kind: Kind, text: &str) -> Option<(usize, String)> {
+    /// If a text is from before some pull: a row that the text would put back.
+    pub(crate) fn missed_by(&mut self, kind: Kind, text: &str) -> Option<String> {
         let pulls = Some(self.pulls(kind)).filter(|pulls| !pulls.is_empty())?;
         let (rows, mut missed) = (kind.rows(text)?, None);
-        for (place, changes) in pulls.iter().enumerate().rev() {
+        for changes in pulls.iter().rev() {
             let now = |change: &Change| value(&rows, &change.row, &change.cell);
             let lacks: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.before)).collect();
-            let has = changes.iter().filter(|it| now(it) == Some(&it.after)).count();
-            if lacks.len() > has {
-                missed = Some((place, lacks[0].row.clone()));
-            } else if has > 0 {
+            let has: Vec<_> = changes.iter().filter(|it| now(it) == Some(&it.after)).collect();
+            if lacks.len() > has.len() {
+                missed = Some(lacks[0].row.clone());
+            } else if has.iter().any(|it| !it.is_return) {
                 break;
             }
         }
         missed
     }
 
-    /// This text is in force, so the pulls and single changes that it takes back were taken back on purpose.
+    /// This text is in force, so the changes that it takes back were taken back on purpose.
     pub(crate) fn forget_undone(&mut self, kind: Kind, text: &str, dir: &Path) -> Result<(), Error> {
-        if let Some((place, _)) = self.missed_by(kind, text) {
-            self.pulls(kind).truncate(place);
-            self.write(dir)?;
-        }
         let has_pulls = !self.pulls(kind).is_empty();
         let Some(rows) = has_pulls.then(|| kind.rows(text)).flatten() else { return Ok(()) };
         self.forget(kind, dir, |change| value(&rows, &change.row, &change.cell) == Some(&change.before))
@@ -140,7 +149,7 @@ impl Config {
     pub fn older_copy(&self, customers: &SourceFile) -> Option<String> {
         let mut pulled = Pulled::read(&self.dir);
         Kind::BOTH.into_iter().zip([&self.source, customers]).find_map(|(kind, file)| {
-            let (_, row) = pulled.missed_by(kind, &file.text)?;
+            let row = pulled.missed_by(kind, &file.text)?;
             let path = file.path.display();
             Some(format!(
                 "{path} may be an older copy: it takes back a change to {row} that was made elsewhere"
@@ -249,11 +258,30 @@ mod tests {
     }
 
     #[test]
+    fn a_value_that_was_put_back_does_not_vouch_for_an_older_copy() {
+        let [low, high] = ["a,10.0.0.1,1k b,10.0.0.2", "a,10.0.0.1,9k b,10.0.0.2"];
+        let mut is_older = after_pulls(&["a,10.0.0.1,1k", low, high, low]);
+        assert!(is_older("a,10.0.0.1,1k c,10.0.0.3") && is_older(high));
+        assert!(!is_older(low) && !is_older("a,10.0.0.1,2k b,10.0.0.2"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the copy lacks b")]
+    fn known_issue_an_older_copy_is_known_after_the_folders_own_edit_is_put_back() {
+        let [old, low, high] = ["a,10.0.0.1,1k", "a,10.0.0.1,1k b,10.0.0.2", "a,10.0.0.1,9k b,10.0.0.2"];
+        let mut pulled = pull_each(&[old, low]);
+        come_into_force(&mut pulled, high);
+        pulled.note(Kind::Customers, &file(high), &file(low));
+        come_into_force(&mut pulled, low);
+        assert!(pulled.missed_by(Kind::Customers, &file(old)).is_some(), "the copy lacks b");
+    }
+
+    #[test]
     fn an_older_configuration_is_known_too() {
         let [old, new] = ["[]", "['10.0.0.53']"].map(|list| format!("[policy]\nnever_block = {list}\n"));
         let mut pulled = Pulled::default();
         pulled.note(Kind::Config, &old, &new);
-        assert_eq!(pulled.missed_by(Kind::Config, &(old + "budget = 9")), Some((0, "[policy]".into())));
+        assert_eq!(pulled.missed_by(Kind::Config, &(old + "budget = 9")), Some("[policy]".into()));
         assert_eq!(pulled.missed_by(Kind::Config, &(new + "budget = 9")), None);
     }
 }
