@@ -116,3 +116,17 @@ fn flows_that_were_in_a_v5_cache_when_its_rate_rose_are_evidence_only_at_the_old
         rig.assert_complete(13..18);
     }
 }
+
+#[test]
+fn a_v5_router_with_several_rates_has_its_flows_believed() {
+    let mut seldom = [500; 200];
+    seldom[0] = 4_000;
+    for rates in [&[500, 1_000, 4_000][..], &seldom] {
+        let mut rig = Rig::with(Format::NetflowV5, |router| (router.lag, router.period) = (1_500, 20));
+        for (now, rate) in (20..25_000).step_by(20).zip(rates.iter().cycle()) {
+            rig.run_to(now).router().head.rate = *rate;
+        }
+        assert!(rig.counted.iter().filter(|flow| flow.start > 10_000).all(|flow| flow.is_evidence));
+        rig.assert_complete(10..18);
+    }
+}
