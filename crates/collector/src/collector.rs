@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_alarm::Forwarder;
 use floodwall_exporters::{Exporters, Refusal, Roster};
 use floodwall_flow::Decoder;
-use floodwall_model::{Instant, Plans, ShardId};
+use floodwall_model::{Instant, Plans, ShardId, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::{Clues, Shared};
@@ -35,6 +35,7 @@ const VOUCHING: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(2
 pub(crate) struct Learned {
     pub(crate) decoder: Decoder,
     pub(crate) roster: Roster,
+    pub(crate) saved_at: Option<Time>,
 }
 
 /// Each round, call `handle_clock`, then `handle_datagram` for what the socket holds, then `handle_empty` if
@@ -54,6 +55,8 @@ pub(crate) struct Collector {
     ticked_through: Instant,
     /// When to believe the saved rates that no replica has vouched for.
     believes_at: Option<Instant>,
+    /// When those were saved.
+    saved_at: Option<Time>,
     /// What waits for each shard's next alarm.
     clues: Vec<Vec<Clues>>,
     alarms: VecDeque<(ShardId, Alarm)>,
@@ -76,6 +79,7 @@ impl Collector {
             heavy_at: Instant(i64::MIN),
             ticked_through: since.instant,
             believes_at: Some(since.instant + VOUCHING[0]),
+            saved_at: learned.saved_at,
             clues: Vec::new(),
             alarms: VecDeque::new(),
         }
@@ -85,8 +89,8 @@ impl Collector {
         &self.intake.exporters
     }
 
-    pub(crate) fn recollect(&mut self, roster: &Roster) {
-        self.intake.exporters.recollect(roster);
+    pub(crate) fn recollect(&mut self, roster: &Roster, sent_at: Option<Time>) {
+        self.intake.exporters.recollect(roster, sent_at > self.saved_at);
         self.believes_at = self.believes_at.map(|at| at.min(self.intake.sink.now.instant + VOUCHING[1]));
     }
 

@@ -197,7 +197,7 @@ impl<S: Socket> Driver<S> {
         self.saver.handle_tick(&self.collector, &mut self.outbox, now);
         if now.instant >= self.next_report {
             self.next_report = now.instant + BETWEEN_REPORTS;
-            self.keepers.update(self.collector.exporters().roster(), net);
+            self.keepers.update(self.collector.exporters().roster(), now.time, net);
             net.broadcast_role(Role::Aggregator, &Message::Awaited(self.collector.exporters().awaited()));
             self.metrics.report(self.collector.exporters(), self.outbox.stats());
         }

@@ -3,11 +3,12 @@
 //! A collector that restarts on an empty or old disk cannot know of a router that is silent just then, and would close
 //! its windows as complete. So each replica gives its copy back when the collector connects. Only then is it sent a new
 //! one, so that a collector which has forgotten a router cannot make the replica forget it too.
+//! A copy says when it was sent, since that of a replica which was away can be older than the disk.
 
 use std::collections::BTreeMap;
 
 use floodwall_exporters::Roster;
-use floodwall_model::NodeName;
+use floodwall_model::{NodeName, Time};
 use floodwall_node::Net;
 use floodwall_wire::Message;
 
@@ -24,17 +25,18 @@ impl Keepers {
     pub(crate) fn handle_roster(&mut self, from: NodeName, copy: &[u8], collector: &mut Collector) {
         // After its first copy, a replica has only what this process has told it.
         if self.has_roster.insert(from, false).is_none() {
-            collector.recollect(&postcard::from_bytes(copy).unwrap_or_default());
+            let (roster, sent_at) = postcard::from_bytes(copy).unwrap_or_default();
+            collector.recollect(&roster, sent_at);
         }
     }
 
-    pub(crate) fn update(&mut self, roster: Roster, net: &Net) {
+    pub(crate) fn update(&mut self, roster: Roster, now: Time, net: &Net) {
         if roster != self.roster {
             self.roster = roster;
             self.has_roster.values_mut().for_each(|has_roster| *has_roster = false);
         }
         for (replica, has_roster) in self.has_roster.iter_mut().filter(|(_, has_roster)| !**has_roster) {
-            let copy = postcard::to_stdvec(&self.roster).expect("it has a postcard form");
+            let copy = postcard::to_stdvec(&(&self.roster, Some(now))).expect("it has a postcard form");
             *has_roster = net.send(replica, &Message::Roster(copy.into()));
         }
     }

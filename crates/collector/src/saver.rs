@@ -56,6 +56,7 @@ impl Saver {
         outbox.enforce_bounds(now.instant);
 
         let fresh = saved.learned.filter(|(saved_at, _)| now.time.ms_since(*saved_at) < LEARNED_LASTS_MS);
+        let saved_at = fresh.as_ref().map(|(saved_at, _)| *saved_at);
         let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| {
             let (decoder, rest) = postcard::take_from_bytes(&bytes)?;
             postcard::Result::Ok((decoder, Roster::from_saved(rest)?))
@@ -64,7 +65,7 @@ impl Saver {
         let (decoder, roster) = parsed.unwrap_or_default();
         (
             Self { disk, store, write: None, next_write: now.instant, learned: None },
-            Learned { decoder, roster },
+            Learned { decoder, roster, saved_at },
         )
     }
 

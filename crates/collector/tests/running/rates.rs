@@ -2,7 +2,7 @@
 
 use floodwall_model::Epoch;
 
-use crate::rig::{COLLECTOR, Rig, SECOND, sleep_ms};
+use crate::rig::{COLLECTOR, REPLICAS, Rig, SECOND, sleep_ms};
 
 /// Restarts on a disk from before the router went to 1 in 250. Returns the first second after that.
 async fn restart_on_an_old_disk(rig: &mut Rig, is_cut_off: bool) -> Epoch {
@@ -58,4 +58,20 @@ async fn known_issue_a_denser_rate_blocks_nothing_before_it_is_announced() {
     }
     rig.announce_rate(300);
     assert_eq!(rig.crossings(), 0, "the old rate caused a block");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_change_of_rate_does_not_erase_a_current_disks() {
+    let mut rig = Rig::warm().await;
+
+    rig.world.isolate(REPLICAS[2]);
+    rig.announce_rate(250);
+    rig.play(5).await;
+    rig.restart();
+    rig.play(2).await;
+    rig.world.heal();
+    rig.play(8).await;
+    let first = rig.epoch();
+    rig.play(6).await;
+    assert_eq!(rig.notes(0).merged(first + 1).packets, SECOND.packets / 4);
 }

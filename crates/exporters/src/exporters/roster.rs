@@ -75,12 +75,15 @@ impl Exporters {
         self.recollecting_until = self.now + LONGEST_RECOLLECTION;
     }
 
-    /// Takes over the exporters that another node remembers of an earlier run.
-    pub fn recollect(&mut self, roster: &Roster) {
+    /// Takes over the exporters that another node remembers of an earlier run. Only a copy that `is_newer` than the disk
+    /// can show that the rates on that are outdated.
+    pub fn recollect(&mut self, roster: &Roster, is_newer: bool) {
         if self.now - self.started_at < GONE {
             self.inherit(roster);
-            let is_outdated =
-                |name, digest| roster.names.contains(&name).then(|| !roster.rates.contains(&digest));
+            let is_outdated = |name, digest| {
+                let differs = !roster.rates.contains(&digest);
+                (roster.names.contains(&name) && (is_newer || !differs)).then_some(differs)
+            };
             self.release_rates(is_outdated);
         }
         self.recollecting_until = LONG_AGO;

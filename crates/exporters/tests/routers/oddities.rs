@@ -91,7 +91,7 @@ fn a_routers_lag_is_taken_from_a_replica_that_answers_after_one_that_knows_nothi
     rig.exporters =
         Exporters::new(Settings::default(), Decoder::default(), instant(30_000), Time(START + 30_000));
     rig.exporters.await_recollection();
-    rig.run_to(30_100).exporters.recollect(&Roster::default());
-    rig.run_to(31_100).exporters.recollect(&roster);
+    rig.run_to(30_100).exporters.recollect(&Roster::default(), false);
+    rig.run_to(31_100).exporters.recollect(&roster, true);
     assert!(!rig.run_to(50_000).verdicts.contains_key(&36));
 }
