@@ -13,7 +13,18 @@ use crate::span::{LONG_AGO, Ms, Span};
 /// With the slew of an offset and a full allowance, a second then holds under 1.33 seconds of traffic.
 const PACE: f32 = 1.2;
 /// Destinations are judged in this many groups, and all together for the sake of wider targets.
-const GROUPS: usize = 256;
+pub(crate) const GROUPS: usize = 256;
+
+pub(crate) fn host_key(destination: IpAddr) -> u32 {
+    match destination {
+        IpAddr::V4(address) => address.to_bits(),
+        IpAddr::V6(address) => xxhash_rust::xxh3::xxh3_64(&address.octets()) as u32,
+    }
+}
+
+pub(crate) fn group_of(key: u32) -> usize {
+    (key.wrapping_mul(0x9e37_79b9) >> 24) as usize
+}
 
 /// A datagram's place in its stall. Lengths are milliseconds from the stall's start.
 #[derive(Default)]
@@ -76,8 +87,8 @@ impl Ration {
     }
 
     pub(crate) fn spread_over(&mut self, silence: Span) {
-        // The turns on either side each stand for a usual pause, which a span would then hold twice.
-        let silence = Span { from: silence.from + self.margin, to: silence.to - self.margin };
+        // The turn before stands for a usual pause, which a span would then hold twice.
+        let silence = Span { from: silence.from + self.margin, ..silence };
         self.silence = (silence.from < silence.to).then_some(silence);
         // What a group has saved up would come on top of what is spread.
         for group in self.groups.iter_mut().chain([&mut self.all]) {
@@ -87,11 +98,7 @@ impl Ration {
 
     /// Where a sample is evidence, if anywhere: at its stamp, or else spread over the last silence.
     pub(crate) fn admit(&mut self, destination: IpAddr, moment: &Moment, may_spread: bool) -> Option<Span> {
-        let key = match destination {
-            IpAddr::V4(address) => address.to_bits(),
-            IpAddr::V6(address) => xxhash_rust::xxh3::xxh3_64(&address.octets()) as u32,
-        };
-        let mut both = [&mut self.groups[(key.wrapping_mul(0x9e37_79b9) >> 24) as usize], &mut self.all];
+        let mut both = [&mut self.groups[group_of(host_key(destination))], &mut self.all];
         both.iter_mut().for_each(|group| group.add(moment, self.pause));
         if both.iter().all(|group| group.allowed >= 1.0) {
             both.iter_mut().for_each(|group| group.allowed -= 1.0);

@@ -1,5 +1,7 @@
 //! The way of a stream's records from their datagram to the count. A steady stream's go at once.
 
+use std::borrow::Cow;
+
 use floodwall_flow::Datagram;
 use floodwall_model::Time;
 
@@ -91,6 +93,7 @@ impl Stream {
         let mut placer = self.timeline.placer(datagram, arrived, timeout, lag);
         self.note_step(arrived, cx.counters);
         let (mut stall, mut is_evidence, sent) = (None, true, placer.sent);
+        let mut judged = Cow::Borrowed(datagram);
         if !self.timeline.has_stamps() {
             let (at, sequence, numbers) =
                 (placer.datagram_time(), datagram.header.sequence, datagram.sequence_step().unwrap_or(0));
@@ -103,11 +106,11 @@ impl Stream {
                 Time(at + shift),
                 if judge.stall.is_some() { 0 } else { records },
             );
-            let held = self.holdover.observe(at, records);
-            if let Some(held) = &held {
+            if let Some(held) = self.holdover.observe(at, &datagram.records) {
+                held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
                 self.marks.add(Reason::Stall, Span::between(held.since, at), 0.0);
             }
-            is_evidence = judge.is_evidence && later.is_some() && held.is_none_or(|held| held.is_evidence);
+            is_evidence = judge.is_evidence && later.is_some();
             (stall, placer.later) = (judge.stall, later.unwrap_or(0));
             let epoch = |moment: Ms| Time(moment + shift).epoch();
             if let Some(Late { span, .. }) =
@@ -133,7 +136,7 @@ impl Stream {
         let (marks, steps, ceiling) = (&mut self.marks, &mut self.steps, &mut self.ceiling);
         let slews = self.timeline.slews();
         let batch = Batch {
-            datagram,
+            datagram: &judged,
             sending,
             placer: &placer,
             slews,

@@ -111,3 +111,35 @@ fn a_window_that_uneven_turns_have_filled_wrongly_is_partial() {
         wrong.map_or(Ok(()), |window| Err(format!("window {window} is complete with {}", count(window))))
     });
 }
+
+#[test]
+fn a_flood_is_evidence_though_other_hosts_traffic_has_just_ended() {
+    for_each_seed(0..100, |dice| {
+        let (ended, from) = (15_000, dice.roll(16_000..17_000));
+        let victim = |now| if (from..from + 2_000).contains(&now) { 410 } else { 0 };
+        let others = |now| usize::from(now < ended || now % 100 < 5);
+        let rig = play(dice, |now| (victim(now), others(now)), held(&[]));
+        let flood = rig.counted.iter().filter(|it| it.is_for_victim);
+        let doubted = flood.filter(|it| !it.is_evidence).count();
+        if doubted <= 40 { Ok(()) } else { Err(format!("{doubted} samples from {from} on are no evidence")) }
+    });
+}
+
+#[test]
+fn a_short_flood_is_blocked_though_one_of_its_turns_is_missed() {
+    for_each_seed(0..100, |dice| {
+        let victim = |now| if (15_000..16_000).contains(&now) { 300 } else { 0 };
+        let rig = play(dice, |now| (victim(now), usize::from(now % 10 < 5)), held(&[None]));
+        blocked_at(evidence(&rig), 50.0).map(drop).ok_or("it was never blocked".into())
+    });
+}
+
+#[test]
+fn windows_are_complete_when_every_second_has_the_same_two_uneven_turns() {
+    let mut rig = Rig::with(Format::Sflow, |router| (router.period, router.per_second) = (1, Some(1_600)));
+    for now in rig.now..30_000 {
+        rig.router().sending = [300, 500].contains(&(now % 1_000));
+        rig.run_to(now + 1);
+    }
+    rig.assert_complete(10..25);
+}
