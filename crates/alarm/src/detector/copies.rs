@@ -91,11 +91,20 @@ fn feed_of(piece: &Piece) -> Feed {
     Feed::new(piece.source, piece.collector)
 }
 
+/// A copy that its collector doubts is worth less than one that is evidence.
+fn worth(piece: &Piece) -> f32 {
+    piece.share.sums[0] * if piece.share.tag.is_doubted() { 0.5 } else { 1.0 }
+}
+
 impl Copies {
-    pub(super) fn set_relations(&mut self, relations: Relations) {
+    /// Returns whether a newcomer's hold has ended.
+    pub(super) fn set_relations(&mut self, relations: Relations) -> bool {
+        let is_released = (self.relations.iter())
+            .any(|(pair, was)| *was == Relation::Newcomer && relations.get(pair) != Some(was));
         let rivals = relations.iter().filter(|(_, relation)| **relation != Relation::Distinct);
         self.shared.extend(rivals.flat_map(|((feed, other), _)| [feed.source(), other.source()]));
         self.relations = relations;
+        is_released
     }
 
     /// The feeds that may have the same records, each with how much later than there this one may have them.
@@ -150,9 +159,7 @@ impl Copies {
         }
         let mut packets = BTreeMap::<_, f32>::new();
         for piece in pieces.iter().filter(|piece| self.shared.contains(&piece.source)) {
-            // A copy that its collector doubts is worth less than one that is evidence.
-            let weight = if piece.share.tag.is_doubted() { 0.5 } else { 1.0 };
-            *packets.entry(feed_of(piece)).or_default() += piece.share.sums[0] * weight;
+            *packets.entry(feed_of(piece)).or_default() += worth(piece);
         }
         let is_beaten = |(feed, own): &(&Feed, &f32)| {
             let mut rivals = self.rivals(**feed).filter_map(|(rival, _)| packets.get_key_value(&rival));
@@ -161,10 +168,16 @@ impl Copies {
         let mut left_out: BTreeSet<_> = packets.iter().filter(is_beaten).map(|(feed, _)| *feed).collect();
         for (feed, own) in &packets {
             let elders = self.relations.range(feed.pairs()).filter(|(_, it)| **it == Relation::Newcomer);
-            let elders = elders.filter_map(|((_, elder), _)| packets.get_key_value(elder));
-            let (elders, theirs): (Vec<Feed>, Vec<f32>) =
-                elders.filter(|(it, _)| !left_out.contains(it)).unzip();
-            if theirs.iter().sum::<f32>() >= *own {
+            let elders = elders.map(|((_, elder), _)| *elder);
+            let elders: BTreeSet<_> =
+                elders.filter(|it| packets.contains_key(it) && !left_out.contains(it)).collect();
+            if elders.is_empty() {
+                continue;
+            }
+            // What the elders had long before it must not outweigh its flood.
+            let began = pieces.iter().find(|piece| feed_of(piece) == *feed).map(Piece::arrived);
+            let lately = pieces.iter().filter(|piece| Some(piece.arrived() + SECOND) >= began);
+            if lately.filter(|piece| elders.contains(&feed_of(piece))).map(worth).sum::<f32>() >= *own {
                 left_out.insert(*feed);
             } else if !left_out.contains(feed) {
                 left_out.extend(elders);

@@ -55,6 +55,8 @@ const FOLD_MS: i64 = 2000;
 const QUIET_MS: i64 = 7000;
 /// The time between two ageings of the signs and of what is known of dual export.
 const AGE_MS: i64 = 1500;
+/// A new feed is held apart from older ones for less than this.
+const HELD_MS: i64 = 7000;
 /// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
 const WORK_PER_POLL: usize = 200_000;
 /// After a longer step back of true time, seconds would be lived twice, and the detector starts afresh.
@@ -219,7 +221,16 @@ impl Detector {
     /// Says whether any source may be a copy of another, and what is known of which are.
     pub fn set_dual_export(&mut self, is_any: bool, relations: Relations) {
         self.has_dual_export = is_any;
-        self.tree.copies.set_relations(relations);
+        if self.tree.copies.set_relations(relations) {
+            // The seconds of the hold have only been judged in parts.
+            let from = self.slice(self.now.plus_ms(-HELD_MS));
+            for (target, node) in &mut self.tree.nodes {
+                if let Some(track) = &mut node.track {
+                    track.unjudged_from = track.unjudged_from.min(from);
+                    self.agenda.add(*target, track, self.now);
+                }
+            }
+        }
     }
 
     /// Starts to track a host, a subnet or a row, unless it is tracked already.

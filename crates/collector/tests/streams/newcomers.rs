@@ -87,3 +87,17 @@ async fn a_new_router_hides_no_flood_that_it_or_the_older_ones_prove_alone() {
         assert!(rig.crossed_at.is_some_and(|at| (18_300..20_500).contains(&at)), "{:?}", rig.crossed_at);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_needs_a_new_routers_share_is_blocked_once_that_has_proved_no_copy() {
+    let old = Export {
+        delay: (0, 4_000),
+        senders: crate::export::Senders::Flood(14_300, 1 << 24),
+        ..Export::new(Ipfix, 0..16_300)
+    };
+    let from = ([127, 0, 0, 20], 4000).into();
+    let new = Export { from, seed: 1, collector: 1, ..Export::new(Ipfix, 18_300..20_300) };
+    let mut rig = Rig::start(&[old, new], 90).await;
+    rig.run_until(END).await;
+    assert!(rig.crossed_at.is_some_and(|at| at < 24_000), "{:?}", rig.crossed_at);
+}
