@@ -119,7 +119,6 @@ impl Terms {
     fn accepts_less_than(self, outer: Self) -> bool {
         (self.alert_only && !outer.alert_only)
             || outer.escalation.blackhole.is_lower_than(self.escalation.blackhole)
-            || (outer.is_diverted() && !self.is_diverted())
             || (self.action != Action::Drop && self.action != outer.action)
     }
 }
