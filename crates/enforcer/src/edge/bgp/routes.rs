@@ -100,12 +100,14 @@ pub(super) fn flowspec_count(
     trusted: &[IpNet],
     flowspec: &Flowspec,
 ) -> usize {
-    let mut keys = BTreeSet::new();
+    let (mut filtering, mut sent) = (BTreeSet::new(), BTreeSet::new());
     for part in parts(filter, beside, flowspec) {
-        keys.extend(matching(&part, flowspec).into_iter().map(|(_, key)| key).chain(spared(&part, trusted)));
-        keys.extend(is_redirected(&part, flowspec).then(|| Key::to(part.target)));
+        let blocks: Vec<_> = matching(&part, flowspec).into_iter().map(|(_, key)| key).collect();
+        filtering.extend(blocks.iter().cloned().chain(spared(&part, trusted)));
+        let acting = if is_redirected(&part, flowspec) { vec![Key::to(part.target)] } else { blocks };
+        sent.extend(acting.into_iter().chain(spared(&part, trusted)));
     }
-    keys.len()
+    filtering.len().max(sent.len())
 }
 
 /// A filter, and the repetitions of those among `filters` that it would hide.
@@ -223,12 +225,40 @@ mod tests {
         }
     }
 
+    fn redirecting() -> (Bgp, Guard) {
+        let (customers, policy) = (Vec::new().into(), Policy::default());
+        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
+        (toml::from_str("api = '127.0.0.1:1'\nflowspec.redirect = '64500:1'").unwrap(), Guard::new(&plan))
+    }
+
+    /// The routes that are counted for a redirected host, and those that are sent.
+    fn counted_and_sent(classes: &[Class], is_in_doubt: bool) -> (usize, usize) {
+        let (settings, guard) = redirecting();
+        let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
+        let (target, classes) = ("10.0.0.7/32".parse().unwrap(), classes.iter().copied().collect());
+        let filter =
+            Filter { target, classes, except: Vec::new(), mitigation: Mitigation::Divert, ..any_filter(0) };
+        let counted = flowspec_count(&filter, &Filters::new(), &[], settings.flowspec.as_ref().unwrap());
+        let in_doubt = is_in_doubt.then(|| Key::to(target)).into_iter().collect();
+        (counted, routes(&[(target, Arc::new(filter))].into(), terms, &settings, &in_doubt).len())
+    }
+
+    #[test]
+    fn a_redirect_takes_the_places_of_its_filter_and_no_more() {
+        assert_eq!(counted_and_sent(&[Class::Ntp], false), (1, 1));
+        assert_eq!(counted_and_sent(&[Class::Ntp, Class::Syn], false), (2, 1));
+    }
+
+    #[test]
+    #[should_panic(expected = "a route is not counted")]
+    fn known_issue_a_redirect_that_is_not_advertised_is_counted_short() {
+        let (counted, sent) = counted_and_sent(&[Class::Ntp], true);
+        assert!(sent <= counted, "a route is not counted");
+    }
+
     #[test]
     fn however_filters_nest_their_routes_fit_and_a_new_one_displaces_none() {
-        let settings: Bgp = toml::from_str("api = '127.0.0.1:1'\nflowspec.redirect = '64500:1'").unwrap();
-        let (customers, policy) = (Vec::new().into(), Policy::default());
-        let guard =
-            Guard::new(&Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let (settings, guard) = redirecting();
         let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
         let room = Room {
             budget: Budget { ordinary: BUDGET, all: BUDGET },

@@ -1,0 +1,13 @@
+# An upgrade withdrew working redirects from routers that had room
+
+**Found by** an independent, model-run test of the fixes to the edges.
+
+**How it showed.** Under 0.4.0, 70 redirected hosts took 70 of 100 routes. After the upgrade the router had 50, and 20 floods passed.
+
+**Cause.** [An earlier fix](redirects-counted-short.md) charged a redirect for its own route and for its filter's, though it replaces them.
+
+**Fix.** A filter is charged the larger of the routes that it sends and those that it would send as a filter.
+
+**Test.** `a_redirect_takes_the_places_of_its_filter_and_no_more` in crates/enforcer, which failed before the fix, and `regressions/edges/upgrade_takes_redirects_off_the_routers.py`.
+
+**What is open.** A redirect that GoBGP does not advertise is sent beside its filter, and is counted short, as in 0.4.0: `known_issue_a_redirect_that_is_not_advertised_is_counted_short`. By reading, charging for it would evict filters at each restart of GoBGP, which puts every route in doubt.
