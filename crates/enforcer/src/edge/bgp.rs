@@ -79,17 +79,6 @@ impl Speaker {
         Ok(())
     }
 
-    /// GoBGP sends its table to a new session in any order. So while it has none, it gets no block that spares anything.
-    fn wanted(&self, filters: &Filters, terms: Terms<'_>) -> Routes {
-        let mut routes = routes::routes(filters, terms, &self.settings, &self.in_doubt);
-        let is_unheard = |key: &Key| key.safi == FLOWSPEC && !self.negotiated.contains(&(key.afi, key.safi));
-        let spares = |filter: &Arc<Filter>| routes::spared(filter, terms.trusted).next().is_some();
-        routes.retain(|key, route| {
-            route.spares || !is_unheard(key) || !filters.get(&route.target).is_some_and(spares)
-        });
-        routes
-    }
-
     /// Why a route does not reach the routers.
     fn hindrance(&self, key: &Key) -> Option<String> {
         let family = || {
@@ -139,7 +128,9 @@ impl Edge for Speaker {
     }
 
     fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool {
-        self.wanted(filters, terms).keys().all(|key| self.held.contains_key(key))
+        routes::routes(filters, terms, &self.settings, &self.in_doubt)
+            .keys()
+            .all(|key| self.held.contains_key(key))
     }
 
     /// Routes tell a filter's target and classes. The rest is that of its rule, or of the cover that replaced it.
@@ -198,7 +189,7 @@ impl Edge for Speaker {
     }
 
     async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let wanted = self.wanted(filters, terms);
+        let wanted = routes::routes(filters, terms, &self.settings, &self.in_doubt);
         self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
         self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();
         Ok(())

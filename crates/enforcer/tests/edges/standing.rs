@@ -141,13 +141,14 @@ async fn a_former_gobgp_follows_the_rules_and_the_plan_until_the_new_one_takes_o
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn without_a_session_gobgp_has_no_block_that_it_could_send_ahead_of_what_that_spares() {
+async fn without_a_session_gobgp_keeps_every_block_for_the_routers_return() {
     let mut speakers = Speakers::start();
     let rig = Rig::start(FLOWSPEC).await;
     let rib = || shell("gobgp --host 127.0.0.1 --port 50051 global rib -a ipv4-flowspec");
     rig.install(1, &[filter("10.0.1.0/24", &[]), filter(HOST, &[])]).await;
     speakers.bird = None;
-    until([false, true, true], || ["10.0.1.0/24", "10.0.1.128/25", HOST].map(|it| rib().contains(it))).await;
+    until(0, || rig.targets().len()).await;
+    assert_eq!(["10.0.1.0/24", "10.0.1.128/25", HOST].map(|it| rib().contains(it)), [true; 3]);
 }
 
 #[tokio::test]

@@ -171,7 +171,7 @@ pub(super) fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<(ClassSet, K
 }
 
 /// The routes with no action that go with a filter. Neighbouring ranges share one.
-pub(super) fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
+fn spared(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Key> {
     let sources = trusted.iter().filter(|source| nlri::afi(**source) == nlri::afi(filter.target));
     let sources = sources.map(|source| Key::between(*source, filter.target));
     IpNet::aggregate(&filter.except).into_iter().map(Key::to).chain(sources)
