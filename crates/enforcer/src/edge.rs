@@ -57,7 +57,7 @@ trait Edge {
     /// Whether it holds anything of a filter.
     fn has(&self, filter: &Filter, terms: Terms<'_>) -> bool;
 
-    /// Whether it holds all that these filters call for.
+    /// Whether it is known to hold all that these filters call for.
     fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool;
 
     /// The filters that take up its budget, as far as a reading tells them.

@@ -127,10 +127,9 @@ impl Edge for Speaker {
         routes::essential(filter, &self.settings, terms.guard).iter().any(|key| self.held.contains_key(key))
     }
 
-    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool {
-        routes::routes(filters, terms, &self.settings, &self.in_doubt)
-            .keys()
-            .all(|key| self.held.contains_key(key))
+    /// A listing does not tell the routes' actions.
+    fn agrees_with(&self, _filters: &Filters, _terms: Terms<'_>) -> bool {
+        false
     }
 
     /// Routes tell a filter's target and classes. The rest is that of its rule, or of the cover that replaced it.

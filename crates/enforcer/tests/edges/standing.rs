@@ -184,3 +184,23 @@ async fn an_enforcer_that_restarts_alone_lists_only_what_its_edge_drops() {
     speakers.bird = None;
     until(0, || rig.targets().len()).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn an_enforcer_alone_on_an_old_disk_changes_no_routes_action() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[Filter { action: Action::RateLimit { bps: 8000 }, ..filter(HOST, &[]) }]).await;
+    wait_ms(2500).await;
+    let old = rig.world.disk_image(ENFORCER);
+    rig.install(2, &[filter(HOST, &[])]).await;
+    let dropping = [("flow4 { dst 10.0.0.7/32; }", DISCARD)];
+    expect(&speakers, &dropping).await;
+    rig.restart(|world| {
+        world.restore_disk(ENFORCER, old);
+        CONTROLLERS.iter().for_each(|name| world.isolate(name));
+    })
+    .await;
+    wait_ms(2500).await;
+    expect(&speakers, &dropping).await;
+}
