@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use floodwall_model::{Filter, Mitigation, Plan, Policy, Threshold};
 use ipnet::IpNet;
 
-use crate::{Forbidden, Terms, outermost, spared_ranges};
+use crate::{Forbidden, Terms, outermost, remainder, spared_ranges};
 
 #[derive(Debug)]
 pub struct Guard {
@@ -67,7 +67,13 @@ impl Guard {
             terms.is_diverted() && !terms.alert_only
         };
         let (around, inside) = self.rows_at(prefix);
-        around.into_iter().chain(inside).all(has_opted_in)
+        let inside: Vec<_> = inside.collect();
+        let owns_none = |row: &Row| {
+            let is_narrower = |inner: &IpNet| *inner != row.prefix && row.prefix.contains(inner);
+            let narrower: Vec<_> = inside.iter().map(|inner| inner.prefix).filter(is_narrower).collect();
+            remainder(if prefix.contains(&row.prefix) { row.prefix } else { prefix }, &narrower).is_empty()
+        };
+        around.iter().chain(&inside).all(|row| has_opted_in(row) || owns_none(row))
             && !self.policy.never_block.iter().any(|never| prefix.contains(never) || never.contains(&prefix))
     }
 
@@ -138,6 +144,19 @@ mod tests {
             corrected_around_an_undiverted_row(Mitigation::Divert).is_some(),
             "the inner row is diverted"
         );
+    }
+
+    #[test]
+    fn only_a_row_that_owns_some_of_a_prefix_keeps_it_from_being_diverted() {
+        let may_divert = |second| {
+            let rows = [
+                ("10.0.0.0/16", Threshold::Never),
+                ("10.0.0.0/25", Threshold::Always),
+                (second, Threshold::Always),
+            ];
+            Guard::new(&diverting(&rows)).may_divert("10.0.0.0/24".parse().unwrap())
+        };
+        assert_eq!(["10.0.0.128/25", "10.0.0.128/26"].map(may_divert), [true, false]);
     }
 
     proptest! {
