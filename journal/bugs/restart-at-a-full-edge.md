@@ -11,3 +11,5 @@
 **Test.** `a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/restart_at_a_full_edge_drops_a_filter.py`.
 
 **What failed on the way.** Saving the held filters was the first idea. It would have left the same fault after a lost disk.
+
+**Still open.** A second independent test found the same fault when GoBGP restarts too, as in a reboot: `regressions/edges/reboot_at_a_full_edge_drops_a_filter.py`. Then there are no routes to read, so the held filters must be saved as well. That changes what is stored, and was not tried.
