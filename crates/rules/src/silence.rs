@@ -9,6 +9,7 @@
 //! stay cheap even then, or it would keep the controller behind. So each silence is valued once, and not second by
 //! second.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use floodwall_model::{Epoch, NodeName, Time, Volume};
@@ -84,6 +85,15 @@ impl Listener<'_> {
         suspects.take(EDGES_NAMED).map(|silence| silence.name.clone()).collect()
     }
 
+    /// The silent edges, by index, of which this controller knows from the ledger that they have shown no share.
+    pub(crate) fn listed_as_unshown(&self) -> impl Iterator<Item = (usize, Unshown)> {
+        let listed =
+            self.notes.shares.unshown.iter().filter(|listed| self.is_inherited && !listed.is_empty());
+        listed.flat_map(|listed| {
+            self.silences.iter().filter_map(|it| Some((it.edge.index, *listed.get(it.name)?)))
+        })
+    }
+
     pub(crate) fn open_edge(&self, epoch: Epoch) -> Option<&NodeName> {
         self.openings.open_edge(epoch, self.rule)
     }
@@ -133,7 +143,10 @@ impl Listener<'_> {
         if !self.is_inherited {
             return (!has_shown).then(|| self.doubt(silence));
         }
-        match self.notes.shares.unshown.as_ref().map(|unshown| unshown.get(name)) {
+        // A share that is shown later, when the flood may be over, says nothing of an earlier silence.
+        let then = tally.share(edge.index).unshown_in.filter(|(at, _)| silence.seconds.start <= *at);
+        let listed = |unshown: &BTreeMap<_, _>| unshown.get(name).copied().or(then.map(|(_, it)| it));
+        match self.notes.shares.unshown.as_ref().map(listed) {
             Some(None) => None,
             // This controller may have heard nothing but a lull.
             None if has_shown && tally.was_loud => None,

@@ -27,6 +27,7 @@ use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Counted, Rooms, Terms, sum};
+use crate::ledger::Unshown;
 
 /// For how long a second's verdict can change. A window waits up to 150 s for flow records, and is then read.
 pub(crate) const REVISABLE_SECONDS: Epoch = 170;
@@ -124,6 +125,8 @@ pub(crate) struct EdgeShare {
     pub(crate) total: Volume,
     /// There were seconds that it could not count, so `peak` is no bound.
     pub(crate) was_uncounted: bool,
+    /// The last second in which the ledger said that it had shown no share, and how it stood then.
+    pub(crate) unshown_in: Option<(Epoch, Unshown)>,
 }
 
 #[derive(Debug, Default)]

@@ -21,6 +21,9 @@ impl Tally {
             self.lifted_at = rule.is_lifted().then_some(now);
             self.handle_proof(now);
         }
+        for (edge, unshown) in listener.listed_as_unshown() {
+            self.share_mut(edge).unshown_in = Some((now, unshown));
+        }
         let loud_drops = terms.loud_drops();
         if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(loud_drops)) {
             self.was_loud = true;

@@ -160,3 +160,17 @@ fn an_enforcer_that_is_added_restarts_no_count() {
     rig.pass(2, &without);
     assert!(matches!(rig.lasts(&Second::quiet()), Some(13..=17)));
 }
+
+#[test]
+fn an_edge_that_returns_after_the_flood_shows_nothing_of_what_it_dropped_while_unheard() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::flooded();
+        rig.pass(10, &dropped([Some(2 * LIMIT), None]));
+        if is_restarted {
+            rig.restart();
+        }
+        rig.pass(30, &dropped([Some(0), None]));
+        let lasted = rig.lasts(&Second::quiet());
+        assert!(matches!(lasted, Some(59..=65)), "{lasted:?} s after its return, restarted: {is_restarted}");
+    }
+}
