@@ -10,6 +10,8 @@
 
 Two promises contradict each other here. `complete` is final, and an undisturbed window settles as complete even with no controller in reach. Yet such a window can be wrong, and its replica cannot know. Refusing to complete windows without a controller would make every outage of the controllers cost its minutes. So the word is taken back in the one case where it was false.
 
+**Narrowed since.** [A window that has been shown as complete](complete-taken-back-by-a-late-commit.md) stays so.
+
 **Test.** `what_was_complete_under_a_plan_that_had_been_replaced_is_marked_if_the_new_one_counts_otherwise`, seen to fail first. `regressions/counts/complete_under_a_plan_that_was_replaced.py` is right. The tester's version wanted the saved minute's status to change. A saved minute never changes, so the project's copy accepts `superseded`.
 
 **What failed on the way.** A check at the controller, by the versions in each answer, would miss a plan that only adds a row, since that routes like the old one.

@@ -144,6 +144,8 @@ pub(crate) struct Window {
     pub(crate) status: Status,
     pub(crate) revised: bool,
     pub(crate) backing: Backing,
+    /// Whether this replica has told a controller that it is complete.
+    pub(crate) was_shown_complete: bool,
     /// Until when it is shown as open, if it is neither partial nor replicated. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
@@ -167,6 +169,7 @@ impl Window {
             status: Status::Open,
             revised: false,
             backing: Backing::Unknown,
+            was_shown_complete: false,
             open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,

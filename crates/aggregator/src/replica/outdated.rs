@@ -1,7 +1,8 @@
 //! What was counted under a plan that had already been replaced.
 //!
 //! Collectors and replicas that are all cut off from the controllers cannot know of a reload, and go on completing
-//! windows and saving minutes. When the plan comes at last, those are marked.
+//! windows and saving minutes. When the plan comes at last, those are marked. A window that has been shown as
+//! complete stays so, since that is final, and says that it is revised.
 
 use std::time::Duration;
 
@@ -27,7 +28,12 @@ impl Replica {
         let mut last = None;
         for (epoch, window) in self.windows.ledgers.range_mut(missed.from..) {
             if window.status == Status::Complete {
-                (window.status, window.backing, last) = (Status::Partial, Backing::Unknown, Some(*epoch));
+                if window.was_shown_complete {
+                    window.revised = true;
+                } else {
+                    (window.status, window.backing) = (Status::Partial, Backing::Unknown);
+                }
+                last = Some(*epoch);
                 window.touch(now.instant);
             }
         }

@@ -62,8 +62,9 @@ impl Replica {
         self.judge(epoch..=epoch, now);
         if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
             window.back(self.siblings.backing(epoch));
-            let window = &self.windows.ledgers[&epoch];
             let status = window.shown_status(now.instant);
+            window.was_shown_complete |= status == Status::Complete;
+            let window = &self.windows.ledgers[&epoch];
             // Resends can bring back a part of a window that the replicas' earlier lives had whole.
             let is_known = epoch >= self.remembers_from() || window.backing >= Backing::Replicated;
             if !is_known && !window.was_never_complete() {

@@ -187,3 +187,21 @@ async fn what_was_complete_under_a_plan_that_had_been_replaced_is_marked_if_the_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_complete() {
+    let mut shard = Shard::start().await;
+    shard.run(20.0).await;
+    let shown = shard.epoch() - 10;
+    assert_eq!(shard.part("a", window_of(shown)).await.status, Status::Complete);
+    shard.change_plan(|plan| {
+        add_row(plan, "203.0.113.0/24");
+        plan.from = shown - 2;
+    });
+    shard.run(5.0).await;
+    for replica in ["a", "b", "c"] {
+        let part = shard.part(replica, window_of(shown)).await;
+        assert_eq!((part.status, part.revised), (Status::Complete, true), "{replica}");
+        assert_eq!(shard.part(replica, window_of(shown + 1)).await.status, Status::Partial, "{replica}");
+    }
+}

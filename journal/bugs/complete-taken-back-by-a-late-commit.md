@@ -1,0 +1,13 @@
+# A plan that was committed late took `complete` back
+
+**Found by** the project's own simulator, seed 1021000004. The fix that caused it was under an hour old.
+
+**How it showed.** A reload waited 21 s for its commit. A window of that time was shown as complete, and as partial once the plan had come.
+
+**Cause.** A replica that learns of a plan after its first second [makes the windows since then partial](complete-under-a-replaced-plan.md). That was meant for replicas that no controller could reach, whose windows nobody had seen. It also met windows that had been answered, and rightly, under the only plan that was committed.
+
+**Fix.** A replica notes which windows it has shown as complete. Those stay complete, and say `revised`, which is the interface's word for a breach of `complete`. The others turn partial as before, and the minutes are superseded either way.
+
+**Test.** `a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_complete`.
+
+**What is left.** A controller that is cut off from a reload together with all collectors and replicas shows windows as complete under the old plan. They lack a new customer's traffic, and are `revised` once the plan comes. The note is in memory, so a window turns partial after all if every replica that showed it restarts before the plan comes.
