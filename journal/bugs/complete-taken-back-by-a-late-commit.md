@@ -8,6 +8,6 @@
 
 **Fix.** A replica notes which windows it has shown as complete. Those stay complete, and say `revised`, which is the interface's word for a breach of `complete`. The others turn partial as before, and the minutes are superseded either way.
 
-**Test.** `a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_complete`.
+**Test.** `a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_complete`, seen to fail without the fix.
 
 **What is left.** A controller that is cut off from a reload together with all collectors and replicas shows windows as complete under the old plan. They lack a new customer's traffic, and are `revised` once the plan comes. The note is in memory, so a window turns partial after all if every replica that showed it restarts before the plan comes.

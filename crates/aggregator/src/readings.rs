@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::successors;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_alarm::{Detector, Seen};
@@ -37,7 +38,7 @@ const SECONDS_PER_POLL: usize = 2;
 const POLLS: usize = 5;
 /// A replica that is behind makes no more than this.
 const FEWEST_PER_POLL: usize = 16;
-/// For how many seconds a shard still reads the earlier seconds of a target that has left it.
+/// For how long a shard still reads the earlier seconds of a target that has left it, once they have settled.
 const HAND_OVER: Epoch = 10;
 /// The most reasons that one reading gives for its allowance.
 const MAX_MISSING: usize = 8;
@@ -126,8 +127,8 @@ pub(crate) struct Readings {
     /// The seconds in which floods were proved, until their shares have been noted, and when each proof arrived.
     proofs: BTreeMap<(Epoch, IpNet), Epoch>,
     started_at: Instant,
-    /// When it stops reading the targets that have moved to other shards.
-    let_go_in: Option<Epoch>,
+    /// From when targets moved to other shards until it stops reading them.
+    hand_over: Option<Range<Epoch>>,
     read: BTreeMap<Epoch, Read>,
     turns: VecDeque<Turn>,
     per_poll: usize,
@@ -142,7 +143,7 @@ impl Readings {
             unruled: Unruled::default(),
             proofs: BTreeMap::new(),
             started_at: now,
-            let_go_in: None,
+            hand_over: None,
             read: BTreeMap::new(),
             turns: VecDeque::new(),
             per_poll: FEWEST_PER_POLL,
@@ -183,12 +184,12 @@ impl Readings {
         for target in targets {
             self.watches.entry(*target).or_insert_with(|| RuledFlood::new(false).arriving_in(epoch));
         }
-        self.let_go_in = Some(epoch + HAND_OVER);
+        self.hand_over = Some(epoch..epoch + HAND_OVER);
     }
 
     /// Once the targets that have left are read to their ends, returns the others.
     pub(crate) fn take_remaining(&mut self, now: Epoch) -> Option<BTreeSet<IpNet>> {
-        self.let_go_in.take_if(|epoch| *epoch <= now)?;
+        self.hand_over.take_if(|seconds| seconds.end <= now)?;
         Some(self.targets().filter(|target| self.watches[target].elsewhere.end != Epoch::MAX).collect())
     }
 
@@ -312,6 +313,11 @@ impl Readings {
     pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Vec<Evidence> {
         self.note_proofs(windows, sources);
         let (ledgers, detector) = (&windows.ledgers, sources.detector);
+        if let Some(seconds) = &mut self.hand_over
+            && ledgers.range(..seconds.start).rev().any(|(_, window)| window.is_pending())
+        {
+            seconds.end = seconds.end.max(sources.epoch + HAND_OVER);
+        }
         if self.turns.is_empty() {
             self.begin_turns(windows, sources);
         }

@@ -121,3 +121,16 @@ async fn a_dead_collector_may_have_carried_the_floods_that_a_cover_has_on_anothe
         assert_eq!(shard.allowance(4), worth);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_reads_a_target_that_has_left_until_its_last_seconds_there_have_settled() {
+    let mut shard = after_flood(1.0, |_| {}).await;
+    shard.run(30.0).await;
+    let from = shard.change_plan(|plan| {
+        plan.shards = 2;
+        plan.move_rows([Place::whole(plan.customers.rows()[0].prefix, 1)]);
+    });
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(40.0).await;
+    assert_eq!(shard.allowance(shard.epoch() - (from - 1)), Some(0));
+}
