@@ -49,12 +49,15 @@ impl Detector {
     pub(super) fn known_traffic(&self, case: Case<'_>, width: Width<'_>) -> Vec<Known> {
         let Traffic { pieces, past } = self.cleared(case, width);
         let (filled_from, lags) = (self.slice(self.filled_from(case)), SteadyLags::of(&pieces));
+        // What the shard before watched has gone there, and is in no backfill.
+        let moved = self
+            .moved_in(case.target)
+            .filter(|at| past.is_empty() && pieces.iter().all(|it| it.arrived() >= *at));
+        let floor = case.floor.max(moved.unwrap_or(Slice::MIN));
         // The past names neither its lags nor its collectors, so no comparison may start inside it ahead of a break.
-        let past_from =
-            (filled_from - lags.least).max(case.floor).max(self.slice(self.collectors.whole_from));
+        let past_from = (filled_from - lags.least).max(floor).max(self.slice(self.collectors.whole_from));
         let past_end = past.iter().map(|(_, share)| share.last + 1).max().unwrap_or(Slice::MIN);
-        let from =
-            |piece: &Piece| (filled_from - lags.like(piece)).max(case.floor).max(past_end.min(past_from));
+        let from = |piece: &Piece| (filled_from - lags.like(piece)).max(floor).max(past_end.min(past_from));
         // After a break, a router may be heard later than its collector, as when its templates have yet to come.
         let resumed: Vec<Slice> = self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect();
         let resumed = |piece: &Piece| resumed[usize::from(piece.collector)];

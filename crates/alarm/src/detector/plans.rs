@@ -82,6 +82,14 @@ impl Detector {
         self.earlier_plans.retain(|(_, until)| *until >= oldest);
     }
 
+    /// When a target last changed shards, if that is within the horizon.
+    pub(super) fn moved_in(&self, target: IpNet) -> Option<Slice> {
+        let was_elsewhere =
+            |plan: &Plan| plan.shard_for(target).is_some_and(|was| Some(was) != self.plan.shard_for(target));
+        let (_, until) = self.earlier_plans.iter().rfind(|(plan, _)| was_elsewhere(plan))?;
+        Some(self.slice(Time::start_of(*until)))
+    }
+
     /// The first slice that is evidence. What came under a higher limit is not judged by a lower one.
     pub(super) fn floor(&self, target: IpNet, row: &Row, test: Test) -> Slice {
         let was_higher = |plan: &Plan| {

@@ -93,3 +93,21 @@ fn a_flood_that_is_slow_to_prove_is_no_later_for_its_rows_move() {
         }
     }
 }
+
+#[test]
+fn a_watched_hosts_own_traffic_does_not_pass_for_a_rise_where_its_row_has_just_moved() {
+    use crate::network::{Network, PROMPT, addresses};
+    let host = addresses("10.0.1.1", 1, 1);
+    for own_kpps in [20.0, 88.0] {
+        for onset in [9500, 10_050, 10_500, 11_500, 13_000] {
+            let row = row("10.0.0.0/16", [100, 1 << 20, 1 << 20]);
+            let mut network = Network { shards: 2, moves_at: Some([10, 100]), ..Network::new(row) };
+            network.send(PROMPT, &host, Class::Tcp, own_kpps, 0..18_000);
+            network.send(PROMPT, &host, Class::Icmp, 200.0, onset..18_000);
+            let (outcome, due) = (network.play(18_000), [(host[0].into(), Class::Icmp.into())].into());
+            for ms in [onset + 1000, 18_000] {
+                assert_eq!(outcome.rules_at(ms), due, "{own_kpps} kpps, from {onset}");
+            }
+        }
+    }
+}
