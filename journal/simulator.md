@@ -149,7 +149,7 @@ seeds, a third from each range, and then about 1,700 more on the new counting la
 | A steady sFlow router that pauses for 110 ms is taken for stalled. | 2 | 1000001428 |
 | An open window does not list a silent router. With the new counting lane this remained only for the current second. | 139 | 2068 |
 
-Delay and loss between all nodes still count as being out of reach, so no deadline is checked during such a spell.
+Delay and loss between all nodes still counted as being out of reach, so no deadline was checked during such a spell.
 
 ## 30,000 new seeds for 0.4.0
 
@@ -277,6 +277,68 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | **4000000 to 4009999** | **1** | 3800d7b, in 19 minutes on 24 cores. This is 4006597 |
 | **S4000000 to S4008999** | **0** | the same |
 | **R4000000 to R4000999** | **1** | the same. This is R4000360 |
+
+## New seeds for 0.5.0
+
+**No run of 10,000 was made.** The machine was crowded, and a seed took about 5 CPU-seconds. P is the range from 3,000,000,000. Each run took as many seeds of each range as time allowed, counted from the number given.
+
+| from | ordinary, S, R, P | commit and checks | failed |
+| --- | --- | --- | --- |
+| 20000000 | 50 of each | 1b90abd, with its own checks | none |
+| 21000000 | 75, 50, 50, 50 | the same, with the first draft of the stricter checks | 17: S21000004, P21000041, P21000042, and 14 on listings |
+| 19 seeds that earlier sections or lists name as failed | | the same | 12006941, R4000360 and R6000618, all on listings or on a 503 for an unknown shard in congestion. 12006099, 12007192 and S5002138 were among those that passed. |
+| 22000000 | 175, 175, 100, 125 | 1c1c463 and the first fix | 3: 22000078, P22000036, P22000076 |
+| 23000000 | 125, 125, 100, 75 | 696196c and three fixes | 4: 23000029, S23000018, S23000021, R23000075 |
+| 24000000 | 250, 275, 250, 175 | 162de7f and four fixes | 5: 24000037, 24000123, 24000217, S24000197, R24000050 |
+| 0 | 200 ordinary | 162de7f, four fixes and the final checks | none |
+
+| seed | what was seen | outcome |
+| --- | --- | --- |
+| P22000036 | **A rule took an innocent protocol.** | [Fixed.](bugs/own-traffic-rose-where-its-row-moved.md) |
+| P21000041 | **A rule went 55 s after its flood.** | [Fixed.](bugs/late-share-excused-an-earlier-silence.md) |
+| S21000004 | **A complete window became partial.** | [Fixed.](bugs/complete-taken-back-by-a-late-commit.md) |
+| P21000042 | A rule went 119 s after its flood. | [Fixed.](bugs/moved-row-behind-a-flow-cache.md) |
+| 22000078 | **A flood was not blocked for 27 s,** though two of three controllers were in touch. | Open. Neither had the newest plan, and proof under an unknown plan starts nothing. Blocking by the old plan could be a false block, so they would have to take the plan from the replicas. That was not built. |
+| 24000037, 24000123 | A rule went 63 s after an added shard took its target over, and 79 or 88 s after its flood. | Open, and not traced. |
+| 24000217 | A rule went 68 s after its flood. | Open. Its router had stalled for 3 s, 12 s before. By reading, its seconds then wait that much longer for it. The check is as it was, so this can fail an ordinary seed. |
+| S23000021 | A replica of a new shard was ready 12 s after healing. | Open. A new disk waits for the minute that is being saved, which took 11 s. Why that took so long was not traced, and eight runs with written faults did not show it, so it has no test. |
+| P22000076, 23000029, S23000018, R23000075, and the listings of the first draft that were looked at | No lasting leader for 10 to 20 s, with round trips of up to a second between the controllers. | The draft was too strict: see the table below. Elections time out after 500 to 700 ms. |
+| S24000197, R24000050 | No list of rules while only added shards had majorities. | The same. Only the original shards are witnesses, as the manual says. |
+
+### Allowances that were taken back
+
+| before | now |
+| --- | --- |
+| No deadline applied during delay and loss between nodes. | Blocks within 3 s, settled and complete windows, a fresh `latest` and saved minutes are all owed then. |
+| After any move of rows, a block needed a majority of every shard. | It needs the shard that had the target under the plans then in force. |
+| A replica or an enforcer that called itself unready owed no block. | It owes one from 3 s after it is in touch. |
+| A node could call itself unready until the faults were healed. | It must be ready within 10 s of being in touch with its peers and a leader. |
+| A collector had five seconds for templates after any fault. | Only after it has started. |
+| A flood within five standard deviations of its limit could be quiet from its start. | Only as many of its last seconds as chance allows: 2 at twice a worth of 20. |
+| Any fault excused a rule's late end. | Reloads and moves do not, nor drift, repeated datagrams, clock jumps but a collector's, or bad disks but a controller's. |
+| After any reload, no window had to settle without a majority of the controllers. | It must settle, and may only be partial. |
+| A saved minute was owed only with a majority of every shard, and no slow disk anywhere. | It is owed from any one replica that has surely copied it, whatever other roles' disks do. |
+| True time could be hours off after a power cut everywhere, and nothing was then checked for double counts. | Neither is excused. |
+
+### Allowances that stay
+
+| allowance | the interface's words |
+| --- | --- |
+| Orphans are owed only with witnesses, and not in congestion. | "Once its edge is in reach of a leader that can commit, it is listed or removed within 10 s." |
+| A listing, or a controller's readiness, may wait through two elections, congestion, or a shard without its majority. A controller that has missed a shard may say so. | "what cannot be answered rightly is a 503", and "After a restart it votes once it has caught up". It sets no deadline for an election. |
+| Windows, minutes and listings are not owed by a node that is catching up. | "200 once it has caught up and serves" |
+| Windows may wait for a stall's lag for the rest of a run, which is shorter than the collector's memory. | "A window waits for each exporter's configured or announced timeout, else for the longest lag recently seen from it" |
+| A lost datagram excuses each window that was still waiting, since nothing tells which it held records of. | "`complete` (the bound holds)", and "a sequence gap" among what is missing |
+| A window may be partial around a disturbance or a collector's start. | "A window that overlaps a disturbance, or a router's first seconds, is `partial`" |
+| It may be partial while true time cannot be known, or after a reload while no majority can hand that out. | "true time: the median of the controllers' clocks", and "A plan takes effect whole, at one second" |
+| A rule may go one timeout later if its flood crossed a router that has one (`awaited_ms`). | "A second is quiet when the traffic seen, the edges' drops, and an allowance for what is missing are together under the limit." Records that such a router may still hold are missing. Reviewed, and kept. |
+| A rule may go late after a crash, a pause, a cut, a loss or a stall. | The same, and "a pulse only restarts that count, and a failover may" |
+| A randomly sampled flood's last seconds may be quiet (`last_sign`). | "Traffic here means exported samples, scaled" |
+| Twice a low worth, sampled at random, is owed a block only by its samples. | The 3 s are for "evenly paced export". |
+| A stall or a step delays a block. | "a disturbance may add its own length, and 5 s after a step" |
+| A saved minute may be a 503 while its only copy is away. | "any running controller serves it from any replica that has it" |
+
+Four stay that the interface does not spell out. An added shard excuses a rule's late end, which is the open bug above. A lasting flood has 3 s, and not 1 s, during a fault, as P1 gives. The ideal detector proves 1.02 times the limit, for records that are placed a few milliseconds off. And a collector that has just started has five seconds to get its templates, without which it can read nothing.
 
 ## It can fail
 

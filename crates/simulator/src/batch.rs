@@ -29,8 +29,8 @@ pub fn run_many(seeds: Range<u64>, threads: usize) -> SeedBatch {
                         let violation = Violation { check: "no node panics", detail: "see above".into() };
                         Outcome { violations: vec![violation], ..Outcome::default() }
                     });
-                    if let Some(Violation { check, .. }) = outcome.violations.first() {
-                        eprintln!("seed {seed} failed: {check}");
+                    if let Some(Violation { check, detail }) = outcome.violations.first() {
+                        eprintln!("seed {seed} failed: {check}: {detail}");
                     }
                     batch.lock().unwrap().add(seed, outcome);
                 }

@@ -157,6 +157,7 @@ impl Cluster {
             }
         }
         self.observe_saves();
+        self.observe_plans();
         let is_due =
             |process: &Process| process.exited_at.get().is_some_and(|at| now.ms_since(*at) > RESTART_MS);
         for name in self.names(|member| self.running.get(&member.name).is_some_and(is_due)) {
@@ -173,11 +174,21 @@ impl Cluster {
         }
     }
 
+    fn observe_plans(&self) {
+        for plans in self.running.keys().filter_map(|name| self.api(name)?.controller.plans()) {
+            let known = &mut self.log.lock().plans;
+            let newest = known.last().map(|(_, plan)| plan.version);
+            let newer = plans.iter().filter(|plan| Some(plan.version) > newest);
+            known.extend(newer.map(|plan| (self.world.now(), plan.clone())));
+        }
+    }
+
     fn observe_saves(&mut self) {
         for (name, shard) in self.members.iter().filter_map(|member| Some((&member.name, member.shard?))) {
             let Some(process) = self.running.get_mut(name) else { continue };
             let detail = process.monitor.detail();
             if detail != process.health.0 {
+                tracing::debug!("{name} reports {detail}");
                 let health: serde_json::Value = serde_json::from_str(&detail).expect("health detail is JSON");
                 let saved = health["archive"]["saved_minutes"].as_u64().unwrap_or(0);
                 if saved > std::mem::replace(&mut process.health, (detail, saved)).1 {

@@ -1,6 +1,6 @@
 //! When export was not steady, going by what was done to the cluster and never by what the cluster says.
 
-use floodwall_model::{NodeName, Role, Time};
+use floodwall_model::{Role, Time};
 
 use crate::fault::Fault;
 use crate::record::{Record, Span};
@@ -14,12 +14,11 @@ const MARGIN_MS: i64 = 50;
 
 /// Stalls with their backlogs, changes of delay, and collectors' clock steps, in the order in which they begin.
 pub(crate) fn all(script: &Script, record: &Record) -> Vec<Span> {
-    let is_collector = |name: &NodeName| record.with_role(Role::Collector).any(|member| member.name == *name);
     let mut spans: Vec<Span> = script.stalls().collect();
     for (span, fault) in &record.faults {
         match fault {
             Fault::Datagrams(faults) if faults.reordering > 0.0 => spans.push(span.widened(0, HELD_MS)),
-            Fault::ClockJump(name, _) if is_collector(name) => {
+            Fault::ClockJump(name, _) if record.is(Role::Collector, name) => {
                 spans.extend([span.from, span.to].map(|step| Span::at(step).widened(0, STEP_FOLLOWED_MS)))
             }
             _ => {}

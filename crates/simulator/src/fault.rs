@@ -83,7 +83,6 @@ impl Fault {
             Self::Crash { nodes, .. } | Self::Partition(nodes) => nodes.contains(node),
             Self::Pause(paused) => paused == node,
             Self::Cut { from, to } => from == node || to == node,
-            Self::Weather(_) => true,
             _ => false,
         }
     }

@@ -18,6 +18,8 @@ mod old_folders;
 mod record;
 mod routers;
 mod script;
+#[cfg(test)]
+mod staged;
 
 use std::time::Duration;
 
@@ -49,34 +51,38 @@ pub struct Outcome {
 
 /// Plays one seed and judges it. A panic in any node is passed on.
 pub fn run(seed: u64) -> Outcome {
-    run_with(seed, false)
+    run_with(seed, |_, _| {})
 }
 
 /// The same, with two of a shard's replicas down for a while. The drawn faults do that only when two crashes happen to meet.
 pub fn run_without_a_majority(seed: u64) -> Outcome {
-    run_with(seed, true)
+    run_with(seed, Nemesis::stage_lost_majority)
 }
 
-fn run_with(seed: u64, loses_majority: bool) -> Outcome {
+fn run_with(seed: u64, stage: impl FnOnce(&mut Nemesis, &Script)) -> Outcome {
+    let (script, record) = record(seed, stage);
+    check::all(&script, &record)
+}
+
+fn record(seed: u64, stage: impl FnOnce(&mut Nemesis, &Script)) -> (Script, Record) {
     let mut rng = StdRng::seed_from_u64(seed);
     let script = Script::draw(Climate::of(seed), &mut rng);
     let mut runtime = seeded_runtime(seed);
     #[cfg(tokio_unstable)]
     runtime.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
     let runtime = runtime.start_paused(true).build().expect("a runtime without I/O needs no resources");
-    check::all(&script, &runtime.block_on(play(&script, rng, loses_majority)))
+    let record = runtime.block_on(play(&script, rng, stage));
+    (script, record)
 }
 
-async fn play(script: &Script, mut rng: StdRng, loses_majority: bool) -> Record {
+async fn play(script: &Script, mut rng: StdRng, stage: impl FnOnce(&mut Nemesis, &Script)) -> Record {
     let world = World::new(rng.random(), script.plan.members.clone());
     tracing::info!("{script}");
     sleep(Duration::from_millis(script.boot.ms_since(world.now()) as u64)).await;
 
     let mut cluster = Cluster::new(world.clone(), script);
     let mut nemesis = Nemesis::new(script, &mut cluster, StdRng::from_rng(&mut rng));
-    if loses_majority {
-        nemesis.stage_lost_majority(script);
-    }
+    stage(&mut nemesis, script);
     let mut routers = Routers::new(script, StdRng::from_rng(&mut rng));
     let mut clients = Clients::new(script, StdRng::from_rng(&mut rng));
     while !clients.are_done(&cluster) {

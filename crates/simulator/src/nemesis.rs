@@ -54,8 +54,8 @@ pub(crate) struct Nemesis {
     calm: Time,
     network: Conditions,
     active: Vec<(Span, Fault)>,
-    /// A fault that is not drawn.
-    staged: Option<(Span, Fault)>,
+    /// Faults that are not drawn.
+    staged: Vec<(Span, Fault)>,
     /// Nodes that will lose power during their next sync.
     doomed: BTreeSet<NodeName>,
     bad_clock: NodeName,
@@ -91,7 +91,7 @@ impl Nemesis {
             calm: script.calm,
             network: script.network,
             active: Vec::new(),
-            staged: None,
+            staged: Vec::new(),
             doomed: BTreeSet::new(),
             bad_clock,
             backups: BTreeMap::new(),
@@ -107,7 +107,13 @@ impl Nemesis {
         let nodes = script.plan.replicas(0).take(2).map(|member| member.name.clone()).collect();
         let span = Span::at(script.routers_start.plus_ms(BACKUP_EVERY_MS)).widened(0, LOST_MAJORITY_MS);
         let fault = Fault::Crash { nodes, power_cut: false, first_disk: Disk::Intact };
-        self.staged = Some((Span { to: span.to.min(self.calm), ..span }, fault));
+        self.staged.push((Span { to: span.to.min(self.calm), ..span }, fault));
+    }
+
+    /// Inflicts these faults and no others.
+    #[cfg(test)]
+    pub(crate) fn stage_only(&mut self, faults: Vec<(Span, Fault)>) {
+        (self.staged, self.moments) = (faults, Vec::new());
     }
 
     pub(crate) fn datagram_faults(&self) -> DatagramFaults {
@@ -140,7 +146,8 @@ impl Nemesis {
         if now.plus_ms(LAST_FAULT_MS) >= self.calm {
             std::mem::take(&mut self.doomed).iter().for_each(|name| cluster.world.set_tearing(name, false));
         }
-        if let Some((span, fault)) = self.staged.take_if(|(span, _)| span.from <= now) {
+        let due: Vec<_> = self.staged.extract_if(.., |(span, _)| span.from <= now).collect();
+        for (span, fault) in due {
             self.inflict_for(span, fault, cluster);
         }
         while self.moments.pop_if(|moment| *moment <= now).is_some() {
@@ -254,8 +261,11 @@ impl Nemesis {
         });
         let is_whole = |from: Time| {
             let span = Span::at(from).widened(0, REPAIR_MS);
-            let has_disk = |name| !record.faults_in(span).any(|fault| fault.hinders_disk_of(name));
-            span.to <= now && group.iter().all(|name| record.is_reachable(name, span) && has_disk(name))
+            span.to <= now
+                && !record.is_congested(span)
+                && group
+                    .iter()
+                    .all(|name| record.is_reachable(name, span) && record.has_good_disk(name, span))
         };
         let is_repaired = matches!(victim.role, Role::Collector | Role::Enforcer)
             || last_loss.is_none_or(|(span, _)| (span.to.0..now.0).step_by(1000).map(Time).any(is_whole));

@@ -8,7 +8,7 @@ use floodwall_api::Error;
 use floodwall_api::traffic::Row;
 use floodwall_fakes::World;
 use floodwall_model::{
-    ClassSet, Count, Epoch, Member, Missing, NodeName, Protocol, Role, RuleId, ShardId, Time,
+    ClassSet, Count, Epoch, Member, Missing, NodeName, Plan, Protocol, Role, RuleId, ShardId, Time,
 };
 use floodwall_rules::Rule;
 use floodwall_sketch::By;
@@ -106,6 +106,8 @@ pub(crate) struct Record {
     pub(crate) clock_errors: Vec<(Time, NodeName, i64)>,
     /// When a replica of a shard was seen to hold more saved minutes than before.
     pub(crate) saves: Vec<(Time, ShardId)>,
+    /// The committed plans in order, and when a controller first showed each.
+    pub(crate) plans: Vec<(Time, Arc<Plan>)>,
     /// Each change at each edge.
     pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
     pub(crate) matches: Vec<Matched>,
@@ -133,25 +135,51 @@ impl Record {
         self.members.iter().map(|(member, _)| member).filter(move |member| member.role == role)
     }
 
+    pub(crate) fn is(&self, role: Role, node: &NodeName) -> bool {
+        self.with_role(role).any(|member| member.name == *node)
+    }
+
     /// Whether a node ran, served and could reach the other such nodes throughout. Wrong clocks are no
     /// excuse, and a bad disk is one only for a controller.
     pub(crate) fn is_reachable(&self, node: &NodeName, span: Span) -> bool {
         let span = span.widened(RECONNECT_MS, 0);
-        let needs_disk = self.with_role(Role::Controller).any(|member| member.name == *node);
+        let needs_disk = self.is(Role::Controller, node);
         let hinders = |fault: &Fault| fault.disables(node) || (needs_disk && fault.hinders_disk_of(node));
         !self.faults_in(span).any(hinders) && !self.unready[node].iter().any(|gap| gap.overlaps(span))
     }
 
     /// Whether a node ran and could reach the other such nodes throughout, whether or not it had caught up.
     pub(crate) fn is_in_touch(&self, node: &NodeName, span: Span) -> bool {
-        let stops =
-            |fault: &Fault| fault.disables(node) || matches!(fault, Fault::FullDisk(full) if full == node);
-        !self.faults_in(span.widened(RECONNECT_MS, 0)).any(stops)
+        let span = span.widened(RECONNECT_MS, 0);
+        let stops = |fault: &Fault| {
+            fault.disables(node)
+                || matches!(fault, Fault::FullDisk(full) if full == node && self.is(Role::Controller, node))
+        };
+        self.members.iter().any(|(member, joined)| member.name == *node && *joined <= span.from)
+            && !self.faults_in(span).any(stops)
     }
 
-    /// Whether a majority of the controllers could commit.
+    pub(crate) fn has_good_disk(&self, node: &NodeName, span: Span) -> bool {
+        !self.faults_in(span).any(|fault| fault.hinders_disk_of(node))
+    }
+
+    /// Whether there was a spell of delay and loss between the nodes, then or just before.
+    pub(crate) fn is_congested(&self, span: Span) -> bool {
+        self.faults_in(span.widened(RECONNECT_MS, 0)).any(|fault| matches!(fault, Fault::Weather(_)))
+    }
+
+    /// The plans that were in force. One lasts until the next is both due and committed.
+    pub(crate) fn plans_in(&self, span: Span) -> impl Iterator<Item = &Plan> {
+        let ends = self.plans.iter().skip(1).map(|(shown, next)| Time::start_of(next.from).max(*shown));
+        let plans = self.plans.iter().zip(ends.chain([self.end]));
+        plans.filter_map(move |((_, plan), to)| {
+            Span { from: Time::start_of(plan.from), to }.overlaps(span).then_some(&**plan)
+        })
+    }
+
+    /// Whether a majority of the controllers could commit. In congestion a round trip can outlast an election.
     pub(crate) fn has_controllers(&self, span: Span) -> bool {
-        self.most_controllers(|name| self.is_reachable(name, span))
+        !self.is_congested(span) && self.most_controllers(|name| self.is_reachable(name, span))
     }
 
     /// Whether a commit could be witnessed: by every controller, or by a majority of some shard.
@@ -169,14 +197,6 @@ impl Record {
     pub(crate) fn most_controllers(&self, holds: impl Fn(&NodeName) -> bool) -> bool {
         let controllers = || self.with_role(Role::Controller);
         2 * controllers().filter(|member| holds(&member.name)).count() > controllers().count()
-    }
-
-    /// Whether every node has been down at once, and the controllers have not all met since.
-    pub(crate) fn is_cold(&self, at: Time) -> bool {
-        self.faults_since_meeting(at).any(|time| {
-            let mut present = self.members.iter().filter(|(_, joined)| *joined <= time);
-            present.all(|(member, _)| self.has_crashed(&member.name, Span::at(time)))
-        })
     }
 
     pub(crate) fn has_crashed(&self, node: &NodeName, span: Span) -> bool {

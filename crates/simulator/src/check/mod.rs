@@ -11,6 +11,7 @@ mod p4_minutes;
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
+use floodwall_model::{Member, Role, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::fault::{Disk, Fault};
@@ -49,6 +50,7 @@ pub(crate) fn all(script: &Script, record: &Record) -> Outcome {
     record.faults.iter().for_each(|(_, fault)| outcome.count(fault.name()));
     outcome.counters.insert("simulated seconds", (record.end.ms_since(script.boot) / 1000) as u64);
     nodes_recover(script, record, &mut outcome);
+    nodes_catch_up(record, &mut outcome);
     time_is_true(record, &mut outcome);
     p1_blocks::check(script, record, &mut outcome);
     p2_counts::check(script, record, &mut outcome);
@@ -76,11 +78,38 @@ fn nodes_recover(script: &Script, record: &Record, outcome: &mut Outcome) {
     }
 }
 
-/// Only one controller's clock is ever wrong, so it must not be followed. But after a power cut everywhere,
-/// nobody has true time until the controllers meet, and meanwhile the other nodes' wrong clocks have a say.
+/// Many checks excuse a node that says it is catching up, so it may not say that for longer than it must.
+fn nodes_catch_up(record: &Record, outcome: &mut Outcome) {
+    for (member, _) in &record.members {
+        let is_replicated = matches!(member.role, Role::Controller | Role::Aggregator);
+        let is_peer = |peer: &&Member| *peer == member || (is_replicated && peer.shard == member.shard);
+        let could_catch_up = |span: &Span| {
+            let is_well = |name| record.is_in_touch(name, *span) && record.has_good_disk(name, *span);
+            let has_leader = record.has_controllers(*span) && record.has_every_shard(*span);
+            record.with_role(member.role).filter(is_peer).all(|peer| is_well(&peer.name))
+                && if member.role == Role::Controller { !record.is_congested(*span) } else { has_leader }
+        };
+        for gap in &record.unready[&member.name] {
+            let starts = (gap.from.0..gap.to.0 - RECOVERY_MS).step_by(500);
+            let idle = starts.map(|from| Span::at(Time(from)).widened(0, RECOVERY_MS)).find(could_catch_up);
+            outcome.require(
+                "a node is ready soon after it can reach those that it needs",
+                idle.is_none(),
+                || {
+                    format!(
+                        "{} was not ready from {gap}, and had them from {}",
+                        member.name,
+                        idle.expect("it was idle")
+                    )
+                },
+            );
+        }
+    }
+}
+
+/// Only one controller's clock is ever wrong, so it must not be followed.
 fn time_is_true(record: &Record, outcome: &mut Outcome) {
-    let wrong =
-        record.clock_errors.iter().find(|(at, _, error_ms)| error_ms.abs() > 1000 && !record.is_cold(*at));
+    let wrong = record.clock_errors.iter().find(|(.., error_ms)| error_ms.abs() > 1000);
     outcome.require("one wrong controller does not move true time", wrong.is_none(), || {
         format!("{:?}", wrong.map(|(at, name, error_ms)| (seconds(*at), name, error_ms)))
     });

@@ -12,7 +12,7 @@ use crate::clients::spare_targets;
 use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
-use crate::script::{Climate, Script};
+use crate::script::Script;
 
 const BLOCK_MS: i64 = 3000;
 const PROMPT_MS: i64 = 1000;
@@ -209,8 +209,12 @@ impl Case<'_> {
             record.with_role(Role::Collector).map(|member| &member.name).collect();
         let is_heard = |router: &&u32| {
             let mut receivers = script.traffic.collectors_of(**router, collectors.len());
-            receivers
-                .any(|collector| record.is_reachable(collectors[collector], span.widened(TEMPLATES_MS, 0)))
+            receivers.any(|collector| {
+                let learning = span.widened(TEMPLATES_MS, 0);
+                let has_restarted =
+                    record.unready[collectors[collector]].iter().any(|gap| gap.overlaps(learning));
+                record.is_in_touch(collectors[collector], span) && !has_restarted
+            })
         };
         let traffic_at = |router: &u32| match flood.is_sampled_at_random() {
             true => 1.0,
@@ -225,17 +229,11 @@ impl Case<'_> {
         // One datagram carries all that a router has of a long flow.
         let may_be_lost = flood.flow_ms > 0 && record.lost.iter().any(|at| span.overlaps(Span::at(*at)));
 
-        // While a shard is being added, the row may be on the old one or the new one.
-        let shard = |plan: Plan| plan.shard_for(flood.target).expect("floods are aimed at customers");
-        // Once rows have moved, it may be on any.
-        let mut so_far = record.faults_in(Span { from: script.boot, to: span.to });
-        let may_have_moved =
-            script.climate == Climate::Pieces && so_far.any(|it| matches!(it, Fault::Reload { .. }));
-        let mut plans = (script.plan.shards..=record.shards(span.to))
-            .map(|shards| Plan { shards, ..script.plan.clone() });
+        let shard = |plan: &Plan| plan.shard_for(flood.target).expect("floods are aimed at customers");
         let has_majorities = record.has_controllers_in_touch(span)
-            && (!may_have_moved || record.has_every_shard(span))
-            && plans.all(|plan| record.has_majority(shard(plan), |name| record.is_reachable(name, span)));
+            && record
+                .plans_in(span)
+                .all(|plan| record.has_majority(shard(plan), |name| record.is_in_touch(name, span)));
         match has_majorities && !may_be_lost {
             true => flood.times_limit * heard * (1.0 - losses.fold(0.0, f64::max)),
             false => 0.0,
@@ -250,7 +248,7 @@ impl Case<'_> {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
             flood.is_stopped_by(classes, age_ms) || flood.is_stopped_by(classes, then_ms)
         };
-        for enforcer in record.edges.keys().filter(|name| record.is_reachable(name, span)) {
+        for enforcer in record.edges.keys().filter(|name| record.is_in_touch(name, span)) {
             let mut matches =
                 record.matches.iter().filter(|it| it.enforcer == *enforcer && it.target == flood.target);
             let first = matches.find(|matched| stops(matched.classes, matched.at));

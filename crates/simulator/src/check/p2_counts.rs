@@ -74,10 +74,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
             names_what_is_missing(script, record, &call.controller, call.span, shown, outcome);
         }
     }
-    // Only a cluster that starts cold can have true time this wrong, and records then land anywhere.
-    if record.clock_errors.iter().all(|(.., error_ms)| error_ms.abs() <= 1000) {
-        misplaced_only_once(script, record, &most_shown, &totals, outcome);
-    }
+    misplaced_only_once(script, record, &most_shown, &totals, outcome);
 }
 
 /// A stretch of windows that covers a disturbance, with a window on each side, holds no more than was sent.
@@ -117,13 +114,9 @@ fn settles(script: &Script, record: &Record, call: &Period, outcome: &mut Outcom
     let wait_ms =
         script.longest_flow_ms() + stalls.map(|stall| stall.to.ms_since(stall.from)).max().unwrap_or(0);
     let counting = Span::at(start).widened(0, 1000 + SETTLE_MS + wait_ms);
-    // A plan that is committed late takes effect in windows that were counted under the old one.
-    let so_far = Span { from: script.boot, to: counting.to };
-    let may_replan = record.faults_in(so_far).any(|fault| matches!(fault, Fault::Reload { .. }));
     let learning = counting.widened(LEARNING_MS, 0);
     let is_owed = call.span.from >= counting.to
         && learning.from > script.routers_start
-        && (!may_replan || (record.has_controllers(learning) && record.has_every_shard(learning)))
         && record.has_every_shard(Span { from: start, to: call.span.to })
         && record.is_reachable(&call.controller, call.span)
         && !record.excuses_old_plan(answer, call.span);
@@ -136,7 +129,10 @@ fn settles(script: &Script, record: &Record, call: &Period, outcome: &mut Outcom
 
     // A lost datagram may have held records of any window that was still waiting.
     let exported = exporting(script, *epoch).widened(SLACK_MS, SLACK_MS + wait_ms - script.longest_flow_ms());
+    // A plan that is committed or handed out late takes effect in windows that were counted under the old one.
+    let is_replanned = record.plans.iter().skip(1).any(|(_, plan)| plan.from <= counting.to.epoch());
     let is_undisturbed = !is_in_doubt(script, record, *epoch)
+        && (!is_replanned || (record.has_controllers(learning) && record.has_every_shard(learning)))
         && !record.lost.iter().any(|at| exported.overlaps(Span::at(*at)))
         && record.with_role(Role::Collector).all(|member| record.is_reachable(&member.name, counting));
     if is_undisturbed {

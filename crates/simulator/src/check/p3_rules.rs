@@ -7,6 +7,7 @@ use floodwall_rules::Rule;
 use ipnet::IpNet;
 
 use crate::Outcome;
+use crate::fault::Fault;
 use crate::record::{Record, Span, seconds};
 use crate::script::Script;
 
@@ -42,9 +43,13 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
 fn last_sign(script: &Script, target: IpNet) -> Option<Time> {
     let flood = script.flood_on(target)?;
     let span = script.span_of(flood);
-    // Any second may be quiet if the traffic is under the limit, or within five standard deviations of it.
-    let deviation = if flood.is_sampled_at_random() { (flood.times_limit / flood.worth).sqrt() } else { 0.0 };
-    Some(if flood.times_limit - 5.0 * deviation <= 1.0 { span.from } else { span.to })
+    if flood.times_limit <= 1.0 {
+        return Some(span.from);
+    }
+    // By chance its last seconds may all be quiet, but not so many that their sum is five standard deviations low.
+    let variance = if flood.is_sampled_at_random() { flood.times_limit / flood.worth } else { 0.0 };
+    let quiet_seconds = (25.0 * variance / (flood.times_limit - 1.0).powi(2)) as i64;
+    Some(span.to.plus_ms(-1000 * quiet_seconds).max(span.from))
 }
 
 fn lives(script: &Script, record: &Record) -> BTreeMap<RuleId, Life> {
@@ -113,11 +118,24 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
         let awaited_ms = script.flood_on(life.target).map_or(0, |flood| script.timeout_of(flood));
         let quiet = Span::at(flood.to.max(life.known_at)).widened(0, LONGEST_HOLD_MS + awaited_ms);
         let around = quiet.widened(RECONCILE_MS, 0);
-        if record.faults_in(around).count() == 0 && !script.stalls().any(|stall| stall.overlaps(around)) {
+        if !record.faults_in(around).any(|fault| may_hold_rules(record, fault))
+            && !script.stalls().any(|stall| stall.overlaps(around))
+        {
             let is_listed = |rules: &[std::sync::Arc<Rule>]| rules.iter().any(|rule| rule.id() == id);
             let overdue = record.rules().any(|(span, rules)| span.from > quiet.to && is_listed(rules));
             outcome.require("P3: with no fault, a rule ends within 65 quiet seconds", !overdue, about);
         }
+    }
+}
+
+/// Whether a fault can cause a failover, hand a target to new replicas, or leave records or drops missing.
+fn may_hold_rules(record: &Record, fault: &Fault) -> bool {
+    match fault {
+        Fault::ClockDrift(..) | Fault::Reload { add_shard: false } => false,
+        Fault::ClockJump(name, _) => record.is(Role::Collector, name),
+        Fault::FullDisk(name) | Fault::SlowDisk(name, _) => record.is(Role::Controller, name),
+        Fault::Datagrams(faults) => faults.loss > 0.0 || faults.reordering > 0.0,
+        _ => true,
     }
 }
 

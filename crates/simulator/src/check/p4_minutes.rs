@@ -48,10 +48,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
 fn is_due(script: &Script, record: &Record, call: &Period) -> bool {
     let end = Time::start_of(call.answer.0 + 60);
     let saving = Span::at(end).widened(2000, SAVE_MS + script.longest_flow_ms());
-    let is_well = |name: &NodeName| {
-        record.is_reachable(name, saving)
-            && !record.faults_in(saving).any(|fault| fault.hinders_disk_of(name))
-    };
+    let is_well = |name: &NodeName| record.is_reachable(name, saving) && record.has_good_disk(name, saving);
     call.span.from > saving.to
         && (0..record.shards(call.span.to)).all(|shard| record.has_majority(shard, is_well))
         && can_answer(record, call)
@@ -60,8 +57,8 @@ fn is_due(script: &Script, record: &Record, call: &Period) -> bool {
 fn can_answer(record: &Record, call: &Period) -> bool {
     let Period { controller, span, answer: (epoch, answer) } = call;
     let span = *span;
-    let has_disks =
-        !record.faults_in(span.widened(3000, 0)).any(|fault| matches!(fault, Fault::SlowDisk(..)));
+    let is_slow = |fault: &Fault| matches!(fault, Fault::SlowDisk(name, _) if name == controller || record.is(Role::Aggregator, name));
+    let has_disks = !record.faults_in(span.widened(3000, 0)).any(is_slow);
     record.has_every_shard(span)
         && record.is_in_touch(controller, span)
         && has_disks
@@ -69,14 +66,38 @@ fn can_answer(record: &Record, call: &Period) -> bool {
         && !only_copy_may_be_away(record, *epoch, span)
 }
 
+/// Whether, in every shard, a replica is in reach that has surely had the minute since it was shown as saved.
+fn has_holders(record: &Record, call: &Period, since: Time) -> bool {
+    let is_well =
+        |name: &NodeName, span: Span| record.is_reachable(name, span) && record.has_good_disk(name, span);
+    let has_holder = |shard| {
+        let replicas = || record.with_role(Role::Aggregator).filter(|member| member.shard == Some(shard));
+        let spans = (since.0..call.span.from.0 - COPY_MS)
+            .step_by(500)
+            .map(|at| Span::at(Time(at)).widened(0, COPY_MS));
+        let mut whole = spans.filter(|span| replicas().all(|member| is_well(&member.name, *span)));
+        whole.any(|span| {
+            let faults = record.faults_in(Span { to: call.span.to, ..span });
+            replicas().any(|member| {
+                is_well(&member.name, call.span.widened(3000, 0))
+                    && !faults.clone().any(|fault| fault.loses_disk_of(&member.name))
+            })
+        })
+    };
+    (0..record.shards(call.span.to)).all(has_holder)
+        && record.is_in_touch(&call.controller, call.span)
+        && record.has_good_disk(&call.controller, call.span.widened(3000, 0))
+        && !record.excuses_old_plan(&call.answer.1, call.span)
+}
+
 /// Whether one replica never had the time to copy a minute once its shard had saved it, a second has lost its disk since, and the third has
 /// been out of reach from then on.
 fn only_copy_may_be_away(record: &Record, minute: Epoch, call: Span) -> bool {
     let had_time = |name: &NodeName, from: Time, to: Time| {
-        (from.0..to.0 - COPY_MS).step_by(500).map(|at| Span::at(Time(at)).widened(0, COPY_MS)).any(|span| {
-            record.is_reachable(name, span)
-                && !record.faults_in(span).any(|fault| fault.hinders_disk_of(name))
-        })
+        (from.0..to.0 - COPY_MS)
+            .step_by(500)
+            .map(|at| Span::at(Time(at)).widened(0, COPY_MS))
+            .any(|span| record.is_reachable(name, span) && record.has_good_disk(name, span))
     };
     let settled = Time::start_of(minute + 62);
     let replicas = || record.with_role(Role::Aggregator);
@@ -125,7 +146,7 @@ fn is_kept(record: &Record, call: &Period, since: Time, first: &Shown, outcome: 
         }
         answer => {
             let is_denied = matches!(answer, Err(Error::NotFound(_)));
-            let excused = !is_denied && !can_answer(record, call);
+            let excused = !is_denied && !can_answer(record, call) && !has_holders(record, call, since);
             return outcome.require(
                 "P4: a saved minute is out of reach only while its replicas are",
                 excused,
