@@ -16,7 +16,7 @@ That took the wide rules among 1,500 randomly sampled runs from six to two.
 **Cost.** A carpet behind flows of one second can wait about a second for the next records. After a collector's restart a carpet can wait until 2.3 s after its return, unless it stays at twice its limit.
 
 **Tests.** In `reference.rs`, `floods_on_single_addresses_get_no_wider_rule_behind_caches_of_one_second` and `..._when_a_collector_restarts_as_they_begin` failed on 30 and 10 of 150 seeds.
-The first was then changed so that, of two routers, each shows its cache in its ordinary traffic, since nothing else can tell that one has yet to export.
+The first was then changed so that, of two routers, each shows its cache in its ordinary traffic, since nothing else can tell that one has yet to export. It now [also plays caches that nothing shows](half-cached-host-floods.md).
 `one_second_flows_block_subnet`, `restarted_collector_widens_block` and `paused_replica_widens_block` are right on real processes.
 
 **More seeds.** On 550 further seeds of each, six more runs were too wide. Two small changes followed: a flow that is on course takes along other routers' records of its time, and the deadline asks for a flood that has lasted 1.6 s.

@@ -5,6 +5,7 @@
 //! within [`PROOF_MS`] of its start, and then each subnet's. That goes by arrival, so it is the same behind a slow router
 //! as behind a prompt one, and a host that stays under its limit hides nothing for over a second. One that has crossed
 //! it may have its proof a second later than that, or a second from now. `deadline.rs` bounds the whole wait.
+//! In a flood's first second it is enough for a host to be at its limit, since a flow cache may hold the rest.
 
 use floodwall_model::{ClassLimit, chance};
 use foldhash::fast::FixedState;
@@ -104,10 +105,13 @@ impl<'a> Traffic<'a> {
 
 /// For how long a flood that began with a piece has been seen, given the end of its flows that await their next records.
 fn seen(piece: &Piece, front: Option<Slice>, visible: &Visible) -> f64 {
+    visible.seen(piece).min(flowed(piece, front))
+}
+
+/// The seconds from the start of a piece to that end, if it is a flow.
+fn flowed(piece: &Piece, front: Option<Slice>) -> f64 {
     let front = front.filter(|_| piece.share.length > 1);
-    visible
-        .seen(piece)
-        .min(front.map_or(f64::MAX, |last| seconds(last.max(piece.share.last) + 1 - piece.share.first())))
+    front.map_or(f64::MAX, |last| seconds(last.max(piece.share.last) + 1 - piece.share.first()))
 }
 
 /// How many of a target's pieces, the latest to arrive first, have come at a rate that may be a flood.
@@ -133,7 +137,10 @@ fn on_course(
             false => has_crossed || (seen < age && sum.load(units) > seen),
         };
         let seconds = if has_crossed && age >= 1.0 { age.max(PROOF_SECONDS) + 1.0 } else { PROOF_SECONDS };
-        if crosses && evidence(by(seconds), [0.0; 2], units, seconds) >= chance::THRESHOLD {
+        // What is at its limit already needs only a cache's first records to be a flood.
+        let may_grow = visible.is_early
+            && sum.plus_deviations(visible.deviations).load(units) > age.min(flowed(piece, front));
+        if may_grow || (crosses && evidence(by(seconds), [0.0; 2], units, seconds) >= chance::THRESHOLD) {
             count = place + 1;
         }
     }

@@ -25,6 +25,8 @@ const BEHIND_MS: i64 = 60;
 const DEAF_MS: i64 = 1000;
 /// A flow's next record is waited for this long.
 const NEXT_RECORD_SECONDS: f64 = 1.1;
+/// A cache that nothing has shown may hold a part of a flood for this long after the rest began to arrive.
+const FIRST_RECORDS_MS: i64 = 1200;
 /// A flood's own traffic shows which routers carry its target as much as this part of a second at the limit does.
 pub(super) const FLOODS_SAY: f64 = 0.1;
 
@@ -35,6 +37,8 @@ pub(super) struct Visible {
     allowance: Option<(Slice, Vec<f64>)>,
     /// The flood of which caches may hold more.
     flood: Option<Range<Slice>>,
+    /// The flood is so new that a cache may have yet to export any of it.
+    pub(super) is_early: bool,
     /// How many standard deviations a narrower flood's first samples may be short by chance.
     pub(super) deviations: f64,
 }
@@ -68,7 +72,7 @@ impl Detector {
         let read = self.collectors.each().map(|stream| {
             self.in_slices(stream.read_at.plus_ms((self.now.ms_since(stream.heard_at) - SILENT_MS).max(0)))
         });
-        Visible { read: read.collect(), allowance: None, flood: None, deviations: 1.0 }
+        Visible { read: read.collect(), allowance: None, flood: None, is_early: false, deviations: 1.0 }
     }
 
     /// About how many milliseconds ago the traffic of a span began to arrive. Its median keeps a late flood apart from
@@ -125,7 +129,9 @@ impl Detector {
         // The heavier the flood, the fewer of its hosts need be unlucky for those to lift the wide target by themselves.
         let all = pieces.iter().map(|piece| piece.share.within(flood).load(units)).sum::<f64>();
         let deviations = (2.0 * (all / seconds(flood.len() as Slice) / 2.0).ln()).max(1.0).sqrt();
-        Visible { read, allowance, flood: Some(flood.clone()), deviations }
+        let age_ms = self.arriving_for(case, flood).min(self.now.ms_since(self.time(onset)));
+        let is_early = age_ms < FIRST_RECORDS_MS;
+        Visible { read, allowance, flood: Some(flood.clone()), is_early, deviations }
     }
 
     /// Each collector that is behind the others or has just had a break. It comes with the start and the end of the time

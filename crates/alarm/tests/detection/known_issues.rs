@@ -61,6 +61,18 @@ fn known_issue_a_carpet_that_sweeps_its_hosts_is_detected_within_a_second() {
 }
 
 #[test]
+#[should_panic(expected = "still passes")]
+fn known_issue_a_subnet_is_stopped_in_time_when_only_some_of_its_hosts_are_proved() {
+    let mut network = Network::new(row("10.0.0.0/16", [200, 1000, 1 << 20]));
+    let cached = Router { cache: Cache::Scanned(102), ..PROMPT };
+    network.send(cached, &addresses("10.0.1.130", 20, 1), Tcp, 430.0, 0..9000);
+    network.send(cached, &addresses("10.0.1.1", 11, 1), Udp, 2692.5, 5000..7000);
+    // Four of the eleven are under the subnet's limit.
+    let rules = network.play(9000).rules_at(5102 + 3000);
+    assert!(rules.len() >= 7 || rules.keys().any(|it| it.prefix_len() == 24), "the flood still passes");
+}
+
+#[test]
 #[should_panic(expected = "too wide")]
 fn known_issue_host_floods_that_begin_just_before_a_scan_never_get_their_subnet() {
     let mut network = Network::new(row("10.0.0.0/16", [100, 500, 1 << 20]));

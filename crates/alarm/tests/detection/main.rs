@@ -1,5 +1,6 @@
 //! Forwarders and a detector, with scripted traffic and a scripted controller.
 
+mod caches;
 mod chance;
 mod floods;
 mod known_issues;

@@ -221,7 +221,6 @@ fn any_cached_network(rng: &mut SmallRng) -> (Network, Vec<Router>) {
         collectors.map(|collector| Router { collector, cache: any_cache(rng), ..PROMPT }).collect();
     let kpps = rng.random_range(0.1..0.7) * (5 * worth) as f64 / routers.len() as f64;
     for router in &routers {
-        // Only its ordinary traffic can show that one of two routers has yet to export.
         let is_short = routers.len() == 1 && rng.random();
         let router = Router { cache: if is_short { Cache::None } else { router.cache }, ..*router };
         network.send(router, &addresses("10.0.17.130", 20, 1), Tcp, kpps, -3000..ONSET + 7000);
@@ -252,6 +251,13 @@ fn floods_on_single_addresses_get_no_wider_rule_behind_caches_of_one_second() {
         (network, count)
     };
     check(draw, only_hosts);
+    let with_unseen_caches = |rng: &mut SmallRng| {
+        let (mut network, count) = draw(rng);
+        let ordinary = network.streams.iter_mut().filter(|it| it.class == Tcp);
+        ordinary.for_each(|it| it.router.cache = Cache::None);
+        (network, count)
+    };
+    check(with_unseen_caches, only_hosts);
 }
 
 #[test]
@@ -279,11 +285,7 @@ fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_i
     };
     check(draw, |network, floods, outcome| {
         let first = floods.iter().flat_map(Stream::records).map(|(arrival, _)| arrival).min().unwrap();
-        // What hosts' rules have brought under twice the limit may wait for those that are due within a second.
-        let left = [0, 1000].map(|more| {
-            left(network, net("10.0.17.0/24"), &floods, &outcome.rules_at(first + DEADLINE_MS + more))
-        });
-        (left[0] >= 2.0 || left[1] > 1.0)
-            .then(|| format!("{left:.2?} times the limit get through, from {first}"))
+        let left = left(network, net("10.0.17.0/24"), &floods, &outcome.rules_at(first + DEADLINE_MS));
+        (left > 1.0).then(|| format!("{left:.2} times the limit gets through, from {first}"))
     });
 }

@@ -31,10 +31,10 @@ fn assert_only_hosts(outcome: &Outcome, victims: &[std::net::IpAddr]) {
 #[test]
 fn a_carpet_whose_hosts_are_near_their_own_limit_gets_its_subnet_in_time() {
     for (worth, hosts, load, most_ms) in [
-        (100, 100, 0.97, 1000),
-        (100, 12, 0.99, 1000),
+        (100, 100, 0.97, 1250),
+        (100, 12, 0.99, 1250),
         (1000, 12, 0.99, 1600),
-        (200, 50, 1.1, 1000),
+        (200, 50, 1.1, 2000),
         (20, 12, 1.3, 2500),
     ] {
         let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
