@@ -7,6 +7,8 @@ Right: a rule's filter does not leave the router in mid-flood (P3, R14). GoBGP b
 milliseconds, so the three gaps may add up to 0.3 s.
 """
 
+import itertools
+
 from edges_rig import *
 
 own_network()
@@ -39,7 +41,10 @@ def pump(source, sink):
             pass
 
 
-def proxy(server=socket.create_server(("127.0.0.2", 1800))):
+server = socket.create_server(("127.0.0.2", 1800))
+
+
+def proxy():
     while True:
         near = server.accept()[0]
         try:
@@ -77,5 +82,5 @@ try:
             changes = re.findall(r"(?m)^([\d.]+) .* > (added|removed) .*dst 198\.18\.0\.7/32; proto 17", log.read())
 finally:
     bird.kill()
-gaps = [round(float(back) - float(at), 2) for (at, what), (back, _) in zip(changes, changes[1:]) if what == "removed"]
+gaps = [round(float(back) - float(at), 2) for (at, what), (back, _) in itertools.pairwise(changes) if what == "removed"]
 finish(sum(gaps) < 0.3, f"in 3 resets BIRD lost its blocks {len(gaps)} times, for {gaps} s")
