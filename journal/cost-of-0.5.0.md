@@ -1,13 +1,17 @@
 # What the fixes of 0.5.0 cost
 
-`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and e7e7bf3 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no wrong answer.
+`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and 5963623 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no false, late or over-wide block.
 
-| | 0c804e1 | e7e7bf3 |
+| | 0c804e1 | 5963623 |
 | --- | --- | --- |
-| time to block, median | 511, 511, 510 ms | 511, 512, 512 ms |
-| time to block, 99th percentile | 615, 612, 616 ms | 613, 616, 621 ms |
-| cores, whole cluster | 6.82, 7.10, 6.79 | 8.77, 8.29, 8.87 |
-| cores, aggregators | 1.43, 1.44, 1.36 | 2.38, 2.23, 2.38 |
-| memory (PSS) | 3,336, 3,298, 3,284 MiB | 3,767, 3,791, 3,747 MiB |
+| time to block, median | 509, 511, 510 ms | 516, 516, 516 ms |
+| time to block, 99th percentile | 608, 611, 612 ms | 624, 651, 620 ms |
+| time to block the one carpet | 536, 536, 540 ms | 717, 702, 706 ms |
+| cores, whole cluster | 6.56, 6.49, 6.45 | 8.15, 8.24, 7.88 |
+| cores, aggregators | 1.34, 1.33, 1.30 | 2.04, 2.04, 1.93 |
+| cores, collectors | 3.75, 3.69, 3.67 | 4.40, 4.42, 4.24 |
+| memory (PSS) | 3,297, 3,302, 3,278 MiB | 4,648, 4,720, 4,695 MiB |
 
-By the medians, the fixes together cost 29% more processor time and 14% more memory. They were not timed one by one.
+By the medians, the fixes together cost 1 to 2% in time to block, 26% more processor time and 42% more memory. They were not timed one by one. The second run of 5963623 waited longer for its host than the others.
+
+An earlier run, on e7e7bf3, gave the same time to block as 0c804e1, 29% more processor time and 14% more memory. The memory since then is probably that of the samples which collectors and replicas now keep for longer.
