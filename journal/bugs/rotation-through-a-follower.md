@@ -6,4 +6,6 @@
 
 **Cause.** The command asked the quickest controller. The leader cuts off revoked keys as it applies the plan, so a follower could lose its connection before it heard of the commit.
 
-**Fix.** `reload` asks the leader first, if that answers a probe. The test is unchanged.
+**Fix.** `reload` asks the leader first, if that answers at all. The test is unchanged.
+
+**What failed on the way.** At first the leader had to answer `/healthz` with 200, and the test failed once more. A leader that has just started commits before it has copied the attack records, and so before it is ready.

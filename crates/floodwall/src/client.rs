@@ -94,7 +94,6 @@ impl Route {
 
 pub(crate) struct Client {
     agent: Agent,
-    probe: Agent,
     token: String,
     controllers: Vec<Member>,
     /// The controller to try first: the last that answered.
@@ -116,7 +115,6 @@ impl Client {
         drop(healthy);
         Ok(Self {
             agent: agent(config, READ_TIMEOUT)?,
-            probe,
             token,
             controllers,
             current: first.recv().unwrap_or(0).into(),
@@ -129,11 +127,10 @@ impl Client {
         Self { is_patient: true, ..self }
     }
 
-    /// Tries this controller first from now on, if it answers a probe.
+    /// Tries this controller first from now on, if it answers at all. A leader can commit before it is ready.
     pub(crate) fn prefer(&self, name: &str) {
-        if let Some(index) =
-            self.controllers.iter().position(|it| *it.name == *name && is_healthy(&self.probe, it))
-        {
+        let answers = |it: &Member| self.agent.get(format!("{}/healthz", it.http)).call().is_ok();
+        if let Some(index) = self.controllers.iter().position(|it| *it.name == *name && answers(it)) {
             self.current.set(index);
         }
     }
