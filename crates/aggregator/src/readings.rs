@@ -163,7 +163,10 @@ impl Readings {
         let new = |target: IpNet| {
             let replaced = old.range(target..).take_while(|(inner, _)| target.contains(*inner));
             let mut watch = begin(target);
-            self.unruled.get(target).into_iter().for_each(|own| watch.absences.inherit(&own.absences));
+            if let Some(own) = self.unruled.get(target) {
+                watch.absences.inherit(&own.absences);
+                watch.usual.clone_from(&own.usual);
+            }
             replaced.for_each(|(_, earlier)| watch.inherit(earlier));
             self.unruled.inside(target).for_each(|earlier| watch.inherit(earlier));
             watch
@@ -217,6 +220,7 @@ impl Readings {
             let watch = self.watches.get_mut(&target).unwrap_or_else(|| self.unruled.renew(target, now));
             if !watch.absences.is_informed() {
                 watch.absences.handle_proof(windows.ledgers.get(&epoch).map_or(now, |window| window.ends_at));
+                watch.usual = detector.reading(target, epoch - 2).in_second;
             }
             watch.late.raise(None, Some(arrived_in));
             for second in [epoch - 1, epoch] {
@@ -426,6 +430,7 @@ impl Sheet<'_> {
             seen,
             in_second,
             busiest,
+            usual: watch.usual.clone(),
             allowance,
             missing_part,
             missing,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{Epoch, Volume};
+use floodwall_model::{Class, Epoch, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::gap::{Awaited, Gap, Reason};
 use floodwall_wire::replica::{CollectorShare, FloodShares};
@@ -43,6 +43,8 @@ pub(crate) struct RuledFlood {
     pub(crate) is_spread: bool,
     /// The exporters that were silent in every second of its proofs, once there has been one.
     idle: Option<BTreeSet<(CollectorId, IpAddr)>>,
+    /// The target's traffic in a second before the flood.
+    pub(crate) usual: Vec<(Class, Volume)>,
     pub(crate) late: Lateness,
     /// The seconds in which the target was another shard's.
     pub(crate) elsewhere: Range<Epoch>,
@@ -117,6 +119,7 @@ impl RuledFlood {
             absences: Absences::default(),
             is_spread: false,
             idle: None,
+            usual: Vec::new(),
             late: Lateness::default(),
             elsewhere: 0..0,
             details: BTreeMap::new(),
@@ -364,6 +367,7 @@ impl RuledFlood {
             flooded_through: self.late.flooded_through,
             collectors: self.shares.iter().map(named).collect(),
             absent: self.absences.export(streams),
+            usual: self.usual.clone(),
         }
     }
 
@@ -373,6 +377,9 @@ impl RuledFlood {
             (self.witnessed, self.awaits_shares, self.asks_left) = (true, false, 0);
         }
         self.late.raise(theirs.late, theirs.flooded_through);
+        if self.usual.is_empty() {
+            self.usual = theirs.usual;
+        }
         self.absences.absorb(theirs.absent, streams);
         for (name, theirs) in theirs.collectors {
             self.raise_share(streams.id(&name), &theirs);

@@ -11,7 +11,7 @@
 //! lower bound, and the upper one is their sum, less the drops that are known to be exported.
 //!
 //! Edges do not count by class. Drops weigh on the limit of one class too, unless the export shows them to be of
-//! others. The target's usual traffic shows nothing, since it may have stopped under the filter.
+//! others, or they look just like the target's usual traffic and that class has not been seen to rise.
 
 use std::collections::BTreeMap;
 
@@ -46,6 +46,11 @@ impl Counted {
         if !is_exported {
             self.unexported += dropped.rate;
         }
+    }
+
+    /// The most of the drops that the export has not shown, if it has shown this much that a filter stops.
+    pub(crate) fn hidden(&self, shown: Volume, is_open: bool) -> Volume {
+        if is_open { self.unexported } else { less(self.all, shown) }
     }
 
     /// The least that the rule's traffic can have been. An edge that drops under a rate limit passes that rate.
@@ -151,8 +156,27 @@ pub(crate) struct Rooms {
     /// Under the limits that all of the drops count towards.
     pub(crate) whole: Room,
     /// Under those that only some may.
-    pub(crate) by_class: Option<Box<Room>>,
+    by_class: Option<Box<ClassRooms>>,
     pub(crate) has_allowance: bool,
+}
+
+#[derive(Clone, Debug)]
+struct ClassRooms {
+    unexplained: Room,
+    /// If the drops are the target's usual traffic.
+    beside_usual: Room,
+    /// What the filter would stop of that.
+    usual: Volume,
+}
+
+impl Rooms {
+    /// The room under the limits that only some drops may count towards. Drops that differ from the usual traffic by a
+    /// third, in packets or in bytes, may have taken its place, since connections die under a filter.
+    pub(crate) fn by_class(&self, drops: Volume) -> Option<Room> {
+        let rooms = self.by_class.as_ref()?;
+        let difference = drops.zip(rooms.usual, |now, before| now.abs_diff(before).saturating_mul(3));
+        Some(if difference.within(rooms.usual) { rooms.beside_usual } else { rooms.unexplained })
+    }
 }
 
 /// A limit on a rule's whole target, or on each host or subnet inside a cover.
@@ -222,8 +246,37 @@ impl<'a> Terms<'a> {
         Some(room)
     }
 
+    /// The traffic seen that its filter drops.
+    pub(crate) fn shown_drops(&self, reading: &Reading) -> Volume {
+        let seen = sum(&reading.in_second, self.stopped);
+        less(seen, passed(self.rule, seen, self.edges))
+    }
+
+    /// The hidden drops, its own and those of a cover around it, that may be a flood together.
+    pub(crate) fn room_inside(&self, cover: &Rule, reading: &Reading) -> Volume {
+        let is_shared = |on: &ClassLimit| {
+            [self.stopped, cover.matched()].iter().all(|dropped| !(*dropped & on.classes).is_empty())
+        };
+        let shared = self.cases(reading).into_iter().filter(|(on, ..)| is_shared(on));
+        let rooms = shared.map(|(on, traffic, _)| less(capacity(on.limit), sum(traffic, on.classes)));
+        rooms.fold(UNLIMITED, |least, room| least.zip(room, u64::min))
+    }
+
+    /// Whether a class with a limit of its own is plainly over its usual level, in a reading or in the flood's proof.
+    pub(crate) fn has_class_risen(&self, reading: &Reading) -> bool {
+        let proved = self.rule.evidence.iter().map(|proof| &proof.traffic);
+        let mut limits = self.bounds.iter().filter(|it| !self.stopped.without(it.on.classes).is_empty());
+        !reading.usual.is_empty()
+            && limits.any(|&Bound { on: ClassLimit { classes, limit }, .. }| {
+                let margin = capacity(limit).zip(Volume::ZERO, |amount, _| amount / 4);
+                let level = generously(sum(&reading.usual, classes)) + margin;
+                proved.clone().chain([&reading.seen]).any(|seen| !is_under(sum(seen, classes), level))
+            })
+    }
+
     /// `None` if the second may not be quiet even without drops.
-    pub(crate) fn rooms(&self, reading: &Reading, allowance: Volume) -> Option<Rooms> {
+    pub(crate) fn rooms(&self, reading: &Reading, allowance: Volume, has_class_risen: bool) -> Option<Rooms> {
+        let usual = if has_class_risen || is_cover(self.rule) { &[] } else { &reading.usual[..] };
         let flooded = self.rule.filter.classes;
         let passed = passed(self.rule, sum(&reading.seen, self.stopped), self.edges);
         let mut rooms =
@@ -249,8 +302,17 @@ impl<'a> Terms<'a> {
                 self.rule.crossed.iter().any(|crossed| crossed.classes.without(self.own) == classes);
             // If no flood of these classes is known, the others get the benefit of sampling.
             let shown = if is_crossed { seen(others) } else { generously(seen(others)) };
-            let by_class = rooms.by_class.get_or_insert(Box::new(Room::UNLIMITED));
-            by_class.narrow((closed + shown).zip(open, u64::max), open);
+            let before = if is_crossed { Volume::ZERO } else { sum(usual, others) };
+            let by_class = rooms.by_class.get_or_insert(Box::new(ClassRooms {
+                unexplained: Room::UNLIMITED,
+                beside_usual: Room::UNLIMITED,
+                usual: sum(usual, self.stopped),
+            }));
+            let closed_beside = |known| (closed + known).zip(open, u64::max);
+            by_class.unexplained.narrow(closed_beside(shown), open);
+            by_class
+                .beside_usual
+                .narrow(closed_beside(shown.zip(before, u64::max)), open + less(before, seen(others)));
         }
         Some(rooms)
     }

@@ -27,7 +27,7 @@ use crate::flood::{self, Flood};
 use crate::ledger::HOLD_SECONDS;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
-use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally};
+use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally, last_split_flood};
 use crate::silence::Listener;
 use crate::verdict::is_outdated;
 use crate::{Ledger, Origin, Rule, Shares, Unblocked, budget, is_fresh, survey};
@@ -362,7 +362,13 @@ impl Decider {
         let notes = context.ledger.notes(reading.target);
         let terms = Terms::new(rule, notes.own, context.plan, self.edges.by_name.len());
         let watch = self.watch(rule, context);
-        watch.tally.handle_reading(source, &reading, &terms, notes.peak(rule));
+        watch.tally.handle_reading(
+            source,
+            &reading,
+            &terms,
+            notes.peak(rule),
+            context.ledger.cover_around(rule),
+        );
         watch.exposure.handle_reading(source.epoch, &reading, rule);
         watch.sizes.handle_reading(source.epoch, &reading, rule);
         let packets =
@@ -482,6 +488,20 @@ impl Decider {
                         escalation::steps(customers.row(row), &rule.origin, context.ledger.abilities());
                     watch.sizes.due_step(steps, &listener, &watch.tally)
                 });
+        }
+        self.hold_split_floods(context.ledger);
+    }
+
+    fn hold_split_floods(&mut self, ledger: &Ledger) {
+        let split = ledger.rules().filter_map(|rule| {
+            let cover = ledger.cover_around(rule)?;
+            let both = [(&**rule, &self.watch_of(rule)?.tally), (cover, &self.watch_of(cover)?.tally)];
+            Some(([rule.target(), cover.target()], last_split_flood(both, &self.openings)?))
+        });
+        for (targets, epoch) in split.collect::<Vec<_>>() {
+            for target in targets {
+                self.watches.entry(target).and_modify(|watch| watch.tally.restart_after(epoch));
+            }
         }
     }
 }

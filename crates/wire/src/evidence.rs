@@ -29,6 +29,8 @@ pub struct Reading {
     pub in_second: Vec<(Class, Volume)>,
     /// The same for the busiest hosts and subnets inside it, by which a cover is judged.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
+    /// Its traffic in a second just before the flood, if this replica knows of one.
+    pub usual: Vec<(Class, Volume)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.
     pub allowance: Option<Volume>,
     /// The part of the flood that came through what is now missing or awaited. A quick block hides a flood's

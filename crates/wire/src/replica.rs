@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Count, Epoch, NodeName, Volume};
+use floodwall_model::{Class, Count, Epoch, NodeName, Volume};
 use floodwall_sketch::Sketch;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -101,6 +101,8 @@ pub struct FloodShares {
     pub collectors: Vec<(NodeName, CollectorShare)>,
     /// The collectors that have been missing since before the flood. `None` if the sender cannot tell.
     pub absent: Option<Vec<NodeName>>,
+    /// The target's traffic in a second before the flood.
+    pub usual: Vec<(Class, Volume)>,
 }
 
 /// The most that one collector, and each of its exporters, has carried of a flood in one second.

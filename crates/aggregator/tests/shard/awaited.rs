@@ -134,3 +134,18 @@ async fn a_shard_reads_a_target_that_has_left_until_its_last_seconds_there_have_
     shard.run(40.0).await;
     assert_eq!(shard.allowance(shard.epoch() - (from - 1)), Some(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reading_says_what_its_target_got_before_the_flood() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = HOST_PPS / 4 / 20;
+    shard.run(10.0).await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(1.0).await;
+    shard.block_victim();
+    shard.run(10.0).await;
+    shard.restart("a");
+    shard.run(10.0).await;
+    let usual = &shard.readings[&("a".to_owned(), shard.epoch() - 4)].usual;
+    assert_eq!(usual.iter().map(|(_, volume)| volume.packets).collect::<Vec<_>>(), [HOST_PPS / 4]);
+}

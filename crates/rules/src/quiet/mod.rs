@@ -15,6 +15,7 @@
 //! stays in force meanwhile: the first proof puts its filter back, and only quiet seconds end it. The same goes for
 //! drops that are over the limit of a class which they may or may not be of.
 
+mod nested;
 mod recount;
 
 use std::collections::VecDeque;
@@ -26,6 +27,8 @@ use floodwall_wire::edge::Dropped;
 use floodwall_wire::evidence::Reading;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::nested::last_split_flood;
+use crate::Rule;
 use crate::account::{Counted, Rooms, Terms, sum};
 use crate::ledger::Unshown;
 
@@ -136,6 +139,10 @@ struct TalliedSecond {
     rooms: Vec<(NodeName, Option<Rooms>)>,
     /// The least drops that are surely a flood beside any reading. `None` until there is one.
     loud_drops: Option<Volume>,
+    /// The most that any reading has shown of what the filter drops.
+    shown_drops: Volume,
+    /// Inside a cover, the least that any reading leaves for the hidden drops of both.
+    shared_room: Option<Volume>,
 }
 
 /// One rule's recent seconds.
@@ -157,6 +164,8 @@ pub(crate) struct Tally {
     unsure_at: Option<Epoch>,
     /// This controller has itself seen the flood over a limit.
     pub(crate) was_loud: bool,
+    /// A class with a limit of its own has been seen over its usual level, so it may be what the edges hide.
+    has_class_risen: bool,
     /// The most that all edges have dropped in a second, without their backlogs.
     pub(crate) peak_drops: Volume,
     /// By the edge's index.
@@ -186,8 +195,8 @@ impl Tally {
 
     /// Forgets every second, because true time has stepped. The edges' shares still hold.
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
-        let Self { shares, dropped, peak_drops, was_loud, .. } = std::mem::take(self);
-        *self = Self { shares, dropped, peak_drops, was_loud, ..Self::default() };
+        let Self { shares, dropped, peak_drops, was_loud, has_class_risen, .. } = std::mem::take(self);
+        *self = Self { shares, dropped, peak_drops, was_loud, has_class_risen, ..Self::default() };
         self.handle_proof(epoch);
     }
 
@@ -197,14 +206,16 @@ impl Tally {
         self.restart_after(epoch);
     }
 
-    /// `peak` is the most that the flood is known to have been.
+    /// `peak` is the most that the flood is known to have been, and `cover` is one around the rule.
     pub(crate) fn handle_reading(
         &mut self,
         &ReadingSource { replica, epoch, ref missing }: &ReadingSource<'_>,
         reading: &Reading,
         terms: &Terms<'_>,
         peak: Volume,
+        cover: Option<&Rule>,
     ) {
+        self.has_class_risen |= terms.has_class_risen(reading);
         if epoch >= self.seen.0 {
             self.seen = (epoch, sum(&reading.seen, ClassSet::ALL));
         }
@@ -213,13 +224,17 @@ impl Tally {
             return self.restart_after(epoch);
         };
         let allowance = reading.allowance_for(self.peak_drops.zip(peak, u64::max));
-        let rooms = allowance.and_then(|allowance| terms.rooms(reading, allowance));
+        let rooms = allowance.and_then(|allowance| terms.rooms(reading, allowance, self.has_class_risen));
         let lacks_something = rooms.is_none() || !reading.missing.is_empty();
         let Some(second) = self.second(epoch) else { return };
         second.rooms.retain(|(other, _)| other != replica);
         second.rooms.push((replica.clone(), rooms));
         second.loud_drops =
             Some(second.loud_drops.map_or(loud_drops, |least| least.zip(loud_drops, u64::min)));
+        second.shown_drops = second.shown_drops.zip(terms.shown_drops(reading), u64::max);
+        let shared_room = cover.map(|cover| terms.room_inside(cover, reading));
+        second.shared_room =
+            second.shared_room.into_iter().chain(shared_room).reduce(|a, b| a.zip(b, u64::min));
         if lacks_something {
             self.missing.0 = missing.clone();
             self.missing.1.clone_from(&reading.missing);

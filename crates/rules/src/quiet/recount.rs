@@ -140,7 +140,7 @@ impl TalliedSecond {
         } else if !rooms.whole.holds(all, is_open) {
             Err(Held::Together(None))
         } else {
-            match rooms.by_class.as_ref().filter(|room| !room.holds(all, is_open)) {
+            match rooms.by_class(self.drops.all).filter(|room| !room.holds(all, is_open)) {
                 Some(room) if room.holds(heard, is_open) => Err(Held::SilentEdges(Vec::new())),
                 exceeded => Ok(exceeded.is_none()),
             }

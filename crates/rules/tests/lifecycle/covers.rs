@@ -82,3 +82,28 @@ fn a_full_edge_gets_a_cover_that_spares_a_range_if_that_frees_routes() {
         assert_eq!(rig.targets().len(), targets, "{classes:?}");
     }
 }
+
+/// The rules that are left after 70 s in which a cover against NTP and a rule against TCP inside it drop so much.
+fn left_of_both([ntp, tcp]: [u64; 2], is_exported: bool) -> Vec<String> {
+    let mut rig = covered(10);
+    rig.flood(INSIDE, Class::Tcp);
+    let second =
+        |seen, dropped| Second::seen(if is_exported { seen } else { &[] }).dropped([Some(dropped), Some(0)]);
+    let seen = [(Class::Ntp, ntp), (Class::Tcp, tcp)];
+    let apart = Some((net(INSIDE), Box::new(second(&seen, tcp))));
+    rig.pass(70, &Second { apart, ..second(&seen[..1], ntp) });
+    rig.targets()
+}
+
+#[test]
+fn a_flood_that_is_split_between_a_cover_and_a_rule_inside_it_holds_both() {
+    assert_eq!(left_of_both([750, 750], false), [COVER, INSIDE]);
+    assert_eq!(left_of_both([450, 450], false), [""; 0]);
+    assert_eq!(left_of_both([450, 450], true), [""; 0]);
+}
+
+#[test]
+fn a_flood_that_holds_a_cover_or_a_rule_inside_it_by_itself_does_not_hold_the_other() {
+    assert_eq!(left_of_both([2000, 100], false), [COVER]);
+    assert_eq!(left_of_both([100, 2000], false), [INSIDE]);
+}

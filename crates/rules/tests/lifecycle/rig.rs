@@ -75,6 +75,10 @@ pub(crate) struct Second {
     pub(crate) counting: [Counting; 2],
     /// What is seen is spread evenly over this many hosts of one subnet.
     pub(crate) hosts: u64,
+    /// The target's traffic before the flood.
+    pub(crate) usual: Vec<(Class, Volume)>,
+    /// A target that has another second of its own.
+    pub(crate) apart: Option<(IpNet, Box<Second>)>,
 }
 
 #[derive(Clone, Default)]
@@ -101,6 +105,8 @@ impl Second {
             backlog: 0,
             counting: Default::default(),
             hosts: 1,
+            usual: Vec::new(),
+            apart: None,
         }
     }
 
@@ -111,6 +117,10 @@ impl Second {
 
     pub(crate) fn dropped(self, edges: [Option<u64>; 2]) -> Self {
         Self { edges, ..self }
+    }
+
+    fn of(&self, target: IpNet) -> &Self {
+        self.apart.as_ref().filter(|(apart, _)| *apart == target).map_or(self, |(_, second)| second)
     }
 }
 
@@ -364,12 +374,16 @@ impl Rig {
             let Some(told) = told else { continue };
             let lacking =
                 Missing { kind: MissingKind::Collector, name: "collector-3".into(), reason: "down".into() };
-            let part = |of| told.seen.iter().map(|(class, count)| (*class, packets(count / of))).collect();
+            let part = |filter: &Filter, of| {
+                let seen = second.of(filter.target).replicas[index].iter().flat_map(|told| &told.seen);
+                seen.map(|(class, count)| (*class, packets(count / of))).collect()
+            };
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,
-                seen: part(1),
-                in_second: part(1),
-                busiest: vec![(Level::Host, part(second.hosts)), (Level::Subnet, part(1))],
+                seen: part(&filter, 1),
+                in_second: part(&filter, 1),
+                busiest: vec![(Level::Host, part(&filter, second.hosts)), (Level::Subnet, part(&filter, 1))],
+                usual: second.usual.clone(),
                 allowance: Some(packets(told.allowance)),
                 missing_part: told.missing_part,
                 missing: Vec::from_iter((told.allowance > 0).then_some(0)),
@@ -430,15 +444,15 @@ impl Rig {
 
     fn report_drops(&mut self, epoch: Epoch, second: &Second) {
         for (index, count) in second.edges.iter().enumerate() {
-            let Some(dropped) = count.map(packets) else { continue };
+            if count.is_none() {
+                continue;
+            }
             let held = || self.ledger.filters().filter(|filter| !filter.classes.is_empty());
-            let filters = held().map(|filter| Dropped {
-                target: filter.target,
-                rate: dropped,
-                backlog: packets(second.backlog),
-                added: dropped,
+            let filters = held().filter_map(|Filter { target, .. }| {
+                let rate = packets(second.of(target).edges[index].filter(|count| *count > 0)?);
+                Some(Dropped { target, rate, backlog: packets(second.backlog), added: rate })
             });
-            let filters = filters.filter(|_| dropped != Volume::ZERO).collect();
+            let filters = filters.collect();
             let targets = held().map(|filter| filter.target);
             let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
             let drops = Some(Drops { epoch, filters, uncounted });
