@@ -31,9 +31,9 @@ pub trait Sources {
 
 /// Keeps the record for as long as the future is polled.
 pub async fn run(attacks: Arc<Attacks>, tap: Tap, sources: impl Sources) {
-    match attacks.database.lock().await.load(store::open).await {
-        Ok(unfinished) => attacks.recorder().resume(unfinished),
-        Err(error) => tracing::error!(?error, "cannot open the record of attacks"),
+    attacks.open(&*attacks.database.lock().await).await;
+    if let Some(unfinished) = attacks.on_disk(store::open).await {
+        attacks.recorder().resume(unfinished);
     }
     tokio::join!(
         listen(&attacks, tap, &sources),

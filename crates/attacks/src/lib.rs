@@ -6,8 +6,8 @@
 //! number of times. That one operation saves new seconds, joins the controllers' answers, and refills a lost disk.
 //!
 //! [`recorder`] turns messages into records, [`windows`] says which windows it reads, [`store`] keeps the records,
-//! [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old, and [`run`] drives
-//! them.
+//! [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old, [`salvage`] reads a
+//! damaged file, and [`run`] drives them.
 
 mod curve;
 mod driver;
@@ -16,6 +16,7 @@ mod packing;
 mod peers;
 mod record;
 mod recorder;
+mod salvage;
 mod search;
 mod store;
 #[cfg(test)]

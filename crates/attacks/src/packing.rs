@@ -47,6 +47,20 @@ pub(crate) fn pack(key: (i64, &str), value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn unpack<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Result<T, Error> {
+    unseal(key, &decompress(bytes)?)
+}
+
+/// As [`unseal`], for bytes that may be anything. They must have a checksum.
+pub(crate) fn unseal_proved<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Option<T> {
+    let (value, sum) = bytes.split_last_chunk()?;
+    (*sum == checksum(key, value)).then(|| postcard::from_bytes(value).ok())?
+}
+
+pub(crate) fn unpack_proved<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Option<T> {
+    unseal_proved(key, &decompress(bytes).ok()?)
+}
+
+fn decompress(bytes: &[u8]) -> Result<Vec<u8>, Error> {
     let mut plain = Vec::new();
     let unpack = |context: &mut DCtx<'static>| {
         // A damaged value leaves the context in the middle of its frame.
@@ -54,5 +68,5 @@ pub(crate) fn unpack<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Res
         Decoder::with_context(bytes, context).read_to_end(&mut plain)
     };
     UNPACKER.with_borrow_mut(unpack).map_err(corrupted)?;
-    unseal(key, &plain)
+    Ok(plain)
 }

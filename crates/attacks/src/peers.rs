@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
 use floodwall_model::{NodeName, Role, RuleId, Volume};
-use floodwall_node::{Disk, Frame, Monitor, Net, ReopeningDatabase};
+use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
 use ipnet::IpNet;
@@ -21,8 +21,8 @@ use tokio::time::Instant;
 use crate::curve::Steps;
 use crate::record::{Head, Record, Search};
 use crate::recorder::{Present, Recorder};
-use crate::store;
 use crate::windows::LEAD_SECONDS;
+use crate::{salvage, store};
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -30,7 +30,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     Search(Search),
-    Get(RuleId, Steps),
+    /// These parts of these records.
+    Get(Vec<(RuleId, Steps)>),
+}
+
+impl Question {
+    fn get(id: &str, steps: Steps) -> Self {
+        Self::Get(vec![(id.into(), steps)])
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +68,8 @@ pub struct Attacks {
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
     pub(crate) has_caught_up: AtomicBool,
+    /// Records have been lost to damage since the copying last began.
+    pub(crate) has_lost: AtomicBool,
     /// When the ledger was last known to be current.
     pub(crate) current_at: Mutex<Option<Instant>>,
     pub(crate) disk: Disk,
@@ -77,6 +86,7 @@ impl Attacks {
             database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
+            has_lost: false.into(),
             current_at: Mutex::default(),
             disk: tap.disk.clone(),
             full: Gauge::default(),
@@ -90,7 +100,7 @@ impl Attacks {
 
     /// Whether this controller has copied what the others had recorded when it started.
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(Ordering::Relaxed)
+        self.has_caught_up.load(Ordering::Relaxed) && !self.has_lost.load(Ordering::Relaxed)
     }
 
     /// How a rule or an alert fares now, as this controller hears it.
@@ -100,7 +110,7 @@ impl Attacks {
 
     /// An attack's busiest second, from this controller's record alone, so that no peer is waited for.
     pub async fn peak(&self, id: &str) -> Option<Volume> {
-        let records = self.ask(self.controller.name(), Question::Get(id.into(), Steps::default())).await?;
+        let records = self.ask(self.controller.name(), Question::get(id, Steps::default())).await?;
         Some(records.first()?.head.totals.peak)
     }
 
@@ -120,11 +130,11 @@ impl Attacks {
     ) -> Result<Merged<Option<(Record, Steps)>>, Unanswered> {
         let mut controllers = self.controllers();
         let Merged { value, mut unheard } =
-            self.ask_each(controllers.clone(), Question::Get(id.into(), Steps::default())).await?;
+            self.ask_each(controllers.clone(), Question::get(id, Steps::default())).await?;
         let Some(found) = value.into_iter().next() else { return Ok(Merged { value: None, unheard }) };
         let steps = choose(span(&found.head));
         controllers.retain(|name| !unheard.contains(name));
-        let curves = self.ask_each(controllers, Question::Get(id.into(), steps.clone())).await?;
+        let curves = self.ask_each(controllers, Question::get(id, steps.clone())).await?;
         unheard.extend(curves.unheard);
         unheard.sort();
         let same = curves.value.into_iter().filter(|record| record.head.began_at == found.head.began_at);
@@ -142,6 +152,19 @@ impl Attacks {
         self.recorder.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// A new database takes over what is sound in a file that was set aside, before any peer can find it empty.
+    pub(crate) async fn open(&self, database: &ReopeningDatabase) {
+        let opened = match database.load(|database| store::mending(database, store::is_new)).await {
+            Ok(Some(true)) if let Some(damaged) = self.disk.peek_aside(store::NAME).await => {
+                database.write(|database| salvage::take_over(database, Pages::new(damaged))).await
+            }
+            loaded => loaded.map(drop),
+        };
+        if let Err(error) = opened {
+            tracing::error!(?error, "cannot open the record of attacks");
+        }
+    }
+
     /// `None` if the disk failed. The database is then opened again for its next use, or replaced if its pages are damaged.
     pub(crate) async fn on_disk<T: Send + 'static>(
         &self,
@@ -154,15 +177,13 @@ impl Attacks {
         if let Err(error) = outcome {
             tracing::warn!(?error, "cannot use the record of attacks");
             if error.is_damage() && database.set_aside(&error).await.is_ok() {
-                self.has_caught_up.store(false, Ordering::Relaxed);
+                self.has_lost.store(true, Ordering::Relaxed);
                 self.full.set(0);
-                _ = database.load(store::open).await;
+                self.open(&database).await;
             }
         }
         let value = result.await.ok()?;
-        if value.is_none() {
-            self.has_caught_up.store(false, Ordering::Relaxed);
-        }
+        self.has_lost.fetch_or(value.is_none(), Ordering::Relaxed);
         value
     }
 
@@ -240,11 +261,15 @@ impl Attacks {
                     .for_each(|details| details.edges.clear());
                 Some(found)
             }
-            Question::Get(id, steps) => {
-                let unsaved = self.recorder().unsaved(&id, self.controller.now()).filter(|_| with_unsaved);
-                Some(Vec::from_iter(
-                    self.on_disk(move |database| store::get(database, &id, &steps, unsaved)).await?,
-                ))
+            Question::Get(parts) => {
+                let ids = parts.iter().filter(|_| with_unsaved).map(|(id, _)| &**id).collect();
+                let unsaved = self.recorder().unsaved(&ids, self.controller.now());
+                self.on_disk(move |database| {
+                    let get =
+                        |(id, steps): &(RuleId, _)| store::get(database, id, steps, unsaved.get(id).cloned());
+                    parts.iter().map(get).filter_map(Result::transpose).collect()
+                })
+                .await
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::search::is_found_by;
 
 /// A rule's last seconds are never read, and the newest seconds of one in force have yet to be.
 const UNREAD_SECONDS: i64 = 6;
+const UNDATED: Time = Time(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
@@ -145,7 +146,18 @@ impl Head {
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let mut totals = self.totals.clone();
         totals.merge(other.totals.clone());
-        totals != self.totals || self.ending() < other.ending()
+        totals != self.totals || self.ending() < other.ending() || (self.is_part() && !other.is_part())
+    }
+
+    pub(crate) fn is_part(&self) -> bool {
+        self.updated_at == UNDATED
+    }
+
+    /// Notes that the rest of its record may be lacking. Its complete seconds are then those of the curve that is saved
+    /// with it, and once it has ended, any whole copy is newer.
+    pub(crate) fn mark_as_part(&mut self) {
+        self.totals.complete.clear();
+        self.updated_at = self.ended_at.map_or(self.updated_at, |_| UNDATED);
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use floodwall_model::{Class, ClassLimit, Epoch, Limit, NodeName, RuleId, Time, Volume};
 use floodwall_wire::edge::Drops;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
@@ -345,13 +345,11 @@ impl Recorder {
         }
     }
 
-    /// What is known of an attack and may not be saved yet.
-    pub(crate) fn unsaved(&self, id: &str, now: Time) -> Option<Record> {
-        self.open
-            .values()
-            .flatten()
-            .find(|open| *open.head.id == *id && !open.awaits_peers)
-            .map(|open| open.record(now, true, &self.edges))
+    /// What is known of some attacks and may not be saved yet.
+    pub(crate) fn unsaved(&self, ids: &HashSet<&str>, now: Time) -> HashMap<RuleId, Record> {
+        let found =
+            self.open.values().flatten().filter(|open| ids.contains(&*open.head.id) && !open.awaits_peers);
+        found.map(|open| (open.head.id.clone(), open.record(now, true, &self.edges))).collect()
     }
 
     /// The parts of records that are due to be saved.

@@ -55,7 +55,7 @@ fn minute_of(epoch: Epoch) -> Epoch {
     epoch - epoch.rem_euclid(60)
 }
 
-struct Writer<'a> {
+pub(crate) struct Writer<'a> {
     heads: Table<'a, IndexKey, &'static [u8]>,
     details: Table<'a, IndexKey, &'static [u8]>,
     curves: Table<'a, IndexKey, &'static [u8]>,
@@ -63,7 +63,7 @@ struct Writer<'a> {
     size: u64,
 }
 
-fn write(
+pub(crate) fn write(
     database: &Database,
     change: impl FnOnce(&mut Writer<'_>) -> Result<(), Error>,
 ) -> Result<(), Error> {
@@ -100,7 +100,13 @@ fn put<K: Key>(
 }
 
 impl Writer<'_> {
-    fn merge(&mut self, mut news: Record) -> Result<(), Error> {
+    pub(crate) fn without_curve(&self, id: &str) -> Result<Option<Record>, Error> {
+        let Some(key) = self.beginnings.get(id)?.map(|at| (at.value(), id)) else { return Ok(None) };
+        let details = unpacked(&self.details, key)?;
+        Ok(head_at(&self.heads, key)?.map(|head| Record { head, details, curve: Curve::default() }))
+    }
+
+    pub(crate) fn merge(&mut self, mut news: Record) -> Result<(), Error> {
         let (id, seconds) = (news.head.id.clone(), Vec::from_iter(std::mem::take(&mut news.curve.0)));
         let key = (news.head.began_at.0, &*id);
         // The sum is always that of the curve as it is kept here.
@@ -108,6 +114,8 @@ impl Writer<'_> {
         if let Some(head) = head_at(&self.heads, key)? {
             let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
             news = Record { head, details, curve: Curve::default() }.merge(news);
+        } else {
+            self.beginnings.insert(&*id, key.0)?;
         }
         let Record { mut head, details, .. } = news;
         for in_minute in seconds.chunk_by(|a, b| minute_of(a.0) == minute_of(b.0)) {
@@ -276,8 +284,12 @@ pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>
 /// Those of `heads` that know something which this store does not.
 pub(crate) fn news_among(database: &Database, heads: Vec<Head>) -> Result<Vec<Head>, Error> {
     let (table, mut news) = (database.begin_read()?.open_table(HEADS)?, Vec::new());
+    // Two damaged files may have kept different parts of a record.
+    let wants_parts = is_new(database)?;
     for head in heads {
-        if head_at(&table, (head.began_at.0, &head.id))?.is_none_or(|held| held.is_behind(&head)) {
+        if head_at(&table, (head.began_at.0, &head.id))?
+            .is_none_or(|held| held.is_behind(&head) || (wants_parts && held.is_part()))
+        {
             news.push(head);
         }
     }

@@ -6,6 +6,7 @@ use redb::Database;
 use crate::recorder::Recorder;
 use crate::{Attack, Figure, Owner, Record, Search, Steps, WindowCounts, store};
 
+mod copying;
 mod damage;
 mod late;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Time};
+use floodwall_model::{NodeName, RuleId, Time};
 use tokio::time::{Instant, sleep};
 
 use crate::curve::Steps;
@@ -23,9 +23,14 @@ const OVERLAP_MS: i64 = 150_000;
 const SHARE_BYTES: u64 = 2 << 30;
 /// How many records are compared at a time.
 const PAGE: usize = 200;
+/// How many seconds of curves are asked for at a time.
+const SECONDS_ASKED: i64 = 4 * Steps::MOST;
+/// A record's details can take as many bytes as so many seconds.
+const DETAILS_SECONDS: i64 = 300;
 
 pub(crate) async fn run(attacks: &Attacks) {
     loop {
+        attacks.has_caught_up.store(false, Ordering::Relaxed);
         let mut copied_to = catch_up(attacks).await;
         attacks.has_caught_up.store(true, Ordering::Relaxed);
         let mut next_round = Instant::now();
@@ -36,7 +41,7 @@ pub(crate) async fn run(attacks: &Attacks) {
             }
             if attacks.recorder().take_missed_reports() {
                 for peer in peers(attacks) {
-                    copy(attacks, &peer, Some(attacks.controller.now()), true).await;
+                    copy(attacks, &peer, &mut ended_since(Some(attacks.controller.now())), true).await;
                 }
             }
             sleep(LISTEN_EVERY).await;
@@ -51,8 +56,13 @@ fn peers(attacks: &Attacks) -> Vec<NodeName> {
 /// Returns the peers that it has copied from, and when.
 async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
     let (mut copied_to, mut next_reminder) = (BTreeMap::new(), Instant::now() + ROUND);
+    // When the copying from each peer began, and how far it has got.
+    let mut under_way = BTreeMap::new();
     loop {
         sleep(LISTEN_EVERY).await;
+        if attacks.has_lost.swap(false, Ordering::Relaxed) {
+            (copied_to, under_way) = Default::default();
+        }
         // The recorder must know of the attacks that go on before it is given their running sums.
         if attacks.controller.plans().is_none() {
             continue;
@@ -63,12 +73,17 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
         };
         let mut awaited = Vec::new();
         for peer in peers(attacks) {
-            let now = attacks.controller.now();
-            if copied_to.contains_key(&peer) || copy(attacks, &peer, None, true).await.is_some() {
-                copied_to.entry(peer).or_insert(now);
+            let (began_at, search) = under_way
+                .entry(peer.clone())
+                .or_insert_with(|| (attacks.controller.now(), ended_since(None)));
+            if copied_to.contains_key(&peer) || copy(attacks, &peer, search, true).await.is_some() {
+                copied_to.insert(peer, *began_at);
             } else {
                 awaited.push(peer);
             }
+        }
+        if attacks.has_lost.load(Ordering::Relaxed) {
+            continue;
         }
         if !is_new && (awaited.is_empty() || !copied_to.is_empty()) {
             return copied_to;
@@ -88,7 +103,7 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     let (now, retention_days) = (attacks.controller.now(), plans.newest().policy.retention_days);
     for peer in peers(attacks) {
         let since = copied_to.get(&peer).map(|time| now.min(*time).plus_ms(-OVERLAP_MS));
-        if copy(attacks, &peer, since, since.is_none()).await.is_some() {
+        if copy(attacks, &peer, &mut ended_since(since), since.is_none()).await.is_some() {
             copied_to.insert(peer, now);
         }
     }
@@ -108,39 +123,58 @@ pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {
     held_bytes < SHARE_BYTES || free_bytes >= SHARE_BYTES
 }
 
-/// Copies what a peer knows better of the attacks that have ended `since`, or else of all, and `with_lasting` of
-/// those that go on. `None` if that broke off.
-async fn copy(attacks: &Attacks, peer: &NodeName, since: Option<Time>, with_lasting: bool) -> Option<()> {
-    let mut search = Search { from: since, limit: PAGE, ..Search::default() };
+/// The attacks that have ended since then or go on, or else all.
+fn ended_since(from: Option<Time>) -> Search {
+    Search { from, limit: PAGE, ..Search::default() }
+}
+
+/// Copies what a peer knows better of the ended attacks that a search finds, and `with_lasting` of those that go on.
+/// `None` if that broke off, and the search is then for what is left.
+async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_lasting: bool) -> Option<()> {
     loop {
         let page = attacks.ask(peer, Question::Search(search.clone())).await?;
-        let Some(last) = page.last() else { return Some(()) };
-        search.before = Some(last.head.key());
+        let Some(last) = page.last().map(|record| record.head.key()) else { return Some(()) };
         let (ended, mut heads): (Vec<_>, Vec<_>) =
             page.into_iter().map(|record| record.head).partition(|head| head.ended_at.is_some());
         heads.retain(|_| with_lasting);
         heads.extend(attacks.on_disk(|database| store::news_among(database, ended)).await?);
-        let (mut copies, mut going_on) = (Vec::new(), Vec::new());
-        for head in heads {
-            for steps in pieces(&head) {
-                copies.extend(attacks.ask(peer, Question::Get(head.id.clone(), steps)).await?);
-                let lasting = copies.last().filter(|copy| copy.head.ended_at.is_none());
-                going_on.extend(lasting.map(|copy| Record { curve: Default::default(), ..copy.clone() }));
-                if copies.len() >= PAGE / 10 {
-                    attacks.save(std::mem::take(&mut copies)).await?;
-                }
+        let mut going_on = Vec::new();
+        let mut batches = batches(&heads).into_iter().peekable();
+        while let Some(parts) = batches.next() {
+            let mut copies = attacks.ask(peer, Question::Get(parts)).await?;
+            let unfinished = batches.peek().map(|next| &next[0].0);
+            for copy in copies.iter_mut().filter(|copy| Some(&copy.head.id) == unfinished) {
+                copy.head.mark_as_part();
             }
+            let lasting = copies.iter().filter(|copy| copy.head.ended_at.is_none());
+            going_on.extend(lasting.map(|copy| Record { curve: Default::default(), ..copy.clone() }));
+            attacks.save(copies).await?;
         }
-        attacks.save(copies).await?;
         if !going_on.is_empty() {
             // A report that is in the peer's sums, and still on its way to this recorder, would count twice.
             sleep(3 * LISTEN_EVERY).await;
             going_on.iter().for_each(|record| attacks.recorder().raise_drops(record));
         }
+        search.before = Some(last);
     }
 }
 
-/// The questions that cover an attack's curve. The head of one that goes on is up to a minute behind its recorder.
+/// The pieces of some attacks' curves, in as few questions as keep the answers small.
+fn batches(heads: &[Head]) -> Vec<Vec<(RuleId, Steps)>> {
+    let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for (head, steps) in heads.iter().flat_map(|head| pieces(head).map(move |steps| (head, steps))) {
+        let seconds = steps.epochs.end - steps.epochs.start + DETAILS_SECONDS;
+        if seconds > room {
+            batches.push(Vec::new());
+            room = SECONDS_ASKED;
+        }
+        room -= seconds;
+        batches.last_mut().expect("there was no room at first").push((head.id.clone(), steps));
+    }
+    batches
+}
+
+/// The pieces that cover an attack's curve. The head of one that goes on is up to a minute behind its recorder.
 fn pieces(head: &Head) -> impl Iterator<Item = Steps> + use<> {
     let span = span(head);
     let end = span.end + if head.ended_at.is_some() { 0 } else { 60 };

@@ -10,6 +10,7 @@ mod downlink;
 pub mod http;
 mod monitor;
 mod net;
+mod pages;
 mod plans;
 mod reporter;
 mod rules;
@@ -25,6 +26,7 @@ pub use disk::{ARCHIVE, Disk, DiskError, Format, Offloaded, ReopeningDatabase, g
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
+pub use pages::{Leaf, Pages};
 pub use rules::{RuleFeed, RuleSet};
 pub use uplink::{Input, Uplink};
 

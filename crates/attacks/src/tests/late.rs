@@ -67,7 +67,7 @@ fn a_record_has_all_of_a_flood_that_is_exported_late_and_is_complete_only_then()
         controller.tell(&ended(&attack, START + 150), START + 150);
         controller.run(START + 150..START + 280, lag, &floods);
         assert_eq!(controller.totals(), [("Acme".into(), Some(90), 450_000, true)], "{has_filter}, {lag} s");
-        assert!(controller.recorder.unsaved("r1", Time(0)).is_none());
+        assert!(controller.recorder.unsaved(&["r1"].into_iter().collect(), Time(0)).is_empty());
     }
 }
 
@@ -290,7 +290,9 @@ fn a_controller_that_missed_reports_asks_for_the_others_sums_once_it_hears_again
         controller.hear(missed.end..START + 10);
         assert_eq!(controller.recorder.take_missed_reports(), !missed.is_empty());
     }
-    first.recorder.raise_drops(&second.recorder.unsaved("r1", Time::start_of(START + 10)).unwrap());
+    first.recorder.raise_drops(
+        &second.recorder.unsaved(&["r1"].into_iter().collect(), Time::start_of(START + 10))["r1"],
+    );
     first.hear(START + 10..START + 80);
     first.end(START + 80);
     assert_eq!(first.get(1).head.totals.dropped, packets(100_000));
@@ -364,7 +366,9 @@ fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_ot
     returning.recorder.resume(store::open(&returning.database).unwrap());
     returning
         .tell(&Attack { owner: owner("Bolt", START + 90), are_owners_known: false, ..acme }, START + 400);
-    returning.recorder.raise_drops(&peer.recorder.unsaved(&id, Time::start_of(START + 400)).unwrap());
+    returning.recorder.raise_drops(
+        &peer.recorder.unsaved(&[&*id].into_iter().collect(), Time::start_of(START + 400))[&*id],
+    );
     returning.recorder.handle_caught_up();
     returning.save(START + 401);
     assert_eq!(returning.ids(Search::default()), [&id, "r1"]);

@@ -1,0 +1,210 @@
+//! Three controllers on simulated machines, which refill each other's records.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_fakes::{Conditions, DiskImage, World, member};
+use floodwall_model::{Plan, Policy, Role};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::*;
+use crate::peers::Question;
+use crate::{Attacks, Sources};
+
+const NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+struct NoAttacks;
+
+impl Sources for NoAttacks {
+    async fn changes(&self) -> Vec<Attack> {
+        Vec::new()
+    }
+
+    async fn count(&self, _: Epoch, _: Vec<IpNet>) -> Option<WindowCounts> {
+        None
+    }
+}
+
+struct Cluster {
+    world: World,
+    running: BTreeMap<&'static str, (Arc<Attacks>, JoinSet<()>)>,
+}
+
+fn plan() -> Plan {
+    let members = NAMES.map(|name| member(name, Role::Controller, None)).into();
+    Plan { version: 0, from: 0, customers: Vec::new().into(), shards: 1, members, policy: Policy::default() }
+}
+
+/// A copy of one record, on a host of its own.
+fn numbered(record: &Record, number: u32) -> Record {
+    let mut record = record.clone();
+    (record.head.id, record.head.target) =
+        (format!("r{number:05}").into(), IpAddr::from(Ipv4Addr::from_bits(number)).into());
+    record
+}
+
+impl Cluster {
+    /// Each controller has so many records.
+    async fn holding(count: u32) -> Self {
+        let mut cluster = Self { world: World::new(0, plan().members), running: BTreeMap::new() };
+        for name in NAMES {
+            cluster.start(name).await;
+        }
+        cluster.wait_ready().await;
+        let record = throughout().get(1);
+        for (attacks, _) in cluster.running.values() {
+            attacks.save((0..count).map(|number| numbered(&record, number)).collect()).await.unwrap();
+        }
+        cluster
+    }
+
+    async fn start(&mut self, name: &'static str) {
+        let (controller, run) =
+            floodwall_controller::start(self.world.env(name), plan().into()).await.unwrap();
+        let (tap, mut tasks) = (controller.tap(), JoinSet::new());
+        let attacks = Attacks::new(controller, &tap);
+        tasks.spawn(async { panic!("{}", run.await) });
+        tasks.spawn(crate::run(attacks.clone(), tap, NoAttacks));
+        self.running.insert(name, (attacks, tasks));
+    }
+
+    /// Restarts a controller, with its file of records changed or gone.
+    async fn restart(&mut self, name: &'static str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
+        self.world.crash(name);
+        self.running.remove(name);
+        let (before, mut image) = (self.world.disk_image(name), DiskImage::default());
+        let mut files: BTreeMap<_, _> = before.files().collect();
+        let changed = files.remove(store::NAME).and_then(change);
+        files.extend(changed.map(|bytes| (store::NAME, bytes)));
+        files.iter().for_each(|(file, bytes)| image.insert(file, bytes));
+        self.world.restore_disk(name, image);
+        self.start(name).await;
+    }
+
+    fn is_ready(&self) -> bool {
+        self.running.values().all(|(attacks, _)| attacks.has_caught_up())
+    }
+
+    async fn wait_ready(&self) {
+        for _ in 0..300 {
+            if self.is_ready() {
+                return;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        panic!("not ready in 30 s");
+    }
+
+    /// What one controller has on its own disk, with the curves.
+    async fn records(&self, name: &str) -> Vec<Record> {
+        let attacks = &self.running[name].0;
+        let all = Question::Search(Search { limit: usize::MAX, ..Search::default() });
+        let heads = attacks.ask(&name.into(), all).await.unwrap().into_iter().map(|record| record.head);
+        let steps = |head| Steps { epochs: crate::peers::span(&head), step: 1 };
+        let get = move |database: &_| {
+            heads.map(|head| store::get(database, &head.id.clone(), &steps(head), None)).collect()
+        };
+        let records: Option<Vec<_>> = attacks.on_disk(get).await.unwrap();
+        let undated = |mut record: Record| {
+            record.head.updated_at = Time(0);
+            record
+        };
+        records.unwrap().into_iter().map(undated).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_is_filled_with_thousands_of_records_in_few_round_trips() {
+    let mut cluster = Cluster::holding(3000).await;
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(10), ..Conditions::default() });
+    cluster.restart(NAMES[0], |_| None).await;
+    cluster.wait_ready().await;
+    assert!(cluster.records(NAMES[0]).await == cluster.records(NAMES[1]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_breaks_off_goes_on_from_where_it_was() {
+    let mut cluster = Cluster::holding(3000).await;
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(100), ..Conditions::default() });
+    cluster.restart(NAMES[0], |_| None).await;
+    // Each peer's disk hangs before a whole list of its records can be read.
+    for _ in 0..40 {
+        for (latency_ms, lasts_ms) in [(0, 2500), (2100, 2200)] {
+            let latency = Duration::from_millis(latency_ms);
+            NAMES[1..].iter().for_each(|name| cluster.world.set_disk_latency(name, latency));
+            sleep(Duration::from_millis(lasts_ms)).await;
+        }
+    }
+    assert!(cluster.is_ready(), "it starts over each time");
+    NAMES.iter().for_each(|name| cluster.world.set_disk_latency(name, Duration::ZERO));
+    sleep(Duration::from_secs(3)).await;
+    assert!(cluster.records(NAMES[0]).await == cluster.records(NAMES[1]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it() {
+    let (mut cluster, mut record) = (Cluster::holding(0).await, throughout().get(1));
+    let quiet = record.curve.0[&(START + 70)];
+    record.curve.0.extend((START + 80..START + 86_400).map(|epoch| (epoch, quiet)));
+    record.head.ended_at = Some(Time::start_of(START + 86_399));
+    for name in NAMES {
+        cluster.running[name].0.save(vec![record.clone()]).await.unwrap();
+    }
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(100), ..Conditions::default() });
+    cluster.restart(NAMES[0], |_| None).await;
+    while cluster.records(NAMES[0]).await.is_empty() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    cluster.world.isolate(NAMES[0]);
+    sleep(Duration::from_secs(5)).await;
+    cluster.world.heal();
+    cluster.wait_ready().await;
+    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 86_400);
+}
+
+/// Zeroes the file's header, and every page that names a record.
+fn without_pages_of(id: &'static str) -> impl FnOnce(Vec<u8>) -> Option<Vec<u8>> {
+    move |mut bytes| {
+        let pages = bytes.chunks_mut(4096).enumerate();
+        let named =
+            pages.filter(|(at, page)| *at == 0 || page.windows(id.len()).any(|it| it == id.as_bytes()));
+        named.for_each(|(_, page)| page.fill(0));
+        Some(bytes)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_outlive_bad_pages_on_two_controllers_while_the_third_is_refilled() {
+    let mut cluster = Cluster::holding(1000).await;
+    let before = cluster.records(NAMES[0]).await;
+    cluster.restart(NAMES[0], |_| None).await;
+    cluster.restart(NAMES[1], without_pages_of("r00100")).await;
+    cluster.restart(NAMES[2], without_pages_of("r00900")).await;
+    cluster.wait_ready().await;
+    for name in NAMES {
+        let after = cluster.records(name).await;
+        assert_eq!(after.len(), before.len(), "records were lost");
+        assert!(after == before, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_lost_a_part_of_its_curve_everywhere_is_no_longer_complete() {
+    let mut cluster = Cluster::holding(1).await;
+    let key = [&(START - START % 60).to_le_bytes()[..], b"r00000"].concat();
+    for name in NAMES {
+        let change = |mut bytes: Vec<u8>| {
+            let places: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&key)).collect();
+            places.into_iter().chain([0]).for_each(|at| bytes[at] ^= 1);
+            Some(bytes)
+        };
+        cluster.restart(name, change).await;
+    }
+    cluster.wait_ready().await;
+    let [record] = &cluster.records(NAMES[0]).await[..] else { panic!("records were lost") };
+    assert_eq!((record.head.is_complete(), record.head.totals.dropped), (false, packets(100_000)));
+    assert_eq!(record.curve.0.len(), 70);
+}
