@@ -125,7 +125,7 @@ impl Open {
         self.cut_at_end();
         self.lead.iter_mut().for_each(|lead| lead.end_before(at.epoch()));
         let next = Self::new(head, self.has_filter, self.detected_in, Vec::new(), now);
-        Self { awaits_peers: self.awaits_peers, ..next }
+        Self { awaits_peers: self.awaits_peers, listening_from: self.listening_from, ..next }
     }
 
     /// A controller that hears late of an end has taken in what came after it. None of that has been saved, since a

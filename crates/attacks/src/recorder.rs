@@ -134,6 +134,7 @@ impl Recorder {
         let on_target = self.open.get(&attack.target).map_or(&[][..], Vec::as_slice);
         let known = on_target.iter().rposition(|open| *open.head.rule() == *attack.id);
         let mut index = known.unwrap_or(on_target.len());
+        let is_first_heard = known.is_none() && !self.resumed.contains_key(&attack.id);
         let new = known.is_none().then(|| self.begin(attack, now));
         let on_target = self.open.entry(attack.target).or_default();
         on_target.extend(new);
@@ -155,6 +156,15 @@ impl Recorder {
                 self.schedule.want(since.epoch()..=now.epoch());
                 index = on_target.len();
                 on_target.push(next);
+            }
+        }
+        if is_first_heard && attack.has_filter && attack.ended_at.is_none() {
+            for report in self.unclaimed.remove(&attack.target).unwrap_or_default() {
+                let mut records = on_target.iter_mut().filter(|open| *open.head.rule() == *attack.id);
+                records
+                    .rfind(|open| open.covers(report.epoch))
+                    .into_iter()
+                    .for_each(|it| it.handle_report(report));
             }
         }
         if let Some(epoch) = attack.ended_at.map(Time::epoch) {
@@ -195,9 +205,6 @@ impl Recorder {
             self.schedule.want(proved_in - LEAD_SECONDS..=now.epoch());
             if attack.has_filter && !is_resumed {
                 open.listening_from = began_at.epoch();
-                let mut reports = self.unclaimed.remove(&target).unwrap_or_default();
-                reports.retain(|report| open.covers(report.epoch));
-                reports.into_iter().for_each(|report| open.handle_report(report));
             }
         }
         open

@@ -38,6 +38,11 @@ fn plan() -> Plan {
     Plan { version: 0, from: 0, customers: Vec::new().into(), shards: 1, members, policy: Policy::default() }
 }
 
+fn whole_record() -> Record {
+    let steps = Steps { epochs: START - 2..START + 80, step: 1 };
+    store::get(&throughout().database, "r1", &steps, None).unwrap().unwrap()
+}
+
 /// A copy of one record, on a host of its own.
 fn numbered(record: &Record, number: u32) -> Record {
     let mut record = record.clone();
@@ -54,7 +59,7 @@ impl Cluster {
             cluster.start(name).await;
         }
         cluster.wait_ready().await;
-        let record = throughout().get(1);
+        let record = whole_record();
         for (attacks, _) in cluster.running.values() {
             attacks.save((0..count).map(|number| numbered(&record, number)).collect()).await.unwrap();
         }
@@ -146,7 +151,7 @@ async fn a_copy_that_breaks_off_goes_on_from_where_it_was() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it() {
-    let (mut cluster, mut record) = (Cluster::holding(0).await, throughout().get(1));
+    let (mut cluster, mut record) = (Cluster::holding(0).await, whole_record());
     let quiet = record.curve.0[&(START + 70)];
     record.curve.0.extend((START + 80..START + 86_400).map(|epoch| (epoch, quiet)));
     record.head.ended_at = Some(Time::start_of(START + 86_399));
@@ -162,7 +167,7 @@ async fn a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it() {
     sleep(Duration::from_secs(5)).await;
     cluster.world.heal();
     cluster.wait_ready().await;
-    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 86_400);
+    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 86_402);
 }
 
 /// Zeroes the file's header, and every page that names a record.
@@ -187,7 +192,7 @@ async fn records_outlive_bad_pages_on_two_controllers_while_the_third_is_refille
     for name in NAMES {
         let after = cluster.records(name).await;
         assert_eq!(after.len(), before.len(), "records were lost");
-        assert!(after == before, "{name}");
+        after.iter().zip(&before).for_each(|(after, before)| assert_eq!(after, before, "{name}"));
     }
 }
 

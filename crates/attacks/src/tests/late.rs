@@ -373,3 +373,16 @@ fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_ot
     returning.save(START + 401);
     assert_eq!(returning.ids(Search::default()), [&id, "r1"]);
 }
+
+#[test]
+fn drops_from_before_a_late_commit_go_to_the_owner_of_their_second() {
+    let mut controller = Controller::new();
+    for epoch in START..START + 5 {
+        controller.recorder.handle_drops(&"edge".into(), &drops(epoch, 5000));
+    }
+    let attack = Attack { later_owners: vec![owner("Bolt", START + 2)], ..attack("r1", START, None) };
+    controller.tell(&attack, START + 5);
+    controller.run(START + 5..START + 60, 1, &[]);
+    let totals = controller.totals().into_iter().map(|(customer, _, packets, _)| (customer, packets));
+    assert_eq!(Vec::from_iter(totals), [("Bolt".into(), 15_000), ("Acme".into(), 10_000)]);
+}
