@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_controller::Handle;
-use floodwall_rules::{Command, Event, HookNews, Ledger, Progress};
+use floodwall_rules::{Command, Event, HookNews, Ledger, Progress, UNCOMMITTED_EVENTS};
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::Metrics;
@@ -166,13 +166,20 @@ impl Courier {
 
     /// The event to deliver now, if there is one and this controller leads.
     async fn next(&self, controller: &Handle) -> Option<Event> {
-        if !leads(controller) || controller.peek(|ledger| self.position(ledger) >= ledger.last_event()) {
+        if !leads(controller) || !controller.peek(|ledger| self.may_go_on(ledger)) {
             return None;
         }
         // A read needs a majority. So a leader that wakes from a pause learns here that it is deposed, and
         // does not announce a start whose end its successor has delivered.
         let next = controller.read(|_, context| leads(controller).then(|| self.first_kept(context.ledger)));
         next.await.ok()??
+    }
+
+    /// Whether there is a next event, and the ledger would keep the end of whatever that starts.
+    fn may_go_on(&self, ledger: &Ledger) -> bool {
+        let (committed, position) = (ledger.progress().of(&self.name), self.position(ledger));
+        let uncommitted = ledger.events_after(committed).len() - ledger.events_after(position).len();
+        position < ledger.last_event() && uncommitted < UNCOMMITTED_EVENTS
     }
 
     /// The next event that the ledger still has.
@@ -184,12 +191,8 @@ impl Courier {
         if lost > 0 {
             self.advance_to(position + lost);
             self.metrics.lost.inc_by(lost);
-            tracing::error!(
-                hook = self.name,
-                lost,
-                "a hook is so far behind that its oldest events are gone"
-            );
-            self.give_up("it is so far behind that its oldest events are gone".into());
+            tracing::error!(hook = self.name, lost, "a hook is so far behind that it skips what is over");
+            self.give_up("it is so far behind that it skips what is over".into());
         }
         next
     }

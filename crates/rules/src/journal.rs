@@ -1,6 +1,6 @@
 //! What happened: the rules that ended, and the events that hooks have yet to hear.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::Time;
@@ -10,8 +10,10 @@ use crate::Rule;
 
 /// How many ended rules and alerts are kept.
 const HISTORY: usize = 10_000;
-/// How many undelivered events are kept. Past this the oldest go, which shows as a gap in the sequence.
+/// How many undelivered events are all kept. Older ones are thinned out, which shows as gaps in the sequence.
 const UNDELIVERED: usize = 10_000;
+/// A hook may be told of this many events beyond its committed position, and no more.
+pub const UNCOMMITTED_EVENTS: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -57,10 +59,47 @@ impl Journal {
     pub(crate) fn record(&mut self, kind: EventKind, at: Time, rule: &Arc<Rule>) {
         self.sequence += 1;
         let event = Event { sequence: self.sequence, kind, at, rule: rule.clone() };
-        push_bounded(&mut self.undelivered, event, UNDELIVERED);
-        if kind == EventKind::End {
-            push_bounded(&mut self.history, rule.clone(), HISTORY);
+        self.undelivered.push_back(event);
+        if self.sequence.is_multiple_of(UNDELIVERED as u64) {
+            self.thin_out();
         }
+        if kind == EventKind::End {
+            if self.history.len() == HISTORY {
+                self.history.pop_front();
+            }
+            self.history.push_back(rule.clone());
+        }
+    }
+
+    /// Drops the older events that no hook needs to end in step: a change that a later event of its rule overtakes, and
+    /// a rule that came and went with no hook between. So what is left is bounded by how many can be in force at once.
+    fn thin_out(&mut self) {
+        let events = &self.undelivered;
+        let older = events.len().saturating_sub(UNDELIVERED);
+        let next_for = |through: &u64| events.partition_point(|event| event.sequence <= *through);
+        let nexts: Vec<_> =
+            self.progress.hooks.values().chain([&self.progress.others]).map(next_for).collect();
+        let (mut starts, mut changes, mut is_kept) =
+            (HashMap::new(), HashMap::new(), vec![true; events.len()]);
+        for (place, event) in events.range(..older).enumerate() {
+            let id = event.rule.id();
+            if let Some(overtaken) = changes.remove(id) {
+                is_kept[overtaken] = false;
+            }
+            match event.kind {
+                EventKind::Start => _ = starts.insert(id, place),
+                EventKind::Change => _ = changes.insert(id, place),
+                EventKind::End => {
+                    if let Some(start) = starts.remove(id)
+                        && nexts.iter().all(|next| place < *next || next + UNCOMMITTED_EVENTS <= start)
+                    {
+                        (is_kept[start], is_kept[place]) = (false, false);
+                    }
+                }
+            }
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.undelivered.retain(|_| is_kept.next() == Some(true));
     }
 
     /// Whether the history still has every rule that ended after this version of the rule set.
@@ -70,7 +109,7 @@ impl Journal {
     }
 
     /// A hook that `news` does not name may be another controller's, so its events are kept for it until
-    /// it has fallen off the end of the queue.
+    /// some of them have been dropped.
     pub(crate) fn delivered(&mut self, news: &Progress) {
         let (gone, progress) = (self.sequence - self.undelivered.len() as u64, &mut self.progress);
         progress.hooks.retain(|_, through| *through >= gone);
@@ -83,13 +122,6 @@ impl Journal {
         let count = self.undelivered.partition_point(|event| event.sequence <= through);
         self.undelivered.drain(..count);
     }
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) {
-    if queue.len() == bound {
-        queue.pop_front();
-    }
-    queue.push_back(item);
 }
 
 #[cfg(test)]

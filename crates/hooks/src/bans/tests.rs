@@ -1,7 +1,7 @@
 use floodwall_model::{
     Action, ClassLimit, ClassSet, Crossing, Filter, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
 };
-use floodwall_rules::{Block, Command, Decision, Decisions, Floods, HookNews, Progress, Withdrawal};
+use floodwall_rules::{Block, Command, Decision, Decisions, Event, Floods, HookNews, Progress, Withdrawal};
 
 use super::*;
 
@@ -311,13 +311,51 @@ fn the_hosts_of_a_cover_are_banned_again_when_its_lifted_filter_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "events are gone")]
-fn known_issue_a_hook_that_is_far_behind_still_hears_every_event() {
+fn hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short() {
     let mut rig = Rig::new(false);
-    rig.apply(Command::Delivered(Progress { hooks: [("failing".into(), 0)].into(), others: 0 }));
-    for _ in 0..5001 {
+    let mut heard = [("dead", Vec::new()), ("slow", Vec::new())];
+    let mut hear = |rig: &mut Rig, counts: [usize; 2], is_committed: bool| {
+        let mut hooks = BTreeMap::new();
+        for ((hook, events), count) in heard.iter_mut().zip(counts) {
+            let position = |events: &[Event]| events.last().map_or(0, |event| event.sequence);
+            events.extend(rig.ledger.events_after(position(events)).take(count).cloned());
+            hooks.extend(is_committed.then(|| (hook.to_string(), position(events))));
+        }
+        if is_committed {
+            rig.apply(Command::Delivered(Progress { hooks, others: rig.ledger.last_event() }));
+        }
+        heard.clone()
+    };
+    rig.block("198.18.1.1/32");
+    rig.block("198.18.1.2/32");
+    hear(&mut rig, [2, 2], true);
+    rig.withdraw("198.18.1.1/32");
+    for round in 0..15_000 {
         rig.block(HOST);
+        rig.block("198.18.1.2/32");
         rig.withdraw(HOST);
+        match round {
+            2000 => rig.block("198.18.1.3/32"),
+            3000 => drop(hear(&mut rig, [0, 5000], true)),
+            // Its start is heard, and the ledger does not know that.
+            3001 => drop(hear(&mut rig, [2, 0], false)),
+            _ => {}
+        }
     }
-    assert_eq!(rig.ledger.events_after(0).len(), 10_002, "events are gone");
+    assert!(rig.ledger.events_after(0).len() < 22_000);
+    for (hook, events) in hear(&mut rig, [usize::MAX; 2], true) {
+        let mut open = BTreeMap::new();
+        for Event { kind, rule, .. } in events {
+            let was_open = match kind {
+                EventKind::End => open.remove(rule.id()),
+                _ => open.insert(rule.id().clone(), rule.version),
+            };
+            assert_eq!(was_open.is_none(), kind == EventKind::Start, "{hook} hears {kind:?} out of turn");
+        }
+        assert_eq!(
+            open,
+            rig.ledger.rules().map(|rule| (rule.id().clone(), rule.version)).collect(),
+            "{hook}"
+        );
+    }
 }
