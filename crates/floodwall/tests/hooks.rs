@@ -12,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{AppendHeaders, IntoResponse};
 use floodwall_testkit::{Cluster, Spec, eventually};
 use serde_json::{Value, json};
+use tokio::sync::oneshot;
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 
@@ -24,6 +25,8 @@ struct Listener {
 
 struct Heard {
     status: AtomicU16,
+    /// The next request takes this, and is not heard until its sender is dropped.
+    detour: Mutex<Option<oneshot::Receiver<()>>>,
     requests: Mutex<Vec<(StatusCode, HeaderMap, Value)>>,
 }
 
@@ -34,11 +37,16 @@ impl Listener {
             headers: HeaderMap,
             body: String,
         ) -> impl IntoResponse {
+            let detour = heard.detour.lock().unwrap().take();
+            if let Some(detour) = detour {
+                _ = detour.await;
+            }
             let status = StatusCode::from_u16(heard.status.load(Ordering::SeqCst)).unwrap();
             heard.requests.lock().unwrap().push((status, headers, serde_json::from_str(&body).unwrap()));
             (status, AppendHeaders((status == StatusCode::TOO_MANY_REQUESTS).then_some(("Retry-After", "5"))))
         }
-        let heard = Arc::new(Heard { status: status.into(), requests: Mutex::default() });
+        let heard =
+            Arc::new(Heard { status: status.into(), detour: Mutex::default(), requests: Mutex::default() });
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let socket = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -468,4 +476,34 @@ fn flood(sequence: u32) -> Vec<u8> {
     let header = [5 << 16 | 1, uptime, seconds, nanoseconds, sequence, 1 << 14 | 1000];
     let record = [0xc000_0201, 0xc612_0007, 0, 0, 100, 10_000, uptime, uptime, 0, 17 << 8, 0, 0];
     header.into_iter().chain(record).flat_map(u32::to_be_bytes).collect()
+}
+
+#[test]
+fn an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again() {
+    let pagerduty = Listener::answering(202);
+    let (on_its_way, detour) = oneshot::channel();
+    *pagerduty.heard.detour.lock().unwrap() = Some(detour);
+    let hook = format!(
+        "[[hook]]\nname = 'pager'\nformat = 'pagerduty'\nurl = '{}'\ntoken_file = 'key'\ntimeout_s = 600",
+        pagerduty.url
+    );
+    let mut cluster = init(Spec::default(), &hook);
+    fs::write(cluster.dir().join("secrets/key"), "k".repeat(32)).unwrap();
+    cluster.start_all();
+    let id = block(&cluster, "controller-0", json!({"target": "198.18.0.1"}));
+    eventually("the first message", || pagerduty.heard.detour.lock().unwrap().is_none().then_some(()));
+    let (leader, other) = roles(&cluster);
+    cluster.pause(leader);
+    withdraw(&cluster, other, &id);
+    let resolved_after = |count| {
+        let requests = pagerduty.heard.requests.lock().unwrap();
+        (requests.len() > count && requests.last()?.2["event_action"] == "resolve").then_some(requests.len())
+    };
+    eventually("the incident's end", || resolved_after(0));
+    eventually("that to be committed", || (backlog(&cluster, other, "pager")? == 0).then_some(()));
+    let count = pagerduty.heard.requests.lock().unwrap().len();
+    drop(on_its_way);
+    eventually("the late message", || (pagerduty.heard.requests.lock().unwrap().len() > count).then_some(()));
+    cluster.resume(leader);
+    eventually("the incident to be resolved again", || resolved_after(count));
 }

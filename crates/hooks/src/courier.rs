@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_controller::Handle;
-use floodwall_rules::{Command, Event, HookNews, Ledger, Progress, UNCOMMITTED_EVENTS};
+use floodwall_rules::{Command, Event, EventKind, HookNews, Ledger, Progress, UNCOMMITTED_EVENTS};
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::Metrics;
@@ -157,9 +157,35 @@ impl Courier {
                 sleep(LOOK_EVERY).await;
                 continue;
             };
-            self.handle_outcome(self.receiver.deliver(&event, &self.sender).await, &mut failures).await;
+            let outcome = self.receiver.deliver(&event, &self.sender).await;
+            if matches!(&self.receiver, Receiver::Webhook(webhook) if webhook.has_incidents()) {
+                self.resolve_if_overtaken(&event, &controller).await;
+            }
+            self.handle_outcome(outcome, &mut failures).await;
             if failures == 0 {
                 self.advance_to(event.sequence);
+            }
+        }
+    }
+
+    /// No check can keep a leader from being paused just before it sends, and its message then reopens an incident that
+    /// a successor has resolved. So it looks afterwards. A rule that is still in force then has its end yet to come.
+    async fn resolve_if_overtaken(&self, event: &Event, controller: &Handle) {
+        let is_overtaken = |ledger: &Ledger| {
+            let (target, id) = (event.rule.target(), event.rule.id());
+            (!leads(controller) || ledger.progress().of(&self.name) >= event.sequence)
+                && ledger.rule(target).into_iter().chain(ledger.alert(target)).all(|rule| rule.id() != id)
+        };
+        let (end, mut failures) = (Event { kind: EventKind::End, ..event.clone() }, 0);
+        let mut is_due = event.kind != EventKind::End;
+        while is_due {
+            match controller.read(|_, context| is_overtaken(context.ledger)).await {
+                Ok(true) => {
+                    self.handle_outcome(self.receiver.deliver(&end, &self.sender).await, &mut failures).await;
+                    is_due = failures > 0;
+                }
+                Ok(false) => is_due = false,
+                Err(_) => sleep(LOOK_EVERY).await,
             }
         }
     }

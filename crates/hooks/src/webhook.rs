@@ -66,6 +66,11 @@ impl Webhook {
         Ok((request.header(header::AUTHORIZATION, bearer), token))
     }
 
+    /// Whether the receiver keeps an incident, which any message but an end opens.
+    pub(crate) fn has_incidents(&self) -> bool {
+        self.settings.format == HookFormat::Pagerduty
+    }
+
     pub(crate) async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
         let (notice, (request, token)) = (Notice::of(event, sender.describe), self.request()?);
         let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
@@ -75,8 +80,10 @@ impl Webhook {
             let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
             let reach = if blocks { sender.reach(event).await } else { Reach::All };
             let event = sender.with_recorded_peak(event).await;
-            // That took time, in which a successor may have delivered this event and later ones.
-            if !sender.still_leads().await {
+            // That took time, in which a successor may have delivered this event and later ones. An incident can be
+            // resolved at any time.
+            let resolves = self.has_incidents() && event.kind == EventKind::End;
+            if !resolves && !sender.still_leads().await {
                 return Err(Failure::Undelivered("this controller may no longer lead".into()));
             }
             match self.settings.format {
