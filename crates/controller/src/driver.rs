@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 
 use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
+use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::revoking::Revoker;
@@ -96,6 +97,7 @@ struct Driver {
     /// Until then, what its disk holds, once it has been found to be the best informed.
     tentative: Option<State>,
     replaying: JoinSet<Option<State>>,
+    missed: Missed,
     /// It started with files that had been edited.
     has_new_files: bool,
     has_served: bool,
@@ -128,6 +130,7 @@ impl Driver {
             caught_up: false,
             tentative: None,
             replaying: JoinSet::new(),
+            missed: Missed::default(),
             has_new_files: false,
             has_served: false,
             publisher: Publisher::default(),
@@ -161,7 +164,8 @@ impl Driver {
         };
         tracing::warn!("not voting yet, but in touch with a majority: blocking floods ahead of their commit");
         self.publisher.handle_plan(plans.newest());
-        self.downlink.admit(plans.newest());
+        self.downlink.admit(&plans.newest().members);
+        self.missed = Missed::default();
         self.tentative = state;
         self.handle_tick()
     }
@@ -209,6 +213,7 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
+        self.follow_missed_plans();
         self.follow_revocations();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
@@ -250,11 +255,33 @@ impl Driver {
         }
     }
 
+    fn follow_missed_plans(&mut self) {
+        let consensus = &self.handle.0.consensus;
+        if self.caught_up && consensus.is_current() {
+            self.missed = Missed::default();
+        } else if consensus.is_best_informed()
+            && let Some(own) = self.own_plans()
+        {
+            self.missed.poll(&own, &mut self.downlink);
+        }
+    }
+
+    /// The plans of the state that this controller judges by.
+    fn own_plans(&self) -> Option<Plans> {
+        match &self.tentative {
+            Some(state) => state.plans().cloned(),
+            None => self.handle.0.state.borrow().plans().filter(|_| self.caught_up).cloned(),
+        }
+    }
+
     /// Runs `step` on the decider, if this controller has a state to judge by.
     fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
         match &self.tentative {
-            Some(state) => self.handle.decide_on(state, true, step),
-            None => self.caught_up.then(|| self.handle.decide(step))?,
+            Some(state) => self.handle.decide_on(state, &self.missed, true, step),
+            None if self.caught_up => {
+                self.handle.decide_on(&self.handle.0.state.borrow(), &self.missed, false, step)
+            }
+            None => None,
         }
     }
 
@@ -397,7 +424,9 @@ impl Driver {
         let writes = self.decide(|decider, context| publisher.poll(decider, context, is_in_touch, follows));
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
         (self.publisher, self.act_at) = (publisher, next_at);
-        if let Some(provisional) = provisional {
+        if let Some(mut provisional) = provisional {
+            provisional.missed_plans =
+                self.own_plans().map(|own| self.missed.restrictions(&own)).unwrap_or_default();
             let net = &self.downlink.env.net;
             let sent: Vec<_> =
                 provisional.filters.iter().map(|it| (it.filter.target, it.filter.classes)).collect();

@@ -14,6 +14,7 @@ use rand::Rng;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::missed::Missed;
 use crate::startup::Started;
 use crate::state::{Change, Outcome, Proposal, State};
 use crate::{Denial, Rejection, Revocation};
@@ -198,16 +199,17 @@ impl Handle {
 
     /// Runs `step` on the decider and the state as it stands, unless there is no plan yet.
     pub(crate) fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
-        self.decide_on(&self.0.state.borrow(), false, step)
+        self.decide_on(&self.0.state.borrow(), &Missed::default(), false, step)
     }
 
     pub(crate) fn decide_on<T>(
         &self,
         state: &State,
+        missed: &Missed,
         is_tentative: bool,
         step: impl FnOnce(&mut Decider, Context<'_>) -> T,
     ) -> Option<T> {
-        let (plans, clock) = (state.plans()?, &self.0.clock);
+        let (plans, clock) = (missed.or(state.plans()?), &self.0.clock);
         let (ledger, plan) = (&state.ledger, &**plans.newest());
         let context =
             Context { ledger, plan, plans, is_tentative, now: clock.now(), instant: clock.instant() };

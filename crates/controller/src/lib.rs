@@ -11,6 +11,7 @@ mod driver;
 mod files;
 mod handle;
 mod metrics;
+mod missed;
 mod operating;
 mod pace;
 mod plans;

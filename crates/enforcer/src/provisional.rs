@@ -8,6 +8,9 @@
 //! It is refused if something that could forbid it was committed after it was judged. A rule's end forbids only that
 //! rule's target, and a pause or a new plan may forbid any. Rules end many times a second, and an edge that alone heard
 //! a dying leader's last commit must still take the other controllers' filters.
+//!
+//! A controller with no leader may have got a plan from the replicas, and not its commit. Each plan raises the set's
+//! version once, so its filters stand if it has as many such plans as there have been rises that no rule's end explains.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -23,6 +26,8 @@ use ipnet::IpNet;
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most ends that are told apart.
 const ENDS: usize = 8192;
+/// The same for rises that may be plans.
+const RISES: usize = 64;
 
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
 pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
@@ -70,17 +75,30 @@ pub(crate) struct Provisionals {
     barrier: u64,
     /// Since then, the version in which each target's rule ended.
     ends: ByTarget<u64>,
+    /// And the versions that a pause or a plan has brought, oldest first.
+    rises: Vec<u64>,
     serials: u64,
 }
 
 impl Provisionals {
-    pub(crate) fn may_be_forbidden(&self, target: IpNet, judged: u64) -> bool {
+    /// `plans` is the number of later plans that the filter was judged by too.
+    pub(crate) fn may_be_forbidden(&self, target: IpNet, judged: u64, plans: usize) -> bool {
         judged < self.ends.get(&target).copied().unwrap_or(0).max(self.barrier)
+            || self.rises.iter().filter(|rise| judged < **rise).count() > plans
+    }
+
+    /// Up to `version`, there has been exactly one change that can forbid a block and is no known rule's end.
+    pub(crate) fn handle_rise(&mut self, version: u64) {
+        self.rises.push(version);
+        if self.rises.len() > RISES {
+            self.raise_barrier(self.rises[0]);
+        }
     }
 
     pub(crate) fn raise_barrier(&mut self, version: u64) {
         self.barrier = self.barrier.max(version);
         self.ends.retain(|_, ended| *ended > version);
+        self.rises.retain(|rise| *rise > version);
     }
 
     /// The target's rule ended in `version`, and with it any filter that was judged before.

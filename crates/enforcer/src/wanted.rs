@@ -73,6 +73,8 @@ pub(crate) struct Order {
 pub(crate) struct Wanted {
     me: NodeName,
     guard: Arc<Guard>,
+    /// The version of the plan behind the guard.
+    plan: u64,
     /// The plan no longer has this node. It will hear of no rule's end, so it must hold no filter.
     is_retired: bool,
     /// The version of `committed`, once there is a set.
@@ -97,6 +99,7 @@ impl Wanted {
         let mut wanted = Self {
             me,
             guard: Guard::new(plan).into(),
+            plan: plan.version,
             is_retired: false,
             version: None,
             committed: ByTarget::default(),
@@ -124,7 +127,7 @@ impl Wanted {
 
     pub(crate) fn handle_plan(&mut self, plan: &Plan) {
         self.follow_members(plan);
-        self.guard = Guard::new(plan).into();
+        (self.guard, self.plan) = (Guard::new(plan).into(), plan.version);
         let targets: Vec<_> =
             self.committed.keys().chain(self.provisional.by_target.keys()).copied().collect();
         targets.into_iter().for_each(|target| self.refresh(target));
@@ -165,7 +168,7 @@ impl Wanted {
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Provisional { version: judged, arrived_at, mut filters, .. } = provisional;
+        let Provisional { version: judged, missed_plans, arrived_at, mut filters, .. } = provisional;
         if !is_fresh(arrived_at, now) {
             return;
         }
@@ -174,7 +177,8 @@ impl Wanted {
         self.make_room(policy::places(&self.guard.policy, true).saturating_sub(unplaced), false);
         filters.sort_by_key(|it| !it.is_large);
         self.large.extend(filters.iter().filter(|it| it.is_large).map(|it| it.filter.target));
-        filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant)));
+        let plans = missed_plans.iter().filter(|plan| **plan <= self.plan).count();
+        filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant), plans));
     }
 
     pub(crate) fn handle_advice(&mut self, Advice { version, large }: Advice) {
@@ -256,7 +260,8 @@ impl Wanted {
     }
 
     fn apply(&mut self, RuleUpdate { version, since, put, remove, .. }: RuleUpdate) {
-        (self.version, self.changed) = (Some(version), true);
+        let held = self.version.replace(version);
+        self.changed = true;
         let mut touched = Vec::new();
         if since.is_none() {
             // A whole set does not say when its rules ended, or what else was forbidden.
@@ -265,7 +270,11 @@ impl Wanted {
             let ended = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
             touched.extend(ended.map(|(target, _)| target));
             touched.iter().for_each(|target| self.provisional.handle_end(*target, restricted_at));
-            self.provisional.raise_barrier(restricted_at);
+            let explained = held.map(|held| version::restrictions(held) + touched.len() as u64);
+            match explained.and_then(|it| version::restrictions(version).checked_sub(it)) {
+                Some(1) => self.provisional.handle_rise(restricted_at),
+                _ => self.provisional.raise_barrier(restricted_at),
+            }
         }
         for removal in remove {
             if self.committed.get(&removal.target).is_some_and(|old| old.rule_id == removal.id) {
@@ -289,14 +298,14 @@ impl Wanted {
         touched.into_iter().for_each(|target| self.refresh(target));
     }
 
-    fn offer(&mut self, new: Awaiting) {
+    fn offer(&mut self, new: Awaiting, missed_plans: usize) {
         let target = new.filter.target;
         let committed = self.committed.get(&target).map(|filter| &**filter);
         let has_place = self.filters.contains_key(&target)
             || self.filters.len() < policy::places(&self.guard.policy, new.is_large);
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
-            && !self.provisional.may_be_forbidden(target, new.judged)
+            && !self.provisional.may_be_forbidden(target, new.judged, missed_plans)
         {
             let is_held = self
                 .filters

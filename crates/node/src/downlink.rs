@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use floodwall_model::{NodeName, Plan, Plans, Role, Time};
+use floodwall_model::{Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
-use crate::plans::{Membership, Publisher};
+use crate::plans::{Membership, Missed, Publisher};
 use crate::reporter::Reporter;
 use crate::time::{ControllerTime, SavedErrors};
 use crate::{Env, Event, Frame, Peer, RuleSet};
@@ -86,6 +86,7 @@ pub struct Downlink {
     true_time: ControllerTime,
     saved_errors: SavedErrors,
     publisher: Publisher,
+    missed: Missed,
     membership: Membership,
     roster: Roster,
     plans: Option<Plans>,
@@ -106,6 +107,7 @@ impl Downlink {
             true_time,
             saved_errors: SavedErrors::open(env.disk.clone()),
             publisher: Publisher::default(),
+            missed: Missed::default(),
             membership: Membership::default(),
             roster,
             plans: None,
@@ -129,10 +131,15 @@ impl Downlink {
         self.plans = Some(plans);
     }
 
-    /// Until plans are published, takes the members from the one that this controller's disk holds, since its files may
-    /// be older. That plan is not known to be in force, so no enforcer is told that it has been retired.
-    pub fn admit(&self, stored: &Plan) {
-        self.env.net.set_members(&stored.members, 0);
+    /// Until plans are next published, takes the members of one that this controller has from its disk or the replicas,
+    /// since its files may be older. That plan is not known to be in force, so no enforcer is told that it has been retired.
+    pub fn admit(&self, members: &[Member]) {
+        self.env.net.set_members(members, 0);
+    }
+
+    /// Asks the replicas for the plan that follows version `held`, and returns it once two have sent the same.
+    pub fn poll_missed_plan(&mut self, held: u64) -> Option<Arc<Plan>> {
+        self.missed.poll(held, &self.env, &self.roster)
     }
 
     /// Sends every node the committed rule set or a change to it, unless its version is no higher than the last.
@@ -213,6 +220,10 @@ impl Downlink {
                 self.count_votes();
                 return None;
             }
+            Event::Message(peer, Message::FromController(FromController::Plan(bytes))) => {
+                self.missed.handle_plan(&peer.name, bytes, &self.env);
+                return None;
+            }
             Event::Message(..) => {}
         }
         Some(event)
@@ -241,6 +252,7 @@ impl Downlink {
             ToController::Revoked(_) => return Some(Event::Message(from, Message::ToController(message))),
             ToController::Ping(ping) => self.handle_ping(&from, &ping),
             ToController::Health(health) => self.roster.handle_health(&from.name, health),
+            ToController::WantPlanAfter(_) => {}
             ToController::WantPlan(digest) => {
                 if let Some(frame) = self.publisher.frame(digest) {
                     self.env.net.send_bulk(&from.name, frame);

@@ -93,7 +93,9 @@ impl Uplink {
         let (give_up, mut warned) = (uplink.env.clock.instant() + PATIENCE, false);
         while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
             if uplink.env.clock.instant() >= give_up {
-                uplink.plans = uplink.plans.or_else(|| uplink.fetcher.cached());
+                if let Some(cached) = uplink.fetcher.cached().filter(|_| uplink.plans.is_none()) {
+                    uplink.set_plans(cached);
+                }
                 let synced = uplink.env.clock.is_synced();
                 if !std::mem::replace(&mut warned, true) && !synced {
                     tracing::warn!("no controller has given the time yet");
@@ -209,6 +211,9 @@ impl Uplink {
             Event::Message(peer, Message::ToController(ToController::WantPlan(digest))) => {
                 self.relay.handle_want(&self.env.net, &peer.name, digest);
             }
+            Event::Message(peer, Message::ToController(ToController::WantPlanAfter(version))) => {
+                self.relay.handle_want_after(&self.env.net, &peer.name, version);
+            }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
         }
@@ -284,16 +289,20 @@ impl Uplink {
             tracing::info!(version = plans.newest().version, from = plans.newest().from, "plans received");
             self.membership = Membership::default();
             self.ready.push_back(Input::Plans(plans.clone()));
-            if self.env.me.role == Role::Aggregator {
-                self.relay.set_plans(&self.env.disk, plans.clone());
-            }
-            self.plans = Some(plans);
+            self.set_plans(plans);
         }
         self.relay.update(&self.env.net, |plans| self.fetcher.is_offered(plans));
         self.reporter.floor.plan = self.fetcher.floor();
         if let Some(plans) = &self.plans {
             self.membership.update(&self.env.net, plans, self.env.clock.now());
         }
+    }
+
+    fn set_plans(&mut self, plans: Plans) {
+        if self.env.me.role == Role::Aggregator {
+            self.relay.set_plans(&self.env.disk, plans.clone());
+        }
+        self.plans = Some(plans);
     }
 
     /// Boils the early inputs down to who is connected and the newest rules. To the role it is as if its

@@ -14,3 +14,8 @@ pub fn after_restriction(version: u64) -> u64 {
 pub fn last_restriction(version: u64) -> u64 {
     version >> PERMISSIVE_BITS << PERMISSIVE_BITS
 }
+
+/// How many such changes there have been up to `version`.
+pub fn restrictions(version: u64) -> u64 {
+    version >> PERMISSIVE_BITS
+}

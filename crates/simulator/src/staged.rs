@@ -41,8 +41,7 @@ fn a_majority_of_controllers_that_cannot_vote_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "P1: a lasting flood is blocked")]
-fn known_issue_a_majority_of_controllers_that_lacks_the_newest_plan_blocks() {
+fn a_majority_of_controllers_that_lacks_the_newest_plan_blocks() {
     assert_blocks_without_votes(true);
 }
 

@@ -79,6 +79,10 @@ impl Message {
         use Role::{Aggregator, Collector, Controller, Enforcer};
         match self {
             Self::ToController(link::ToController::WantPlan(_)) if to == Aggregator => from == Collector,
+            Self::ToController(link::ToController::WantPlanAfter(_)) => {
+                (from, to) == (Controller, Aggregator)
+            }
+            Self::FromController(link::FromController::Plan(_)) if to == Controller => from == Aggregator,
             Self::FromController(link::FromController::Offer(_) | link::FromController::Plan(_))
                 if from == Aggregator =>
             {

@@ -1,4 +1,4 @@
-//! Between every node and every controller: time, plans and health. Replicas also pass plans on to collectors.
+//! Between every node and every controller: time, plans and health. Replicas also pass plans on.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ pub enum ToController {
     WantPlan(PlanDigest),
     /// The sealed revocations that the node has been given. Sent on connecting, if there are any.
     Revoked(Vec<Bytes>),
+    /// From a controller that has no leader, to a replica: asks for the first plan after this version.
+    WantPlanAfter(u64),
 }
 
 /// From a controller, to any node.

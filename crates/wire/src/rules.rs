@@ -44,6 +44,9 @@ pub struct Removal {
 pub struct Provisional {
     /// The version of the rule set against which they were judged.
     pub version: u64,
+    /// The plans, by version, that they were judged by though that set is from before them. Each has raised the set's
+    /// version once, and those rises forbid nothing.
+    pub missed_plans: Vec<u64>,
     /// When the oldest evidence behind them reached a collector. A filter that is only sent again counts as new.
     pub arrived_at: Time,
     pub filters: Vec<ProvisionalFilter>,

@@ -2,6 +2,7 @@
 
 mod blocking;
 mod harness;
+mod missed_plans;
 mod plans;
 mod relaying;
 mod restoring;

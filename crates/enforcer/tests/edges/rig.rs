@@ -198,7 +198,8 @@ impl Rig {
     }
 
     fn send(&self, version: u64, arrived_at: Time, filter: ProvisionalFilter) {
-        let provisional = Provisional { version, arrived_at, filters: vec![filter], committed: None };
+        let provisional =
+            Provisional { version, arrived_at, filters: vec![filter], ..Provisional::default() };
         self.tell(Message::Provisional(provisional));
     }
 

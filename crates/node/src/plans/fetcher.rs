@@ -93,8 +93,11 @@ impl Fetcher {
     }
 
     pub(crate) fn handle_plan(&mut self, from: &Peer, bytes: Bytes) {
-        let bytes =
-            if from.role == Role::Controller { Some(bytes) } else { self.relayed.confirm(&from.name, bytes) };
+        let bytes = if from.role == Role::Controller {
+            Some(bytes)
+        } else {
+            self.relayed.copies.confirm(&from.name, bytes)
+        };
         if let Some(bytes) = bytes.filter(|_| self.decoding.is_none()) {
             let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
             self.decoding = Some(self.disk.compute(decode));

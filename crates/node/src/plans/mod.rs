@@ -6,6 +6,7 @@
 
 mod cache;
 mod fetcher;
+mod missed;
 mod publisher;
 mod relay;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use floodwall_model::{Member, Plan, Plans, Time};
 
 pub(crate) use fetcher::Fetcher;
+pub(crate) use missed::Missed;
 pub(crate) use publisher::Publisher;
 pub(crate) use relay::Relay;
 

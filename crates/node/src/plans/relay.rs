@@ -46,9 +46,16 @@ impl Relay {
         }
     }
 
-    pub(crate) fn handle_want(&self, net: &Net, collector: &str, digest: PlanDigest) {
+    pub(crate) fn handle_want(&self, net: &Net, peer: &str, digest: PlanDigest) {
         if let Some(frame) = self.publisher.frame(digest) {
-            net.send_bulk(collector, frame);
+            net.send_bulk(peer, frame);
+        }
+    }
+
+    /// For a controller that has missed plans.
+    pub(crate) fn handle_want_after(&self, net: &Net, controller: &str, version: u64) {
+        if let Some(next) = self.publisher.ids().into_iter().find(|id| id.version > version) {
+            self.handle_want(net, controller, next.digest);
         }
     }
 
@@ -61,8 +68,7 @@ impl Relay {
 #[derive(Default)]
 pub(super) struct Relayed {
     pub(super) offers: BTreeMap<NodeName, Vec<PlanId>>,
-    /// The first of a plan's two copies, and who sent it.
-    copy: Option<(NodeName, Bytes)>,
+    pub(super) copies: Copies,
 }
 
 impl Relayed {
@@ -73,12 +79,18 @@ impl Relayed {
             Some((vec![first.insert(offer, name)?.clone(), name.clone()], offer))
         })
     }
+}
 
+/// The first of a plan's two copies, and who sent it.
+#[derive(Default)]
+pub(super) struct Copies(Option<(NodeName, Bytes)>);
+
+impl Copies {
     /// Returns a plan's bytes once a second replica has sent the same.
     pub(super) fn confirm(&mut self, from: &NodeName, bytes: Bytes) -> Option<Bytes> {
-        let confirmed = self.copy.take_if(|(sender, copy)| sender != from && *copy == bytes);
+        let confirmed = self.0.take_if(|(sender, copy)| sender != from && *copy == bytes);
         if confirmed.is_none() {
-            self.copy = Some((from.clone(), bytes));
+            self.0 = Some((from.clone(), bytes));
         }
         confirmed.map(|(_, bytes)| bytes)
     }

@@ -1,0 +1,101 @@
+//! A majority that can elect no leader, and whose best informed controller has missed a reload.
+
+use std::time::Duration;
+
+use floodwall_controller::{Actor, Base, Deed, Files, Handle, Route};
+use floodwall_fakes::DiskImage;
+use floodwall_model::{ClassSet, Plan};
+use floodwall_rules::{Block, Command, Withdrawal};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, REPLICAS, host, plan};
+
+async fn force(controller: &Handle, plan: Plan) {
+    let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+    controller.reload(deed, Files { base: Base::Any, ..plan.into() }, Route::Forced).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+}
+
+/// One controller misses some changes. Then another loses its disk, and the third stops.
+async fn after_missing(restarts: bool, changes: impl AsyncFnOnce(&Handle)) -> Cluster {
+    let mut cluster = Cluster::running(1).await;
+    let [leader, wiped, behind] = cluster.roles();
+    cluster.world.isolate(behind);
+    changes(&cluster.controllers[leader]).await;
+    sleep(Duration::from_secs(10)).await;
+    [leader, wiped].into_iter().for_each(|name| cluster.kill(name));
+    cluster.world.restore_disk(wiped, DiskImage::default());
+    cluster.world.heal();
+    for name in [wiped].into_iter().chain(restarts.then_some(behind)) {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.controllers.values().all(|controller| controller.leader().is_none()));
+    cluster
+}
+
+async fn is_blocked(cluster: &Cluster, last: u8) -> bool {
+    cluster.flood(host(last));
+    sleep(Duration::from_secs(1)).await;
+    cluster.filters().contains_key(&host(last))
+}
+
+#[tokio::test(start_paused = true)]
+async fn floods_are_blocked_by_the_missed_plans_except_where_a_missed_withdrawal_forbids_it() {
+    for restarts in [false, true] {
+        let cluster = after_missing(restarts, async |leader| {
+            let (by, comment) = Default::default();
+            let block = Block { target: host(3), classes: ClassSet::ALL, action: None, by, comment };
+            let id = leader.command(Command::Block(block)).await.unwrap().unwrap().id().clone();
+            let (by, comment) = Default::default();
+            let withdrawal = Withdrawal { id, suppress_seconds: 600, by, comment };
+            leader.command(Command::Withdraw(withdrawal)).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            force(leader, plan("bolt")).await;
+            let mut sparing = plan("bolt");
+            sparing.policy.never_block = vec![host(2)];
+            force(leader, sparing).await;
+        })
+        .await;
+        assert!(is_blocked(&cluster, 1).await, "restarts: {restarts}");
+        assert!(!is_blocked(&cluster, 2).await && !is_blocked(&cluster, 3).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_plan_that_only_alerts_blocks_nothing() {
+    let mut alerting = plan("acme");
+    alerting.policy.alert_only = true;
+    let cluster = after_missing(true, async |leader| force(leader, alerting).await).await;
+    assert!(!is_blocked(&cluster, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_plan_does_not_excuse_a_missed_pause() {
+    for only_moves_rows in [false, true] {
+        let cluster = after_missing(true, async |leader| {
+            leader.command(Command::Pause(true)).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            match only_moves_rows {
+                true => drop(leader.move_rows(1, Vec::new()).await.unwrap()),
+                false => force(leader, plan("bolt")).await,
+            }
+        })
+        .await;
+        assert!(!is_blocked(&cluster, 1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replicas_word_gives_a_controller_no_plan() {
+    let mut cluster = after_missing(false, async |leader| force(leader, plan("bolt")).await).await;
+    REPLICAS[1..].iter().for_each(|name| cluster.kill(name));
+    for name in Vec::from_iter(cluster.controllers.keys().copied()) {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert!(!is_blocked(&cluster, 1).await);
+    cluster.start(REPLICAS[1]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(is_blocked(&cluster, 1).await, "a replica that starts on its cache has the plan too");
+}
