@@ -6,6 +6,6 @@
 
 **Cause.** The check for [older copies](older-copy-borrows-a-base.md) stops at the latest pull whose value the file has, and the copy had that value by coincidence.
 
-**Fix.** A pull that returns a cell to its value from before an earlier pull no longer ends the check. That leaves one case open: the folder does not note its own edits, so a pull that puts one of those back still vouches for an older copy. `known_issue_an_older_copy` shows it.
+**Fix.** A pull that returns a cell to its value from before an earlier pull no longer ends the check. That first left out a value that the folder's own edit had changed. A pull now also reads the plans since the last one, and notes those edits for this purpose alone, so they can still be taken back by editing.
 
-**Test.** `a_value_that_was_put_back_does_not_vouch_for_an_older_copy` in `crates/config/src/pulled.rs`. The script is `regressions/ops/older_copy_passes_after_a_change_is_put_back.py`.
+**Test.** `a_value_that_was_put_back_does_not_vouch_for_an_older_copy` in `crates/config/src/pulled.rs`, and `an_older_copy_is_known_after_the_folders_own_edit_is_put_back` beside it, which was expected to fail before. The script is `regressions/ops/older_copy_passes_after_a_change_is_put_back.py`.

@@ -50,6 +50,7 @@ pub use inventory::{Layout, Machine, Placement, Sizes, place};
 pub use limits::{LimitTable, built_in_limits, named_limits};
 pub use network::parse_network;
 pub use node::Node;
+pub use pull::History;
 pub use secrets::Secrets;
 pub use source::SourceFile;
 

@@ -8,6 +8,16 @@ use crate::pulled::{Kind, Pulled};
 use crate::replace::{PUBLIC, replace_file};
 use crate::{Config, Error, SourceFile};
 
+/// The configurations and customers of the plans around the one that a folder is based on, each list oldest first.
+#[derive(Default)]
+pub struct History {
+    /// Those from the folder's last pull on. It has made the changes between them itself.
+    pub before: Vec<[String; 2]>,
+    pub base: Option<[String; 2]>,
+    /// Those after it, without the plan in force.
+    pub after: Vec<[String; 2]>,
+}
+
 impl Config {
     /// Replaces the folder's customer file.
     pub fn write_customers(&self, text: &str) -> Result<(), Error> {
@@ -19,14 +29,13 @@ impl Config {
         copy_aside(&self.customers_path())
     }
 
-    /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers, and `old` those
-    /// of the plan that the folder is based on, if they are known.
+    /// Brings the folder up to the plan in force. `new` has that plan's configuration and customers.
     ///
     /// A file that only this folder has changed stays. An older copy, or one that has changed on both sides, is replaced, and the
     /// folder's own version is kept beside it. Returns the paths of those. The caller has the [`Turn`](crate::Turn).
     pub fn pull(
         &mut self,
-        old: Option<[String; 2]>,
+        History { before: earlier, base: old, after }: History,
         new: [String; 2],
         digest: u64,
     ) -> Result<Vec<PathBuf>, Error> {
@@ -53,21 +62,33 @@ impl Config {
         let own = localize([self.source.text.clone(), self.customers_source()?.text])?;
         let own = [self.source.path.clone(), self.customers_path()].into_iter().zip(own);
         let (mut set_aside, mut pulled) = (Vec::new(), Pulled::read(&self.dir));
+        pulled.last = Some(format!("{digest:016x}"));
         for (kind, ((path, own), new)) in Kind::BOTH.into_iter().zip(own.zip(new)) {
             let old = old.as_ref().map(|old| &old[kind as usize]);
-            if own != new && old == Some(&new) && pulled.missed_by(kind, &own).is_none() {
+            let stays = own != new && old == Some(&new) && pulled.missed_by(kind, &own).is_none();
+            let edited = Vec::from_iter(earlier.iter().map(|files| &files[kind as usize]).chain(old));
+            edited.windows(2).for_each(|pair| pulled.note_own(kind, pair[0], pair[1]));
+            if own != new || old == Some(&new) {
+                let mut previous = old.unwrap_or(&own);
+                for next in after.iter().map(|files| &files[kind as usize]).chain([&new]) {
+                    if next != previous {
+                        pulled.note(kind, previous, next);
+                        pulled.forget_undone(kind, next, &self.dir)?;
+                    }
+                    previous = next;
+                }
+            }
+            pulled.write(&self.dir)?;
+            if stays {
                 continue;
             }
             if kind == Kind::Config {
                 self.forget_keys_in_force();
             }
+            pulled.forget_undone(kind, &new, &self.dir)?;
             if own == new {
-                pulled.forget_undone(kind, &new, &self.dir)?;
                 continue;
             }
-            pulled.note(kind, old.unwrap_or(&own), &new);
-            pulled.write(&self.dir)?;
-            pulled.forget_undone(kind, &new, &self.dir)?;
             if old != Some(&own) {
                 set_aside.push(copy_aside(&path)?);
             }

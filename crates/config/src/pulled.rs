@@ -1,8 +1,8 @@
 //! Tells an older copy of a file from an edit of the folder's own, by its contents.
 //!
 //! `based-on` speaks for the files that were beside it when it was written, and a copy that is saved over one of them
-//! would borrow it. So the folder notes what each pull changed. A copy from before a pull lacks those changes and all
-//! later ones, which an edit does not, unless it takes them back on purpose.
+//! would borrow it. So the folder notes what each plan that it pulls has changed. A copy from before such a plan lacks
+//! those changes and all later ones, which an edit does not, unless it takes them back on purpose.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -17,17 +17,23 @@ use crate::{Cells, Config, Error, SourceFile};
 const MOST_PULLS: usize = 100;
 /// Of a larger pull, this many changes are as telling as all.
 const MOST_CHANGES: usize = 100;
+const MOST_OWN_CHANGES: usize = 1000;
 /// The name of a cell that every row has, which stands for the row as a whole.
 const ROW: &str = "";
 
 /// What a file says, whatever its layout: a customer file's rows by prefix, or a configuration's nodes and tables.
 type Rows = BTreeMap<String, Cells>;
 
-/// The changes of each pull, oldest first, to the configuration and to the customer file.
+/// The changes of each pulled plan, oldest first, to the configuration and to the customer file.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Pulled {
+    /// The digest of the last plan that was pulled, in hexadecimal.
+    pub(crate) last: Option<String>,
     config: Vec<Vec<Change>>,
     customers: Vec<Vec<Change>>,
+    /// The folder's own changes to either. An edit may take these back.
+    #[serde(default)]
+    own: Vec<Change>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -36,7 +42,7 @@ struct Change {
     cell: String,
     before: String,
     after: String,
-    /// The cell had this value before an earlier pull, so an older copy can have it too.
+    /// The cell had this value before an earlier change, so an older copy can have it too.
     #[serde(default)]
     is_return: bool,
 }
@@ -60,22 +66,11 @@ impl Kind {
         rows.values_mut().for_each(|cells| drop(cells.insert(ROW.into(), "listed".into())));
         Some(rows)
     }
-}
 
-impl Pulled {
-    pub(crate) fn read(dir: &Path) -> Self {
-        fs::read_to_string(path(dir)).ok().and_then(|text| toml::from_str(&text).ok()).unwrap_or_default()
-    }
-
-    pub(crate) fn write(&self, dir: &Path) -> Result<(), Error> {
-        let text = toml::to_string(self).map_err(|error| Error::in_file(&path(dir), error))?;
-        replace_file(&path(dir), &text, PUBLIC)
-    }
-
-    /// Notes that a pull takes a file from one text to another.
-    pub(crate) fn note(&mut self, kind: Kind, old: &str, new: &str) {
-        let Some((old, new)) = kind.rows(old).zip(kind.rows(new)) else { return };
-        let (pulls, mut changes) = (self.pulls(kind), Vec::new());
+    fn changes(self, old: &str, new: &str) -> Vec<Change> {
+        let rows = (old != new).then(|| self.rows(old).zip(self.rows(new)));
+        let Some((old, new)) = rows.flatten() else { return Vec::new() };
+        let mut changes = Vec::new();
         for row in BTreeSet::from_iter(old.keys().chain(new.keys())) {
             let cells = [&old, &new].into_iter().filter_map(|rows| rows.get(row)).flat_map(Cells::keys);
             changes.extend(BTreeSet::from_iter(cells).into_iter().filter_map(|cell| {
@@ -91,11 +86,34 @@ impl Pulled {
             }));
         }
         changes.truncate(MOST_CHANGES);
+        changes
+    }
+}
+
+impl Pulled {
+    pub(crate) fn read(dir: &Path) -> Self {
+        fs::read_to_string(path(dir)).ok().and_then(|text| toml::from_str(&text).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn write(&self, dir: &Path) -> Result<(), Error> {
+        let text = toml::to_string(self).map_err(|error| Error::in_file(&path(dir), error))?;
+        replace_file(&path(dir), &text, PUBLIC)
+    }
+
+    /// Notes an edit of the folder's own that came into force.
+    pub(crate) fn note_own(&mut self, kind: Kind, old: &str, new: &str) {
+        self.own.extend(kind.changes(old, new));
+        self.own.drain(..self.own.len().saturating_sub(MOST_OWN_CHANGES));
+    }
+
+    /// Notes that a pull takes a file from one plan's text to the next one's.
+    pub(crate) fn note(&mut self, kind: Kind, old: &str, new: &str) {
+        let mut changes = kind.changes(old, new);
         for new in &mut changes {
-            let mut earlier = pulls.iter().flatten();
-            new.is_return =
-                earlier.any(|it| (&it.row, &it.cell, &it.before) == (&new.row, &new.cell, &new.after));
+            let had_it = |it: &Change| (&it.row, &it.cell, &it.before) == (&new.row, &new.cell, &new.after);
+            new.is_return = self.own.iter().any(had_it) || self.pulls(kind).iter().flatten().any(had_it);
         }
+        let pulls = self.pulls(kind);
         if !changes.is_empty() && pulls.last() != Some(&changes) {
             pulls.push(changes);
             pulls.drain(..pulls.len().saturating_sub(MOST_PULLS));
@@ -155,6 +173,11 @@ impl Config {
                 "{path} may be an older copy: it takes back a change to {row} that was made elsewhere"
             ))
         })
+    }
+
+    /// The digest of the last plan that was pulled into the folder.
+    pub fn last_pulled(&self) -> Option<u64> {
+        u64::from_str_radix(&Pulled::read(&self.dir).last?, 16).ok()
     }
 
     /// For nodes that are removed on purpose, which takes back any pull that added them.
@@ -266,11 +289,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the copy lacks b")]
-    fn known_issue_an_older_copy_is_known_after_the_folders_own_edit_is_put_back() {
+    fn an_older_copy_is_known_after_the_folders_own_edit_is_put_back() {
         let [old, low, high] = ["a,10.0.0.1,1k", "a,10.0.0.1,1k b,10.0.0.2", "a,10.0.0.1,9k b,10.0.0.2"];
         let mut pulled = pull_each(&[old, low]);
         come_into_force(&mut pulled, high);
+        pulled.note_own(Kind::Customers, &file(low), &file(high));
         pulled.note(Kind::Customers, &file(high), &file(low));
         come_into_force(&mut pulled, low);
         assert!(pulled.missed_by(Kind::Customers, &file(old)).is_some(), "the copy lacks b");

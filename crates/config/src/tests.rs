@@ -25,6 +25,10 @@ fn files(folder: &Path) -> Vec<String> {
     names
 }
 
+fn based_on(files: [String; 2]) -> History {
+    History { base: Some(files), ..History::default() }
+}
+
 #[test]
 fn a_new_cluster_has_the_built_in_defaults_and_private_secrets() {
     let (folder, _) = create(&SIZES.on_loopback());
@@ -146,7 +150,7 @@ fn retiring_a_node_that_a_pull_brought_makes_no_older_copy() {
     let (both, customers) = (config.source.text.clone(), config.customers_source().unwrap());
     config = config.retire(&["collector-1".into()]).unwrap();
     let old = [config.source.text.clone(), customers.text.clone()];
-    config.pull(Some(old), [both, customers.text.clone()], 1).unwrap();
+    config.pull(based_on(old), [both, customers.text.clone()], 1).unwrap();
     assert_eq!(config.retire(&["collector-1".into()]).unwrap().older_copy(&customers), None);
 }
 
@@ -233,18 +237,18 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
     let mut config = Config::load(folder.path()).unwrap();
     let with = |row: &str| [old[0].clone(), format!("{}{row}", old[1])];
     assert_eq!(config.base(), None);
-    assert!(config.pull(Some(old.clone()), with("bolt,10.0.0.0/8"), 7).unwrap().is_empty());
+    assert!(config.pull(based_on(old.clone()), with("bolt,10.0.0.0/8"), 7).unwrap().is_empty());
     assert_eq!(fs::read_to_string(&config.source.path).unwrap(), hooked);
     assert_eq!((config.plan().unwrap().customers.rows().len(), config.base()), (2, Some(7)));
 
     let theirs =
         old[0].replace("budget = 3000", "budget = 9") + "[[hook]]\nname = 'x'\ncommand = ['false']\n";
-    assert!(config.pull(Some(old.clone()), [theirs, old[1].clone()], 7).unwrap().is_empty());
+    assert!(config.pull(based_on(old.clone()), [theirs, old[1].clone()], 7).unwrap().is_empty());
     assert_eq!(config.file.policy.budget, 9);
     assert_eq!(config.file.hooks.iter().map(|hook| &hook.name).collect::<Vec<_>>(), ["noc"]);
 
     config.write_customers("my own").unwrap();
-    let set_aside = config.pull(Some(with("bolt,10.0.0.0/8")), with("cirrus,10.0.0.0/8"), 8).unwrap();
+    let set_aside = config.pull(based_on(with("bolt,10.0.0.0/8")), with("cirrus,10.0.0.0/8"), 8).unwrap();
     assert_eq!(fs::read_to_string(&set_aside[0]).unwrap(), "my own");
     assert!(config.customers_source().unwrap().text.contains("cirrus"));
 }

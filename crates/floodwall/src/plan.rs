@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use floodwall_api::routes::plans::diff::Differences;
 use floodwall_api::routes::plans::reload::{NewFiles, PlanName, Reloaded};
 use floodwall_api::routes::plans::{PlanFiles, PlanRecord, Plans};
-use floodwall_config::{Config, SourceFile, Turn};
+use floodwall_config::{Config, History, SourceFile, Turn};
 use floodwall_model::Time;
 use serde_json::json;
 use ureq::http::Method;
@@ -73,6 +73,9 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
     }
 }
 
+/// A pull tells this many of the latest plans apart, and takes the changes of any before them as one.
+const MOST_STEPS: usize = 10;
+
 const NO_CONFIG: &str = "the cluster gave no floodwall.toml: that takes an admin's token, and a plan from version \
                          0.3.0 must be reloaded once, from its own files or with --force";
 
@@ -92,6 +95,26 @@ fn base<'a>(config: &Config, plans: &'a Plans) -> Option<&'a PlanRecord> {
 fn base_texts(config: &Config, client: &Client, plans: &Plans) -> Result<Option<[String; 2]>> {
     let kept = base(config, plans).filter(|plan| plan.kept);
     kept.map(|plan| texts(files(client, Some(plan.version))?)).transpose()
+}
+
+/// The same, and those of the plans around it, before the one of version `newest`, as far as they are kept.
+fn history(config: &Config, client: &Client, plans: &Plans, newest: u64) -> Result<History> {
+    let Some(base) = base(config, plans).filter(|plan| plan.kept) else { return Ok(History::default()) };
+    let edits = || plans.plans.iter().filter(|plan| plan.kept);
+    let pulled = config.last_pulled().map(Some);
+    let pulled = (plans.plans.iter())
+        .find(|plan| plan.version <= base.version && Some(reload::digest(&plan.digest).ok()) == pulled)
+        .map_or(0, |plan| plan.version);
+    let between = |first, end| -> Result<Vec<_>> {
+        let latest = edits().filter(|plan| (first..end).contains(&plan.version)).take(MOST_STEPS);
+        let versions = Vec::from_iter(latest.map(|plan| plan.version));
+        versions.into_iter().rev().map(|version| texts(files(client, Some(version))?)).collect()
+    };
+    Ok(History {
+        before: between(pulled, base.version)?,
+        base: base_texts(config, client, plans)?,
+        after: between(base.version + 1, newest)?,
+    })
 }
 
 fn texts(files: PlanFiles) -> Result<[String; 2]> {
@@ -130,9 +153,9 @@ fn list(cluster: &Cluster, config: &Config, client: &Client) -> Result<()> {
 pub(crate) fn pull(config: &Config, client: &Client) -> Result<(u64, Turn)> {
     let (mut config, turn) = Config::load_to_change(config.dir())?;
     let plans: Plans = client.get(Route::new("plans"))?;
-    let (old, new) = (base_texts(&config, client, &plans)?, files(client, None)?);
+    let new = files(client, None)?;
     let (version, digest) = (new.version, reload::digest(&new.digest)?);
-    for copy in config.pull(old, texts(new)?, digest)? {
+    for copy in config.pull(history(&config, client, &plans, version)?, texts(new)?, digest)? {
         eprintln!("warning: this folder's own edits are set aside in {}; make them again", copy.display());
     }
     match check_current(&config, &plans) {

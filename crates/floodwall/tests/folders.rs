@@ -119,6 +119,31 @@ fn an_older_copy_of_a_file_does_not_borrow_the_base_of_the_folder_that_it_is_sav
 }
 
 #[test]
+fn an_older_copy_is_known_whatever_a_pull_brings_at_once_and_whatever_it_puts_back() {
+    let cluster = Cluster::start(BINARY, Spec::default());
+    let (folder, second) = (cluster.dir(), copy_of(cluster.dir()));
+    let reload = |folder: &Path, text: &str| {
+        fs::write(folder.join("customers.csv"), text).unwrap();
+        run_in(folder, &["reload"]).status.success()
+    };
+    add_customer(&cluster, "cirrus", "203.0.113.0/24");
+    let between = in_force(&cluster, "customers");
+    add_customer(&cluster, "dune", "192.0.2.0/24");
+    let both = in_force(&cluster, "customers");
+    succeed_in(folder, &["plan", "pull"]);
+    assert!(!reload(folder, &between), "it lacks dune");
+
+    let edited = both.replace("cirrus", "cumulus");
+    assert!(reload(folder, &edited));
+    succeed_in(second.path(), &["plan", "pull"]);
+    fs::write(second.path().join("customers.csv"), &both).unwrap();
+    succeed_in(second.path(), &["reload", "--force"]);
+    succeed_in(folder, &["plan", "pull"]);
+    assert!(!reload(folder, &between), "it still lacks dune");
+    assert!(reload(folder, &both.replace("dune", "drift")));
+}
+
+#[test]
 fn a_folder_that_lacks_a_new_hook_neither_gets_it_by_a_pull_nor_removes_it() {
     let cluster = Cluster::start(BINARY, Spec::default());
     let second = copy_of(cluster.dir());
