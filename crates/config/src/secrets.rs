@@ -19,6 +19,8 @@ const READ_ONLY_TOKEN: &str = "read-only.token";
 const TOKEN_DIGESTS: &str = "token-digests";
 /// The digests of the tokens that renewals have replaced. A node keeps a copy with its data.
 const REVOKED_TOKENS: &str = "revoked-tokens";
+/// Only in the bundles of controllers' hosts.
+const REVOCATION_SECRET: &str = "revocation.secret";
 
 /// A cluster's or a host's secrets, which only their owner can read.
 #[derive(Clone, Debug)]
@@ -42,6 +44,13 @@ impl Secrets {
     /// A token that only one enforcer takes. It follows from that node's key, so its own host can tell it.
     pub fn edge_token(&self, enforcer: &Node) -> Result<String, Error> {
         Ok(floodwall_keys::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
+    }
+
+    /// What controllers seal revocations with. It follows from the authority's key, so every backup of the folder has the
+    /// same. A bundle that an earlier version wrote lacks it.
+    pub fn revocation_secret(&self) -> Option<String> {
+        let derived = |key| floodwall_keys::token_digest(&format!("revocations of {key}"));
+        self.token(AUTHORITY_KEY).map(derived).or_else(|_| self.token(REVOCATION_SECRET)).ok()
     }
 
     /// What a node's HTTP server checks tokens against: the digests of the operator's and of the read-only one.
@@ -155,7 +164,10 @@ impl Secrets {
         let [cert, key] = files_of(&node.name);
         let mut names = vec![AUTHORITY_CERT, &cert, &key];
         match node.role {
-            Role::Controller => names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]),
+            Role::Controller => {
+                names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]);
+                self.revocation_secret().map_or(Ok(()), |secret| to.write(REVOCATION_SECRET, &secret))?;
+            }
             Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
             Role::Collector | Role::Aggregator => {}
         }
@@ -176,7 +188,9 @@ impl Secrets {
         let mut names: Vec<_> =
             gone.flat_map(|name| files_of(&name)).filter(|it| self.0.join(it).exists()).collect();
         if here.iter().all(|node| node.role != Role::Controller) {
-            names.extend(controllers.chain([OPERATOR_TOKEN, READ_ONLY_TOKEN]).map(String::from));
+            names.extend(
+                controllers.chain([OPERATOR_TOKEN, READ_ONLY_TOKEN, REVOCATION_SECRET]).map(String::from),
+            );
         }
         let mut paths = names.into_iter().map(|name| from.0.join(name)).filter(|path| path.exists());
         paths.try_for_each(|path| fs::remove_file(&path).map_err(|error| Error::in_file(&path, error)))

@@ -1,13 +1,13 @@
 //! A running controller as the HTTP API sees it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::{Calls, Consensus, Unavailable};
 use floodwall_model::{Instant, NodeName, Plan, Plans, Time};
 use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
-use floodwall_rules::{Command, Context, Decider, Ledger, Refusal, Rule};
+use floodwall_rules::{Command, Context, Decider, Ledger, Refusal, Rule, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
@@ -58,6 +58,8 @@ pub(crate) struct Shared {
     pub(crate) state: watch::Receiver<State>,
     /// The revocations that it has learnt of, and that the state lacks.
     pub(crate) unrecorded: Mutex<BTreeSet<Revocation>>,
+    /// Seals revocations too, since the ledger's key is lost with the last controller's disk.
+    pub(crate) folder_key: OnceLock<SealKey>,
     started_at: Instant,
     decider: Mutex<Decider>,
 }
@@ -83,6 +85,7 @@ impl Handle {
             started: watch::Sender::default(),
             listener: Default::default(),
             unrecorded: Mutex::default(),
+            folder_key: OnceLock::new(),
             started_at: env.clock.instant(),
             decider: Mutex::default(),
         }))

@@ -2,7 +2,7 @@
 //!
 //! A backup lacks the revocations that came after it, and so would the restored controllers. So every node keeps a copy
 //! of each, and shows its copies to a controller when it connects. A copy is sealed with a key that only controllers
-//! have, so a node's own word revokes nothing.
+//! have, so a node's own word revokes nothing. There is one copy under the ledger's key, and one under the folder's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{MutexGuard, PoisonError};
@@ -10,6 +10,7 @@ use std::sync::{MutexGuard, PoisonError};
 use bytes::Bytes;
 use floodwall_model::NodeName;
 use floodwall_node::Downlink;
+use floodwall_rules::SealKey;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -29,6 +30,11 @@ pub enum Revocation {
 }
 
 impl Handle {
+    /// Gives the controller its folder's secret for sealing revocations, before it runs.
+    pub fn seal_revocations_with(&self, secret: &str) {
+        self.0.folder_key.get_or_init(|| SealKey(floodwall_keys::sha256(secret.as_bytes())));
+    }
+
     /// Has the cluster record revocations that were made outside it. This controller refuses the tokens at once.
     pub fn learn_revoked(&self, revocations: impl IntoIterator<Item = Revocation>) {
         self.unrecorded().extend(revocations);
@@ -65,11 +71,14 @@ impl Revoker {
     pub(crate) fn poll(&mut self, handle: &Handle, downlink: &mut Downlink) {
         let state = handle.0.state.borrow();
         if let Some(key) = state.ledger.seal_key() {
+            let keys = || [key].into_iter().chain(handle.0.folder_key.get());
             if self.published.replace(state.revocations_mark()) != Some(state.revocations_mark()) {
-                downlink.publish_revocations(state.revocations().map(|it| key.seal(&(LABEL, it))));
+                let sealed = keys().flat_map(|key| state.revocations().map(|it| key.seal(&(LABEL, it))));
+                downlink.publish_revocations(sealed);
             }
             let shown = BTreeSet::from_iter(std::mem::take(&mut self.shown).into_values().flatten());
-            let opened = shown.iter().filter_map(|copy| key.open::<(String, Revocation)>(copy));
+            let opened =
+                shown.iter().filter_map(|copy| keys().find_map(|key| key.open::<(String, Revocation)>(copy)));
             handle.learn_revoked(opened.filter(|(label, _)| label == LABEL).map(|(_, it)| it));
         }
         let mut unrecorded = handle.unrecorded();

@@ -82,6 +82,9 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
                 None => {}
             }
             let (tokens, revoked) = tokens(config, node)?;
+            if let Some(secret) = config.secrets().revocation_secret() {
+                controller.seal_revocations_with(&secret);
+            }
             controller.learn_revoked(revoked.into_iter().map(Revocation::Token));
             tokio::spawn(retired::revoke(controller.clone()));
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));

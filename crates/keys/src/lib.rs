@@ -198,7 +198,11 @@ pub fn new_token() -> String {
 
 /// A token's SHA-256 in hexadecimal. It is enough for checking the token, and useless for presenting it.
 pub fn token_digest(token: &str) -> String {
-    hex(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref())
+    hex(&sha256(token.as_bytes()))
+}
+
+pub fn sha256(bytes: &[u8]) -> [u8; 32] {
+    ring::digest::digest(&ring::digest::SHA256, bytes).as_ref().try_into().expect("it has 256 bits")
 }
 
 fn hex(bytes: &[u8]) -> String {

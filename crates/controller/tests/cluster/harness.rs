@@ -82,6 +82,7 @@ impl Cluster {
         match env.me.role {
             Role::Controller => {
                 let (handle, run) = floodwall_controller::start(env, self.files[name].clone()).await.unwrap();
+                handle.seal_revocations_with("the folder's secret");
                 self.controllers.insert(name, handle);
                 tasks.spawn(async { panic!("{}", run.await) });
             }

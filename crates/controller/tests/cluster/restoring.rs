@@ -145,6 +145,16 @@ async fn the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_retired_key_stays_revoked_when_every_controller_has_lost_its_disk() {
+    let mut cluster = Cluster::running(1).await;
+    force(&cluster, without_the_edge()).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill(EDGE);
+    restore(&mut cluster, DiskImage::default()).await;
+    assert!(is_first_key_revoked(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retired_key_is_not_revoked_over_and_over_once_its_name_is_given_out_again() {
     let cluster = Cluster::running(1).await;
     force(&cluster, without_the_edge()).await;
