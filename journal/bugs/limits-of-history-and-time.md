@@ -7,4 +7,4 @@
 - **The last 10,000 rules in the history.** Each ended rule also has its attack record, which is kept by age. See docs/api.md.
 - **A renamed customer.** A saved minute never changes, so it keeps the old name, and the new name's history has gaps with a note. Joining the two is a new feature. See docs/after-an-attack.md.
 
-The audit log's limit stays a known issue, since it drops confirmed entries. The log is part of the replicated state, which every snapshot holds whole, so keeping it by age needs a store of its own.
+The audit log's limit dropped confirmed entries, and [has its own fix](audit-entries-pushed-out.md).

@@ -1,14 +1,14 @@
 //! Who may do what, and who did: the named tokens and the audit log.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_model::{Privilege, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{AuditLog, Entry, KEEP_DAYS};
+
 const MOST_TOKENS: usize = 1000;
-/// Beyond this many entries, the audit log drops its oldest.
-const MOST_ENTRIES: usize = 50_000;
 
 /// The holder of the token that came with a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,18 +45,6 @@ impl Deed {
     }
 }
 
-/// A line of the audit log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    /// Rises by one with each entry.
-    pub number: u64,
-    pub at: Time,
-    pub by: String,
-    pub action: String,
-    pub subject: String,
-    pub comment: String,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
     #[error("this token has been revoked")]
@@ -67,13 +55,17 @@ pub enum Denial {
     NoSuchToken(String),
     #[error("there are {MOST_TOKENS} tokens; revoke one first")]
     TooManyTokens,
+    #[error(
+        "the audit log is full of entries under {KEEP_DAYS} days old, and this token has made many of them; use another"
+    )]
+    TooManyChanges,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
     /// By digest.
     tokens: BTreeMap<String, Token>,
-    log: VecDeque<Arc<Entry>>,
+    pub(crate) log: AuditLog,
     /// The digests of the revoked tokens, the folder's included. Snapshots hold them apart, since those of version 0.4.0
     /// lack them.
     #[serde(skip)]
@@ -95,8 +87,8 @@ impl Access {
     }
 
     /// The audit log, the latest entry first.
-    pub fn log(&self) -> impl Iterator<Item = &Arc<Entry>> {
-        self.log.iter().rev()
+    pub fn log(&self) -> impl Iterator<Item = Arc<Entry>> + use<> {
+        self.log.clone().into_latest_first()
     }
 
     /// Checked as the log is applied, so that no change follows its token's revocation.
@@ -130,26 +122,7 @@ impl Access {
         token
     }
 
-    pub(crate) fn record(&mut self, Deed { by, action, subject, comment }: Deed, at: Time) {
-        let number = self.log.back().map_or(1, |last| last.number + 1);
-        if self.log.len() == MOST_ENTRIES {
-            self.log.pop_front();
-        }
-        self.log.push_back(Arc::new(Entry { number, at, by: by.name, action, subject, comment }));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use floodwall_model::Time;
-
-    use crate::{Access, Actor, Deed};
-
-    #[test]
-    #[should_panic(expected = "pushed out")]
-    fn known_issue_an_audit_entry_outlasts_any_number_of_newer_ones() {
-        let (mut access, by) = (Access::default(), Actor { name: "night shift".into(), digest: None });
-        (0..=50_000).for_each(|number| access.record(Deed::new(&by, "block", number), Time(0)));
-        assert_eq!(access.log().map(|entry| entry.number).min(), Some(1), "pushed out");
+    pub(crate) fn record(&mut self, deed: Deed, at: Time) {
+        self.log.record(deed, at);
     }
 }

@@ -5,6 +5,7 @@
 //! which the HTTP API reads and commands.
 
 mod access;
+mod audit;
 mod backlog;
 mod balance;
 mod driver;
@@ -31,7 +32,8 @@ use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
-pub use access::{Access, Actor, Deed, Denial, Entry, Token};
+pub use access::{Access, Actor, Deed, Denial, Token};
+pub use audit::Entry;
 pub use balance::balance;
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};

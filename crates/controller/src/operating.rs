@@ -8,7 +8,7 @@ use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
 use crate::state::{Change, Outcome, Request};
-use crate::{Access, Deed, Error, Files, Handle, Registry, Reloaded, Route, Token};
+use crate::{Access, Deed, Denial, Error, Files, Handle, Registry, Reloaded, Route, Token};
 
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
@@ -85,6 +85,11 @@ impl Handle {
     }
 
     async fn request(&self, deed: Deed, request: Request) -> Result<Outcome, Error> {
+        // An admin must always be able to replace the token that is filling the log.
+        let is_on_tokens = matches!(request, Request::AddToken(_) | Request::RevokeToken(_));
+        if !is_on_tokens && !self.access(|access| access.log.has_room_for(&deed.by.name, self.now())) {
+            return Err(Denial::TooManyChanges.into());
+        }
         match self.propose(Change::Asked(deed, request)).await? {
             Outcome::Denied(denial) => Err(denial.into()),
             outcome => Ok(outcome),

@@ -1,6 +1,6 @@
 //! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Revocation;
 use crate::access::{Access, Actor, Deed, Denial, Token};
+use crate::audit::Page;
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
 use crate::released::{v030, v040};
@@ -80,7 +81,7 @@ enum Snapshot {
     Released(Plans, StoredLedger, v030::Tail),
     #[serde(skip_serializing)]
     Released040(Registry, Ledger, Access, v030::PlanSource),
-    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure, BTreeSet<String>),
+    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure, BTreeSet<String>, VecDeque<Page>),
 }
 
 impl From<Snapshot> for State {
@@ -88,8 +89,8 @@ impl From<Snapshot> for State {
         let (plans, ledger, tail) = match snapshot {
             Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
             Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
-            Snapshot::Current(registry, ledger, mut access, released, retired, tenure, revoked) => {
-                access.revoked = revoked;
+            Snapshot::Current(registry, ledger, mut access, released, retired, tenure, revoked, pages) => {
+                (access.revoked, access.log.pages) = (revoked, pages);
                 return Self { registry: Registry { retired, tenure, ..registry }, ledger, access, released };
             }
             Snapshot::Released040(registry, ledger, access, released) => {
@@ -110,7 +111,8 @@ impl From<State> for Snapshot {
     fn from(State { registry, ledger, access, released }: State) -> Self {
         let (retired, tenure, revoked) =
             (registry.retired.clone(), registry.tenure.clone(), access.revoked.clone());
-        Self::Current(registry, ledger, access, released, retired, tenure, revoked)
+        let pages = access.log.pages.clone();
+        Self::Current(registry, ledger, access, released, retired, tenure, revoked, pages)
     }
 }
 

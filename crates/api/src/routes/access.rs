@@ -164,9 +164,16 @@ pub(super) async fn audit(
     Query(query): Query<AuditQuery>,
 ) -> Result<Json<Audit>, Error> {
     api.controller.catch_up().await?;
-    let all: Vec<_> = api.controller.access(|access| access.log().cloned().collect());
+    let all = api.controller.access(floodwall_controller::Access::log);
+    Ok(Json(crate::offload::offload(move || search(all, query)).await))
+}
+
+fn search(
+    all: impl Iterator<Item = std::sync::Arc<floodwall_controller::Entry>>,
+    query: AuditQuery,
+) -> Audit {
     let text = query.q.unwrap_or_default().to_lowercase();
-    let mut found = all.into_iter().filter(|entry| {
+    let mut found = all.filter(|entry| {
         query.by.as_ref().is_none_or(|by| entry.by == *by)
             && query.action.as_ref().is_none_or(|action| entry.action == *action)
             && [&entry.action, &entry.subject, &entry.comment]
@@ -176,5 +183,5 @@ pub(super) async fn audit(
             && query.before.is_none_or(|before| entry.number < before)
     });
     let entries = found.by_ref().take(most(query.limit)).collect();
-    Ok(Json(Audit { entries, more: found.next().is_some() }))
+    Audit { entries, more: found.next().is_some() }
 }

@@ -1,0 +1,138 @@
+//! The audit log.
+//!
+//! Every snapshot holds it whole, so it needs a bound. Yet nobody may hide a deed by making more of them. So older
+//! entries are compressed, and make room only once they are [`KEEP_DAYS`] old. While the log is full of younger ones, the
+//! tokens that are filling it are refused.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_model::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::Deed;
+
+pub(crate) const KEEP_DAYS: i64 = 30;
+/// At least this many of the latest entries are kept whatever their age, and are not compressed.
+const RECENT: usize = 50_000;
+const PAGE_ENTRIES: usize = 1000;
+/// About a million entries that a program has made.
+const MOST_PAGE_BYTES: usize = 16 << 20;
+/// A token is filling the log if it has made more of the recent entries than this.
+const FAIR_SHARE: usize = 1000;
+
+/// A line of the audit log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Rises by one with each entry.
+    pub number: u64,
+    pub at: Time,
+    pub by: String,
+    pub action: String,
+    pub subject: String,
+    pub comment: String,
+}
+
+/// Entries, oldest first, in postcard form and compressed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    latest: Time,
+    packed: Bytes,
+}
+
+impl Page {
+    fn new(entries: &[Arc<Entry>]) -> Self {
+        let bytes = postcard::to_stdvec(entries).expect("entries have a postcard form");
+        let packed = zstd::encode_all(&*bytes, 0).expect("writing to memory cannot fail").into();
+        Self { latest: entries.iter().map(|entry| entry.at).max().unwrap_or_default(), packed }
+    }
+
+    fn entries(&self) -> Vec<Arc<Entry>> {
+        let bytes = zstd::decode_all(&*self.packed).expect("the log's checksums have passed");
+        postcard::from_bytes(&bytes).expect("it was packed from entries")
+    }
+
+    fn is_old(&self, now: Time) -> bool {
+        now.ms_since(self.latest) > KEEP_DAYS * 86_400_000
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AuditLog {
+    recent: VecDeque<Arc<Entry>>,
+    /// The entries before those. Snapshots hold them apart, since those of version 0.4.0 lack them.
+    #[serde(skip)]
+    pub(crate) pages: VecDeque<Page>,
+}
+
+impl AuditLog {
+    pub(crate) fn record(&mut self, Deed { by, action, subject, comment }: Deed, at: Time) {
+        let number = self.recent.back().map_or(1, |last| last.number + 1);
+        self.recent.push_back(Arc::new(Entry { number, at, by: by.name, action, subject, comment }));
+        if self.recent.len() >= RECENT + PAGE_ENTRIES {
+            self.pages.push_back(Page::new(&Vec::from_iter(self.recent.drain(..PAGE_ENTRIES))));
+            let mut bytes = bytes_of(self.pages.iter());
+            while let Some(page) = self.pages.pop_front_if(|it| bytes > MOST_PAGE_BYTES && it.is_old(at)) {
+                bytes -= page.packed.len();
+            }
+        }
+    }
+
+    /// Whether the token with this name may make another entry.
+    pub(crate) fn has_room_for(&self, name: &str, now: Time) -> bool {
+        bytes_of(self.pages.iter().skip_while(|page| page.is_old(now))) <= MOST_PAGE_BYTES
+            || self.recent.iter().filter(|entry| entry.by == name).count() <= FAIR_SHARE
+    }
+
+    /// A page is unpacked only when its turn comes.
+    pub(crate) fn into_latest_first(self) -> impl Iterator<Item = Arc<Entry>> {
+        self.pages.into_iter().flat_map(|page| page.entries()).chain(self.recent).rev()
+    }
+}
+
+fn bytes_of<'a>(pages: impl Iterator<Item = &'a Page>) -> usize {
+    pages.map(|page| page.packed.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::distr::{Alphanumeric, SampleString};
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+    use crate::Actor;
+    use crate::state::State;
+
+    fn deed(name: &str, comment: String) -> Deed {
+        Deed { comment, ..Deed::new(&Actor { name: name.into(), digest: None }, "block", "10.0.0.1/32") }
+    }
+
+    #[test]
+    fn an_entry_outlasts_newer_ones_and_a_snapshot() {
+        let mut state = State::default();
+        (0..120_500).for_each(|_| state.access.record(deed("night shift", String::new()), Time(0)));
+        let state: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        assert!(state.access.log().map(|entry| entry.number).eq((1..=120_500).rev()));
+        assert!(state.access.log.has_room_for("night shift", Time(0)));
+    }
+
+    #[test]
+    fn a_token_that_fills_the_log_is_refused_alone_until_its_entries_are_old() {
+        let (mut log, mut rng) = (AuditLog::default(), SmallRng::seed_from_u64(1));
+        let mut add = |log: &mut AuditLog, name, at| {
+            log.record(deed(name, Alphanumeric.sample_string(&mut rng, 500)), at);
+        };
+        let oldest = |log: &AuditLog| log.clone().into_latest_first().last().unwrap().number;
+        while log.has_room_for("night shift", Time(0)) {
+            add(&mut log, "night shift", Time(0));
+        }
+        assert!(log.has_room_for("ana", Time(0)));
+        assert_eq!(oldest(&log), 1);
+
+        let later = Time(KEEP_DAYS * 86_400_000 + 1);
+        assert!(log.has_room_for("night shift", later));
+        (0..PAGE_ENTRIES).for_each(|_| add(&mut log, "night shift", later));
+        assert!(oldest(&log) > 1 && bytes_of(log.pages.iter()) <= MOST_PAGE_BYTES);
+    }
+}
