@@ -8,6 +8,6 @@
 
 **Fix.** They first ask whether the folder is based on the plan in force, and refuse if it is not. A renewal also checks the folder's keys against the plan. With no answer they go on and say so, since a restore and a replacement must work then.
 
-**What remains.** An enforcer takes its edge from its own bundle, so one that is copied from a stale folder by hand, or written while no controller answers, still counts. `regressions/ops/stale_bundle_clears_the_edge.py` shows that. No fix was tried: the plan that nodes get would have to carry the edges.
+A bundle that is copied from a stale folder by hand has [its own fix](stale-bundle-clears-the-edge.md).
 
 **Test.** `a_stale_folder_writes_no_bundles_while_the_cluster_can_tell` in `crates/floodwall/tests/folders.rs`. The scripts are `token_renewal_clears_the_edge.py` and `renewal_ships_revoked_keys.py` in `regressions/ops/`.

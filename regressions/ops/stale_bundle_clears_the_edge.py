@@ -10,6 +10,7 @@ With --control A pulls first. It needs root and `nft`, and runs in a network nam
 import os
 import subprocess
 import sys
+import time
 
 if "OWN_NETWORK" not in os.environ:
     os.environ["OWN_NETWORK"] = "1"
@@ -49,6 +50,8 @@ def main():
         load_rig.Traffic(cluster, "198.18.1.1").play("flood", [load_rig.record(VICTIM, samples=5)])
         if not until(is_filtered, 15):
             raise NotJudged("the flood was not blocked in nftables")
+        # The enforcer notes its edge on disk within a second of reaching it. One that it has not noted, it never clears.
+        time.sleep(3)
 
         if CONTROL:
             cluster.must("plan", "pull")

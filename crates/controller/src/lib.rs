@@ -8,6 +8,7 @@ mod access;
 mod audit;
 mod backlog;
 mod balance;
+mod claims;
 mod driver;
 mod files;
 mod handle;

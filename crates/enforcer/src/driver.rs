@@ -8,7 +8,7 @@ use floodwall_config::edge::Settings;
 use floodwall_model::{Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::edge::{EdgeReport, Lacks};
+use floodwall_wire::edge::{EdgeReport, Lacks, Ruling};
 use floodwall_wire::link::FromController;
 use floodwall_wire::rules::RuleUpdate;
 use serde_json::json;
@@ -30,6 +30,8 @@ const SAVE_DELAY: Duration = Duration::from_millis(200);
 /// In a longer rush it is saved this often, and once more when the enforcer stops. The controllers have every rule,
 /// and this copy only serves an enforcer that restarts out of their reach.
 const SAVE_GAP: Duration = Duration::from_secs(1);
+const OUTDATED: &str = "has another edge in its files than the plan in force gives it; copy its newest bundle and \
+                        restart it, or reload if the change is meant";
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
@@ -151,6 +153,10 @@ impl Driver {
                 dismissals.into_iter().for_each(|dismissal| self.wanted.handle_dismissal(dismissal));
             }
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
+            Input::Message(_, Message::EdgeRuling(Ruling::Upheld)) => self.handle.installed().doubt = None,
+            Input::Message(_, Message::EdgeRuling(ruling)) => {
+                self.handle.installed().doubt.iter_mut().for_each(|doubt| doubt.ruling = Some(ruling));
+            }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
@@ -178,6 +184,7 @@ impl Driver {
     /// Does what is due, and returns when to look again.
     fn act(&mut self, instant: Instant, now: Time) -> Instant {
         if let Some(order) = self.wanted.poll_order() {
+            self.handle.installed().doubt.iter_mut().for_each(|doubt| doubt.filters = self.wanted.filters());
             _ = self.orders.send(order);
         }
         let has_news = self.handle.installed().has_news();
@@ -199,7 +206,12 @@ impl Driver {
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
         let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
-        let trouble = installed.failure.clone().or(refusal).or(shortfall).or(installed.leftovers.clone());
+        let outdated = installed.is_outdated().then(|| OUTDATED.into());
+        if let Some(doubt) = installed.doubt.as_ref().filter(|_| is_new_second) {
+            env.net.broadcast_role(Role::Controller, &Message::EdgeClaim(doubt.claim));
+        }
+        let trouble =
+            installed.failure.clone().or(outdated).or(refusal).or(shortfall).or(installed.leftovers.clone());
 
         let filters = installed.entries.values().filter(|entry| entry.carried.is_some()).count();
         metrics.filters.set(filters as i64);

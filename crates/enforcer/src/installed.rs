@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_config::edge::Settings;
 use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Counting, Drops, EdgeReport, INSTALLATIONS, Lacks};
+use floodwall_wire::edge::{Claim, Counting, Drops, EdgeReport, INSTALLATIONS, Lacks, Ruling};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
@@ -62,15 +62,37 @@ pub(crate) struct Installed {
     pub(crate) handover: Option<Handover>,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
+    /// Set until a controller has said that the settings are those in force.
+    pub(crate) doubt: Option<Doubt>,
     /// Why an edge that this enforcer drove before may still hold filters.
     pub(crate) leftovers: Option<String>,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
 }
 
+/// The settings may be from a stale bundle.
+#[derive(Debug)]
+pub(crate) struct Doubt {
+    pub(crate) claim: Claim,
+    pub(crate) ruling: Option<Ruling>,
+    /// Every filter that the enforcer wants. A former edge keeps them all, since it may be the right one.
+    pub(crate) filters: Filters,
+}
+
 impl Installed {
     pub(crate) fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
+    }
+
+    /// Whether a controller has said that the files in force give this enforcer another edge.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.ruling.is_some())
+    }
+
+    /// Whether nothing can be said of what the edge holds or drops: it is failing, or simulated in place of a real one.
+    fn is_unknown(&self) -> bool {
+        let should_be_real = self.doubt.as_ref().is_some_and(|it| it.ruling == Some(Ruling::OtherReal));
+        self.failure.is_some() || should_be_real && self.settings.device().is_none()
     }
 
     /// The version of the rule set that the edge holds.
@@ -167,7 +189,7 @@ impl Installed {
         let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
         let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
-        let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| {
+        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| {
             let mut drops = Drops { epoch, filters: Vec::new(), uncounted: Vec::new() };
             for (target, entry) in &mut self.entries {
                 drops.filters.extend(entry.meter.take(*target, instant));
@@ -179,7 +201,7 @@ impl Installed {
         });
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
-        let lacks = if self.failure.is_some() || self.versions.is_empty() {
+        let lacks = if self.is_unknown() || self.versions.is_empty() {
             Lacks::All
         } else {
             Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())

@@ -229,6 +229,12 @@ impl Wanted {
         self.committed.values().map(|filter| &**filter)
     }
 
+    /// Every filter that matches something.
+    pub(crate) fn filters(&self) -> Filters {
+        let matching = self.filters.iter().filter(|(_, filter)| !filter.classes.is_empty());
+        matching.map(|(target, filter)| (*target, filter.clone())).collect()
+    }
+
     pub(crate) fn authority(&self) -> Authority {
         self.authority
     }

@@ -64,3 +64,31 @@ fn a_retired_enforcer_leaves_no_filter_behind() {
     cluster.succeed(&["reload"]);
     eventually("one to go", || (["enforcer-0", "enforcer-1"].map(filters) == [1, 0]).then_some(()));
 }
+
+#[test]
+fn an_enforcer_on_stale_files_says_so_and_calls_no_rule_installed() {
+    let mut cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    let mut files = cluster.get("controller-0", "/api/v1/plans/current").1;
+    let simulated = files["config"].as_str().unwrap().to_owned();
+    let real = simulated.replace("edge.kind = \"simulated\"\n", "");
+    files["config"] =
+        real.replace("role = \"enforcer\"", "role = \"enforcer\"\nedge.kind = \"nftables\"").into();
+    let reload = |cluster: &Cluster, config: &Value| {
+        let based_on = &cluster.get("controller-0", "/api/v1/plans").1["version"];
+        let body = json!({ "config": config, "customers": files["customers"], "based_on": based_on });
+        assert_eq!(cluster.request("POST", "controller-0", "/api/v1/reload", &body).0, 200);
+    };
+    reload(&cluster, &files["config"]);
+    cluster.restart("enforcer-0");
+    let is_outdated = || cluster.get("controller-0", "/api/v1/status").1.to_string().contains("another edge");
+    eventually("the warning", || is_outdated().then_some(()));
+
+    cluster.succeed(&["rules", "add", "198.18.0.7"]);
+    eventually("the filter", || cluster.get("enforcer-0", "/api/v1/filters").1["filters"].get(0).cloned());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let state = || cluster.get("controller-0", "/api/v1/rules").1["rules"][0]["state"].take();
+    assert_eq!(state(), "pending");
+
+    reload(&cluster, &simulated.into());
+    eventually("the rule", || (state() == "installed" && !is_outdated()).then_some(()));
+}

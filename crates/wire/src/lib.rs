@@ -71,6 +71,9 @@ pub enum Message {
     PassedEvidence(floodwall_model::NodeName, evidence::Evidence),
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
     EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
+
+    EdgeClaim(edge::Claim),
+    EdgeRuling(edge::Ruling),
 }
 
 impl Message {
@@ -104,7 +107,8 @@ impl Message {
                 (from, to) == (Controller, Enforcer)
             }
 
-            Self::Edge(_) => (from, to) == (Enforcer, Controller),
+            Self::EdgeRuling(_) => (from, to) == (Controller, Enforcer),
+            Self::Edge(_) | Self::EdgeClaim(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
             Self::Unheard(_) | Self::PassedEvidence(..) | Self::EdgesMet(_) => {
                 (from, to) == (Controller, Controller)

@@ -1,7 +1,8 @@
 //! Edges that this enforcer drove before its settings changed.
 //!
 //! No rule's end would ever reach them, so each is remembered on disk until it has been cleared. It keeps
-//! each filter that the new edge does not carry, so that the move lets no flood through.
+//! each filter that the new edge does not carry, so that the move lets no flood through. It keeps them all
+//! until a controller has said that the move is meant, and not the work of a stale bundle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -40,13 +41,19 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
         if devices != saved && store.save_devices(devices.clone()).await.is_ok() {
             saved.clone_from(&devices);
         }
-        let handover = handle.installed().handover.clone();
-        if let Some(handover) = handover {
+        let (handover, in_doubt) = {
+            let installed = handle.installed();
+            (installed.handover.clone(), installed.doubt.as_ref().map(|doubt| doubt.filters.clone()))
+        };
+        if let Some(mut handover) = handover {
+            let is_in_doubt = in_doubt.map(|all| handover.filters = all).is_some();
             let mut leftovers = None;
             for (device, settings) in former(&devices) {
                 let reduced = edges.reduce(device, settings, &handover, &handle);
                 match tokio::time::timeout(PATIENCE, reduced).await.unwrap_or(Err(EdgeError::Timeout)) {
-                    Ok(()) if !handover.filters.is_empty() => leftovers = Some(waiting(&device)),
+                    Ok(()) if is_in_doubt || !handover.filters.is_empty() => {
+                        leftovers = Some(waiting(&device))
+                    }
                     Ok(()) => {
                         tracing::info!(%device, "the former edge is clear");
                         devices.remove(&device);

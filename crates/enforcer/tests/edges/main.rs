@@ -7,6 +7,7 @@ mod gobgp4;
 mod nftables;
 mod rig;
 mod simulated;
+mod stale;
 mod standing;
 mod truth;
 mod vendors;

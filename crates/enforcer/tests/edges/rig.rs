@@ -212,7 +212,7 @@ impl Rig {
         self.tell(Message::Dismissals(dismissals.collect()));
     }
 
-    fn tell(&self, message: Message) {
+    pub(crate) fn tell(&self, message: Message) {
         let send = move |downlink: &mut Downlink| assert!(downlink.env.net.send(ENFORCER, &message));
         self.controllers[1].send(Box::new(send)).unwrap();
     }
