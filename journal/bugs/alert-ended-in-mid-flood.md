@@ -10,4 +10,4 @@
 
 **Tests.** `crates/rules/tests/lifecycle/unseen.rs`, `a_flood_without_a_rule_is_unseen_...` in `crates/aggregator/tests/shard/awaited.rs`, and `regressions/rules/alert_ends_in_mid_flood.py`.
 
-**The price.** Collectors name a flood's routers only once it has a rule, so an alert waits for the slowest router of its collectors. Reading every alert like a rule was rejected, since a storm can raise a hundred thousand.
+**The price.** Collectors name a flood's routers only once it has a rule, so an alert waited for the slowest router of its collectors, until [the alarms named them](routers-of-a-flood-without-a-rule.md). Reading every alert like a rule was rejected, since a storm can raise a hundred thousand.

@@ -4,6 +4,7 @@
 
 mod absence;
 mod answers;
+mod brought;
 mod counts;
 mod drafts;
 mod driver;

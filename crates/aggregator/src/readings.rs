@@ -211,7 +211,7 @@ impl Readings {
     }
 
     /// Notes who carried each proof, once its second has come in.
-    fn note_proofs(&mut self, windows: &Windows, Sources { detector, now, .. }: &Sources) {
+    fn note_proofs(&mut self, windows: &Windows, Sources { detector, streams, now, .. }: &Sources) {
         let now = *now;
         let is_in =
             |epoch| windows.ledgers.get(&epoch).is_none_or(|window| now - window.ends_at >= READ_SETTLED);
@@ -224,7 +224,7 @@ impl Readings {
             }
             watch.late.raise(None, Some(arrived_in));
             for second in [epoch - 1, epoch] {
-                watch.raise_peaks(&detector.reading(target, second).collectors);
+                watch.raise_peaks(&detector.reading(target, second), streams);
                 let lacks = windows.ledgers.get(&second).map(|window| window.shown_lacks(window.status));
                 watch.note_idle(&lacks.unwrap_or_default());
             }
@@ -348,7 +348,7 @@ impl Readings {
                     watch.first_read = Some(epoch);
                     watch.note_usual(&detector.reading(*target, epoch - LOOK_BACK - 1).collectors);
                     for earlier in epoch - LOOK_BACK..epoch {
-                        watch.raise_peaks(&detector.reading(*target, earlier).collectors);
+                        watch.raise_peaks(&detector.reading(*target, earlier), sources.streams);
                     }
                 }
                 sheet.add(*target, watch);
@@ -408,7 +408,8 @@ impl Sheet<'_> {
     fn add(&mut self, target: IpNet, watch: &mut RuledFlood) {
         let Self { epoch, window, .. } = *self;
         let seen = self.sources.detector.reading(target, epoch);
-        watch.raise_peaks(&seen.collectors);
+        watch.raise_peaks(&seen, self.sources.streams);
+        watch.brought.handle_reading(total(&seen.in_second), self.sources.epoch);
         let is_ruled = watch.first_read.is_some_and(|first| first <= epoch);
         watch.late.handle_reading(epoch, total(&seen.classes), is_ruled, window);
         if watch.was_elsewhere_in(epoch) {

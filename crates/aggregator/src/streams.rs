@@ -4,11 +4,13 @@
 //! merged, as ranges, so deltas may come in any order and any number of times.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
 use floodwall_wire::delta::{Ack, Delta, Incarnation};
 use floodwall_wire::dual::Shared;
+use floodwall_wire::dual::{Clues, Source};
 use floodwall_wire::gap::Awaited;
 use rangemap::RangeSet;
 
@@ -24,6 +26,8 @@ const RESEND_WAIT: Duration = Duration::from_secs(10);
 const MAX_RANGES: usize = 1024;
 /// A collector that has seen no nearer to the present than this has a slow exporter.
 const SLOW_EXPORT_MS: i64 = 1500;
+/// Past so many sources at one collector, their exporters are learned afresh.
+const MOST_SOURCES: usize = 1 << 16;
 
 /// This process's short name for a collector.
 pub(crate) type CollectorId = u16;
@@ -80,6 +84,7 @@ struct Collector {
     streams: BTreeMap<Incarnation, DeltaStream>,
     heard_at: Option<Instant>,
     awaited: Vec<Awaited>,
+    exporters: BTreeMap<Source, IpAddr>,
 }
 
 #[derive(Default)]
@@ -101,6 +106,7 @@ impl Streams {
             streams: BTreeMap::new(),
             heard_at: None,
             awaited,
+            exporters: BTreeMap::new(),
         });
         id
     }
@@ -121,6 +127,19 @@ impl Streams {
 
     pub(crate) fn set_awaited(&mut self, id: CollectorId, awaited: Vec<Awaited>) {
         self.collectors[usize::from(id)].awaited = awaited;
+    }
+
+    pub(crate) fn exporter_of(&self, id: CollectorId, source: Source) -> Option<IpAddr> {
+        self.collectors[usize::from(id)].exporters.get(&source).copied()
+    }
+
+    /// Every alarm says whose its sources are.
+    pub(crate) fn name_sources(&mut self, id: CollectorId, clues: &[Clues]) {
+        let exporters = &mut self.collectors[usize::from(id)].exporters;
+        if exporters.len() > MOST_SOURCES {
+            exporters.clear();
+        }
+        exporters.extend(clues.iter().map(|it| (it.source, it.exporter)));
     }
 
     /// Notes a delta. Returns false if it has been seen before.

@@ -4,6 +4,7 @@
 //! still must not go for want of proofs that cannot come, so the controllers hear which of them may be going on unseen.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant};
@@ -49,23 +50,17 @@ impl Unruled {
         ruled: &BTreeMap<IpNet, RuledFlood>,
         sources: &Sources,
     ) -> Vec<Evidence> {
-        let &Sources { streams, now, epoch, .. } = sources;
+        let &Sources { now, epoch, .. } = sources;
         if std::mem::replace(&mut self.polled_in, epoch) == epoch {
             return Vec::new();
         }
-        // For how many seconds after a record each collector may bring no other. Nothing names a flood's exporters until
-        // it has a rule, so the slowest counts.
-        let gap = |id: CollectorId| match streams.is_silent(id, now) {
-            true if streams.heard_at(id).is_none_or(|at| now - at >= BENEFIT_OF_DOUBT) => 0,
-            true if sources.siblings.confirm_silence(streams.name(id), now) => Epoch::MAX,
-            _ => streams.awaited(id).iter().map(|it| it.lag).max().unwrap_or(0),
-        };
-        let gaps: BTreeMap<_, _> = sources.collectors.iter().map(|id| (*id, gap(*id))).collect();
+        let gaps: BTreeMap<_, _> =
+            sources.collectors.iter().map(|id| (*id, Gaps::of(*id, sources))).collect();
         let mut unseen = Vec::new();
         self.floods.retain(|target, (flood, until)| {
             let age = flood.late.flooded_through.map_or(0, |last| epoch - last);
             if !ruled.contains_key(target)
-                && flood.depends_on(|id| gaps.get(&id).is_some_and(|gap| age < *gap))
+                && flood.depends_on(|id, exporter| gaps.get(&id).is_some_and(|gaps| age < gaps.at(exporter)))
             {
                 *until = now + KEPT_FOR;
                 unseen.push(*target);
@@ -74,5 +69,31 @@ impl Unruled {
         });
         let parts = unseen.chunks(AT_ONCE).map(<[_]>::to_vec).chain(unseen.is_empty().then(Vec::new));
         parts.map(Evidence::Unseen).collect()
+    }
+}
+
+/// For how many seconds after a record one collector's exporters may bring no other.
+struct Gaps {
+    /// `None` stands for those that are not named.
+    each: BTreeMap<Option<IpAddr>, Epoch>,
+    longest: Epoch,
+}
+
+impl Gaps {
+    fn of(id: CollectorId, &Sources { streams, siblings, now, .. }: &Sources) -> Self {
+        let each: BTreeMap<_, _> = match streams.is_silent(id, now) {
+            true if streams.heard_at(id).is_none_or(|at| now - at >= BENEFIT_OF_DOUBT) => BTreeMap::new(),
+            true if siblings.confirm_silence(streams.name(id), now) => [(None, Epoch::MAX)].into(),
+            _ => streams.awaited(id).iter().map(|it| (it.exporter, it.lag)).collect(),
+        };
+        Self { longest: each.values().copied().max().unwrap_or(0), each }
+    }
+
+    /// That of one exporter, or else of any.
+    fn at(&self, exporter: Option<IpAddr>) -> Epoch {
+        match exporter {
+            Some(_) => self.each.get(&exporter).or(self.each.get(&None)).copied().unwrap_or(0),
+            None => self.longest,
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
+use floodwall_alarm::Seen;
 use floodwall_model::{Class, Epoch, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::gap::{Awaited, Gap, Reason};
@@ -16,6 +17,7 @@ use floodwall_wire::replica::{CollectorShare, FloodShares};
 use ipnet::IpNet;
 
 use crate::absence::Absences;
+use crate::brought::Brought;
 use crate::lateness::Lateness;
 use crate::readings::Sources;
 use crate::streams::{CollectorId, Streams, Unclosed};
@@ -45,6 +47,7 @@ pub(crate) struct RuledFlood {
     idle: Option<BTreeSet<(CollectorId, IpAddr)>>,
     /// The target's traffic in a second before the flood.
     pub(crate) usual: Vec<(Class, Volume)>,
+    pub(crate) brought: Brought,
     pub(crate) late: Lateness,
     /// The seconds in which the target was another shard's.
     pub(crate) elsewhere: Range<Epoch>,
@@ -61,6 +64,10 @@ fn max(a: Volume, b: Volume) -> Volume {
 
 fn attributed(share: &CollectorShare) -> Volume {
     share.exporters.iter().map(|(_, volume)| *volume).sum()
+}
+
+fn unexplained(share: &CollectorShare) -> Volume {
+    share.peak.zip(attributed(share), u64::saturating_sub)
 }
 
 fn named(share: &CollectorShare, exporter: IpAddr) -> Volume {
@@ -120,6 +127,7 @@ impl RuledFlood {
             is_spread: false,
             idle: None,
             usual: Vec::new(),
+            brought: Brought::default(),
             late: Lateness::default(),
             elsewhere: 0..0,
             details: BTreeMap::new(),
@@ -148,6 +156,7 @@ impl RuledFlood {
         if attributed.source_networks.is_empty() {
             return;
         }
+        self.brought.handle_description(collector, epoch, &attributed.exporters);
         let attributed = without_copies(attributed, counted_part);
         let detail = self.details.entry(epoch).or_default();
         detail.exporters.extend(attributed.exporters);
@@ -174,11 +183,21 @@ impl RuledFlood {
         }
     }
 
-    /// Notes what each collector carried in one second.
-    pub(crate) fn raise_peaks(&mut self, collectors: &[(CollectorId, Volume)]) {
-        for (collector, volume) in collectors {
+    /// Notes what each collector carried in one second, and each exporter as far as the alarms say. Attributions begin only
+    /// with the committed rule, by when an edge may be hiding the flood.
+    pub(crate) fn raise_peaks(&mut self, seen: &Seen, streams: &Streams) {
+        for (collector, volume) in &seen.collectors {
             let share = self.shares.entry(*collector).or_default();
             share.peak = max(share.peak, *volume);
+        }
+        let mut exporters = BTreeMap::<_, Volume>::new();
+        for &((collector, source), volume) in &seen.sources {
+            if let Some(address) = streams.exporter_of(collector, source) {
+                *exporters.entry((collector, address)).or_default() += volume;
+            }
+        }
+        for ((collector, address), volume) in exporters {
+            raise(&mut self.shares.entry(collector).or_default().exporters, address, volume);
         }
     }
 
@@ -263,7 +282,10 @@ impl RuledFlood {
                 let is_meant = |it: &&Awaited| it.exporter.zip(gap.exporter).is_none_or(|(a, b)| a == b);
                 let lag = streams.awaited(*collector).iter().filter(is_meant).map(|it| it.lag).max();
                 let is_whole = lag.is_some_and(|lag| self.late.may_hide_record(gap.reason, epoch, lag));
-                self.worth_of_gap(*collector, &Gap { part: if is_whole { 1.0 } else { gap.part }, ..*gap })
+                let worth = self
+                    .worth_of_gap(*collector, &Gap { part: if is_whole { 1.0 } else { gap.part }, ..*gap })?;
+                let is_awaited = is_whole && gap.reason == Reason::TooSlow;
+                Some(if is_awaited { self.brought.rest(*collector, gap.exporter, worth) } else { worth })
             }
             Lack::Unclosed(collector, Unclosed::Waiting) => self.worth_of_wait(*collector, epoch, streams),
             Lack::Alone => Some(Volume::ZERO),
@@ -288,9 +310,13 @@ impl RuledFlood {
         self.shares.get(&collector).map_or(Volume::ZERO, |share| max(share.peak, attributed(share)))
     }
 
-    /// Whether these collectors together brought a tenth of the flood or more.
-    pub(crate) fn depends_on(&self, is_meant: impl Fn(CollectorId) -> bool) -> bool {
-        let meant = self.shares.iter().filter(|(id, _)| is_meant(**id)).map(|(_, share)| share.peak.packets);
+    /// Whether these exporters together brought a tenth of the flood or more. `None` stands for any of a collector's.
+    pub(crate) fn depends_on(&self, is_meant: impl Fn(CollectorId, Option<IpAddr>) -> bool) -> bool {
+        let meant = self.shares.iter().filter(|(id, _)| is_meant(**id, None)).map(|(id, share)| {
+            let named = share.exporters.iter().filter(|(address, _)| is_meant(*id, Some(*address)));
+            let volume = named.map(|(_, volume)| *volume).sum::<Volume>() + unexplained(share);
+            volume.packets.min(share.peak.packets)
+        });
         meant.sum::<u64>() > self.shares.values().map(|share| share.peak.packets).sum::<u64>() / 10
     }
 
@@ -303,32 +329,36 @@ impl RuledFlood {
         let (Some(address), Some(share)) = (exporter, self.shares.get(&collector)) else {
             return self.collector_peak(collector);
         };
-        // Collectors report by exporter only once they know of the rule. What the flood carried
-        // before that, and no longer does, could have come through any that was exporting.
+        // What no exporter is named for could have come through any that was exporting.
         let was_idle = self.idle.as_ref().is_some_and(|idle| idle.contains(&(collector, address)));
-        let unexplained = share.peak.zip(attributed(share), u64::saturating_sub);
-        named(share, address) + if was_idle { Volume::ZERO } else { unexplained }
+        named(share, address) + if was_idle { Volume::ZERO } else { unexplained(share) }
     }
 
-    /// The peak shares of the exporters that a running collector awaits for a second.
+    /// What may be left of the peak shares of the exporters that a running collector awaits for a second.
     fn worth_of_wait(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> Option<Volume> {
         let mut awaited = streams.awaited(collector).iter().filter(|it| it.from <= epoch).peekable();
         if awaited.peek().is_some() && (self.late.most.is_none() || !self.absences.is_informed()) {
             return None;
         }
-        let all: Volume = awaited.map(|it| self.exporter_peak(collector, it.exporter)).sum();
+        let rest = |it: &Awaited| {
+            self.brought.rest(collector, it.exporter, self.exporter_peak(collector, it.exporter))
+        };
+        let all: Volume = awaited.map(rest).sum();
         Some(all.zip(self.most_through(collector), u64::min))
     }
 
-    /// The part of a collector's named exporters' traffic that is awaited for a second.
+    /// The part of a collector's named exporters' traffic that is awaited for a second. What the awaited ones have
+    /// already brought is left out on both sides.
     fn awaited_part(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> f32 {
         let Some(share) = self.shares.get(&collector) else { return 0.0 };
-        let all = attributed(share).packets as f32;
-        let part = |it: &Awaited| match it.exporter {
-            Some(address) if all > 0.0 => named(share, address).packets as f32 / all,
-            _ => 1.0,
-        };
-        streams.awaited(collector).iter().filter(|it| it.from <= epoch).map(part).sum()
+        let (mut awaited, mut others) = (0, attributed(share).packets);
+        for it in streams.awaited(collector).iter().filter(|it| it.from <= epoch) {
+            let Some(address) = it.exporter.filter(|_| awaited + others > 0) else { return 1.0 };
+            let peak = named(share, address);
+            awaited += self.brought.rest(collector, it.exporter, peak).packets;
+            others = others.saturating_sub(peak.packets);
+        }
+        awaited as f32 / (awaited + others).max(1) as f32
     }
 
     /// The seconds that waited for exporters which may have carried some of the flood, and no longer do.

@@ -24,7 +24,9 @@ impl Replica {
         if self.arbiter.handle_clues(self.streams.id(from), from, &alarm.clues, now.instant) {
             self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
         }
-        self.detector.handle_alarm(self.streams.id(from), alarm, answered);
+        let collector = self.streams.id(from);
+        self.streams.name_sources(collector, &alarm.clues);
+        self.detector.handle_alarm(collector, alarm, answered);
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
         self.metrics.signs.inc_by(alarm.sign_count() as u64);
         self.metrics.sums.inc_by(alarm.sum_count() as u64);

@@ -1,6 +1,8 @@
 //! Seconds that wait for an exporter are worth that exporter's share of the flood, and no other's.
 
-use floodwall_model::Place;
+use std::net::IpAddr;
+
+use floodwall_model::{Epoch, Place};
 use floodwall_wire::gap::{Gap, Reason};
 
 use crate::harness::{HOST_PPS, OTHER_ROUTER, REPLICAS, ROUTER, Shard};
@@ -148,4 +150,59 @@ async fn a_reading_says_what_its_target_got_before_the_flood() {
     shard.run(10.0).await;
     let usual = &shard.readings[&("a".to_owned(), shard.epoch() - 4)].usual;
     assert_eq!(usual.iter().map(|(_, volume)| volume.packets).collect::<Vec<_>>(), [HOST_PPS / 4]);
+}
+
+/// A shard whose first collector names its routers, and waits for one of them.
+async fn waiting_for(slow: IpAddr, wait: Epoch, beside: u64) -> Shard {
+    let mut shard = Shard::start().await;
+    let collector = &mut shard.collectors[0];
+    (collector.names_routers, collector.slow, collector.wait, collector.beside) =
+        (true, slow, wait, beside / 20);
+    shard.run(25.0).await;
+    shard.collectors[0].flood = FLOOD / 20;
+    shard.run(3.0).await;
+    shard
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_flow_cache_has_already_brought_of_a_second_is_not_awaited_too() {
+    let usual = HOST_PPS * 65 / 100;
+    for (slow, worth, part) in [(OTHER_ROUTER, 1, 0.0), (ROUTER, FLOOD, 0.75)] {
+        let mut shard = waiting_for(slow, 20, usual).await;
+        shard.block_victim();
+        shard.run(2.0).await;
+        shard.collectors[0].flood = 0;
+        shard.run(40.0).await;
+        let missing_part = shard.readings[&("a".to_owned(), shard.epoch() - 4)].missing_part;
+        assert_eq!(shard.allowance(4), Some(worth), "{slow}");
+        assert!((missing_part - part).abs() < 0.01, "{slow}: {missing_part}");
+
+        // It may now be holding that traffic as long flows.
+        shard.collectors[0].beside = 0;
+        shard.run(6.0).await;
+        assert_eq!(shard.allowance(4), Some(worth.max(usual)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_is_hidden_before_its_rule_is_committed_waits_only_for_its_own_router() {
+    for (slow, worth, part) in [(OTHER_ROUTER, 0, 0.0), (ROUTER, FLOOD, 1.0)] {
+        let mut shard = waiting_for(slow, 20, 0).await;
+        shard.collectors[0].flood = 0;
+        shard.run(5.0).await;
+        shard.block_victim();
+        shard.run(40.0).await;
+        let missing_part = shard.readings[&("a".to_owned(), shard.epoch() - 4)].missing_part;
+        assert_eq!((shard.allowance(4), missing_part), (Some(worth), part), "{slow}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_without_a_rule_is_unseen_only_behind_its_own_routers() {
+    for (slow, is_unseen) in [(OTHER_ROUTER, false), (ROUTER, true)] {
+        let mut shard = waiting_for(slow, 40, 0).await;
+        shard.collectors[0].flood = 0;
+        shard.run(20.0).await;
+        assert_eq!(shard.unseen_in.is_some(), is_unseen, "{slow}");
+    }
 }

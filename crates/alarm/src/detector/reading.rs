@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use floodwall_model::{Class, Epoch, Level, Row, Time, Volume};
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
+use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -26,6 +27,8 @@ pub struct Seen {
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
     /// What each collector has lately brought of the second itself.
     pub collectors: Vec<(CollectorId, Volume)>,
+    /// The same by source, without what came in totals.
+    pub sources: Vec<((CollectorId, Source), Volume)>,
 }
 
 impl Detector {
@@ -37,11 +40,16 @@ impl Detector {
         let start = self.slice(Time::start_of(epoch));
         let (second, range) = (start..start + SECOND, start - SECOND + 1..start + SECOND);
         let (mut shares, mut past, mut collectors) = (Vec::new(), Vec::new(), Vec::<Amount>::new());
+        let mut sources = BTreeMap::<_, Amount>::new();
         let recent = |piece: &Piece| {
             if piece.share.first() < range.end {
                 shares.push(piece.share);
                 collectors.resize(collectors.len().max(usize::from(piece.collector) + 1), Amount::default());
-                collectors[usize::from(piece.collector)] += piece.share.within(&second);
+                let amount = piece.share.within(&second);
+                collectors[usize::from(piece.collector)] += amount;
+                if piece.source != Piece::TOTAL && piece.share.last >= second.start {
+                    *sources.entry((piece.collector, piece.source)).or_default() += amount;
+                }
             }
         };
         self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
@@ -60,6 +68,7 @@ impl Detector {
             in_second: by_class(shares.iter(), &second),
             busiest: if busiest.0 < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
             collectors: volumes((0..).zip(collectors)),
+            sources: volumes(sources),
         }
     }
 
