@@ -150,11 +150,11 @@ async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_last
             going_on.extend(lasting.map(|copy| Record { curve: Default::default(), ..copy.clone() }));
             attacks.save(copies).await?;
         }
-        if !going_on.is_empty() {
+        if going_on.iter().flat_map(|record| &record.details).any(|details| !details.edges.is_empty()) {
             // A report that is in the peer's sums, and still on its way to this recorder, would count twice.
             sleep(3 * LISTEN_EVERY).await;
-            going_on.iter().for_each(|record| attacks.recorder().raise_drops(record));
         }
+        going_on.iter().for_each(|record| attacks.recorder().raise_drops(record));
         search.before = Some(last);
     }
 }
