@@ -40,7 +40,7 @@ impl Replica {
     /// A collector has connected, and knows nothing of what this replica wants watched.
     pub fn handle_collector_up(&mut self, collector: NodeName) {
         let place = self.plans.newest().replicas(self.shard).position(|replica| replica.name == self.me);
-        self.detector.set_place(place.unwrap_or(0));
+        self.detector.set_place(self.shard, place.unwrap_or(0));
         self.outputs.push_back(Output::Watch(Some(collector), self.detector.whole_watch()));
     }
 

@@ -241,6 +241,9 @@ impl Detector {
             found = Finding { verdict, work: found.work + whole.work, ..whole };
         }
         if let Some(proof) = found.verdict.proof.take_if(|_| case.track.level != Level::Host) {
+            if self.is_for_another_shard(case.target, &proof.flood) {
+                return found;
+            }
             let (watch, asked_at) = case.track.asked;
             if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
                 self.choose_width(case, matched, &proof.flood, &mut found);

@@ -27,7 +27,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, RowId, Time, subnet_of};
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, ShardId, Time, subnet_of};
 use floodwall_wire::alarm::{SLICE_MS, Watch};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -72,8 +72,10 @@ pub struct Detector {
     plans: Plans,
     /// The plan in force, under which everything is judged.
     plan: Arc<Plan>,
-    /// Those before it within the horizon, the oldest first, each with the second at which it ended.
-    earlier_plans: Vec<(Arc<Plan>, Epoch)>,
+    /// Those before it within the horizon, the oldest first.
+    earlier_plans: Vec<plans::Earlier>,
+    /// `None` until it is told.
+    shard: Option<ShardId>,
     sieves: Sieves,
     /// When the newest evidence arrived that was sifted under a plan which this replica had too.
     sifted_at: Time,
@@ -111,6 +113,7 @@ impl Detector {
             carriers: Carriers::default(),
             tree: Tree::new(&plan),
             earlier_plans: Vec::new(),
+            shard: None,
             sieves: Sieves::new(&plans),
             sifted_at: Time(i64::MIN),
             sifted_from: Slice::MIN,
@@ -144,9 +147,9 @@ impl Detector {
         self.collectors.origin.plus_ms(i64::from(slice) * SLICE_MS)
     }
 
-    /// Says which of its shard's replicas this is, from zero.
-    pub fn set_place(&mut self, place: usize) {
-        self.watchlist.place = place;
+    /// Says which shard this is, and which of its replicas, from zero.
+    pub fn set_place(&mut self, shard: ShardId, place: usize) {
+        (self.shard, self.watchlist.place) = (Some(shard), place);
     }
 
     /// Says whether the replica gets less processor time than it needs.
@@ -166,7 +169,7 @@ impl Detector {
 
     fn start_afresh(&mut self, now: Time) {
         let old = std::mem::replace(self, Self::new(self.plans.clone(), now));
-        self.watchlist = old.watchlist;
+        (self.shard, self.watchlist) = (old.shard, old.watchlist);
         self.watchlist.clear();
         self.set_rules(&old.tree.rules);
         self.set_read(old.read);

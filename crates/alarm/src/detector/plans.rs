@@ -1,8 +1,10 @@
 //! What a change of plan means for the logs, for the traffic before it, and for the floods that go on across it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, Sieve, Time};
+use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, Sieve, Time};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -17,15 +19,49 @@ use crate::{HORIZON, SECOND};
 /// How often the rows that a coming plan makes inside a flooded target are judged.
 const COMING_MS: i64 = 500;
 
+/// A plan that has been replaced.
+pub(super) struct Earlier {
+    plan: Arc<Plan>,
+    /// The first second of the next.
+    until: Epoch,
+    /// Its rows that the next plan lacks, sorted, each after the row that then has its addresses.
+    dissolved: Vec<(IpNet, IpNet)>,
+}
+
+impl Earlier {
+    fn new(plan: Arc<Plan>, next: &Plan) -> Self {
+        let heirs =
+            plan.customers.rows().iter().filter_map(|row| Some((row_around(next, row.prefix)?, row.prefix)));
+        let dissolved = heirs.filter(|(heir, row)| heir != row).sorted_unstable().collect();
+        Self { plan, until: next.from, dissolved }
+    }
+
+    /// Whether a part of a row's target was a row of its own.
+    fn had_row_inside(&self, target: IpNet, row: &Row) -> bool {
+        let next = self.dissolved.get(self.dissolved.partition_point(|it| *it <= (row.prefix, target)));
+        next.is_some_and(|(heir, inner)| *heir == row.prefix && target.contains(inner))
+    }
+}
+
+fn row_around(plan: &Plan, target: IpNet) -> Option<IpNet> {
+    Some(plan.customers.row(plan.customers.covering(target)?).prefix)
+}
+
 impl Detector {
     pub fn set_plans(&mut self, plans: Plans) {
         self.sieves = Sieves::new(&plans);
         if self.sieves.outdate(Sieve::of(self.plans.newest()), self.sifted_at) {
             self.sifted_from = self.slice(self.sifted_at) + 1;
         }
-        self.plans = plans;
+        let before = std::mem::replace(&mut self.plans, plans);
         for prefix in self.tree.prefixes() {
-            if let Some(track) = self.tree.track(prefix).filter(|track| track.level != Level::Host) {
+            let Some(track) = self.tree.track(prefix) else { continue };
+            // A cover may just have let go of it.
+            if row_around(before.newest(), prefix) != row_around(self.plans.newest(), prefix) {
+                track.proved.iter_mut().flatten().for_each(|proved| proved.repeat_at = self.now);
+                self.agenda.add(prefix, track, self.now);
+            }
+            if track.level != Level::Host {
                 self.agenda.add(prefix, track, self.now);
                 self.choose_totals(prefix);
             }
@@ -36,7 +72,7 @@ impl Detector {
     pub(super) fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         let before = std::mem::replace(&mut self.plan, plan.clone());
-        self.earlier_plans.push((before.clone(), plan.from));
+        self.earlier_plans.push(Earlier::new(before.clone(), &plan));
         self.tree.set_spared(&plan);
         let (customers, mut strays) = (&plan.customers, Vec::<Piece>::new());
         for prefix in self.tree.prefixes() {
@@ -79,18 +115,26 @@ impl Detector {
 
     pub(super) fn forget_old_plans(&mut self) {
         let oldest = self.now.epoch() - i64::from(HORIZON / SECOND) - 1;
-        self.earlier_plans.retain(|(_, until)| *until >= oldest);
+        self.earlier_plans.retain(|earlier| earlier.until >= oldest);
     }
 
     /// When a target last changed shards, if that is within the horizon.
     pub(super) fn moved_in(&self, target: IpNet) -> Option<Slice> {
         let was_elsewhere =
             |plan: &Plan| plan.shard_for(target).is_some_and(|was| Some(was) != self.plan.shard_for(target));
-        let (_, until) = self.earlier_plans.iter().rfind(|(plan, _)| was_elsewhere(plan))?;
-        Some(self.slice(Time::start_of(*until)))
+        let earlier = self.earlier_plans.iter().rfind(|earlier| was_elsewhere(&earlier.plan))?;
+        Some(self.slice(Time::start_of(earlier.until)))
     }
 
-    /// The first slice that is evidence. What came under a higher limit is not judged by a lower one.
+    /// Whether a flood began after its target had left this shard. Its traffic soon stops coming here, so that floods on
+    /// its hosts would look like bursts under their limits, and its new shard has all of it.
+    pub(super) fn is_for_another_shard(&self, target: IpNet, flood: &Range<Slice>) -> bool {
+        self.shard.is_some_and(|own| self.plan.shard_for(target) != Some(own))
+            && self.moved_in(target).is_some_and(|moved| flood.start >= moved)
+    }
+
+    /// The first slice that is evidence. What came under a higher limit is not judged by a lower one, nor what came to
+    /// another row by this one's.
     pub(super) fn floor(&self, target: IpNet, row: &Row, test: Test) -> Slice {
         let was_higher = |plan: &Plan| {
             plan.customers.covering(target).is_some_and(|id| {
@@ -101,13 +145,17 @@ impl Detector {
                 })
             })
         };
-        let lowered = self.earlier_plans.iter().rfind(|(plan, _)| was_higher(plan)).map(|(plan, until)| {
-            // A second that ends under the new limit is judged by it, unless its start was counted by other settings.
-            let (was, is) = (&plan.policy, &self.plan.policy);
-            let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;
-            self.slice(Time::start_of(*until)) - if is_alike { SECOND - 1 } else { 0 }
-        });
-        lowered.unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
+        let lowered = self.earlier_plans.iter().rfind(|it| was_higher(&it.plan)).map(
+            |Earlier { plan, until, .. }| {
+                // A second that ends under the new limit is judged by it, unless its start was counted by other settings.
+                let (was, is) = (&plan.policy, &self.plan.policy);
+                let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;
+                self.slice(Time::start_of(*until)) - if is_alike { SECOND - 1 } else { 0 }
+            },
+        );
+        let grown = self.earlier_plans.iter().rfind(|it| it.had_row_inside(target, row));
+        let grown = grown.map(|it| self.slice(Time::start_of(it.until)));
+        lowered.max(grown).unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
     }
 
     /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits. Returns the work done.

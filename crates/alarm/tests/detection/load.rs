@@ -39,7 +39,7 @@ fn one_of_three_starved_replicas_proves_every_burst() {
         let proves = |place: usize| {
             let mut shard = shard().seeded(onset as u64);
             shard.stale_ms = 600;
-            shard.detector.set_place(place);
+            shard.detector.set_place(0, place);
             shard.detector.set_behind(true);
             shard.send(&victim(), Udp, per_second, onset..onset + ms);
             !shard.play().is_empty()

@@ -194,6 +194,7 @@ impl Network {
         for ms in (from..until).step_by(TICK_MS as usize) {
             let now = START.plus_ms(ms);
             for (shard, detector) in (0..).zip(&mut detectors) {
+                detector.set_place(shard, 0);
                 detector.handle_time(now);
                 let is_read = |target: &IpNet| plans.newest().shard_for(*target) == Some(shard);
                 detector.set_read(rules.keys().copied().filter(is_read).collect());
