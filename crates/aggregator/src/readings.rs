@@ -217,6 +217,7 @@ impl Readings {
             |epoch| windows.ledgers.get(&epoch).is_none_or(|window| now - window.ends_at >= READ_SETTLED);
         while let Some(first) = self.proofs.first_entry().filter(|first| is_in(first.key().0)) {
             let ((epoch, target), arrived_in) = first.remove_entry();
+            let is_ruled = self.watches.contains_key(&target);
             let watch = self.watches.get_mut(&target).unwrap_or_else(|| self.unruled.renew(target, now));
             if !watch.absences.is_informed() {
                 watch.absences.handle_proof(windows.ledgers.get(&epoch).map_or(now, |window| window.ends_at));
@@ -228,8 +229,12 @@ impl Readings {
                 let lacks = windows.ledgers.get(&second).map(|window| window.shown_lacks(window.status));
                 watch.note_idle(&lacks.unwrap_or_default());
             }
+            if is_ruled {
+                continue;
+            }
+            watch.forget_many_exporters();
             // A flood that has no rule of its own may have a cover, whose readings leave proved floods out.
-            if let Some(flood) = self.unruled.get(target).filter(|_| !self.watches.contains_key(&target))
+            if let Some(flood) = self.unruled.get(target)
                 && let Some(around) =
                     successors(target.supernet(), IpNet::supernet).find(|it| self.watches.contains_key(it))
             {

@@ -31,6 +31,8 @@ const DETAIL_ENTRIES: usize = 8;
 const DETAIL_SECONDS: usize = 4;
 /// How often a replica that did not see a flood start asks for a sibling that did.
 const ASKS: u8 = 3;
+/// The most exporters that are named for a flood without a rule, of which a storm can bring a hundred thousand.
+const UNRULED_EXPORTERS: usize = 32;
 
 pub(crate) struct RuledFlood {
     /// False if neither this replica nor any that it has learned from saw the flood start.
@@ -40,6 +42,8 @@ pub(crate) struct RuledFlood {
     /// No sibling has sent its shares since the last of those seconds was read.
     awaits_shares: bool,
     shares: BTreeMap<CollectorId, CollectorShare>,
+    /// It has no rule and too many exporters, so none is named and any may have carried it.
+    is_diffuse: bool,
     pub(crate) absences: Absences,
     /// Other shards judge some of the target's addresses, so the floods that are proved here need not be all of a cover's.
     pub(crate) is_spread: bool,
@@ -123,6 +127,7 @@ impl RuledFlood {
             missed_until: BTreeMap::new(),
             awaits_shares: false,
             shares: BTreeMap::new(),
+            is_diffuse: false,
             absences: Absences::default(),
             is_spread: false,
             idle: None,
@@ -191,13 +196,21 @@ impl RuledFlood {
             share.peak = max(share.peak, *volume);
         }
         let mut exporters = BTreeMap::<_, Volume>::new();
-        for &((collector, source), volume) in &seen.sources {
+        for &((collector, source), volume) in seen.sources.iter().filter(|_| !self.is_diffuse) {
             if let Some(address) = streams.exporter_of(collector, source) {
                 *exporters.entry((collector, address)).or_default() += volume;
             }
         }
         for ((collector, address), volume) in exporters {
             raise(&mut self.shares.entry(collector).or_default().exporters, address, volume);
+        }
+    }
+
+    /// Keeps a flood that has no rule small.
+    pub(crate) fn forget_many_exporters(&mut self) {
+        if self.shares.values().map(|share| share.exporters.len()).sum::<usize>() > UNRULED_EXPORTERS {
+            self.shares.values_mut().for_each(|share| share.exporters = Vec::new());
+            self.is_diffuse = true;
         }
     }
 
@@ -438,6 +451,18 @@ impl RuledFlood {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_without_a_rule_may_depend_on_any_exporter_once_it_has_too_many_to_name() {
+        let (mut flood, each) = (RuledFlood::new(true), Volume { packets: 10, bytes: 0 });
+        for count in 1..=40 {
+            let share = flood.shares.entry(0).or_default();
+            share.peak += each;
+            raise(&mut share.exporters, [192, 0, 2, count].into(), each);
+            flood.forget_many_exporters();
+            assert_eq!(flood.depends_on(|_, exporter| exporter.is_none()), count > 32, "{count}");
+        }
+    }
 
     #[test]
     fn a_router_seen_by_two_collectors_is_in_the_evidence_once() {

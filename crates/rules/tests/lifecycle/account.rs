@@ -168,6 +168,15 @@ fn usual_traffic_explains_no_drops_once_syns_have_been_seen_to_rise() {
     }
 }
 
+/// The second is that of a host whose usual traffic goes on, which must not hold the rule.
+#[test]
+#[should_panic(expected = "right: None")]
+fn known_issue_a_hidden_syn_flood_that_mimics_the_usual_traffic_holds_its_rule() {
+    let mut rig = flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
+    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
+    assert_held(&mut rig, &Second { usual, ..second(Class::Syn, 0, [3 * SYN_LIMIT, 0]) });
+}
+
 #[test]
 fn missing_records_of_a_udp_flood_are_not_judged_by_the_syn_limit() {
     let mut rig = flooded(Class::Udp, |row| row.limits.by_class = vec![syn_limit()]);
