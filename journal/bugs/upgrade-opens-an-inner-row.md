@@ -6,6 +6,6 @@
 
 **Cause.** [An earlier fix](diversion-takes-neighbours.md) put such a row among the rule's spared ranges, which hold at every step, plain filtering included.
 
-**Fix.** That part is undone, since an unfiltered flood is worse than a detour through the customer's own scrubber. The detour is a known issue. Mending it needs spared ranges that depend on the step.
+**Fix.** That part is undone, since an unfiltered flood is worse than a detour through the customer's own scrubber. The detour was [mended later](wide-diversion-takes-an-inner-row.md).
 
-**Test.** `a_filter_protects_its_customers_inner_row_that_is_never_diverted` in crates/policy, which failed before the fix, `regressions/edges/upgrade_opens_an_inner_row.py` and `upgrade_ends_an_operators_rule.py`. It replaces a test that demanded the hole. `known_issue_a_wide_diversion_takes_its_customers_inner_row` shows what is open.
+**Test.** `a_filter_protects_its_customers_inner_row_that_is_never_diverted` in crates/policy, which failed before the fix, `regressions/edges/upgrade_opens_an_inner_row.py` and `upgrade_ends_an_operators_rule.py`. It replaces a test that demanded the hole.

@@ -10,4 +10,4 @@
 
 **Test.** `a_redirect_takes_the_places_of_its_filter_and_no_more` in crates/enforcer, which failed before the fix, and `regressions/edges/upgrade_takes_redirects_off_the_routers.py`.
 
-**What is open.** A redirect that GoBGP does not advertise is sent beside its filter, and is counted short, as in 0.4.0: `known_issue_a_redirect_that_is_not_advertised_is_counted_short`. By reading, charging for it would evict filters at each restart of GoBGP, which puts every route in doubt.
+A redirect that GoBGP does not advertise was still counted short, and was [mended later](withheld-redirect-takes-a-place.md).

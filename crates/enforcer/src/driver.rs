@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Instant, NodeName, Plan, Role, Time, Volume};
+use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks, Ruling};
@@ -46,6 +46,7 @@ pub async fn start(
                 installed.insert(Arc::new(filter.clone()), at);
             }
         }
+        installed.fitted = saved.fitted.into_iter().map(|filter| (filter.target, Arc::new(filter))).collect();
         let put = saved.filters.into_iter().map(|(filter, _)| filter).collect();
         RuleUpdate { version: saved.version, put, ..RuleUpdate::default() }
     });
@@ -192,6 +193,7 @@ impl Driver {
         if now.epoch() != self.reported.1.epoch() || (has_news && instant >= news_due) {
             self.report(instant, now);
         }
+        self.is_saved &= !std::mem::take(&mut self.handle.installed().is_fitted_new);
         self.save(instant);
 
         let next_second =
@@ -257,7 +259,8 @@ impl Driver {
         let filters = self.wanted.committed().map(|filter| {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
-        Saved { version, filters: filters.collect() }
+        let fitted = installed.fitted.values().map(|filter| Filter::clone(filter)).collect();
+        Saved { version, filters: filters.collect(), fitted }
     }
 
     fn handle_saved(&mut self, result: Result<(), DiskError>) {

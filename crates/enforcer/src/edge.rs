@@ -66,7 +66,7 @@ trait Edge {
     }
 
     /// How much of the budget a filter takes here.
-    fn routes(&self, _filter: &Filter, _beside: &Filters, _trusted: &[IpNet]) -> usize {
+    fn routes(&self, _filter: &Filter, _beside: &Filters, _terms: Terms<'_>) -> usize {
         0
     }
 
@@ -226,9 +226,12 @@ impl Keeper {
         let Some(order) = &self.order else { return Ok(()) };
         let (terms, held) = (Terms::of(order), self.handle.installed().filters());
         let has_pruned = self.applied == Some(Authority::Current);
-        let found = if has_pruned { Filters::new() } else { edge.found(&self.filters) };
+        let mut found = if has_pruned { Filters::new() } else { edge.found(&self.filters) };
+        if found.is_empty() && !has_pruned {
+            found.clone_from(&self.handle.installed().fitted);
+        }
         let (filters, free) = {
-            let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, &order.trusted);
+            let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, terms);
             let room = Room { budget: order.budget, large: &self.large, routes };
             let standing = if found.is_empty() { &held } else { &found };
             (room.fit(&self.filters, standing), room.free(&self.filters, order.rules))
@@ -275,6 +278,9 @@ impl Keeper {
         installed.handle_shortfall(shortfall);
         let counts_routes = matches!(&*self.handle.settings, Settings::Bgp(bgp) if bgp.flowspec.is_some());
         installed.free_routes = counts_routes.then(|| free.unwrap_or(0));
+        if counts_routes && installed.fitted != filters {
+            (installed.fitted, installed.is_fitted_new) = (filters, true);
+        }
         edge.check()
     }
 

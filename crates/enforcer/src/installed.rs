@@ -62,6 +62,9 @@ pub(crate) struct Installed {
     pub(crate) handover: Option<Handover>,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
+    /// What such an edge was last given, by this process or an earlier one.
+    pub(crate) fitted: Filters,
+    pub(crate) is_fitted_new: bool,
     /// Set until a controller has said that the settings are those in force.
     pub(crate) doubt: Option<Doubt>,
     /// Why an edge that this enforcer drove before may still hold filters.

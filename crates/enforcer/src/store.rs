@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT: u32 = 1;
 const SAVED: Table = TableDefinition::new("rules");
+/// What a FlowSpec edge had room for, which a GoBGP that restarts with the enforcer cannot tell.
+const FITTED: Table = TableDefinition::new("fitted");
 const DEVICES: Table = TableDefinition::new("devices");
 /// The settings of the GoBGP daemons among the devices, each as JSON.
 const SPEAKERS: Table = TableDefinition::new("speakers");
@@ -26,6 +28,9 @@ pub(crate) struct Saved {
     pub(crate) version: u64,
     /// Each committed filter, and when this edge installed it, if it has.
     pub(crate) filters: Vec<(Filter, Option<Time>)>,
+    /// It has a table of its own.
+    #[serde(skip)]
+    pub(crate) fitted: Vec<Filter>,
 }
 
 #[derive(Clone)]
@@ -35,7 +40,7 @@ impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
     pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Devices), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
-        let both = |database: &Database| Ok((read(database, SAVED)?, read_devices(database)?));
+        let both = |database: &Database| Ok((read_rules(database)?, read_devices(database)?));
         let (saved, devices) = match file.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
@@ -47,11 +52,11 @@ impl Store {
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
-        self.0.write(move |database| write(database, SAVED, &saved))
+        self.0.write(move |database| write_rules(database, &saved))
     }
 
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
-        self.0.write_last(|database| write(database, SAVED, saved))
+        self.0.write_last(|database| write_rules(database, saved))
     }
 
     pub(crate) fn save_devices(&self, devices: Devices) -> Offloaded<Result<(), DiskError>> {
@@ -59,10 +64,18 @@ impl Store {
         let speakers: Vec<_> = devices.values().flatten().map(json).collect();
         let devices: BTreeSet<_> = devices.into_keys().collect();
         self.0.write(move |database| {
-            write(database, SPEAKERS, &speakers)?;
-            write(database, DEVICES, &devices)
+            write(database, [(SPEAKERS, bytes(&speakers)), (DEVICES, bytes(&devices))])
         })
     }
+}
+
+fn read_rules(database: &Database) -> Result<Option<Saved>, redb::Error> {
+    let fitted = read(database, FITTED)?.unwrap_or_default();
+    Ok(read(database, SAVED)?.map(|saved| Saved { fitted, ..saved }))
+}
+
+fn write_rules(database: &Database, saved: &Saved) -> Result<(), redb::Error> {
+    write(database, [(SAVED, bytes(saved)), (FITTED, bytes(&saved.fitted))])
 }
 
 fn read_devices(database: &Database) -> Result<Devices, redb::Error> {
@@ -82,9 +95,14 @@ fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option
     saved.map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
-fn write(database: &Database, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
-    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
+fn bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("all that is saved has a postcard form")
+}
+
+fn write(database: &Database, tables: [(Table, Vec<u8>); 2]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
-    transaction.open_table(table)?.insert((), &*bytes)?;
+    for (table, bytes) in tables {
+        transaction.open_table(table)?.insert((), &*bytes)?;
+    }
     Ok(transaction.commit()?)
 }

@@ -54,10 +54,20 @@ impl Guard {
         let except = outermost(
             spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
         );
-        let is_accepted = terms(row).escalation.threshold(filter.mitigation) != Threshold::Never;
+        let diverts_none =
+            || remainder(target, &[&except[..], &self.undiverted(target, &except)].concat()).is_empty();
+        let is_accepted = terms(row).escalation.threshold(filter.mitigation) != Threshold::Never
+            && !(filter.mitigation == Mitigation::Divert && diverts_none());
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
         let is_changed = except != filter.except || mitigation != filter.mitigation;
         Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
+    }
+
+    /// The rows inside a target that a rule filters even while it diverts the rest, because they have not opted in.
+    /// Those that it spares altogether are left out.
+    pub fn undiverted(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
+        let rows = self.rows_at(target).1.filter(|row| !self.terms[row.terms as usize].is_diverted());
+        outermost(rows.map(|row| row.prefix).filter(|prefix| !remainder(*prefix, spared).is_empty()))
     }
 
     /// Whether a route may divert a whole prefix: it holds no never-block address, and none whose row has not opted in.
@@ -118,9 +128,9 @@ mod tests {
         Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy: Policy::default() }
     }
 
-    /// What an edge changes in a filter on a row with `divert`, around a row without.
-    fn corrected_around_an_undiverted_row(mitigation: Mitigation) -> Option<Filter> {
-        let plan = diverting(&[("10.0.0.0/24", Threshold::Always), ("10.0.0.0/28", Threshold::Never)]);
+    /// What an edge changes in a filter on a row with `divert`, around other rows.
+    fn corrected_around(inner: &[(&str, Threshold)], mitigation: Mitigation) -> Option<Filter> {
+        let plan = diverting(&[&[("10.0.0.0/24", Threshold::Always)], inner].concat());
         let filter = Filter {
             rule_id: "wide".into(),
             target: "10.0.0.0/24".parse().unwrap(),
@@ -134,16 +144,16 @@ mod tests {
 
     #[test]
     fn a_filter_protects_its_customers_inner_row_that_is_never_diverted() {
-        assert_eq!(corrected_around_an_undiverted_row(Mitigation::Filter), None);
+        assert_eq!(corrected_around(&[("10.0.0.0/28", Threshold::Never)], Mitigation::Filter), None);
     }
 
     #[test]
-    #[should_panic(expected = "the inner row is diverted")]
-    fn known_issue_a_wide_diversion_takes_its_customers_inner_row() {
-        assert!(
-            corrected_around_an_undiverted_row(Mitigation::Divert).is_some(),
-            "the inner row is diverted"
-        );
+    fn a_target_that_undiverted_rows_fill_is_only_filtered() {
+        let step = |second| {
+            let inner = [("10.0.0.0/25", Threshold::Never), (second, Threshold::Never)];
+            corrected_around(&inner, Mitigation::Divert).map(|filter| filter.mitigation)
+        };
+        assert_eq!(["10.0.0.128/25", "10.0.0.128/26"].map(step), [Some(Mitigation::Filter), None]);
     }
 
     #[test]

@@ -23,7 +23,7 @@ use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
 use self::routes::{Route, Routes};
 use super::{Edge, EdgeError, Terms};
-use crate::wanted::{Filters, cover_of};
+use crate::wanted::{Filters, around, cover_of};
 
 pub(super) struct Speaker {
     settings: Bgp,
@@ -35,6 +35,10 @@ pub(super) struct Speaker {
     /// Where the last listing showed another's route as the best, or lacked one that we had announced. Only after
     /// announcing one of these is the table read again at once, since a reading delays the next block.
     in_doubt: BTreeSet<Key>,
+    /// The routes that GoBGP has been seen to keep to itself. A route that it lost in a restart is not among them.
+    withheld: BTreeSet<Key>,
+    /// Those that it did not even take.
+    rejected: BTreeSet<Key>,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
     /// The AFIs and SAFIs that some router takes. GoBGP keeps routes of other kinds to itself.
@@ -49,6 +53,8 @@ impl Speaker {
             held: Routes::new(),
             unsent: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
+            withheld: BTreeSet::new(),
+            rejected: BTreeSet::new(),
             has_unicast: true,
             negotiated: BTreeSet::new(),
         }
@@ -72,9 +78,11 @@ impl Speaker {
         changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
         self.gobgp.update(&changes).await?;
         let is_in_doubt = changes.iter().any(|(key, route)| route.is_some() && self.in_doubt.contains(key));
-        self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+        let announced: Routes = changes.into_iter().filter_map(|(key, route)| Some((key, route?))).collect();
+        let checked: Vec<_> = announced.keys().filter(|_| is_in_doubt).cloned().collect();
+        self.held.extend(announced);
         if is_in_doubt {
-            self.read_table().await?;
+            self.read_table(&checked).await?;
         }
         Ok(())
     }
@@ -95,11 +103,15 @@ impl Speaker {
         }
     }
 
-    /// Notes which routes are in doubt, and returns those of ours that GoBGP has.
-    async fn read_table(&mut self) -> Result<Routes, EdgeError> {
+    /// Notes which routes are in doubt, and returns those of ours that GoBGP has. Some have just been `announced`.
+    async fn read_table(&mut self, announced: &[Key]) -> Result<Routes, EdgeError> {
         let table =
             self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await?;
-        self.in_doubt = table.others_best;
+        self.rejected.extend(announced.iter().cloned());
+        self.rejected.retain(|key| !table.ours.contains_key(key));
+        self.withheld = &table.others_best | &self.rejected;
+        self.withheld.extend(self.gobgp.unexported(&table.ours).await);
+        self.in_doubt.clone_from(&self.withheld);
         self.in_doubt.extend(self.held.keys().filter(|key| !table.ours.contains_key(key)).cloned());
         Ok(table.ours)
     }
@@ -109,7 +121,7 @@ impl Edge for Speaker {
     /// BGP carries no counters.
     async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
         self.negotiated = self.gobgp.negotiated().await?;
-        let ours = self.read_table().await?;
+        let ours = self.read_table(&[]).await?;
         let mut known = std::mem::take(&mut self.held);
         self.held =
             ours.into_iter().map(|(key, listed)| known.remove_entry(&key).unwrap_or((key, listed))).collect();
@@ -159,11 +171,11 @@ impl Edge for Speaker {
     }
 
     /// Diversions and blackholes are ordinary routes, of which routers hold a million.
-    fn routes(&self, filter: &Filter, beside: &Filters, trusted: &[IpNet]) -> usize {
+    fn routes(&self, filter: &Filter, beside: &Filters, terms: Terms<'_>) -> usize {
         self.settings
             .flowspec
             .as_ref()
-            .map_or(0, |flowspec| routes::flowspec_count(filter, beside, trusted, flowspec))
+            .map_or(0, |flowspec| routes::flowspec_count(filter, beside, terms, flowspec))
     }
 
     fn obstacle(&self, filter: &Filter, terms: Terms<'_>) -> Option<String> {
@@ -188,7 +200,9 @@ impl Edge for Speaker {
     }
 
     async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let wanted = routes::routes(filters, terms, &self.settings, &self.in_doubt);
+        let is_filtered = |target| filters.contains_key(&target) || around(target, filters).next().is_some();
+        self.rejected.retain(|key| key.safi == FLOWSPEC && key.destination().is_some_and(is_filtered));
+        let wanted = routes::routes(filters, terms, &self.settings, &self.withheld);
         self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
         self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();
         Ok(())

@@ -101,7 +101,7 @@ async fn follow(edge: &mut impl Edge, kept: &Handover, handle: &Handle) -> Resul
     handle.count_drops(edge.inspect().await?);
     let Handover { filters, order } = kept;
     let filters = {
-        let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, &order.trusted);
+        let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, Terms::of(order));
         Room { budget: order.budget, large: &BTreeSet::new(), routes }.fit(filters, &edge.found(filters))
     };
     edge.apply(&filters, Terms::of(order)).await

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_model::{Action, Filter};
+use floodwall_model::{Action, Filter, Mitigation};
 use ipnet::IpNet;
 
 use crate::wanted::{Budget, Filters, around, cover_of, covers};
@@ -116,14 +116,16 @@ impl<R: Fn(&Filter, &Filters) -> usize> Room<'_, R> {
         fits
     }
 
-    /// Changes a target's filter. Its routes may be repeated at the filters and the spared ranges inside it.
+    /// Changes a target's filter. Its routes may be repeated at the filters inside it, and at the ranges there that
+    /// are spared or left out of a diversion.
     fn set(&self, chosen: &mut Chosen, target: IpNet, filter: Option<Arc<Filter>>) {
         match filter {
             Some(filter) => chosen.filters.insert(target, filter),
             None => chosen.filters.remove(&target),
         };
-        let sparing = around(target, &chosen.filters)
-            .filter(|wider| wider.except.iter().any(|spared| target.contains(spared)));
+        let sparing = around(target, &chosen.filters).filter(|wider| {
+            wider.step() == Mitigation::Divert || wider.except.iter().any(|spared| target.contains(spared))
+        });
         let others = inside(target, &chosen.filters).chain(sparing).map(|other| other.target);
         let targets = others.filter(|other| *other != target).chain([target]).collect();
         self.count(chosen, targets);

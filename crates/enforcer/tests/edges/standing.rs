@@ -72,6 +72,30 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
+async fn a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.replan(|policy| policy.budget = 4);
+    let mut filters = udp_hosts(2);
+    filters.push(filter("10.0.9.1/32", &[Class::Udp, Class::Gre]));
+    rig.install(1, &filters).await;
+    until(4, || routes(&speakers).len()).await;
+    let before = routes(&speakers);
+
+    filters[0] = filter("10.0.4.0/32", &[Class::Udp, Class::Tcp]);
+    rig.commit(2, &filters);
+    until((Some(2), only("10.0.4.0/32")), || rig.lacks()).await;
+    wait_ms(2500).await;
+    rig.restart(|_| drop(shell("gobgp --host 127.0.0.1 --port 50051 global rib del all -a ipv4-flowspec")))
+        .await;
+    rig.commit(3, &filters);
+    until(Some(3), || rig.lacks().0).await;
+    wait_ms(1500).await;
+    assert_eq!(routes(&speakers), before);
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
 async fn a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing() {
     let _speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;

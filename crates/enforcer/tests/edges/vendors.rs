@@ -17,6 +17,8 @@ async fn each_protocol_has_a_route_of_its_own_so_that_widening_replaces_none() {
     let both = |classes| ["10.0.0.7/32", "2001:db8::7/128"].map(|target| filter(target, classes));
     let mut routes = vec![
         ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
+        ("flow4 { dst 10.0.0.7/32; proto 58; }", DISCARD),
+        ("flow6 { dst 2001:db8::7/128; next header 1; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; next header 58; }", DISCARD),
     ];
     rig.install(1, &both(&[Class::Icmp])).await;
@@ -91,15 +93,22 @@ async fn a_route_that_gobgps_import_policy_rejects_is_reported() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-#[should_panic(expected = "it is listed")]
-async fn known_issue_a_route_that_an_export_policy_withholds_is_not_installed() {
+async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
     let _speakers = Speakers::with(&format!(
         "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
     ));
     let rig = Rig::start(FLOWSPEC).await;
     rig.install(1, &[]).await;
-    rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+    rig.commit(2, &[filter("10.0.0.7/32", &[]), filter("2001:db8::7/128", &[])]);
     until(Some(2), || rig.lacks().0).await;
-    wait_ms(2500).await;
-    assert!(rig.targets().is_empty(), "it is listed");
+    until(0, || rig.targets().len()).await;
+
+    // A policy that lets every route out changes nothing.
+    for command in
+        ["policy statement add all", "policy statement all add action accept", "policy add open all"]
+    {
+        shell(&format!("gobgp --host 127.0.0.1 --port 50051 {command}"));
+    }
+    shell("gobgp --host 127.0.0.1 --port 50051 global policy export add open default reject");
+    until(2, || rig.targets().len()).await;
 }

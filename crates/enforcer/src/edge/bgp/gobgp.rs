@@ -1,4 +1,4 @@
-//! The three calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
+//! The four calls of GoBGP's gRPC API that the edge needs, for its versions 3 and 4.
 //!
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
 //! here by their numbers in `gobgp.proto`. Both versions number those fields alike.
@@ -30,16 +30,22 @@ const PATHS_A_REQUEST: usize = 1000;
 struct Version {
     service: &'static str,
     global_table: i32,
+    /// The table of what a neighbour is sent.
+    outbound_table: i32,
     /// How it shows the neighbour of a route that it did not learn from one.
     no_neighbour: &'static str,
 }
 
-const V3: Version = Version { service: "apipb.GobgpApi", global_table: 0, no_neighbour: "<nil>" };
-const V4: Version = Version { service: "api.GoBgpService", global_table: 1, no_neighbour: "" };
+const V3: Version =
+    Version { service: "apipb.GobgpApi", global_table: 0, outbound_table: 3, no_neighbour: "<nil>" };
+const V4: Version =
+    Version { service: "api.GoBgpService", global_table: 1, outbound_table: 4, no_neighbour: "" };
 
 pub(super) struct Gobgp {
     client: Grpc<Channel>,
     version: Version,
+    /// The address of each established session, and the kinds of route that it takes.
+    sessions: Vec<(String, BTreeSet<(u8, u8)>)>,
 }
 
 /// What the global table holds.
@@ -55,7 +61,7 @@ impl Gobgp {
     /// Connects when first used, and again after a failure.
     pub(super) fn new(api: SocketAddr) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{api}")).expect("an address makes a valid URL");
-        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3 }
+        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3, sessions: Vec::new() }
     }
 
     /// The kinds of route, as AFI and SAFI, that both ends of some established session have agreed to exchange.
@@ -68,14 +74,50 @@ impl Gobgp {
             }
             stream => stream?,
         };
-        let mut negotiated = BTreeSet::new();
+        self.sessions.clear();
         while let Some(response) = stream.message().await? {
             let state = response.peer.and_then(|peer| peer.state);
             if let Some(state) = state.filter(|state| state.session_state == ESTABLISHED) {
-                negotiated.extend(families(&state.local_cap).intersection(&families(&state.remote_cap)));
+                self.sessions.push((
+                    state.neighbor_address,
+                    &families(&state.local_cap) & &families(&state.remote_cap),
+                ));
             }
         }
-        Ok(negotiated)
+        Ok(self.sessions.iter().flat_map(|(_, families)| families).copied().collect())
+    }
+
+    /// Those of these routes that some session could take, and that an export policy keeps from all. A daemon that
+    /// cannot say is taken to keep none.
+    pub(super) async fn unexported(&mut self, routes: &Routes) -> BTreeSet<Key> {
+        let is_taken = |key: &&Key| self.sessions.iter().any(|(_, it)| it.contains(&(key.afi, key.safi)));
+        let mut left: BTreeSet<_> = routes.keys().filter(is_taken).cloned().collect();
+        if left.is_empty() || !self.has_export_policy().await.unwrap_or(false) {
+            return BTreeSet::new();
+        }
+        for (neighbour, families) in self.sessions.clone() {
+            for (afi, safi) in families {
+                if left.iter().any(|key| (key.afi, key.safi) == (afi, safi)) {
+                    let Ok(sent) = self.paths(self.version.outbound_table, &neighbour, afi, safi).await
+                    else {
+                        return BTreeSet::new();
+                    };
+                    sent.into_iter()
+                        .for_each(|path| _ = left.remove(&Key { afi, safi, nlri: path.nlri_binary }));
+                }
+            }
+        }
+        left
+    }
+
+    async fn has_export_policy(&mut self) -> Result<bool, Status> {
+        const EXPORT: i32 = 2;
+        const REJECT: i32 = 2;
+        let request = ListPolicyAssignmentRequest { name: "global".into(), direction: EXPORT };
+        let mut stream =
+            self.stream::<_, ListPolicyAssignmentResponse>("ListPolicyAssignment", request).await?;
+        let assignment = stream.message().await?.and_then(|response| response.assignment);
+        Ok(assignment.is_some_and(|it| !it.policies.is_empty() || it.default_action == REJECT))
     }
 
     /// The routes of these kinds.
@@ -93,27 +135,35 @@ impl Gobgp {
 
     async fn list_family(&mut self, afi: u8, safi: u8, table: &mut Table) -> Result<(), Status> {
         let Version { global_table, no_neighbour, .. } = self.version;
-        let request = ListPathRequest {
-            table_type: global_table,
-            family: Family::new(afi, safi),
-            enable_only_binary: true,
-        };
-        let mut stream = self.stream::<_, ListPathResponse>("ListPath", request).await?;
-        while let Some(response) = stream.message().await? {
-            for path in response.destination.into_iter().flat_map(|destination| destination.paths) {
-                let key = Key { afi, safi, nlri: path.nlri_binary };
-                if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
-                    let spares =
-                        safi == FLOWSPEC && !path.pattrs_binary.iter().any(|it| attributes::is_action(it));
-                    let route =
-                        key.destination().map(|target| Route { attributes: Vec::new(), spares, target });
-                    table.ours.extend(route.map(|route| (key, route)));
-                } else if path.best {
-                    table.others_best.insert(key);
-                }
+        for path in self.paths(global_table, "", afi, safi).await? {
+            let key = Key { afi, safi, nlri: path.nlri_binary };
+            if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
+                let spares =
+                    safi == FLOWSPEC && !path.pattrs_binary.iter().any(|it| attributes::is_action(it));
+                let route = key.destination().map(|target| Route { attributes: Vec::new(), spares, target });
+                table.ours.extend(route.map(|route| (key, route)));
+            } else if path.best {
+                table.others_best.insert(key);
             }
         }
         Ok(())
+    }
+
+    async fn paths(
+        &mut self,
+        table_type: i32,
+        neighbour: &str,
+        afi: u8,
+        safi: u8,
+    ) -> Result<Vec<Path>, Status> {
+        let (name, family) = (neighbour.into(), Family::new(afi, safi));
+        let request = ListPathRequest { table_type, name, family, enable_only_binary: true };
+        let (mut stream, mut paths) =
+            (self.stream::<_, ListPathResponse>("ListPath", request).await?, Vec::new());
+        while let Some(response) = stream.message().await? {
+            paths.extend(response.destination.into_iter().flat_map(|destination| destination.paths));
+        }
+        Ok(paths)
     }
 
     /// Makes the changes in the order given.
@@ -224,6 +274,8 @@ struct AddPathStreamRequest {
 struct ListPathRequest {
     #[prost(int32, tag = "1")]
     table_type: i32,
+    #[prost(string, tag = "2")]
+    name: String,
     #[prost(message, optional, tag = "3")]
     family: Option<Family>,
     #[prost(bool, tag = "9")]
@@ -243,6 +295,28 @@ struct Destination {
 }
 
 #[derive(Clone, PartialEq, Message)]
+struct ListPolicyAssignmentRequest {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(int32, tag = "2")]
+    direction: i32,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct ListPolicyAssignmentResponse {
+    #[prost(message, optional, tag = "1")]
+    assignment: Option<PolicyAssignment>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct PolicyAssignment {
+    #[prost(bytes = "vec", repeated, tag = "4")]
+    policies: Vec<Vec<u8>>,
+    #[prost(int32, tag = "5")]
+    default_action: i32,
+}
+
+#[derive(Clone, PartialEq, Message)]
 struct ListPeerResponse {
     #[prost(message, optional, tag = "1")]
     peer: Option<Peer>,
@@ -256,6 +330,8 @@ struct Peer {
 
 #[derive(Clone, PartialEq, Message)]
 struct PeerState {
+    #[prost(string, tag = "5")]
+    neighbor_address: String,
     #[prost(int32, tag = "13")]
     session_state: i32,
     #[prost(message, repeated, tag = "18")]

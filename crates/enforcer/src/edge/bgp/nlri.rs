@@ -143,6 +143,13 @@ pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool)
     matches.iter().map(|(classes, rest)| (*classes, flowspec_key(target, rest))).collect()
 }
 
+/// The route for ICMPv6 over IPv4, or ICMP over IPv6, if these classes call for one. No host answers such packets, but
+/// a flood can be made of them, and they count as `icmp`.
+pub(super) fn misplaced_icmp(target: IpNet, classes: ClassSet) -> Option<Key> {
+    let is_due = classes != ClassSet::ALL && classes.contains(Class::Icmp);
+    is_due.then(|| flowspec_key(target, &of(if target.addr().is_ipv4() { 58 } else { 1 }, Vec::new())))
+}
+
 /// The components that match a protocol, followed by the `rest`.
 fn of(protocol: u16, rest: Vec<u8>) -> Vec<u8> {
     [terms(component::PROTOCOL, &[(operator::EQUAL, protocol)]), rest].concat()
@@ -220,14 +227,5 @@ mod tests {
                 assert_eq!(told, classes);
             }
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "no route matches")]
-    fn known_issue_icmp_routes_match_all_that_counts_as_icmp() {
-        let target = "10.0.0.7/32".parse().unwrap();
-        let routes = matching(target, Class::of(58, 0, 0, false).into(), true);
-        let for_58 = flowspec_key(target, &of(58, Vec::new()));
-        assert!(routes.iter().any(|(_, key)| *key == for_58), "no route matches");
     }
 }

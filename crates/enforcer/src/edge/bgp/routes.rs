@@ -7,6 +7,7 @@
 //! The first match also hides every wider route. So where a route lets traffic through that another filter stops, that
 //! filter's routes are repeated at the narrower destination.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -31,20 +32,29 @@ pub(super) struct Route {
     pub(super) target: IpNet,
 }
 
-/// `in_doubt` has the routes that GoBGP may keep to itself. A redirect among them does not replace its filter.
+/// `withheld` has the routes that GoBGP keeps to itself. A redirect among them does not replace its filter.
 pub(super) fn routes(
     filters: &Filters,
-    Terms { trusted, guard, .. }: Terms<'_>,
+    Terms { trusted, guard, budget, .. }: Terms<'_>,
     settings: &Bgp,
-    in_doubt: &BTreeSet<Key>,
+    withheld: &BTreeSet<Key>,
 ) -> Routes {
     let mut routes = BTreeMap::new();
     if let Some(flowspec) = &settings.flowspec {
-        let mut all: Vec<_> = filters.values().flat_map(|filter| parts(filter, filters, flowspec)).collect();
+        let mut all: Vec<_> =
+            filters.values().flat_map(|filter| parts(filter, filters, flowspec, guard)).collect();
         // Of two with a route in common, the later one wins.
-        all.sort_by_key(|filter| (!is_redirected(filter, flowspec), filter.action == Action::Drop));
-        for filter in all {
-            add_flowspec(&mut routes, &filter, trusted, flowspec, in_doubt);
+        all.sort_by_key(|filter| (!is_redirected(filter, flowspec), Reverse(allowance(filter))));
+        let uncounted: Routes = all
+            .iter()
+            .flat_map(|filter| add_flowspec(&mut routes, filter, trusted, flowspec, withheld))
+            .collect();
+        // These take only the places that no other route wants, and none of the last tenth.
+        let places = budget.min(policy::places(&guard.policy, false));
+        for (key, route) in uncounted {
+            if routes.get(&key).map_or(routes.len() < places, |other| other.spares) {
+                routes.insert(key, route);
+            }
         }
     }
     let at = |step| filters.values().filter(move |filter| filter.step() == step);
@@ -97,11 +107,11 @@ pub(super) fn essential(filter: &Filter, settings: &Bgp, guard: &Guard) -> Vec<K
 pub(super) fn flowspec_count(
     filter: &Filter,
     beside: &Filters,
-    trusted: &[IpNet],
+    Terms { trusted, guard, .. }: Terms<'_>,
     flowspec: &Flowspec,
 ) -> usize {
     let (mut filtering, mut sent) = (BTreeSet::new(), BTreeSet::new());
-    for part in parts(filter, beside, flowspec) {
+    for part in parts(filter, beside, flowspec, guard) {
         let blocks: Vec<_> = matching(&part, flowspec).into_iter().map(|(_, key)| key).collect();
         filtering.extend(blocks.iter().cloned().chain(spared(&part, trusted)));
         let acting = if is_redirected(&part, flowspec) { vec![Key::to(part.target)] } else { blocks };
@@ -111,42 +121,75 @@ pub(super) fn flowspec_count(
 }
 
 /// A filter, and the repetitions of those among `filters` that it would hide.
-fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec) -> Vec<Filter> {
-    let around = |range: IpNet| {
-        around(range, filters).filter(move |wider| !wider.except.iter().any(|spared| spared.contains(&range)))
+fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec, guard: &Guard) -> Vec<Filter> {
+    let undiverted = |filter: &Filter| {
+        if is_redirected(filter, flowspec) {
+            guard.undiverted(filter.target, &filter.except)
+        } else {
+            Vec::new()
+        }
     };
-    let repeated =
-        |wider: &Filter, target, classes| Filter { target, classes, except: Vec::new(), ..wider.clone() };
+    // The wider filters, each as it acts on a range.
+    let around = |range: IpNet| {
+        let holds = move |ranges: &[IpNet]| ranges.iter().any(|it| it.contains(&range));
+        around(range, filters).filter(move |wider| !holds(&wider.except)).map(move |wider| {
+            let mitigation = if holds(&undiverted(wider)) { Mitigation::Filter } else { wider.mitigation };
+            Filter { mitigation, ..Filter::clone(wider) }
+        })
+    };
     let is_redirected = |filter: &Filter| is_redirected(filter, flowspec);
+    // Routers try a route for all protocols last in any case. Any other could hide a stricter filter's.
+    let yielding = |classes: ClassSet, stricter: &Filter| {
+        if classes == ClassSet::ALL { classes } else { classes.without(stricter.classes) }
+    };
+    let repeated = |all: Vec<Filter>, target, opened: ClassSet| -> Vec<_> {
+        let part = |wider: &Filter| {
+            let stricter = all.iter().filter(|it| !is_redirected(it) && allowance(it) < allowance(wider));
+            let classes = stricter.fold(opened & wider.classes, yielding);
+            Filter { target, classes, except: Vec::new(), ..wider.clone() }
+        };
+        all.iter().map(part).collect()
+    };
     let (mut own, mut parts) = (filter.clone(), Vec::new());
     if filter.action != Action::Drop || is_redirected(filter) {
         let opened = if is_redirected(filter) { ClassSet::ALL } else { filter.classes };
-        for wider in around(filter.target).filter(|it| it.action == Action::Drop && !is_redirected(it)) {
-            // Routers try a route for all protocols last in any case.
-            if own.classes != ClassSet::ALL {
-                own.classes = own.classes.without(wider.classes);
-            }
-            parts.push(repeated(wider, filter.target, opened & wider.classes));
-        }
+        let is_stricter =
+            |wider: &Filter| wider.action == Action::Drop || allowance(wider) < allowance(filter);
+        let stricter: Vec<_> =
+            around(filter.target).filter(|it| is_stricter(it) && !is_redirected(it)).collect();
+        own.classes = stricter.iter().fold(own.classes, yielding);
+        parts = repeated(stricter, filter.target, opened);
     }
-    for spared in &filter.except {
-        parts.extend(around(*spared).map(|wider| repeated(wider, *spared, wider.classes)));
+    // A row that has not opted in is spared the redirect, and has the filter repeated.
+    let undiverted = undiverted(filter);
+    for spared in filter.except.iter().chain(&undiverted) {
+        parts.extend(repeated(around(*spared).collect(), *spared, ClassSet::ALL));
+    }
+    if !undiverted.is_empty() {
+        let (classes, mitigation) = (ClassSet::NONE, Mitigation::Filter);
+        parts.push(Filter { classes, except: undiverted, mitigation, ..filter.clone() });
     }
     parts.push(own);
     parts
+}
+
+/// The bits a second that a filter lets through.
+fn allowance(filter: &Filter) -> u64 {
+    if let Action::RateLimit { bps } = filter.action { bps } else { 0 }
 }
 
 fn is_redirected(filter: &Filter, flowspec: &Flowspec) -> bool {
     flowspec.redirect.is_some() && filter.step() == Mitigation::Divert
 }
 
+/// Returns the routes that would be good to have as well, and that no count includes.
 fn add_flowspec(
     routes: &mut Routes,
     filter: &Filter,
     trusted: &[IpNet],
     flowspec: &Flowspec,
-    in_doubt: &BTreeSet<Key>,
-) {
+    withheld: &BTreeSet<Key>,
+) -> Vec<(Key, Route)> {
     let common = attributes::common(Ipv4Addr::UNSPECIFIED.into(), &flowspec.communities);
     let route = |action: Option<Vec<u8>>| Route {
         spares: action.is_none(),
@@ -158,12 +201,16 @@ fn add_flowspec(
         routes.entry(key).or_insert_with(|| route(None));
     }
     let redirect = flowspec.redirect.filter(|_| filter.step() == Mitigation::Divert);
-    if redirect.is_none() || in_doubt.contains(&Key::to(filter.target)) {
-        let blocking = route(Some(attributes::traffic_rate(filter.action)));
-        routes.extend(matching(filter, flowspec).into_iter().map(|(_, key)| (key, blocking.clone())));
-    }
     // A scrubber needs whole connections, so it gets all of the target's traffic.
-    routes.extend(redirect.map(|to| (Key::to(filter.target), route(Some(attributes::redirect(to))))));
+    let redirect = redirect.map(|to| (Key::to(filter.target), route(Some(attributes::redirect(to)))));
+    if redirect.as_ref().is_some_and(|(key, _)| filter.classes == ClassSet::ALL || !withheld.contains(key)) {
+        routes.extend(redirect);
+        return Vec::new();
+    }
+    let blocking = route(Some(attributes::traffic_rate(filter.action)));
+    routes.extend(matching(filter, flowspec).into_iter().map(|(_, key)| (key, blocking.clone())));
+    let misplaced = nlri::misplaced_icmp(filter.target, filter.classes).map(|key| (key, blocking));
+    redirect.into_iter().chain(misplaced).collect()
 }
 
 pub(super) fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<(ClassSet, Key)> {
@@ -185,7 +232,8 @@ fn covering(filter: &Filter, divert: &Divert, guard: &Guard) -> Vec<IpNet> {
             |wider: &IpNet| !filter.except.iter().any(|it| wider.contains(it)) && guard.may_divert(*wider);
         net.supernet().filter(|wider| wider.prefix_len() >= longest && is_open(wider))
     };
-    let pieces = policy::remainder(filter.target, &filter.except).into_iter();
+    let left_alone = [&filter.except[..], &guard.undiverted(filter.target, &filter.except)].concat();
+    let pieces = policy::remainder(filter.target, &left_alone).into_iter();
     policy::outermost(pieces.filter_map(|piece| std::iter::successors(Some(piece), wider).last()))
 }
 
@@ -195,88 +243,4 @@ fn unicast(filter: &Filter, v4: Ipv4Addr, v6: Ipv6Addr, communities: &[Community
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use floodwall_model::{Class, Plan, Policy};
-    use xxhash_rust::xxh3::xxh3_64;
-
-    use super::*;
-    use crate::edge::room::Room;
-    use crate::wanted::Budget;
-
-    const BUDGET: usize = 12;
-
-    /// A filter inside one /27, which spares a never-block address.
-    fn any_filter(seed: u64) -> Filter {
-        let dice = xxh3_64(&seed.to_le_bytes()).to_le_bytes().map(usize::from);
-        let address = Ipv4Addr::new(10, 0, 0, dice[0] as u8 & 0x1e).into();
-        let target = IpNet::new_assert(address, [27, 28, 30, 32, 32, 32][dice[1] % 6]).trunc();
-        let kinds = [Class::Udp, Class::Ntp, Class::Dns, Class::Syn, Class::Gre];
-        let classes = ClassSet::from_iter([kinds[dice[2] % 5], kinds[dice[3] % 5]]).as_matched();
-        let never: IpNet = "10.0.0.5/32".parse().unwrap();
-        Filter {
-            rule_id: seed.to_string().into(),
-            target,
-            classes: if dice[4] < 30 { ClassSet::ALL } else { classes },
-            except: target.contains(&never).then_some(never).into_iter().collect(),
-            action: if dice[5] < 90 { Action::RateLimit { bps: 8000 } } else { Action::Drop },
-            mitigation: if dice[6] < 60 { Mitigation::Divert } else { Mitigation::Filter },
-        }
-    }
-
-    fn redirecting() -> (Bgp, Guard) {
-        let (customers, policy) = (Vec::new().into(), Policy::default());
-        let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
-        (toml::from_str("api = '127.0.0.1:1'\nflowspec.redirect = '64500:1'").unwrap(), Guard::new(&plan))
-    }
-
-    /// The routes that are counted for a redirected host, and those that are sent.
-    fn counted_and_sent(classes: &[Class], is_in_doubt: bool) -> (usize, usize) {
-        let (settings, guard) = redirecting();
-        let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
-        let (target, classes) = ("10.0.0.7/32".parse().unwrap(), classes.iter().copied().collect());
-        let filter =
-            Filter { target, classes, except: Vec::new(), mitigation: Mitigation::Divert, ..any_filter(0) };
-        let counted = flowspec_count(&filter, &Filters::new(), &[], settings.flowspec.as_ref().unwrap());
-        let in_doubt = is_in_doubt.then(|| Key::to(target)).into_iter().collect();
-        (counted, routes(&[(target, Arc::new(filter))].into(), terms, &settings, &in_doubt).len())
-    }
-
-    #[test]
-    fn a_redirect_takes_the_places_of_its_filter_and_no_more() {
-        assert_eq!(counted_and_sent(&[Class::Ntp], false), (1, 1));
-        assert_eq!(counted_and_sent(&[Class::Ntp, Class::Syn], false), (2, 1));
-    }
-
-    #[test]
-    #[should_panic(expected = "a route is not counted")]
-    fn known_issue_a_redirect_that_is_not_advertised_is_counted_short() {
-        let (counted, sent) = counted_and_sent(&[Class::Ntp], true);
-        assert!(sent <= counted, "a route is not counted");
-    }
-
-    #[test]
-    fn however_filters_nest_their_routes_fit_and_a_new_one_displaces_none() {
-        let (settings, guard) = redirecting();
-        let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
-        let room = Room {
-            budget: Budget { ordinary: BUDGET, all: BUDGET },
-            large: &BTreeSet::new(),
-            routes: |filter: &Filter, beside: &Filters| {
-                flowspec_count(filter, beside, &[], settings.flowspec.as_ref().unwrap())
-            },
-        };
-        for run in 0..300 {
-            let (mut wanted, mut held) = (Filters::new(), Filters::new());
-            for seed in run * 20..(run + 1) * 20 {
-                let filter = any_filter(seed);
-                let is_new = wanted.insert(filter.target, Arc::new(filter)).is_none();
-                let next = room.fit(&wanted, &held);
-                assert!(routes(&next, terms, &settings, &BTreeSet::new()).len() <= BUDGET, "seed {seed}");
-                assert!(!is_new || held.keys().all(|target| next.contains_key(target)), "seed {seed}");
-                held = next;
-            }
-        }
-    }
-}
+mod tests;
