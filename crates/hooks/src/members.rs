@@ -1,4 +1,4 @@
-//! The ended rules that covers in force have replaced.
+//! The ended rules that covers in force have replaced, and the floods that they took on before those had rules.
 //!
 //! A script that cannot ban a cover bans these in its place. The ledger's history says how each rule ended, so a rule that
 //! was withdrawn inside a cover is not among them, and a cover stays one when an operator takes it over.
@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use floodwall_rules::{EndedBy, Ledger, Rule};
+use floodwall_model::{Crossing, Filter};
+use floodwall_rules::{EndedBy, Ledger, Origin, Rule};
 use ipnet::IpNet;
 
 #[derive(Default)]
@@ -31,8 +32,20 @@ impl Members {
         if covers.is_empty() {
             return;
         }
+        for cover in covers.values().filter_map(|target| ledger.rule(*target)) {
+            let member = |evidence: &Crossing| (evidence.target, (rule_for(evidence, cover), cover.target()));
+            self.replaced.extend(ledger.covered(cover.target()).map(member));
+        }
         for rule in ledger.history().filter(|rule| !rule.is_alert()) {
-            let is_last = self.remembered.insert(rule.target());
+            let ended_at = rule.ending.as_ref().map(|ending| ending.at);
+            let is_last = self.remembered.insert(rule.target())
+                && self
+                    .replaced
+                    .get(&rule.target())
+                    .is_none_or(|(flood, _)| Some(flood.detected_at) < ended_at);
+            if is_last {
+                self.replaced.remove(&rule.target());
+            }
             if let Some(EndedBy::Replaced(id)) = rule.ending.as_ref().map(|ending| &ending.by)
                 && let Some(cover) = covers.get(id).copied()
             {
@@ -41,4 +54,11 @@ impl Members {
             }
         }
     }
+}
+
+/// The rule that a flood would have had.
+fn rule_for(evidence: &Crossing, cover: &Rule) -> Arc<Rule> {
+    let filter = Filter { target: evidence.target, except: Vec::new(), ..cover.filter.clone() };
+    let rule = Rule::new(filter, cover.customer.clone(), Origin::Automatic, evidence.detected_at);
+    Arc::new(Rule { evidence: Some(evidence.clone()), first_version: cover.first_version, ..rule })
 }

@@ -128,6 +128,11 @@ pub(crate) fn allot(
             taken += 1;
             taken_by_large += usize::from(priority == Priority::Large);
             allotment.decisions.extend(group.decide(&widened, context));
+            // A script that cannot ban a cover bans its floods.
+            if group.cover.is_some() && !ledger.progress().hooks.is_empty() {
+                let floods = group.claims.iter().filter_map(|claim| claim.flood());
+                allotment.decisions.extend(floods.map(|flood| Decision::Covered(flood.evidence.clone())));
+            }
             continue;
         }
         for claim in group.claims {

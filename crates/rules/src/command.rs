@@ -101,6 +101,8 @@ pub enum Decision {
     Widen { target: IpNet, id: RuleId, classes: ClassSet, floods: Floods },
     /// Raises an alert, or changes its reason.
     Alert { customer: String, evidence: Crossing, why: Unblocked },
+    /// Notes a flood that a cover has just taken on, and that never had a rule of its own.
+    Covered(Crossing),
 }
 
 /// The floods that a rule takes on as it starts or widens.

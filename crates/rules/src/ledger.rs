@@ -104,7 +104,12 @@ impl Ledger {
             }
             Command::Hooked(news) => self.hooked(news, plan),
             Command::Delivered(progress) => self.journal.delivered(progress),
-            Command::Outrank(other) => self.raise_barrier(*other),
+            Command::Outrank(other) => {
+                if *other > self.version {
+                    self.doubt_bans();
+                }
+                self.raise_barrier(*other);
+            }
         }
         Ok(None)
     }

@@ -59,10 +59,9 @@ impl Rig {
         }));
     }
 
-    /// Starts an automatic rule, which is a cover if it replaces others.
-    fn flood(&mut self, target: &str, replaced: &[&str]) {
+    fn evidence(&self, target: &str) -> Crossing {
         let (target, classes, now) = (target.parse().unwrap(), ClassSet::ALL, self.now);
-        let evidence = Crossing {
+        Crossing {
             target,
             level: Level::Host,
             limit: ClassLimit { classes, limit: Limit { pps: 1, bps: 1 } },
@@ -74,7 +73,13 @@ impl Rig {
             classes,
             arrived_at: now,
             detected_at: now,
-        };
+        }
+    }
+
+    /// Starts an automatic rule, which is a cover if it replaces others.
+    fn flood(&mut self, target: &str, replaced: &[&str]) {
+        let evidence = self.evidence(target);
+        let Crossing { target, classes, .. } = evidence;
         let rule_id = target.to_string().into();
         let filter = Filter {
             rule_id,
@@ -358,4 +363,50 @@ fn hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short() {
             "{hook}"
         );
     }
+}
+
+#[test]
+fn a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule() {
+    const OTHER: &str = "198.18.0.9/32";
+    let mut rig = Rig::new(false);
+    rig.block(HOST);
+    rig.withdraw(HOST);
+    rig.flood("198.18.0.1/32", &[]);
+    rig.calls(20, true);
+    rig.flood("198.18.0.0/28", &["198.18.0.1/32"]);
+    let list = [HOST, OTHER, "198.18.0.99/32"].map(|host| Decision::Covered(rig.evidence(host))).into();
+    rig.apply(Command::Decide(Decisions { judged: rig.ledger.version(), list, settles: false }));
+    rig.expect(&[("ban", HOST), ("ban", OTHER)]);
+    rig.flood(SUBNET, &["198.18.0.0/28"]);
+    rig.fail_over();
+    rig.expect(&[]);
+    rig.block(OTHER);
+    rig.withdraw(OTHER);
+    rig.expect(&[("unban", OTHER)]);
+    rig.withdraw(SUBNET);
+    rig.expect(&[("unban", "198.18.0.1/32"), ("unban", HOST)]);
+}
+
+#[test]
+fn a_restored_rule_is_banned_again_once_a_node_shows_the_restore() {
+    let mut rig = Rig::new(false);
+    rig.block(HOST);
+    rig.expect(&[("ban", HOST)]);
+    let backup = (rig.ledger.clone(), rig.read);
+    rig.withdraw(HOST);
+    rig.expect(&[("unban", HOST)]);
+    let version = rig.ledger.version();
+    (rig.ledger, rig.read) = backup;
+    rig.fail_over();
+    rig.apply(Command::Outrank(version));
+    rig.expect(&[("ban", HOST)]);
+    rig.expect(&[]);
+}
+
+#[test]
+#[should_panic(expected = "nothing is banned")]
+fn known_issue_a_flood_that_only_a_subnets_rule_stands_for_is_banned() {
+    let mut rig = Rig::new(false);
+    rig.flood(SUBNET, &[]);
+    assert!(!rig.calls(20, true).is_empty(), "nothing is banned");
 }

@@ -62,6 +62,7 @@ impl Ledger {
                 rule.id() == id && (rule.is_lifted() || !classes.without(rule.matched()).is_empty())
             }),
             Decision::Alert { evidence, .. } => is_unchanged(&evidence.target),
+            Decision::Covered(_) => true,
         }
     }
 
@@ -80,6 +81,7 @@ impl Ledger {
                 self.take_on(floods, *target, id, at);
             }
             Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
+            Decision::Covered(evidence) => self.note_covered(evidence),
         }
     }
 

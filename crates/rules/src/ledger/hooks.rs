@@ -44,6 +44,16 @@ impl Ledger {
         &self.tail.hooks
     }
 
+    /// After a restore, scripts have had calls that the record lacks. So each call in it is made again.
+    pub(super) fn doubt_bans(&mut self) {
+        self.tail
+            .hooks
+            .bans
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|ban| ban.has_ended = false);
+    }
+
     pub(super) fn hooked(&mut self, news: &HookNews, plan: &Plan) {
         let hooks = &mut self.tail.hooks;
         match news {

@@ -2,15 +2,18 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use floodwall_model::{ClassSet, NodeName, RuleId, Time, Volume};
+use floodwall_model::{ClassSet, Crossing, NodeName, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Hooks, Ledger, Rule, SealKey};
+use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey};
 
 /// How many edges' shares of a flood are kept by name.
 pub(crate) const NAMED: usize = 16;
+/// How many of a cover's floods are kept.
+const COVERED: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
@@ -21,9 +24,18 @@ pub(crate) struct Notes {
     pub(crate) widened: Option<(Time, u64)>,
     /// What its operator asked for, while floods have it match more.
     pub(crate) own: Option<ClassSet>,
+    /// The floods that a cover took on before they had rules. Ledgers are often copied, and share this.
+    covered: Option<Arc<BTreeMap<IpNet, Crossing>>>,
 }
 
 impl Notes {
+    fn cover(&mut self, evidence: &Crossing) {
+        let covered = self.covered.get_or_insert_default();
+        if covered.len() < COVERED {
+            Arc::make_mut(covered).insert(evidence.target, evidence.clone());
+        }
+    }
+
     /// The most that a rule's flood is known to have been in a second.
     pub(crate) fn peak(&self, rule: &Rule) -> Volume {
         rule.peak.zip(self.replaced.unwrap_or_default().1, u64::max)
@@ -112,6 +124,7 @@ impl Ledger {
             replaced: None,
             widened: None,
             own: None,
+            covered: None,
         };
         self.tail.notes.get(&target).unwrap_or(&NONE)
     }
@@ -132,12 +145,26 @@ impl Ledger {
         }
     }
 
+    /// What proved the floods that a cover took on before they had rules of their own. Only hooks need these.
+    pub fn covered(&self, cover: IpNet) -> impl Iterator<Item = &Crossing> {
+        self.notes(cover).covered.iter().flat_map(|it| it.values())
+    }
+
+    pub(super) fn note_covered(&mut self, evidence: &Crossing) {
+        let is_cover = |rule: &&Arc<Rule>| rule.origin == Origin::Cover && rule.target() != evidence.target;
+        if let Some(cover) = self.answering(evidence.target).filter(is_cover).map(|rule| rule.target()) {
+            self.notes_mut(cover).cover(evidence);
+        }
+    }
+
     /// Hands what is known of a rule's flood to the cover that replaces it.
     pub(super) fn bequeath(&mut self, target: IpNet, cover: IpNet) {
         let Some(rule) = self.rule(target) else { return };
         let notes = self.notes(target);
         let (at, peak, shares) = (notes.began_at(rule), notes.peak(rule), notes.shares.clone());
+        let covered = notes.covered.clone();
         let heir = self.notes_mut(cover);
+        covered.iter().flat_map(|it| it.values()).for_each(|evidence| heir.cover(evidence));
         let (first_at, highest) = heir.replaced.unwrap_or((at, peak));
         heir.replaced = Some((first_at.min(at), highest.zip(peak, u64::max)));
         heir.shares.raise(shares.named, shares.others);

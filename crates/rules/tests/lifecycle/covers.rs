@@ -1,6 +1,7 @@
 //! A cover blocks no more than it must, and stands for as long as its floods' own rules would.
 
 use floodwall_model::{Class, ClassSet};
+use floodwall_rules::{Command, Progress};
 
 use crate::budget::with_budget;
 use crate::quiet::{assert_goes_on_time, assert_held};
@@ -106,4 +107,13 @@ fn a_flood_that_is_split_between_a_cover_and_a_rule_inside_it_holds_both() {
 fn a_flood_that_holds_a_cover_or_a_rule_inside_it_by_itself_does_not_hold_the_other() {
     assert_eq!(left_of_both([2000, 100], false), [COVER]);
     assert_eq!(left_of_both([100, 2000], false), [INSIDE]);
+}
+
+#[test]
+fn a_cover_notes_the_floods_that_never_had_a_rule_if_there_is_a_hook() {
+    let mut rig = with_budget(1, &["10.0.0.4/32"]);
+    let progress = Progress { hooks: [("script".into(), 0)].into(), others: 0 };
+    rig.ledger.apply(&Command::Delivered(progress), Default::default(), &rig.plan).unwrap();
+    rig.flood("10.0.0.7/32", Class::Ntp);
+    assert_eq!(Vec::from_iter(rig.ledger.covered(net(COVER)).map(|it| it.target)), [net("10.0.0.7/32")]);
 }
