@@ -26,6 +26,7 @@ pub struct Alarm {
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that no rule matches and no doubt lies on.
+    #[serde(with = "unless_empty")]
     pub signs: Box<(Signs<4>, Signs<16>)>,
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
@@ -46,6 +47,21 @@ impl Alarm {
     /// Its length on the wire.
     pub fn size(&self) -> usize {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
+    }
+}
+
+/// An alarm with no signs spends one byte on them.
+mod unless_empty {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    type Both = (super::Signs<4>, super::Signs<16>);
+
+    pub(super) fn serialize<S: Serializer>(signs: &Both, serializer: S) -> Result<S::Ok, S::Error> {
+        Some(signs).filter(|(v4, v6)| !v4.is_empty() || !v6.is_empty()).serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<Both>, D::Error> {
+        Option::deserialize(deserializer).map(Option::unwrap_or_default)
     }
 }
 

@@ -85,7 +85,7 @@ pub(crate) struct Shard {
     /// When no collector ticks.
     pub(crate) paused: Range<i64>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
-    /// Those of all alarms, less their clues to copies, which the collector adds.
+    /// Those of all alarms.
     pub(crate) bytes: usize,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
@@ -259,7 +259,7 @@ impl Shard {
                 forwarder.handle_watch(&"a".into(), &watch);
             }
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| {
-                self.bytes += alarm.size() - postcard::to_allocvec(&alarm.clues).unwrap().len();
+                self.bytes += alarm.size();
                 self.detector.handle_alarm(
                     collector,
                     &alarm,
