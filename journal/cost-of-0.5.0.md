@@ -15,3 +15,9 @@
 By the medians, the fixes together cost 1 to 2% in time to block, 26% more processor time and 42% more memory. They were not timed one by one. The second run of 5963623 waited longer for its host than the others.
 
 An earlier run, on e7e7bf3, gave the same time to block as 0c804e1, 29% more processor time and 14% more memory. The memory since then is probably that of the samples which collectors and replicas now keep for longer.
+
+## That memory is bounded
+
+A collector keeps at most 48 MiB of records for each address family. A replica keeps 48 MiB of signs, or 4 MiB at most for each second by which its exporters are late, and nothing older than 160 s.
+The `storm` example ran for 480 s in place of 16, with 400 victims, of which 200 had rules. Its sixty forwarders and one detector together held 60 MB after 38 s, 72 MB after 158 s, and 71 MB from then to the end.
+So a storm's memory grows with its victims and their records a second, and not with its length.

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::answers::Answers;
 use crate::drafts::Drafts;
+use crate::turns::{Turn, Turns};
 use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
@@ -49,6 +50,7 @@ struct Driver {
     archive: Archive,
     drafts: Drafts,
     answers: Answers,
+    turns: Turns<(NodeName, Query)>,
     /// The one job that adds sketches up holds a clone.
     summarising: Arc<()>,
     /// What each collector last knew of its exporters. It asks again when it has restarted, perhaps on an empty disk.
@@ -83,8 +85,19 @@ pub async fn run(env: Env) {
         let now = Now { instant: env.clock.instant(), time: env.clock.now() };
         let replica = Replica::new(env.me.name.clone(), shard, uplink.plans().clone(), metrics.clone(), now);
         let (drafts, answers, summarising, rosters) = Default::default();
-        let mut driver =
-            Driver { uplink, replica, archive, drafts, answers, summarising, rosters, started, metrics };
+        let turns = Turns::new(now.instant, env.clock.worked());
+        let mut driver = Driver {
+            uplink,
+            replica,
+            archive,
+            drafts,
+            answers,
+            turns,
+            summarising,
+            rosters,
+            started,
+            metrics,
+        };
         if let Some(rules) = driver.uplink.rules().cloned() {
             driver.handle_rules(&rules);
         }
@@ -128,6 +141,13 @@ async fn serve_minutes_until_synced(uplink: &mut Uplink, archive: &mut Archive) 
     }
 }
 
+fn needs_counting(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Window(..) | Request::Minute(..) | Request::Series { .. } | Request::Peaks { .. }
+    )
+}
+
 fn responder(net: &Net, to: NodeName, id: u64) -> impl FnOnce(Reply) + Send + use<> {
     let net = net.clone();
     move |reply| {
@@ -166,6 +186,7 @@ impl Driver {
             wait = due.map_or(DETECT, |due| {
                 (now.instant_of(due) - now.instant).clamp(Duration::from_millis(1), DETECT)
             });
+            self.take_turns();
             self.drafts.step(&mut self.replica, &self.archive, now);
             if now.instant + DETECT / 2 >= next_tick {
                 self.tick();
@@ -230,7 +251,11 @@ impl Driver {
             Input::Message(peer, Message::Minutes(exchange)) => {
                 self.archive.handle_sibling(peer.name, exchange)
             }
-            Input::Message(peer, Message::Query(query)) => self.answer(peer.name, query, now),
+            Input::Message(peer, Message::Query(query)) if needs_counting(&query.request) => {
+                self.turns.push((peer.name, query), now.instant);
+                self.take_turns();
+            }
+            Input::Message(peer, Message::Query(query)) => self.answer(peer.name, query, None, now),
             Input::Down(peer) => self.replica.handle_down(&peer.name),
             Input::Plans(plans) => {
                 self.archive.set_plans(&plans);
@@ -252,8 +277,25 @@ impl Driver {
             .handle_rules(rules.filters.values().map(|filter| (filter.target, filter.classes)).collect());
     }
 
-    fn answer(&mut self, to: NodeName, Query { id, request }: Query, now: Now) {
-        let respond = responder(&self.uplink.env.net, to, id);
+    fn take_turns(&mut self) {
+        let now = self.now();
+        self.turns.handle_time(now.instant, self.replica.is_behind(), || self.uplink.env.clock.worked());
+        while let Some(((to, query), turn)) = self.turns.poll(now.instant) {
+            if turn.is_some() {
+                self.answer(to, query, turn, now);
+            } else {
+                let refusal = Reply::Unavailable("the replica is short of processor time".into());
+                responder(&self.uplink.env.net, to, query.id)(refusal);
+            }
+        }
+    }
+
+    fn answer(&mut self, to: NodeName, Query { id, request }: Query, turn: Option<Turn>, now: Now) {
+        let send = responder(&self.uplink.env.net, to, id);
+        let respond = move |reply| {
+            send(reply);
+            drop(turn);
+        };
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),

@@ -16,6 +16,7 @@ mod replica;
 mod routes;
 mod siblings;
 mod streams;
+mod turns;
 mod unruled;
 mod watch;
 mod window;

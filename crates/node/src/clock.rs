@@ -27,6 +27,10 @@ pub trait Oscillator: Send + Sync {
     fn wall(&self) -> i64;
     /// The clock with which the kernel stamps the datagrams that it receives.
     fn kernel_wall(&self) -> i64;
+    /// The processor time that the calling thread has had. Unless that is known, it has had all the time there was.
+    fn worked(&self) -> i64 {
+        self.monotonic()
+    }
 }
 
 /// A handle on a node's clocks.
@@ -66,6 +70,11 @@ impl Clock {
     /// Monotonic time, for timers.
     pub fn instant(&self) -> Instant {
         Instant(self.0.oscillator.monotonic())
+    }
+
+    /// The processor time that the calling thread has had, from any start.
+    pub fn worked(&self) -> Duration {
+        Instant(self.0.oscillator.worked()) - Instant(0)
     }
 
     /// True time.

@@ -58,7 +58,15 @@ impl Oscillator for Machine {
     /// rustix asks the kernel without the C library, so this matches the kernel's stamps even where something
     /// such as libfaketime has changed what the process is told.
     fn kernel_wall(&self) -> i64 {
-        let time = clock_gettime(ClockId::Realtime);
-        time.tv_sec * 1_000_000 + time.tv_nsec / 1000
+        read_us(ClockId::Realtime)
     }
+
+    fn worked(&self) -> i64 {
+        read_us(ClockId::ThreadCPUTime)
+    }
+}
+
+fn read_us(clock: ClockId) -> i64 {
+    let time = clock_gettime(clock);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }

@@ -1,0 +1,108 @@
+//! Makes questions about counts wait while detection is starved of processor time.
+//!
+//! They are answered on other threads. That costs detection nothing while it has a core to itself. But where the whole
+//! process is rationed, each of those threads gets as much as the one that detects.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_model::Instant;
+
+/// The detecting thread's part of a core is measured over this long, which is under half of the time that makes it behind.
+const MEASURED_OVER: Duration = Duration::from_millis(200);
+/// If it is behind with less than this part, it is starved.
+const OWN_CORE: f64 = 0.75;
+/// A controller has turned to another replica by then.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// It is held until its question has been answered.
+pub(crate) type Turn = Arc<()>;
+
+pub(crate) struct Turns<Q> {
+    waiting: VecDeque<(Instant, Q)>,
+    at_work: Turn,
+    /// When the present measurement began, and the thread's processor time until then.
+    measured_from: (Instant, Duration),
+    has_own_core: bool,
+    starved_at: Option<Instant>,
+}
+
+impl<Q> Turns<Q> {
+    pub(crate) fn new(now: Instant, worked: Duration) -> Self {
+        let (waiting, at_work, starved_at) = Default::default();
+        Self { waiting, at_work, measured_from: (now, worked), has_own_core: true, starved_at }
+    }
+
+    /// `worked` tells the detecting thread's processor time so far.
+    pub(crate) fn handle_time(&mut self, now: Instant, is_behind: bool, worked: impl FnOnce() -> Duration) {
+        let (from, before) = self.measured_from;
+        if now - from >= MEASURED_OVER {
+            self.measured_from = (now, worked());
+            self.has_own_core = self.measured_from.1.saturating_sub(before) >= (now - from).mul_f64(OWN_CORE);
+        }
+        if is_behind && !self.has_own_core {
+            self.starved_at = Some(now);
+        }
+    }
+
+    pub(crate) fn push(&mut self, question: Q, now: Instant) {
+        self.waiting.push_back((now, question));
+    }
+
+    /// The next question that is to be answered, or with no turn to be refused. None has a turn while the thread is
+    /// starved. Then one has, and one more at once for each second since, as the ration may still be short.
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<(Q, Option<Turn>)> {
+        let at_work = Arc::strong_count(&self.at_work) as u32 - 1;
+        let has_room = self.starved_at.is_none_or(|at| now - at > Duration::from_secs(1) * at_work);
+        let (_, question) = self.waiting.pop_front_if(|(at, _)| has_room || now - *at >= LONGEST_WAIT)?;
+        Some((question, has_room.then(|| self.at_work.clone())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(0) + Duration::from_millis(ms)
+    }
+
+    /// Five questions, after half a second in which the thread has had this part of a core.
+    fn asked(part: f64, is_behind: bool) -> Turns<u8> {
+        let mut turns = Turns::new(at(0), Duration::ZERO);
+        turns.handle_time(at(500), is_behind, || Duration::from_millis(500).mul_f64(part));
+        (0..5).for_each(|question| turns.push(question, at(500)));
+        turns
+    }
+
+    fn poll_all(turns: &mut Turns<u8>, ms: u64) -> Vec<Option<Turn>> {
+        std::iter::from_fn(|| turns.poll(at(ms))).map(|(_, turn)| turn).collect()
+    }
+
+    #[test]
+    fn no_question_waits_at_a_replica_that_is_idle_or_is_behind_on_a_core_of_its_own() {
+        for (part, is_behind) in [(0.05, false), (0.95, true)] {
+            assert_eq!(poll_all(&mut asked(part, is_behind), 500).iter().flatten().count(), 5);
+        }
+    }
+
+    #[test]
+    fn a_starved_replica_counts_for_nobody_and_refuses_after_a_second() {
+        let mut turns = asked(0.05, true);
+        assert!(poll_all(&mut turns, 500).is_empty());
+        turns.handle_time(at(1500), true, || Duration::from_millis(75));
+        assert_eq!(poll_all(&mut turns, 1500), [None, None, None, None, None]);
+    }
+
+    #[test]
+    fn once_it_has_caught_up_it_answers_one_at_a_time_and_then_ever_more() {
+        let mut turns = asked(0.05, true);
+        for ms in 600..604 {
+            turns.handle_time(at(ms), false, || unreachable!());
+            assert_eq!(poll_all(&mut turns, ms).iter().flatten().count(), 1);
+        }
+        (0..4).for_each(|question| turns.push(question, at(3000)));
+        assert_eq!(poll_all(&mut turns, 3000).iter().flatten().count(), 3);
+    }
+}
