@@ -9,7 +9,6 @@ Known from the project's own measurements ([signs by time](../signs-by-time.md))
 **Tried and dropped.** Counting every sign mends a lone replica too. But in one pair of simultaneous runs of the checker's `overload` on seed 11101, with development builds, that had 51 late findings and the old way had none.
 That is weak evidence, since the old way later failed too.
 
-**Open.** `overload` still fails on that seed, with development builds on a very busy machine. Side by side, it had 3 findings of missed floods and 62 of late ones before this change, and 1 and 54 after. It passed once in four runs before, and in none of three after. In three of those runs its own routers fell behind.
-A burst is also missed while a replica is down. `known_issue_a_starved_replica_proves_every_burst` is unchanged.
+**Since then.** `overload` still failed, for [another reason](counting-starved-detection.md). With that mended, every replica counts every sign, and the halves are gone.
 
 **Test.** `load::one_of_three_starved_replicas_proves_every_burst` failed before.

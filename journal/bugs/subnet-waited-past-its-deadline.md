@@ -15,6 +15,6 @@ For the same reason `known_issue_fifty_randomly_sampled_...` stays. In 1 of 300 
 **Test.** `reference::a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_its_routers_caches` failed on 10 of 150 seeds. It was then eased by a second for what hosts' own rules have already brought under twice the limit.
 `subnet_waits_past_deadline` now blocks in 2.72 s on real processes.
 
-**Strict again, and still open.** An independent, model-run review objected to that second, and it is gone. The usual 150 seeds pass, but 3 of the next 300 do not.
-The deadline is reckoned from the hosts that have no rule yet, so each host's rule moves the clock or takes the rest under twice the limit. `known_issue_a_subnet_is_stopped_in_time_...` keeps one, which is blocked after 3.2 s.
-Remembering the deadline once it was known mended two of three such runs. But fifty randomly sampled host floods then got their /24 in 49 of 200 runs, where one did before, so that was dropped.
+**Strict again.** An independent, model-run review objected to that second, and it is gone. The usual 150 seeds pass, but 3 of the next 300 did not.
+The deadline was reckoned from the hosts that had no rule yet, so each host's rule moved the clock or took the rest under twice the limit.
+Remembering the deadline once it was known mended two of three such runs. But fifty randomly sampled host floods then got their /24 in 49 of 200 runs, where one did before, so that was dropped. [Another way](hosts-rules-put-off-the-deadline.md) mended all three.

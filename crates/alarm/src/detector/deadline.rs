@@ -4,8 +4,10 @@
 //! time is nearly up, only the narrower targets that are proved are left out of it, whatever course the others are on.
 
 use floodwall_model::{ClassLimit, ClassSet};
+use ipnet::IpNet;
 use itertools::Itertools;
 
+use super::Detector;
 use super::proof::{is_left, seconds};
 use super::series::{Piece, Series, Slice, units};
 use crate::SECOND;
@@ -22,26 +24,49 @@ const STEADY: [(Slice, Slice, f64); 6] = [
     (3 * SECOND / 2, 3 * SECOND / 2, 1.95),
     (16 * SECOND / 10, SECOND / 10, 1.45),
 ];
+/// The same for the part of it that has no rule yet.
+const STILL_FLOODED: (Slice, Slice, f64) = (3 * SECOND / 2, 3 * SECOND / 2, 1.0);
+/// A narrower target that was proved this lately has taken most of the time to the deadline.
+const SLOW_MS: i64 = 1000;
 /// The part of a flood whose arrival is timed.
 const FIRST: Slice = SECOND / 4;
+
+impl Detector {
+    /// The traffic of the narrower targets that have only just been proved. It still counts towards the deadline, or each
+    /// of their rules would put that off. But if any was proved sooner, the others are only unlucky, and none counts.
+    pub(super) fn slowly_proved(&self, target: IpNet) -> Vec<&Piece> {
+        let mut slow = Vec::new();
+        for (at, pieces) in self.tree.proved_inside(target) {
+            if self.now.ms_since(at) <= SLOW_MS {
+                slow.extend(pieces);
+            } else if self.slice(self.now) - self.slice(at) <= DEADLINE {
+                return Vec::new();
+            }
+        }
+        slow
+    }
+}
 
 /// Whether what a rule for `matched` leaves of some traffic is such a flood, and its time is up. The limits are
 /// the wide target's and a host's.
 pub(super) fn is_overdue(
-    pieces: &[&Piece],
+    [unproved, slow]: [&[&Piece]; 2],
     [limit, host]: [&ClassLimit; 2],
     matched: ClassSet,
     now: Slice,
 ) -> bool {
-    let left = pieces.iter().copied().filter(|piece| is_left(&piece.share, limit, matched)).collect_vec();
+    let counts = |piece: &&Piece| is_left(&piece.share, limit, matched);
+    let left = unproved.iter().chain(slow).copied().filter(counts).collect_vec();
     let ends = left.iter().flat_map(|piece| [piece.share.first(), piece.share.last + 1]);
     let Some((start, end)) = ends.minmax().into_option() else { return false };
     let (series, units) =
         (Series::new(start..end, left.iter().map(|piece| &piece.share)), units(limit.limit));
+    let rest = Series::new(start..end, unproved.iter().copied().filter(counts).map(|piece| &piece.share));
     let is_steady = |onset: &Slice| {
-        STEADY.iter().all(|(after, length, load)| {
-            onset + after <= end && series.span(onset + after, *length).load(units) >= load * seconds(*length)
-        })
+        let holds = |series: &Series, (after, length, load): (Slice, Slice, f64)| {
+            onset + after <= end && series.span(onset + after, length).load(units) >= load * seconds(length)
+        };
+        STEADY.iter().all(|span| holds(&series, *span)) && holds(&rest, STILL_FLOODED)
     };
     let Some(onset) = (start..end).find(is_steady) else { return false };
     let began = soonest_arrival(&left, onset, units).max(first_record(&left, onset, host));

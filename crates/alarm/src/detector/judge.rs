@@ -265,13 +265,21 @@ impl Detector {
             found.verdict.proof.is_some()
         };
         let whole = std::mem::take(&mut found.shares);
-        if is_proved(Width::Expected(flood), found) && found.is_plain_part_of(&whole, matched) {
+        if !self.may_be_first_scan(case, &whole, flood)
+            && is_proved(Width::Expected(flood), found)
+            && found.is_plain_part_of(&whole, matched)
+        {
             return;
         }
         found.work += CLEARING * work;
         let unproved = self.cleared(case, Width::Proved).pieces;
         let of_host = case.test.limits(case.row, case.target.addr().into());
-        if is_overdue(&unproved, [&limits[0], &of_host[0]], matched, self.slice(self.now)) {
+        if is_overdue(
+            [&unproved, &self.slowly_proved(case.target)],
+            [&limits[0], &of_host[0]],
+            matched,
+            self.slice(self.now),
+        ) {
             found.is_overdue = is_proved(Width::Proved, found);
             return;
         }

@@ -20,10 +20,6 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
-/// At twice that, it counts only the signs that were read in half of each second. That holds most of two quarters, in which
-/// any flood that must be blocked quickly is warm. The half starts here by the replica's place in its shard, so that every
-/// burst fills the half of one of them.
-const COUNTED_FROM_MS: [i64; 3] = [275, 525, 775];
 /// Sums are taken this many at a time, so that their cache misses overlap.
 const BATCH: usize = 64;
 
@@ -33,12 +29,8 @@ impl Detector {
         let plan = self.plan.clone();
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
-        let is_starved = self.is_skipping && self.now.ms_since(alarm.read_at) > 2 * STALE_MS;
-        let counted_from = COUNTED_FROM_MS[self.watchlist.place.min(2)];
-        if !is_starved || alarm.read_at.0.wrapping_sub(counted_from).rem_euclid(1000) < 500 {
-            self.add_signs(&plan, collector, &alarm.signs.0);
-            self.add_signs(&plan, collector, &alarm.signs.1);
-        }
+        self.add_signs(&plan, collector, &alarm.signs.0);
+        self.add_signs(&plan, collector, &alarm.signs.1);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));

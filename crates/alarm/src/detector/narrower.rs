@@ -114,6 +114,14 @@ fn flowed(piece: &Piece, front: Option<Slice>) -> f64 {
     front.map_or(f64::MAX, |last| seconds(last.max(piece.share.last) + 1 - piece.share.first()))
 }
 
+/// The load that some samples may stand for. Chance is not allowed for if they are so coarse that twice the limit could not
+/// be proved in time, since one or two would then hide any host of any carpet.
+fn at_most(sum: Amount, units: [f64; 2], visible: &Visible) -> f64 {
+    let twice = sum * (2.0 * PROOF_SECONDS / sum.load(units));
+    let is_provable = evidence(twice, [0.0; 2], units, PROOF_SECONDS) >= chance::THRESHOLD;
+    sum.plus_deviations(if is_provable { visible.deviations } else { 0.0 }).load(units)
+}
+
 /// How many of a target's pieces, the latest to arrive first, have come at a rate that may be a flood.
 fn on_course(
     pieces: &[&Piece],
@@ -138,8 +146,7 @@ fn on_course(
         };
         let seconds = if has_crossed && age >= 1.0 { age.max(PROOF_SECONDS) + 1.0 } else { PROOF_SECONDS };
         // What is at its limit already needs only a cache's first records to be a flood.
-        let may_grow = visible.is_early
-            && sum.plus_deviations(visible.deviations).load(units) > age.min(flowed(piece, front));
+        let may_grow = visible.is_early && at_most(sum, units, visible) > age.min(flowed(piece, front));
         if may_grow || (crosses && evidence(by(seconds), [0.0; 2], units, seconds) >= chance::THRESHOLD) {
             count = place + 1;
         }

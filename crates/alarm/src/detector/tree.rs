@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use floodwall_model::{ClassSet, Level, Plan, Row, subnet_of};
+use floodwall_model::{ClassSet, Level, Plan, Row, Time, subnet_of};
 use floodwall_wire::alarm::Tag;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
@@ -212,6 +212,19 @@ impl Tree {
             let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share.tag));
             shares.for_each(|(to, share)| past(to, share));
         }
+    }
+
+    /// The recent pieces of each narrower target whose flood has been proved here, and when that was.
+    pub(super) fn proved_inside(
+        &self,
+        target: IpNet,
+    ) -> impl Iterator<Item = (Time, impl Iterator<Item = &Piece>)> {
+        let narrower = self.promoted.range(target..).take_while(move |prefix| target.contains(*prefix));
+        narrower.filter(move |prefix| **prefix != target).filter_map(|prefix| {
+            let Node { track, log, .. } = &self.nodes[prefix];
+            let choice = track.as_ref()?.choices[Test::Chosen as usize].as_ref().filter(|it| !it.waits)?;
+            Some((choice.proved_at, self.copies.once(log.recent())))
+        })
     }
 
     /// Folds a log. Ruled and never-block ranges keep a past of their own, and so do the hosts and subnets that are

@@ -12,7 +12,7 @@ use floodwall_wire::alarm::SLICE_MS;
 
 use super::narrower::PROOF_MS;
 use super::proof::seconds;
-use super::series::{Piece, Slice, units};
+use super::series::{Piece, Series, Share, Slice, units};
 use super::track::Case;
 use super::{CollectorId, Detector};
 use crate::{HORIZON, SECOND};
@@ -27,6 +27,8 @@ const DEAF_MS: i64 = 1000;
 const NEXT_RECORD_SECONDS: f64 = 1.1;
 /// A cache that nothing has shown may hold a part of a flood for this long after the rest began to arrive.
 const FIRST_RECORDS_MS: i64 = 1200;
+/// Flows that lie within so many slices can look like single packets.
+const INSTANT: Slice = 3;
 /// A flood's own traffic shows which routers carry its target as much as this part of a second at the limit does.
 pub(super) const FLOODS_SAY: f64 = 0.1;
 
@@ -92,6 +94,21 @@ impl Detector {
         });
         let age_ms = median.map_or(0, |(arrived, _)| self.now.ms_since(self.time(arrived)).max(0));
         age_ms + age_ms.min(span.len() as i64 * SLICE_MS / 2)
+    }
+
+    /// Whether a `flood` is over the limit only by one instant, which has just arrived. A cache's first records of floods
+    /// that began just before its scan are like that, and are too short to show the cache.
+    pub(super) fn may_be_first_scan(&self, case: Case<'_>, shares: &[Share], flood: &Range<Slice>) -> bool {
+        let series = Series::new(flood.clone(), shares.iter());
+        let units = units(case.test.limits(case.row, case.target)[0].limit);
+        let load = |end: Slice, length: Slice| series.span(end, length).load(units);
+        let end = series.ends().max_by(|a, b| load(*a, INSTANT).total_cmp(&load(*b, INSTANT)));
+        end.is_some_and(|end| {
+            let (peak, length) = (load(end, INSTANT), flood.len() as Slice);
+            peak >= 2.0 * seconds(INSTANT)
+                && load(flood.end, length) - peak < seconds(length)
+                && self.arriving_for(case, &(end - INSTANT..end)) < FIRST_RECORDS_MS
+        })
     }
 
     /// Allows for what may yet come of a `flood`. A router that is too slow to be waited for is left out.

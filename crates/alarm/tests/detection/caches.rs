@@ -1,7 +1,7 @@
 //! Floods that look like carpets until a flow cache exports the rest of them, and the carpets that they look like.
 
 use floodwall_model::Class::{Tcp, Udp};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 
 use crate::network::*;
 use crate::rig::row;
@@ -56,14 +56,61 @@ fn known_issue_a_prompt_carpet_is_detected_within_a_second_though_its_subnets_tr
     assert!(blocked <= 1000, "detected late");
 }
 
-/// Until a cache would export, their records are like those of host floods with half in a cache that nothing shows.
 #[test]
-#[should_panic(expected = "detected late")]
-fn known_issue_a_carpet_whose_hosts_are_near_their_own_limit_is_detected_within_a_second() {
-    for (worth, hosts, load) in [(100, 100, 0.97), (100, 12, 0.99), (200, 50, 1.1)] {
-        let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
-        let kpps = f64::from(hosts) * load * worth as f64;
-        network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, kpps, 1000..5000);
-        assert_eq!(network.play(2020).targets(), [net("10.0.1.0/24")], "detected late");
+fn a_subnet_is_stopped_in_time_when_only_some_of_its_hosts_are_proved() {
+    let mut network = Network::new(row("10.0.0.0/16", [200, 1000, 1 << 20]));
+    let cached = Router { cache: Cache::Scanned(102), ..PROMPT };
+    network.send(cached, &addresses("10.0.1.130", 20, 1), Tcp, 430.0, 0..9000);
+    network.send(cached, &addresses("10.0.1.1", 11, 1), Udp, 2692.5, 5000..7000);
+    // Four of the eleven are under the subnet's limit.
+    let rules = network.play(9000).rules_at(5102 + 3000);
+    assert!(rules.len() >= 7 || rules.keys().any(|it| it.prefix_len() == 24), "the flood still passes");
+}
+
+#[test]
+fn hosts_that_were_slow_to_prove_do_not_run_out_the_deadline_for_later_floods_beside_them() {
+    for later in (6500..8100).step_by(100) {
+        let mut network = Network::new(row("10.0.0.0/16", [20, 100, 1 << 20]));
+        network.send(PROMPT, &addresses("10.0.1.1", 10, 1), Udp, 10.0 * 37.0, 5000..11_000);
+        network.send(PROMPT, &addresses("10.0.1.51", 10, 1), Udp, 10.0 * 41.0, later..11_000);
+        let targets = network.play(11_000).targets();
+        assert!(targets.iter().all(|target| target.prefix_len() == 32), "{later}: {targets:?}");
+    }
+}
+
+#[test]
+fn host_floods_that_begin_just_before_a_scan_never_get_their_subnet() {
+    let starts = [(5000, 187.0), (5015, 5.0), (5020, 420.0)];
+    for case @ (before_ms, kpps, (onset, ordinary)) in
+        iproduct!([10, 24, 37, 49, 62, 80], [15_000.0, 50_000.0], starts)
+    {
+        let mut network = Network::new(row("10.0.0.0/16", [100, 500, 1 << 20]));
+        network.send(PROMPT, &addresses("10.0.1.130", 20, 1), Tcp, ordinary, 0..8000);
+        let cached = Router { cache: Cache::Scanned(onset - 5000 + before_ms), ..PROMPT };
+        network.send(cached, &addresses("10.0.1.1", 50, 1), Udp, kpps, onset..8000);
+        let targets = network.play(8000).targets();
+        assert!(targets.len() == 50 && targets.iter().all(|it| it.prefix_len() == 32), "too wide: {case:?}");
+    }
+}
+
+#[test]
+fn a_carpet_that_comes_in_pulses_as_short_as_those_first_records_is_blocked_in_time() {
+    for case @ ((count, every_ms), hosts) in
+        iproduct!([(1, 1000), (8, 1000), (8, 700), (8, 300)], [25, 50, 250])
+    {
+        let mut network = Network::new(row("10.0.0.0/16", [100, 500, 1 << 20]));
+        for from in (5000..).step_by(every_ms).take(count) {
+            network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, 30_000.0, from..from + 25);
+        }
+        assert_eq!(network.play(5000 + DEADLINE_MS).targets(), [net("10.0.1.0/24")], "{case:?}");
+    }
+}
+
+#[test]
+fn a_heavy_carpet_is_not_long_taken_for_those_first_records() {
+    for load in [5.0, 20.0, 40.0] {
+        let mut network = Network::new(row("10.0.0.0/16", [1000, 500, 1 << 20]));
+        network.send(PROMPT, &addresses("10.0.1.1", 250, 1), Udp, load * 500.0, 5000..6000);
+        assert_eq!(network.play(5300).targets(), [net("10.0.1.0/24")], "{load} times");
     }
 }

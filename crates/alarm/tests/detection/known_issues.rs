@@ -2,20 +2,7 @@
 
 use floodwall_model::Class::{Tcp, Udp};
 
-use crate::network::{Cache, Network, PROMPT, Router, addresses};
 use crate::rig::*;
-
-#[test]
-#[should_panic(expected = "missed")]
-fn known_issue_a_starved_replica_proves_every_burst() {
-    for onset in (1000..2000).step_by(50) {
-        let mut shard = shard().seeded(onset as u64);
-        shard.stale_ms = 600;
-        shard.detector.set_behind(true);
-        shard.send(&victim(), Udp, 150, onset..onset + 1000);
-        assert!(!shard.play().is_empty(), "missed from {onset}");
-    }
-}
 
 #[test]
 #[should_panic(expected = "missed")]
@@ -58,31 +45,4 @@ fn known_issue_a_carpet_that_sweeps_its_hosts_is_detected_within_a_second() {
     let crossings = shard.play();
     assert!(targets(&crossings) == ["10.1.2.0/24"] && delay(&crossings[0], 1000) <= 2700, "{crossings:?}");
     assert!(delay(&crossings[0], 1000) <= 1000, "detected late");
-}
-
-#[test]
-#[should_panic(expected = "still passes")]
-fn known_issue_a_subnet_is_stopped_in_time_when_only_some_of_its_hosts_are_proved() {
-    let mut network = Network::new(row("10.0.0.0/16", [200, 1000, 1 << 20]));
-    let cached = Router { cache: Cache::Scanned(102), ..PROMPT };
-    network.send(cached, &addresses("10.0.1.130", 20, 1), Tcp, 430.0, 0..9000);
-    network.send(cached, &addresses("10.0.1.1", 11, 1), Udp, 2692.5, 5000..7000);
-    // Four of the eleven are under the subnet's limit.
-    let rules = network.play(9000).rules_at(5102 + 3000);
-    assert!(rules.len() >= 7 || rules.keys().any(|it| it.prefix_len() == 24), "the flood still passes");
-}
-
-#[test]
-#[should_panic(expected = "too wide")]
-fn known_issue_host_floods_that_begin_just_before_a_scan_never_get_their_subnet() {
-    let mut network = Network::new(row("10.0.0.0/16", [100, 500, 1 << 20]));
-    network.send(PROMPT, &addresses("10.0.1.130", 20, 1), Tcp, 187.0, 0..8000);
-    network.send(
-        Router { cache: Cache::Scanned(24), ..PROMPT },
-        &addresses("10.0.1.1", 50, 1),
-        Udp,
-        15_000.0,
-        5000..8000,
-    );
-    assert!(network.play(8000).targets().iter().all(|target| target.prefix_len() == 32), "too wide");
 }

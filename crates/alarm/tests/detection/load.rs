@@ -32,6 +32,17 @@ fn a_starved_replica_proves_a_lasting_flood_within_two_seconds_of_reading_its_st
 }
 
 #[test]
+fn a_starved_replica_proves_every_burst() {
+    for onset in (1000..2000).step_by(50) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.stale_ms = 600;
+        shard.detector.set_behind(true);
+        shard.send(&victim(), Udp, 150, onset..onset + 1000);
+        assert!(!shard.play().is_empty(), "missed from {onset}");
+    }
+}
+
+#[test]
 fn one_of_three_starved_replicas_proves_every_burst() {
     for (onset, per_second, ms) in
         (1000..2000).step_by(25).flat_map(|onset| [(onset, 150, 1000), (onset, 1500, 100)])
@@ -58,14 +69,20 @@ fn a_busy_shard_adds_up_a_burst_whose_halves_arrive_twenty_seconds_apart() {
     assert!(!shard.play().is_empty(), "missed");
 }
 
-/// How long a flood takes to be found beside a storm on `rows` other rows, by a replica that has little time to judge.
-fn delay_beside_a_storm(rows: usize) -> i64 {
+/// A storm of six seconds on `rows` rows, at a replica that has little time to judge. It comes with its victims' number.
+fn storm(rows: usize) -> (Shard, usize) {
     let stormed: Vec<_> =
         (0..rows).map(|n| format!("10.{}.{}.0/{}", 64 + n / 256, n % 256, 20 + rows.ilog2())).collect();
     let all = stormed.iter().map(String::as_str).chain(["10.1.0.0/16"]);
     let mut shard = Shard::with_collectors(all.map(|it| row(it, [20, 1 << 20, 1 << 20])).collect(), 1);
     shard.poll_ms = Some(400);
     stormed.iter().for_each(|it| shard.send(&hosts(it), Udp, 50 * hosts(it).len() as i64, 0..6000));
+    (shard, stormed.iter().map(|it| hosts(it).len()).sum())
+}
+
+/// How long a flood on one more row takes to be found.
+fn delay_beside_a_storm(rows: usize) -> i64 {
+    let (mut shard, _) = storm(rows);
     shard.send(&victim(), Udp, 200, 2000..4000);
     let crossings = shard.play_until(6000);
     crossings.iter().find(|it| it.target.addr() == victim()[0]).map_or(i64::MAX, |it| delay(it, 2000))
@@ -78,8 +95,14 @@ fn a_storm_on_one_row_does_not_keep_a_flood_on_another_from_being_judged() {
 }
 
 #[test]
-#[should_panic(expected = "found after")]
-fn known_issue_a_storm_on_thousands_of_rows_delays_no_other_flood() {
+fn a_storm_on_thousands_of_rows_delays_no_other_flood() {
     let delay = delay_beside_a_storm(2048);
     assert!(delay < 3000, "found after {delay} ms");
+}
+
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_storm_that_a_replica_has_no_time_to_judge_is_blocked_whole() {
+    let (mut shard, victims) = storm(2048);
+    assert_eq!(shard.play_until(16_000).len(), victims, "missed");
 }

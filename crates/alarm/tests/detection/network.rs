@@ -13,6 +13,8 @@ use ipnet::IpNet;
 use crate::rig::{RATE, START, sample};
 
 const TICK_MS: i64 = 20;
+/// Of the three seconds in which a flood must be blocked, the rest is for its filter to reach the edges.
+pub(crate) const DEADLINE_MS: i64 = 2700;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Router {

@@ -16,8 +16,6 @@ use crate::rig::row;
 
 const ONSET: i64 = 9000;
 const END: i64 = 24_000;
-/// Of the three seconds in which a flood must be blocked, the rest is for its filter to reach the edges.
-const DEADLINE_MS: i64 = 2700;
 
 fn seeds() -> Range<u64> {
     let range = |text: String| text.split_once("..").map(|(a, b)| a.parse().unwrap()..b.parse().unwrap());

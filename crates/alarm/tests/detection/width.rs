@@ -28,19 +28,68 @@ fn assert_only_hosts(outcome: &Outcome, victims: &[std::net::IpAddr]) {
     assert_eq!(outcome.targets(), victims.iter().copied().map(IpNet::from).collect::<Vec<_>>());
 }
 
+/// A carpet that keeps so many hosts at this part of their limit, from second 1 on.
+fn carpet_near_limit(worth: u64, hosts: u32, load: f64) -> Network {
+    let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
+    let kpps = f64::from(hosts) * load * worth as f64;
+    network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, kpps, 1000..5000);
+    network
+}
+
+/// Those that should also be detected within a second. Each has a test of its own for that.
+const NEAR_LIMIT: [(u64, u32, f64); 3] = [(100, 100, 0.97), (100, 12, 0.99), (200, 50, 1.1)];
+
 #[test]
 fn a_carpet_whose_hosts_are_near_their_own_limit_gets_its_subnet_in_time() {
-    for (worth, hosts, load, most_ms) in [
-        (100, 100, 0.97, 1250),
-        (100, 12, 0.99, 1250),
-        (1000, 12, 0.99, 1600),
-        (200, 50, 1.1, 2000),
-        (20, 12, 1.3, 2500),
-    ] {
-        let mut network = Network::new(row("10.0.0.0/16", [worth, 5 * worth, 1 << 20]));
-        let kpps = f64::from(hosts) * load * worth as f64;
-        network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, kpps, 1000..5000);
-        assert_blocked_alone(&network.play(1000 + most_ms + 20), SUBNET, 1000 + most_ms);
+    let others = [((1000, 12, 0.99), 1600), ((20, 12, 1.3), 2500)];
+    for ((worth, hosts, load), most_ms) in NEAR_LIMIT.map(|it| (it, DEADLINE_MS)).into_iter().chain(others) {
+        let outcome = carpet_near_limit(worth, hosts, load).play(1000 + most_ms + 20);
+        assert_blocked_alone(&outcome, SUBNET, 1000 + most_ms);
+    }
+}
+
+fn assert_detected_within_a_second((worth, hosts, load): (u64, u32, f64)) {
+    let outcome = carpet_near_limit(worth, hosts, load).play(2020);
+    assert!(!outcome.blocks.is_empty(), "detected late");
+    assert_blocked_alone(&outcome, SUBNET, 2000);
+}
+
+#[test]
+#[should_panic(expected = "detected late")]
+fn known_issue_a_carpet_whose_hosts_are_many_and_just_under_their_limit_is_detected_within_a_second() {
+    assert_detected_within_a_second(NEAR_LIMIT[0]);
+}
+
+#[test]
+#[should_panic(expected = "detected late")]
+fn known_issue_a_carpet_whose_hosts_are_few_and_just_under_their_limit_is_detected_within_a_second() {
+    assert_detected_within_a_second(NEAR_LIMIT[1]);
+}
+
+#[test]
+#[should_panic(expected = "detected late")]
+fn known_issue_a_carpet_whose_hosts_are_just_over_their_limit_is_detected_within_a_second() {
+    assert_detected_within_a_second(NEAR_LIMIT[2]);
+}
+
+/// These floods send the very records of those carpets for over a second, so no detector can pass both kinds of test.
+#[test]
+fn host_floods_that_look_like_those_carpets_until_a_cache_exports_get_only_their_hosts() {
+    for (worth, hosts, load) in NEAR_LIMIT {
+        let (mut network, victims) = (carpet_near_limit(worth, hosts, load), addresses("10.0.1.1", hosts, 1));
+        let kpps = f64::from(hosts) * (2.05 - load) * worth as f64;
+        network.send(Router { cache: Cache::Scanned(999), ..late(50) }, &victims, Udp, kpps, 1000..5000);
+        assert!(network.streams[1].records().all(|(arrival, _)| arrival > 2020));
+        assert_only_hosts(&network.play(5000), &victims);
+    }
+}
+
+#[test]
+fn a_carpet_is_detected_within_a_second_though_one_sample_is_much_of_a_hosts_limit() {
+    for (worth, hosts) in [(5, 250), (5, 200), (5, 170), (10, 125), (10, 85), (20, 60), (20, 42)] {
+        let mut network = Network::new(row("10.0.0.0/16", [worth, 244, 1 << 20]));
+        network.send(PROMPT, &addresses("10.0.1.1", hosts, 1), Udp, 500.0, 1000..3000);
+        assert_blocked_alone(&network.play(3000), SUBNET, 2000);
     }
 }
 
