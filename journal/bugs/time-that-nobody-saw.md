@@ -20,4 +20,4 @@ The first was then changed so that, of two routers, each shows its cache in its 
 `one_second_flows_block_subnet`, `restarted_collector_widens_block` and `paused_replica_widens_block` are right on real processes.
 
 **More seeds.** On 550 further seeds of each, six more runs were too wide. Two small changes followed: a flow that is on course takes along other routers' records of its time, and the deadline asks for a flood that has lasted 1.6 s.
-Those mended three. Two are the [deadline](subnet-waited-past-its-deadline.md), at a worth of 20 with a hole in the flood. In the last, the flood's first records hold 24 ms and nothing shows a cache, which `known_issue_host_floods_that_begin_just_before_a_scan_...` keeps.
+Those mended three. Two are the [deadline](subnet-waited-past-its-deadline.md), at a worth of 20 with a hole in the flood. In the last, the flood's first records hold 24 ms and nothing shows a cache, which was [mended later](first-scan-taken-for-a-carpet.md).

@@ -113,7 +113,7 @@ impl Track {
             proved: Default::default(),
             choices: Default::default(),
             waits_until: Default::default(),
-            is_quiet: false,
+            is_quiet: !matched.is_empty(),
             loudness: Bucket::empty(now),
             loud_at: now,
             asked: (watch, now),

@@ -111,3 +111,18 @@ fn a_watched_hosts_own_traffic_does_not_pass_for_a_rise_where_its_row_has_just_m
         }
     }
 }
+
+#[test]
+fn a_flood_that_returns_is_reported_at_once_by_the_shard_that_its_rule_has_just_moved_to() {
+    use crate::rig::{shard, victim};
+    for (onset, late_ms) in [(2500, 0), (6000, 0), (-12_000, 16_000)] {
+        let (mut shard, target) = (shard(), IpNet::from(victim()[0]));
+        shard.detector.set_rules(&[(target, Class::Udp.into())].into());
+        shard.commits = false;
+        shard.play_until(2000);
+        shard.detector.set_read([target].into());
+        shard.send_late(&victim(), Class::Udp, 400, onset..onset + 2000, late_ms);
+        shard.play_until(onset + late_ms + 800);
+        assert!(!shard.all_crossings.is_empty(), "from {onset}");
+    }
+}
