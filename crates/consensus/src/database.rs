@@ -32,6 +32,8 @@ pub(crate) enum Change {
     Snapshot(SnapshotMeta, Bytes),
     /// The marks that this member holds for other controllers.
     Noted(BTreeMap<NodeName, Mark>),
+    /// Removes the snapshot and every entry.
+    Clear,
 }
 
 /// Everything in the database. Snapshots keep the log short enough to hold in memory.
@@ -60,18 +62,20 @@ impl Contents {
             }
             Change::Snapshot(meta, state) => self.snapshot = Some((meta, state)),
             Change::Noted(noted) => self.noted = noted,
+            Change::Clear => (self.log, self.purged, self.snapshot) = Default::default(),
         }
     }
 
     /// The changes that turn any database into this one.
     pub(crate) fn as_changes(&self) -> Vec<Change> {
         let values = [
+            Some(Change::Clear),
             self.charter.clone().map(Change::Charter),
             self.vote.map(Change::Vote),
             self.purged.map(Change::Purge),
             self.snapshot.clone().map(|(meta, state)| Change::Snapshot(meta, state)),
         ];
-        let log = [Change::Truncate(0), Change::Append(self.log.values().cloned().collect())];
+        let log = [Change::Append(self.log.values().cloned().collect())];
         values.into_iter().flatten().chain(log).chain([Change::Noted(self.noted.clone())]).collect()
     }
 
@@ -135,6 +139,11 @@ pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb:
                 }
                 Change::Truncate(from) => {
                     log.retain_in(*from.., |_, _| false)?;
+                    continue;
+                }
+                Change::Clear => {
+                    log.retain(|_, _| false)?;
+                    latest.retain(|key, _| !["purged", "snapshot"].contains(&key))?;
                     continue;
                 }
                 Change::Purge(through) => {

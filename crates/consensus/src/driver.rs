@@ -116,7 +116,7 @@ impl<M: Machine> Consensus<M> {
         let mut complain_at = inquiry.began + COMPLAIN_EVERY;
         let witnesses_due = inquiry.began + WITNESSES_ANSWER_WITHIN;
         let admission = loop {
-            match inquiry.rejoin.poll_admission() {
+            match inquiry.rejoin.poll_admission(self.0.clock.now()) {
                 Some(admission) if admission.source == AdmissionSource::Witnesses => break admission,
                 Some(admission) if Instant::now() >= witnesses_due => break admission,
                 Some(_) => drop(timeout_at(witnesses_due, self.inquire(&mut inquiry)).await),
@@ -215,7 +215,7 @@ impl<M: Machine> Consensus<M> {
         while !self.has_reached_floor() {
             self.inquire(&mut inquiry).await;
             if let Some(Admission { source: AdmissionSource::Everyone, floor: later, .. }) =
-                inquiry.rejoin.poll_admission()
+                inquiry.rejoin.poll_admission(self.0.clock.now())
             {
                 self.0.floor.send_modify(|floor| {
                     *floor = floor.map(|(first, _)| {
@@ -332,9 +332,9 @@ impl<M: Machine> Consensus<M> {
 
 /// What a member writes before Raft reads its disk.
 fn opening_changes(contents: &Contents, admission: Admission) -> Vec<Change> {
-    let Admission { floor, charter, mut noted, .. } = admission;
-    let mut changes = Vec::new();
-    if contents.last_log_id().is_none() {
+    let Admission { floor, charter, drops_log, mut noted, .. } = admission;
+    let mut changes = Vec::from_iter(drops_log.then_some(Change::Clear));
+    if drops_log || contents.last_log_id().is_none() {
         // Every member writes the same first entry, so none has to be chosen to found the cluster.
         let voters: BTreeSet<u64> = (0..charter.voters.len() as u64).collect();
         changes.push(Change::Append(vec![Entry {

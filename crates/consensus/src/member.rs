@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use floodwall_model::{NodeName, Role};
-use floodwall_node::{Disk, DiskError, Env, Event};
+use floodwall_node::{Clock, Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note};
 use futures_util::StreamExt;
@@ -67,6 +67,7 @@ pub struct MemberStanding {
 
 pub(crate) struct Shared<M: Machine> {
     pub(crate) me: NodeName,
+    pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     pub(crate) link: Arc<Link>,
     pub(crate) store: Store,
@@ -105,6 +106,7 @@ impl<M: Machine> Consensus<M> {
         };
         let member = Self(Arc::new(Shared {
             me: env.me.name.clone(),
+            clock: env.clock.clone(),
             disk: env.disk.clone(),
             link: Arc::new(link),
             store,
@@ -300,6 +302,7 @@ impl<M: Machine> Consensus<M> {
         Account {
             charter: contents.charter.as_ref().unwrap_or(&self.0.proposed).clone(),
             chartered: contents.charter.is_some(),
+            is_admitted: self.0.floor.borrow().is_some(),
             mark: contents.mark(),
             noted: contents.noted.clone(),
         }

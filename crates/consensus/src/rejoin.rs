@@ -32,17 +32,24 @@
 //! The third is the best. A member must have its floor witnessed, and one that dies before its log has reached a floor
 //! from the others passes for an old copy in its next life.
 //!
+//! # Eras
+//!
+//! A restore of the whole cluster abandons a history, whose disks may still turn up as backups. If the new history used
+//! its terms again, Raft would take their entries for the same. So whenever all controllers start together, they begin a
+//! new *era* of terms, named by the time. A member that has had no part in the era of another's last entry drops its own
+//! log and snapshot. That loses nothing, since a log with a later term holds all that was committed before.
+//!
 //! # Assumptions
 //!
 //! Fewer than half of the controllers have forgotten something and not yet caught up, at any one time;
 //! beyond that an entry may exist nowhere. Source 2 also needs the monotonic clocks of five members to run
-//! within a factor of two of each other.
+//! within a factor of two of each other. True time at a restore is later than when the abandoned era began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::NodeName;
-use floodwall_wire::consensus::Mark;
+use floodwall_model::{NodeName, Time};
+use floodwall_wire::consensus::{Ballot, Mark};
 use serde::{Deserialize, Serialize};
 
 use crate::Charter;
@@ -50,12 +57,20 @@ use crate::Charter;
 /// A candidate ignores votes that come later than this after it first asked for one.
 pub(crate) const CAMPAIGN: Duration = Duration::from_secs(1);
 
+/// A term's bits above these are its era.
+const ERA_SHIFT: u32 = 20;
+
+fn era(ballot: Ballot) -> u64 {
+    ballot.term >> ERA_SHIFT
+}
+
 /// What a controller holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Account {
     pub(crate) charter: Charter,
     /// False if the disk is empty, and the charter is only what the controller's files propose.
     pub(crate) chartered: bool,
+    pub(crate) is_admitted: bool,
     pub(crate) mark: Mark,
     /// The marks that it has witnessed for other controllers.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
@@ -74,6 +89,8 @@ pub(crate) struct Admission {
     pub(crate) source: AdmissionSource,
     pub(crate) floor: Mark,
     pub(crate) charter: Charter,
+    /// The others have gone on in a later era, so this member's log may be of an abandoned history.
+    pub(crate) drops_log: bool,
     /// What this member may have witnessed for the others, and forgotten.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
 }
@@ -113,7 +130,7 @@ impl Rejoin {
         self.charter().others(&self.me).filter(|other| self.account(other).is_none()).cloned().collect()
     }
 
-    pub(crate) fn poll_admission(&self) -> Option<Admission> {
+    pub(crate) fn poll_admission(&self, now: Time) -> Option<Admission> {
         let source = if self.forgot_nothing() {
             AdmissionSource::Witnesses
         } else if self.unheard().is_empty() {
@@ -131,7 +148,12 @@ impl Rejoin {
                 noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
             }
         }
-        Some(Admission { source, floor, charter: self.charter().clone(), noted })
+        let drops_log = era(floor.log.ballot) > era(self.own.mark.ballot);
+        if source == AdmissionSource::Everyone && self.heard().all(|(_, account)| !account.is_admitted) {
+            let second = now.epoch().clamp(0, u32::MAX.into()) as u64;
+            floor.ballot.term = second.max(era(floor.ballot) + 1) << ERA_SHIFT;
+        }
+        Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
     }
 
     fn forgot_nothing(&self) -> bool {
@@ -157,7 +179,7 @@ impl Rejoin {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_wire::consensus::{Ballot, Position};
+    use floodwall_wire::consensus::Position;
 
     use super::*;
 
@@ -175,7 +197,7 @@ mod tests {
     }
 
     fn account(mark: Mark) -> Account {
-        Account { charter: charter(), chartered: true, mark, noted: BTreeMap::new() }
+        Account { charter: charter(), chartered: true, is_admitted: true, mark, noted: BTreeMap::new() }
     }
 
     fn wiped() -> Account {
@@ -194,20 +216,21 @@ mod tests {
 
     #[test]
     fn intact_disk_is_admitted_by_most_replicas_of_every_shard() {
-        let admission = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission().unwrap();
+        let admission =
+            beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission(Time(0)).unwrap();
         assert_eq!((admission.source, admission.floor), (AdmissionSource::Witnesses, mark(1, 9)));
     }
 
     #[test]
     fn intact_disk_waits_while_one_shard_cannot_testify() {
         let rejoin = beside_dead_c(account(mark(1, 9)), &["p", "q", "r", "x"], mark(1, 9));
-        assert_eq!(rejoin.poll_admission(), None);
+        assert_eq!(rejoin.poll_admission(Time(0)), None);
     }
 
     #[test]
     fn disk_that_forgot_an_entry_or_only_a_vote_or_everything_waits() {
         for own in [account(mark(2, 8)), account(mark(1, 9)), wiped()] {
-            assert_eq!(beside_dead_c(own, ENOUGH, mark(2, 9)).poll_admission(), None);
+            assert_eq!(beside_dead_c(own, ENOUGH, mark(2, 9)).poll_admission(Time(0)), None);
         }
     }
 
@@ -216,14 +239,14 @@ mod tests {
         let mut rejoin = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9));
         let noted = BTreeMap::from([("a".into(), mark(1, 10))]);
         rejoin.handle_account("b".into(), Account { noted, ..account(mark(1, 3)) }, false);
-        assert_eq!(rejoin.poll_admission(), None);
+        assert_eq!(rejoin.poll_admission(Time(0)), None);
     }
 
     #[test]
     fn floor_from_everyone_has_the_highest_ballot_and_the_longest_log() {
         let mut rejoin = beside_dead_c(wiped(), &[], Mark::default());
         rejoin.handle_account("c".into(), account(mark(5, 2)), false);
-        let admission = rejoin.poll_admission().unwrap();
+        let admission = rejoin.poll_admission(Time(0)).unwrap();
         assert_eq!((admission.source, admission.floor), (AdmissionSource::Everyone, mark(5, 3)));
     }
 
@@ -233,8 +256,8 @@ mod tests {
         rejoin.handle_account("b".into(), wiped(), false);
         let other = Charter { panels: Vec::new(), ..charter() };
         rejoin.handle_account("c".into(), Account { charter: other, ..wiped() }, false);
-        assert_eq!(rejoin.poll_admission(), None);
+        assert_eq!(rejoin.poll_admission(Time(0)), None);
         rejoin.handle_account("c".into(), wiped(), false);
-        assert_eq!(rejoin.poll_admission().unwrap().charter, charter());
+        assert_eq!(rejoin.poll_admission(Time(0)).unwrap().charter, charter());
     }
 }

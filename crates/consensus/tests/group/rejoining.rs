@@ -278,3 +278,41 @@ async fn witnesses_that_ran_through_a_restore_vouch_for_the_restored_members() {
         assert_eq!(cluster.read(restarted).await.ok(), Some(vec![7]), "with a backup: {has_backup}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_one() {
+    // The larger number of entries leaves a snapshot.
+    for (abandoned, witnesses_restart) in [(3, true), (700, true), (700, false)] {
+        let mut cluster = Cluster::running(3).await;
+        cluster.push("a", 1).await.unwrap();
+        cluster.read_soon("a").await;
+        let monday = cluster.world.disk_image("a");
+        for _ in 0..3 {
+            let leader = cluster.leader().await;
+            cluster.start(leader).await;
+            cluster.read_soon(leader).await;
+        }
+        for _ in 0..abandoned {
+            cluster.push("a", 2).await.unwrap();
+        }
+        cluster.read_soon("a").await;
+        let tuesday = cluster.world.disk_image("a");
+
+        for (name, image) in [("a", monday), ("b", DiskImage::default()), ("c", DiskImage::default())] {
+            cluster.kill(name);
+            cluster.world.restore_disk(name, image);
+        }
+        WITNESSES.into_iter().filter(|_| witnesses_restart).for_each(|name| cluster.kill(name));
+        cluster.start_all().await;
+        cluster.read_soon("a").await;
+        cluster.push("a", 3).await.unwrap();
+
+        cluster.start_from("a", tuesday).await;
+        sleep(Duration::from_secs(10)).await;
+        cluster.push("a", 4).await.unwrap();
+        cluster.start("a").await;
+        for name in ["a", "b", "c"] {
+            assert_eq!(cluster.read_soon(name).await, [1, 3, 4], "{name}, after {abandoned}");
+        }
+    }
+}
