@@ -79,6 +79,15 @@ fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: boo
 /// For a command that is about to write bundles, which carry the folder's edges and hooks to every machine. Fails if the
 /// cluster says that they would undo a change. After a loss it cannot answer, and the command must work all the same.
 pub(crate) fn check_based(config: &Config) -> Result<Option<Plans>> {
+    let plans = check_files_based(config)?;
+    if config.has_bundles() {
+        config.secrets().check_tokens()?;
+    }
+    Ok(plans)
+}
+
+/// The same for a command that replaces the folder's tokens, which may therefore be revoked ones.
+pub(crate) fn check_files_based(config: &Config) -> Result<Option<Plans>> {
     if !config.has_bundles() {
         return Ok(None);
     }
@@ -99,6 +108,7 @@ pub(crate) fn check_based(config: &Config) -> Result<Option<Plans>> {
         );
         return Ok(None);
     };
+    config.secrets().note_revoked(&plans.revoked_tokens)?;
     ensure!(
         !tried.stale,
         "this folder is not based on plan {}, which is in force, so its bundles could undo what was changed since; run \

@@ -78,7 +78,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     if args.renew {
         let (config, _turn) = Config::load_to_change(config.dir())?;
         config.check_shippable(
-            &reload::check_based(&config)?.map(|it| it.key_generations).unwrap_or_default(),
+            &reload::check_files_based(&config)?.map(|it| it.key_generations).unwrap_or_default(),
         )?;
         secrets.renew_tokens()?;
         if let Some(bundles) = config.refresh_bundles()? {

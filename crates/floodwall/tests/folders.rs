@@ -284,6 +284,9 @@ fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_ref
             .output()
             .unwrap()
     };
+    let added = as_admin(&["add", "enforcer", "--on", OTHER_HOST]);
+    assert!(String::from_utf8(added.stderr).unwrap().contains("tokens have been revoked"));
+    assert_eq!(read(second.path(), "floodwall.toml"), read(cluster.dir(), "floodwall.toml"));
     assert!(as_admin(&["plan", "pull"]).status.success());
     let replaced = as_admin(&["replace", OTHER_HOST, OTHER_HOST]);
 
