@@ -370,7 +370,10 @@ impl Registry {
         }
         (plan.version, self.meaning) = (self.version() + 1, meaning);
         match &mut self.plans {
-            None => self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan }))),
+            None => {
+                self.plans = Some(Plans::new(Arc::new(Plan { from: at.epoch(), ..plan })));
+                self.tenure.begin(at.epoch());
+            }
             Some(plans) => {
                 let before = plans.newest().clone();
                 plan.inherit_places(&before);

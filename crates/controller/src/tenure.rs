@@ -25,6 +25,8 @@ struct Change {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tenure {
+    /// The minute of the log's first plan. Any earlier saved minute is from controllers that have lost every disk.
+    began: Epoch,
     /// Every change after this second is noted.
     known_from: Epoch,
     /// Oldest first.
@@ -46,7 +48,16 @@ fn only_in(one: &Plan, other: &Plan) -> Rows {
 impl Tenure {
     /// For a state from a version that noted no changes.
     pub(crate) fn since(newest: Option<&Arc<Plan>>) -> Self {
-        Self { known_from: newest.map_or(0, |plan| plan.from), changes: VecDeque::new() }
+        Self { known_from: newest.map_or(0, |plan| plan.from), ..Self::default() }
+    }
+
+    pub(crate) fn begin(&mut self, at: Epoch) {
+        self.began = at - at.rem_euclid(60);
+    }
+
+    /// Nothing is known of the rows in the minutes before this one.
+    pub fn began(&self) -> Epoch {
+        self.began
     }
 
     pub(crate) fn note(&mut self, before: &Plan, after: &Plan) {
@@ -140,6 +151,14 @@ mod tests {
         assert_eq!(absences(&state, "acme"), []);
         assert_eq!(absences(&state, "bolt"), [(removed, put_back)]);
         assert_eq!(absences(&state, "cirrus").last(), Some(&(0, removed)));
+    }
+
+    #[test]
+    fn nothing_is_known_of_the_minutes_before_the_first_plan() {
+        let mut state = State::default();
+        adopt(&mut state, 1000, &[("acme", 1)]);
+        adopt(&mut state, 2000, &[("acme", 2)]);
+        assert_eq!(state.registry.tenure().began(), 960);
     }
 
     #[test]

@@ -26,8 +26,9 @@ pub(in crate::routes) async fn uncounted(
     }
     let (newest, tenure) =
         api.controller.registry(|registry| (registry.newest().cloned(), registry.tenure().clone()));
+    let (lost, idle) = idle.split_at(idle.partition_point(|minute| *minute < tenure.began()));
     let (earlier, noted) = idle.split_at(idle.partition_point(|minute| *minute < tenure.known_from()));
-    let mut found = by_old_files(api, subject.clone(), earlier.into(), busy).await?;
+    let mut found = [lost.into(), by_old_files(api, subject.clone(), earlier.into(), busy).await?].concat();
     let absences = offload(move || {
         newest.map(|plan| tenure.absences(&plan, |customer, prefix| is_part(&subject, customer, prefix)))
     });
