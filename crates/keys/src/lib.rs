@@ -5,6 +5,7 @@
 //! One is revoked by retiring its node, or by giving that a key of a later generation.
 
 pub mod generation;
+pub mod signing;
 
 use std::sync::Arc;
 

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use floodwall_keys::signing::Signer;
 use floodwall_model::{Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
 use floodwall_wire::rules::RuleUpdate;
+use rand::Rng;
 
 use crate::plans::{Membership, Missed, Publisher};
 use crate::reporter::Reporter;
@@ -86,6 +88,7 @@ pub struct Downlink {
     true_time: ControllerTime,
     saved_errors: SavedErrors,
     publisher: Publisher,
+    signer: Signer,
     missed: Missed,
     membership: Membership,
     roster: Roster,
@@ -97,7 +100,7 @@ pub struct Downlink {
 }
 
 impl Downlink {
-    pub fn new(env: Env) -> Self {
+    pub fn new(mut env: Env) -> Self {
         let mut true_time = ControllerTime::new(env.me.name.clone(), env.clock.instant());
         true_time.set_controllers(env.controllers.iter().map(|member| member.name.clone()));
         let roster = Roster::default();
@@ -107,6 +110,7 @@ impl Downlink {
             true_time,
             saved_errors: SavedErrors::open(env.disk.clone()),
             publisher: Publisher::default(),
+            signer: Signer::new(env.rng.random()),
             missed: Missed::default(),
             membership: Membership::default(),
             roster,
@@ -176,6 +180,7 @@ impl Downlink {
                 () = self.publisher.changed() => {
                     if let Some(offer) = self.publisher.offer() {
                         self.tell(&NODES, &offer);
+                        self.tell(&[Role::Aggregator, Role::Collector], &self.publisher.voucher(&self.signer));
                     }
                 }
                 event = self.env.inbox.recv() => {
@@ -236,6 +241,9 @@ impl Downlink {
         }
         if let Some(offer) = self.publisher.offer() {
             self.env.net.send(&peer.name, &offer);
+            if peer.role != Role::Enforcer {
+                self.env.net.send(&peer.name, &self.publisher.voucher(&self.signer));
+            }
         }
         if let Some(rules) = &self.rules {
             let whole = || Frame::new(&Message::Rules(rules.clone().into()));

@@ -193,6 +193,7 @@ impl Uplink {
                     self.show_revocations(&peer.name);
                 } else if peer.role == Role::Collector {
                     self.relay.handle_up(&self.env.net, &peer.name);
+                    self.fetcher.vouchers.messages().for_each(|it| _ = self.env.net.send(&peer.name, &it));
                 }
                 self.ready.push_back(Input::Up(peer));
             }
@@ -264,6 +265,12 @@ impl Uplink {
             }
             FromController::Offer(offer) => {
                 self.fetcher.handle_offer(from, offer);
+                self.poll_plans();
+            }
+            FromController::Voucher(voucher) => {
+                let passed = Message::FromController(FromController::Voucher(voucher.clone()));
+                self.env.net.broadcast_role(Role::Collector, &passed);
+                self.fetcher.vouchers.handle_voucher(from, voucher);
                 self.poll_plans();
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(from, bytes),

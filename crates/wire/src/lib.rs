@@ -86,11 +86,11 @@ impl Message {
                 (from, to) == (Controller, Aggregator)
             }
             Self::FromController(link::FromController::Plan(_)) if to == Controller => from == Aggregator,
-            Self::FromController(link::FromController::Offer(_) | link::FromController::Plan(_))
-                if from == Aggregator =>
-            {
-                to == Collector
-            }
+            Self::FromController(
+                link::FromController::Offer(_)
+                | link::FromController::Plan(_)
+                | link::FromController::Voucher(_),
+            ) if from == Aggregator => to == Collector,
             Self::ToController(_) => to == Controller,
             Self::FromController(_) => from == Controller,
 

@@ -33,6 +33,18 @@ pub enum FromController {
     Farewell(u64),
     /// Sealed revocations of keys and tokens, for the node to keep.
     Revoked(Vec<Bytes>),
+    /// It goes with each offer to collectors and replicas, and replicas pass it on to collectors.
+    Voucher(Voucher),
+}
+
+/// A controller's signature on its offer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    /// Each plan with the SHA-256 of its bytes, since a digest is easy to forge.
+    pub plans: Vec<(PlanId, [u8; 32])>,
+    /// The controller draws it anew at each start, so no signature outlasts a restore.
+    pub key: [u8; 32],
+    pub signature: Vec<u8>,
 }
 
 /// The newest plan, as a controller has confirmed it with a majority since the enforcer called.

@@ -11,7 +11,9 @@ use floodwall_wire::link::{PlanDigest, PlanId, ToController};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cache::Cache;
+use super::rank;
 use super::relay::Relayed;
+use super::vouchers::Vouchers;
 use crate::{Clock, Disk, Env, Net, Offloaded, Peer};
 
 /// A request that a connected controller has left unanswered for this long is made again.
@@ -30,6 +32,7 @@ pub(crate) struct Fetcher {
     forgets: bool,
     offers: BTreeMap<NodeName, Vec<PlanId>>,
     relayed: Relayed,
+    pub(crate) vouchers: Vouchers,
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
     adopted: Vec<PlanId>,
@@ -49,6 +52,7 @@ impl Fetcher {
             forgets: false,
             offers: BTreeMap::new(),
             relayed: Relayed::default(),
+            vouchers: Vouchers::default(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
             asked: None,
@@ -93,11 +97,8 @@ impl Fetcher {
     }
 
     pub(crate) fn handle_plan(&mut self, from: &Peer, bytes: Bytes) {
-        let bytes = if from.role == Role::Controller {
-            Some(bytes)
-        } else {
-            self.relayed.copies.confirm(&from.name, bytes)
-        };
+        let is_trusted = from.role == Role::Controller || self.vouchers.has_plan(&bytes);
+        let bytes = if is_trusted { Some(bytes) } else { self.relayed.copies.confirm(&from.name, bytes) };
         if let Some(bytes) = bytes.filter(|_| self.decoding.is_none()) {
             let decode = move || (xxh3_64(&bytes), bytes.clone(), super::decode(&bytes));
             self.decoding = Some(self.disk.compute(decode));
@@ -140,8 +141,9 @@ impl Fetcher {
     /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
     pub(crate) fn poll_plans(&mut self) -> Option<Plans> {
         // Of equal offers the last wins, which is a controller's.
-        let direct = self.offers.iter().map(|(name, offer)| (vec![name.clone()], offer));
-        let (from, offer) = self.relayed.agreed().chain(direct).max_by_key(|(_, offer)| rank(offer))?;
+        let vouched = self.relayed.offers.iter().filter(|(_, offer)| self.vouchers.has_offer(offer));
+        let single = vouched.chain(&self.offers).map(|(name, offer)| (vec![name.clone()], offer));
+        let (from, offer) = self.relayed.agreed().chain(single).max_by_key(|(_, offer)| rank(offer))?;
         if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor() {
             return None;
         }
@@ -161,11 +163,6 @@ impl Fetcher {
 
 fn keep_newest(offer: &mut Vec<PlanId>) {
     offer.drain(..offer.len().saturating_sub(1));
-}
-
-/// An offer is newer if its newest plan is, or else if it has let more old ones go.
-fn rank(offer: &[PlanId]) -> Option<(u64, u64)> {
-    Some((offer.last()?.version, offer.first()?.version))
 }
 
 fn collect(oldest_first: impl IntoIterator<Item = Arc<Plan>>) -> Option<Plans> {

@@ -9,12 +9,14 @@ mod fetcher;
 mod missed;
 mod publisher;
 mod relay;
+mod vouchers;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use floodwall_model::{Member, Plan, Plans, Time};
+use floodwall_wire::link::PlanId;
 
 pub(crate) use fetcher::Fetcher;
 pub(crate) use missed::Missed;
@@ -34,6 +36,11 @@ fn encode(plan: &Plan) -> Vec<u8> {
 
 fn decode(bytes: &[u8]) -> io::Result<Arc<Plan>> {
     postcard::from_bytes(&zstd::decode_all(bytes)?).map_err(io::Error::other)
+}
+
+/// An offer is newer if its newest plan is, or else if it has let more old ones go.
+fn rank(offer: &[PlanId]) -> Option<(u64, u64)> {
+    Some((offer.last()?.version, offer.first()?.version))
 }
 
 /// Keeps the network's members in step with the plans.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use floodwall_keys::signing::Signer;
 use floodwall_model::{Plan, Plans};
 use floodwall_wire::Message;
 use floodwall_wire::link::{FromController, PlanDigest, PlanId};
@@ -14,6 +15,7 @@ use crate::{Disk, Frame, Offloaded};
 pub(crate) struct Encoded {
     plan: Arc<Plan>,
     id: PlanId,
+    hash: [u8; 32],
     frame: Frame,
 }
 
@@ -21,8 +23,9 @@ impl Encoded {
     fn new(plan: &Arc<Plan>) -> Self {
         let bytes = super::encode(plan);
         let id = PlanId { version: plan.version, digest: xxh3_64(&bytes) };
+        let hash = floodwall_keys::sha256(&bytes);
         let frame = Frame::new(&Message::FromController(FromController::Plan(bytes.into())));
-        Self { plan: plan.clone(), id, frame }
+        Self { plan: plan.clone(), id, hash, frame }
     }
 }
 
@@ -58,6 +61,10 @@ impl Publisher {
     pub(crate) fn offer(&self) -> Option<Message> {
         let ids = self.ids();
         (!ids.is_empty()).then_some(Message::FromController(FromController::Offer(ids)))
+    }
+
+    pub(crate) fn voucher(&self, signer: &Signer) -> Message {
+        super::vouchers::sign(self.offered.iter().map(|encoded| (encoded.id, encoded.hash)).collect(), signer)
     }
 
     pub(crate) fn frame(&self, digest: PlanDigest) -> Option<&Frame> {

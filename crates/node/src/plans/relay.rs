@@ -1,7 +1,7 @@
 //! Plans that reach a collector through the replicas, when it hears no controller that has them.
 //!
-//! One breached replica must not be able to change a collector's plan. So two must offer it, and both must send the same
-//! bytes, since a digest is easy to forge.
+//! One breached replica must not be able to change a collector's plan. So a controller must have
+//! [signed](super::vouchers) it. Or two must offer it, and both must send the same bytes, since a digest is easy to forge.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,12 @@
 //! Plans that reach a collector through the replicas.
 
 use floodwall_fakes::{World, member};
+use floodwall_keys::signing::Signer;
 use floodwall_model::{Member, Plans, Role};
+use floodwall_node::Event;
+use floodwall_wire::Message;
+use floodwall_wire::link::{FromController, PlanId, Voucher};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{COLLECTOR, CONTROLLERS, Cluster, members, plan, wait_ms};
 
@@ -69,12 +74,43 @@ async fn a_collector_whose_request_reaches_no_controller_has_the_plan_before_a_r
 
 #[tokio::test(start_paused = true)]
 async fn one_replicas_word_changes_no_plan() {
-    let cluster = cluster().await;
-    cluster.cut_off(&[COLLECTOR, REPLICAS[0], REPLICAS[1]], &CONTROLLERS);
-    cluster.publish(&CONTROLLERS, 3);
+    let mut cluster = cluster().await;
+    cluster.crash(REPLICAS[2]);
+    let mut breached = cluster.world.env(REPLICAS[2]);
+    let real = loop {
+        if let Event::Message(_, Message::FromController(FromController::Voucher(it))) =
+            breached.inbox.recv().await
+        {
+            break it;
+        }
+    };
+    cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
+    let bytes = zstd::encode_all(&*postcard::to_stdvec(&plan(3, 0, all())).unwrap(), 0).unwrap();
+    let id = PlanId { version: 3, digest: xxh3_64(&bytes) };
+    let (plans, own) = (vec![(id, floodwall_keys::sha256(&bytes))], Signer::new([7; 32]));
+    let signature = own.sign(&postcard::to_stdvec(&plans).unwrap());
+    wait_ms(3000).await;
+    for (key, signature) in [(own.public_key(), signature), (real.key, real.signature)] {
+        let voucher = FromController::Voucher(Voucher { plans: plans.clone(), key, signature });
+        for message in [voucher, FromController::Offer(vec![id]), FromController::Plan(bytes.clone().into())]
+        {
+            assert!(breached.net.send(COLLECTOR, &Message::FromController(message)));
+            wait_ms(500).await;
+        }
+    }
     wait_ms(20_000).await;
-    assert_eq!(cluster.seen(REPLICAS[2]).plans.unwrap().newest().version, 3);
     assert_eq!(cluster.collectors_plan(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replicas_need_no_signature() {
+    let mut cluster = cluster().await;
+    cluster.crash(REPLICAS[0]);
+    cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
+    cluster.start(&CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 3);
+    wait_ms(3000).await;
+    assert_eq!(cluster.collectors_plan(), 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,14 +127,12 @@ async fn replicas_do_not_pass_on_a_plan_that_a_restore_has_abandoned() {
     assert_eq!(cluster.collectors_plan(), 2);
 }
 
-/// Plans would have to be signed for one replica's word to be enough.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has missed the plan")]
-async fn known_issue_a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan() {
+async fn a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan() {
     let mut cluster = cluster().await;
     REPLICAS[..2].iter().for_each(|name| cluster.crash(name));
     cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
     cluster.publish(&CONTROLLERS, 3);
-    wait_ms(20_000).await;
+    wait_ms(500).await;
     assert_eq!(cluster.collectors_plan(), 3, "it has missed the plan");
 }
