@@ -107,6 +107,7 @@ impl Config {
         let moved = self.nodes().zip(config.nodes()).filter(|(before, _)| before.host == old);
         config.secrets().issue(moved.map(|(_, after)| after))?;
         self.note_keys_in_force(old)?;
+        self.forget_pulled_moves(old)?;
         config.save()
     }
 

@@ -185,6 +185,14 @@ impl Config {
         Pulled::read(&self.dir).forget(Kind::Config, &self.dir, |change| names.contains(&change.row))
     }
 
+    /// For a machine whose nodes are moved on purpose, perhaps back to where a pull found them.
+    pub(crate) fn forget_pulled_moves(&self, host: &str) -> Result<(), Error> {
+        let is_moved = |name: &str| self.nodes().any(|node| node.name == name && node.host == host);
+        Pulled::read(&self.dir).forget(Kind::Config, &self.dir, |change| {
+            is_moved(&change.row) && ["host", "site", "listen"].contains(&&*change.cell)
+        })
+    }
+
     /// For when the folder's files have come into force.
     pub(crate) fn forget_undone_pulls(&self) -> Result<(), Error> {
         let (mut pulled, Ok(customers)) = (Pulled::read(&self.dir), self.customers_source()) else {

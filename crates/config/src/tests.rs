@@ -254,6 +254,19 @@ fn a_pull_keeps_what_only_this_folder_changed_and_sets_aside_what_both_sides_did
 }
 
 #[test]
+fn a_move_back_to_a_machine_that_a_pull_left_is_no_older_copy() {
+    let (_folder, mut config) = create(&SIZES.on_loopback());
+    let old = [config.source.text.clone(), customers().text];
+    let moved = old[0].replace("127.0.0.1", "127.0.0.9").replace("role = ", "key_generation = 5\nrole = ");
+    config.pull(based_on(old.clone()), [moved, old[1].clone()], 7).unwrap();
+    let home = Machine { host: "127.0.0.1".into(), site: None };
+    assert_eq!(config.replace_host("127.0.0.9", &home).unwrap().older_copy(&customers()), None);
+
+    fs::write(&config.source.path, &old[0]).unwrap();
+    assert!(Config::load(&config.dir).unwrap().older_copy(&customers()).is_some());
+}
+
+#[test]
 fn a_configuration_that_would_take_gigabytes_to_parse_is_refused() {
     for text in [format!("a = [{}]", "{a.b.c=1},".repeat(40_000)), format!("a = [{}]", "1,".repeat(3 << 20))]
     {
