@@ -92,15 +92,16 @@ fn is_part(subject: &Subject, customer: &str, prefix: IpNet) -> bool {
 
 /// `starts` are the seconds in which the revisions were committed. `counts` may have to read a revision's files, so it
 /// is asked about few: one that saw traffic counted the subject, and those between two that agree are taken to agree.
+/// Nothing is known of the time before the first.
 fn sift(
     starts: &[Epoch],
     idle: &[Epoch],
     busy: &[Epoch],
     mut counts: impl FnMut(usize) -> bool,
 ) -> Vec<Epoch> {
-    if starts.is_empty() {
-        return idle.to_vec();
-    }
+    let Some(first) = starts.first() else { return idle.to_vec() };
+    let (unknown, idle) = idle.split_at(idle.partition_point(|minute| minute < first));
+    let busy = &busy[busy.partition_point(|minute| minute < first)..];
     let revision_at = |epoch: Epoch| starts.partition_point(|start| *start <= epoch).saturating_sub(1);
     let mut known: BTreeMap<usize, bool> = (busy.iter())
         .filter(|minute| revision_at(**minute - LEAD_SECONDS) == revision_at(**minute + 60))
@@ -119,7 +120,7 @@ fn sift(
             runs.extend([&run[..=run.len() / 2], &run[run.len() / 2..]]);
         }
     }
-    idle.iter().copied().filter(|minute| !known[&revision_at(*minute)]).collect()
+    unknown.iter().chain(idle.iter().filter(|minute| !known[&revision_at(**minute)])).copied().collect()
 }
 
 #[cfg(test)]
@@ -139,6 +140,11 @@ mod tests {
         };
         assert_eq!(sift(&minutes(0..1000), &minutes(0..1000), &[], counts), minutes(0..700));
         assert!(read <= 12, "{read}");
+    }
+
+    #[test]
+    fn the_first_plan_on_record_says_nothing_of_earlier_minutes() {
+        assert_eq!(sift(&[300], &minutes(0..10), &[], |_| true), minutes(0..5));
     }
 
     #[test]
