@@ -8,7 +8,7 @@
 
 **Fix.** A wide flood that is over its limit only by one instant of 75 ms waits until that instant is 1.2 s old (`may_be_first_scan`). The wait is the usual one for late routers, so it has that one's bound, and a train of pulses cannot renew it.
 
-**Cost.** A carpet of one such pulse sends the same records, and is now blocked after 1.2 s or so. One that pulses every second took 2.2 s. An evenly paced carpet is over its limit without any one instant, and does not wait.
+**Cost.** A carpet of one such pulse sends the same records, and now waits too, as does one that pulses every second. An evenly paced carpet is soon over its limit without any one instant, and hardly waits.
 
 **Test.** `caches::host_floods_that_begin_just_before_a_scan_...` was expected to fail. It now plays that case and 35 more. The two tests after it hold pulses to three seconds, and heavy carpets to 0.3 s.
 
