@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
-use floodwall_model::{NodeName, Role, RuleId, Volume};
+use floodwall_model::{NodeName, Role, RuleId, Time, Volume};
 use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
@@ -30,13 +30,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     Search(Search),
-    /// These parts of these records.
-    Get(Vec<(RuleId, Steps)>),
+    Get(Vec<Part>),
 }
+
+/// A record's id, when it began unless the latest with that id is meant, and a part of its curve.
+pub(crate) type Part = (RuleId, Option<Time>, Steps);
 
 impl Question {
     fn get(id: &str, steps: Steps) -> Self {
-        Self::Get(vec![(id.into(), steps)])
+        Self::Get(vec![(id.into(), None, steps)])
     }
 }
 
@@ -262,11 +264,13 @@ impl Attacks {
                 Some(found)
             }
             Question::Get(parts) => {
-                let ids = parts.iter().filter(|_| with_unsaved).map(|(id, _)| &**id).collect();
+                let ids = parts.iter().filter(|_| with_unsaved).map(|(id, ..)| &**id).collect();
                 let unsaved = self.recorder().unsaved(&ids, self.controller.now());
                 self.on_disk(move |database| {
-                    let get =
-                        |(id, steps): &(RuleId, _)| store::get(database, id, steps, unsaved.get(id).cloned());
+                    let get = |(id, began_at, steps): &Part| match *began_at {
+                        Some(at) => store::get_begun(database, id, at, steps, unsaved.get(id).cloned()),
+                        None => store::get(database, id, steps, unsaved.get(id).cloned()),
+                    };
                     parts.iter().map(get).filter_map(Result::transpose).collect()
                 })
                 .await

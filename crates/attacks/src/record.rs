@@ -13,6 +13,8 @@ use crate::search::is_found_by;
 
 /// A rule's last seconds are never read, and the newest seconds of one in force have yet to be.
 const UNREAD_SECONDS: i64 = 6;
+/// Behind late export, a target can change hands this long before its flood is detected.
+const LATE_SECONDS: i64 = 600;
 const UNDATED: Time = Time(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +104,13 @@ impl Head {
     /// Whether it began as its target changed hands.
     pub(crate) fn is_inherited(&self) -> bool {
         *self.id != *self.rule()
+    }
+
+    /// Whether it is a record of the rule or alert with this id that was detected in this second. The id alone does not
+    /// say, since a history that a restore has abandoned may have used it too.
+    pub(crate) fn is_of(&self, rule: &str, detected_in: Epoch) -> bool {
+        let after = self.began_at.epoch() - detected_in;
+        self.rule() == rule && if self.is_inherited() { after >= -LATE_SECONDS } else { after == 0 }
     }
 
     /// Of two records of one rule, whether this is a later owner's.

@@ -111,7 +111,7 @@ impl Recorder {
     /// Takes another controller's running sums for an attack that began before this one listened.
     pub(crate) fn raise_drops(&mut self, theirs: &Record) {
         let mut on_target = self.open.get_mut(&theirs.head.target).into_iter().flatten();
-        if let Some(open) = on_target.rfind(|open| open.head.rule() == theirs.head.rule()) {
+        if let Some(open) = on_target.rfind(|open| theirs.head.is_of(open.head.rule(), open.detected_in)) {
             // The target changed hands before this controller listened, perhaps at a time that it can only guess.
             let is_guessed =
                 open.awaits_peers && theirs.head.is_inherited() && theirs.head.customer == open.head.customer;
@@ -131,6 +131,10 @@ impl Recorder {
 
     /// Takes an attack that is new, has changed or has ended.
     pub(crate) fn handle_attack(&mut self, attack: &Attack, now: Time) {
+        if self.resumed.get(&attack.id).is_some_and(|it| !it.head.is_of(&attack.id, attack.began_at.epoch()))
+        {
+            self.resumed.remove(&attack.id);
+        }
         let on_target = self.open.get(&attack.target).map_or(&[][..], Vec::as_slice);
         let known = on_target.iter().rposition(|open| *open.head.rule() == *attack.id);
         let mut index = known.unwrap_or(on_target.len());

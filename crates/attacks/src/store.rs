@@ -29,6 +29,7 @@ const HEADS: Definition = TableDefinition::new("heads");
 const DETAILS: Definition = TableDefinition::new("details");
 /// By the minute's first second.
 const CURVES: Definition = TableDefinition::new("curves");
+/// When the latest attack with each id began.
 const BEGINNINGS: TableDefinition<&str, i64> = TableDefinition::new("beginnings");
 /// The bytes of all values.
 const SIZE: TableDefinition<(), u64> = TableDefinition::new("size");
@@ -114,7 +115,8 @@ impl Writer<'_> {
         if let Some(head) = head_at(&self.heads, key)? {
             let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
             news = Record { head, details, curve: Curve::default() }.merge(news);
-        } else {
+        }
+        if self.beginnings.get(&*id)?.is_none_or(|latest| latest.value() < key.0) {
             self.beginnings.insert(&*id, key.0)?;
         }
         let Record { mut head, details, .. } = news;
@@ -129,7 +131,6 @@ impl Writer<'_> {
         }
         if let Some(details) = details {
             put(&mut self.details, &mut self.size, key, Some(&pack(key, &details)))?;
-            self.beginnings.insert(&*id, key.0)?;
         }
         put(&mut self.heads, &mut self.size, key, Some(&seal(key, &head)))
     }
@@ -170,9 +171,11 @@ impl Writer<'_> {
 
 /// Makes the tables of a new database, and returns the attacks that had not ended.
 pub(crate) fn open(database: &Database) -> Result<Vec<Record>, Error> {
-    let unfinished = Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() };
-    let found = mending(database, |database| search(database, &unfinished))?;
-    found.map_or_else(|| search(database, &unfinished), Ok)
+    mending(database, unfinished)?.map_or_else(|| unfinished(database), Ok)
+}
+
+pub(crate) fn unfinished(database: &Database) -> Result<Vec<Record>, Error> {
+    search(database, &Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() })
 }
 
 /// Does some work, in a database that may be without its tables. `None` if the work met a damaged value. The records
@@ -296,17 +299,30 @@ pub(crate) fn news_among(database: &Database, heads: Vec<Head>) -> Result<Vec<He
     Ok(news)
 }
 
-/// One record with `unsaved` merged in, and a part of its curve.
+/// The latest record with this id, with `unsaved` merged in, and a part of its curve.
 pub(crate) fn get(
     database: &Database,
     id: &str,
     steps: &Steps,
     unsaved: Option<Record>,
 ) -> Result<Option<Record>, Error> {
+    let saved = database.begin_read()?.open_table(BEGINNINGS)?.get(id)?.map(|at| Time(at.value()));
+    let began_at = unsaved.as_ref().map(|record| record.head.began_at).or(saved);
+    began_at.map_or(Ok(None), |began_at| get_begun(database, id, began_at, steps, unsaved))
+}
+
+/// The same for the record that began at this time.
+pub(crate) fn get_begun(
+    database: &Database,
+    id: &str,
+    began_at: Time,
+    steps: &Steps,
+    unsaved: Option<Record>,
+) -> Result<Option<Record>, Error> {
     let transaction = database.begin_read()?;
-    let began_at = transaction.open_table(BEGINNINGS)?.get(id)?.map(|at| at.value());
-    let head = began_at.map(|at| head_at(&transaction.open_table(HEADS)?, (at, id))).transpose()?.flatten();
+    let head = head_at(&transaction.open_table(HEADS)?, (began_at.0, id))?;
     let saved = head.map(|head| with_details(&transaction, head)).transpose()?;
+    let unsaved = unsaved.filter(|record| record.head.began_at == began_at);
     let Some(mut record) = saved.into_iter().chain(unsaved).reduce(Record::merge) else { return Ok(None) };
 
     let (curves, mut failure) = (transaction.open_table(CURVES)?, Ok(()));

@@ -9,6 +9,7 @@ use crate::{Attack, Figure, Owner, Record, Search, Steps, WindowCounts, store};
 mod copying;
 mod damage;
 mod late;
+mod restoring;
 
 /// Not on a minute's boundary, so that the curves span two.
 const START: Epoch = 1_800_000_050;

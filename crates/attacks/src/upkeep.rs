@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, RuleId, Time};
+use floodwall_model::{NodeName, Time};
 use tokio::time::{Instant, sleep};
 
 use crate::curve::Steps;
 use crate::driver::LISTEN_EVERY;
-use crate::peers::{Attacks, Question, span};
+use crate::peers::{Attacks, Part, Question, span};
 use crate::record::{Head, Record, Search};
 use crate::store;
 
@@ -101,11 +101,17 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
 async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Option<()> {
     let plans = attacks.controller.plans().filter(|_| attacks.controller.has_true_time())?;
     let (now, retention_days) = (attacks.controller.now(), plans.newest().policy.retention_days);
+    let mut has_heard_all = true;
     for peer in peers(attacks) {
         let since = copied_to.get(&peer).map(|time| now.min(*time).plus_ms(-OVERLAP_MS));
         if copy(attacks, &peer, &mut ended_since(since), since.is_none()).await.is_some() {
             copied_to.insert(peer, now);
+        } else {
+            has_heard_all = false;
         }
+    }
+    if has_heard_all {
+        end_abandoned(attacks, now).await;
     }
     let expire = move |database: &_| {
         let oldest = store::age_to(database, now, retention_days)?;
@@ -117,6 +123,24 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     }
     attacks.full.set(is_full.into());
     Some(())
+}
+
+/// Ends the records that no controller knows an end of, and whose rules and alerts the ledger does not know. They come
+/// with a backup from a history that a restore has abandoned, and would go on for ever.
+async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
+    let mut records = attacks.on_disk(store::unfinished).await?;
+    records.retain(|record| now.ms_since(record.head.updated_at) > OVERLAP_MS);
+    if records.is_empty() {
+        return Some(());
+    }
+    let ledger = attacks.controller.read(|_, context| context.ledger.clone()).await.ok()?;
+    records.retain_mut(|Record { head, .. }| {
+        let in_force = ledger.rule(head.target).into_iter().chain(ledger.alert(head.target));
+        let is_known = in_force.chain(ledger.history()).any(|it| head.is_of(it.id(), it.detected_at.epoch()));
+        head.ended_at = Some(head.updated_at.max(head.began_at));
+        !is_known
+    });
+    attacks.save(records).await
 }
 
 pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {
@@ -160,7 +184,7 @@ async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_last
 }
 
 /// The pieces of some attacks' curves, in as few questions as keep the answers small.
-fn batches(heads: &[Head]) -> Vec<Vec<(RuleId, Steps)>> {
+fn batches(heads: &[Head]) -> Vec<Vec<Part>> {
     let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
     for (head, steps) in heads.iter().flat_map(|head| pieces(head).map(move |steps| (head, steps))) {
         let seconds = steps.epochs.end - steps.epochs.start + DETAILS_SECONDS;
@@ -169,7 +193,11 @@ fn batches(heads: &[Head]) -> Vec<Vec<(RuleId, Steps)>> {
             room = SECONDS_ASKED;
         }
         room -= seconds;
-        batches.last_mut().expect("there was no room at first").push((head.id.clone(), steps));
+        batches.last_mut().expect("there was no room at first").push((
+            head.id.clone(),
+            Some(head.began_at),
+            steps,
+        ));
     }
     batches
 }

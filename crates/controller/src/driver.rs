@@ -455,6 +455,9 @@ impl Driver {
                 return Some(Change::Rules(vec![Command::Outrank(self.floor.rules)]));
             }
             let mut commands = decider.poll_commands(context);
+            if commands.iter().any(Command::raises_alerts) {
+                commands.insert(0, Command::DateAlerts);
+            }
             if context.ledger.seal_key().is_none() {
                 commands.push(Command::SealWith(self.seal_key));
             }

@@ -69,6 +69,14 @@ pub enum Command {
     /// Ends these alerts, whose floods rules have come to block.
     Answered(Vec<(IpNet, RuleId)>),
     Hooked(HookNews),
+    /// Numbers the next alerts from the time, so that none gets the id of one in a history that a restore has abandoned.
+    DateAlerts,
+}
+
+impl Command {
+    pub fn raises_alerts(&self) -> bool {
+        matches!(self, Self::Decide(it) if it.list.iter().any(|it| matches!(it, Decision::Alert { .. })))
+    }
 }
 
 /// A rule, named by its target, id and version, and its next step.

@@ -51,6 +51,7 @@ pub struct Ledger {
     abilities: Abilities,
     rules: BTreeMap<IpNet, Arc<Rule>>,
     alerts: BTreeMap<IpNet, Arc<Rule>>,
+    /// The number in the id of the latest alert, or more.
     alerts_raised: u64,
     past: BTreeMap<IpNet, Past>,
     /// The generation of a target that `past` does not know: no less than that of any forgotten one.
@@ -103,6 +104,9 @@ impl Ledger {
                 self.raise_barrier(self.version);
             }
             Command::Hooked(news) => self.hooked(news, plan),
+            Command::DateAlerts => {
+                self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
+            }
             Command::Delivered(progress) => self.journal.delivered(progress),
             Command::Outrank(other) => {
                 if *other > self.version {

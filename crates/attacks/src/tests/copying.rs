@@ -14,7 +14,7 @@ use super::*;
 use crate::peers::Question;
 use crate::{Attacks, Sources};
 
-const NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+pub(super) const NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 
 struct NoAttacks;
 
@@ -28,7 +28,7 @@ impl Sources for NoAttacks {
     }
 }
 
-struct Cluster {
+pub(super) struct Cluster {
     world: World,
     running: BTreeMap<&'static str, (Arc<Attacks>, JoinSet<()>)>,
 }
@@ -53,7 +53,7 @@ fn numbered(record: &Record, number: u32) -> Record {
 
 impl Cluster {
     /// Each controller has so many records.
-    async fn holding(count: u32) -> Self {
+    pub(super) async fn holding(count: u32) -> Self {
         let mut cluster = Self { world: World::new(0, plan().members), running: BTreeMap::new() };
         for name in NAMES {
             cluster.start(name).await;
@@ -77,7 +77,11 @@ impl Cluster {
     }
 
     /// Restarts a controller, with its file of records changed or gone.
-    async fn restart(&mut self, name: &'static str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
+    pub(super) async fn restart(
+        &mut self,
+        name: &'static str,
+        change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>,
+    ) {
         self.world.crash(name);
         self.running.remove(name);
         let (before, mut image) = (self.world.disk_image(name), DiskImage::default());
@@ -89,11 +93,15 @@ impl Cluster {
         self.start(name).await;
     }
 
+    pub(super) fn attacks(&self, name: &str) -> &Attacks {
+        &self.running[name].0
+    }
+
     fn is_ready(&self) -> bool {
         self.running.values().all(|(attacks, _)| attacks.has_caught_up())
     }
 
-    async fn wait_ready(&self) {
+    pub(super) async fn wait_ready(&self) {
         for _ in 0..300 {
             if self.is_ready() {
                 return;
@@ -104,7 +112,7 @@ impl Cluster {
     }
 
     /// What one controller has on its own disk, with the curves.
-    async fn records(&self, name: &str) -> Vec<Record> {
+    pub(super) async fn records(&self, name: &str) -> Vec<Record> {
         let attacks = &self.running[name].0;
         let all = Question::Search(Search { limit: usize::MAX, ..Search::default() });
         let heads = attacks.ask(&name.into(), all).await.unwrap().into_iter().map(|record| record.head);

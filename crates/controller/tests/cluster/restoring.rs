@@ -249,3 +249,18 @@ async fn a_controller_that_has_just_started_waits_for_the_nodes_before_it_calls_
     controller.await_roster().await;
     assert_eq!(controller.roster().nodes().len(), CONTROLLERS.len() + REPLICAS.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_after_a_restore_has_an_id_that_the_abandoned_history_did_not_use() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.controllers["c0"].command(Command::Pause(true)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let (backup, mut ids) = (cluster.world.disk_image("c0"), Vec::new());
+    for victim in [host(1), host(2)] {
+        restore(&mut cluster, backup.clone()).await;
+        cluster.flood(victim);
+        sleep(Duration::from_secs(2)).await;
+        ids.push(cluster.controllers["c0"].peek(|ledger| ledger.alert(victim).unwrap().id().clone()));
+    }
+    assert_ne!(ids[0], ids[1]);
+}
