@@ -10,8 +10,8 @@
 
 A starved replica also counted only half of each second's signs, and so [could miss a burst](starved-replicas-shared-a-blind-spot.md). Signs were under a fifth of that thread's work, so it now counts them all.
 
-**Cost.** While all three are starved, breakdowns and history are often a 503. Totals, statuses and rules are still answered.
+**Cost.** While all three are starved, breakdowns and history are often a 503. Totals, statuses and rules are still answered. In one pair of runs of `storm-v4`, at a load of up to 200 on 20 cores, 96 requests were refused where 6 had been. Both builds blocked all 50,000 victims, and both were up to 8 s late for large floods beside them.
 
-**Test.** `load::a_starved_replica_proves_every_burst` was expected to fail, and passes unchanged. The tests in `turns.rs` hold the waiting. The fake processors cannot be rationed, so only `overload` shows the whole. It passed three runs of three on seed 11101, with release builds and needs of 0.12 to 0.16 cores. `tight-recovery` passed its one run.
+**Test.** `load::a_starved_replica_proves_every_burst` was expected to fail, and passes unchanged. The tests in `turns.rs` hold the waiting. The fake processors cannot be rationed, so only `overload` shows the whole. It passed four runs of four on seed 11101, with release builds and needs of 0.11 to 0.16 cores. `tight-recovery` passed its one run.
 
 **What failed on the way.** A run on a busy machine proves little, because the need that is measured there is half as large again, and the ration with it. That is probably why earlier runs passed and failed with no change.
