@@ -16,4 +16,4 @@ Two promises contradict each other here. `complete` is final, and an undisturbed
 
 **What failed on the way.** A check at the controller, by the versions in each answer, would miss a plan that only adds a row, since that routes like the old one.
 
-**Still open.** A replica knows what it completed only from its memory. If all of them restart before the plan comes, the earlier minutes stay complete.
+**Since then** the archive marks the minutes, so that [a restart does not hide them](outdated-minute-after-a-restart.md).

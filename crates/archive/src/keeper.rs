@@ -2,6 +2,7 @@
 //!
 //! Its methods block on the disk. It has no sockets or clock.
 
+mod superseding;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,8 +33,6 @@ const START_WAIT: Duration = Duration::from_secs(2);
 const MAX_UNSAVED: usize = 120;
 /// A minute that has waited this long to be saved raises the alert.
 const OVERDUE: Duration = Duration::from_secs(30);
-/// A record that was read this long after a minute was added up is surely not in it, though clocks differ a little.
-const SURELY_LATER_MS: i64 = 1000;
 
 pub(crate) enum Input {
     Sibling(NodeName, Exchange),
@@ -56,7 +55,11 @@ pub(crate) struct Keeper {
     started_at: Option<Time>,
     /// Sorted, this one included.
     replicas: Vec<NodeName>,
-    plan: Arc<Plan>,
+    plans: Plans,
+    /// The saved minutes from each of these on have yet to be held against the plans.
+    unchecked: BTreeSet<Epoch>,
+    /// Minutes that were saved already when true time had yet to reach them.
+    saved_early: RangeSet<Epoch>,
     /// `None` until it is opened, and again after a failure.
     store: Option<Store>,
     is_writable: bool,
@@ -101,7 +104,9 @@ impl Keeper {
             started: now,
             started_at: None,
             replicas: Vec::new(),
-            plan,
+            plans: Plans::new(plan),
+            unchecked: BTreeSet::new(),
+            saved_early: RangeSet::new(),
             store: None,
             is_writable: false,
             is_unreadable: false,
@@ -166,6 +171,7 @@ impl Keeper {
             self.reliable_before = oldest.start.max(newest.end - 60 * MAX_UNSAVED as Epoch);
         }
         self.struck.clear();
+        self.doubt_minutes();
         self.retention = self.retention.max(contents.inventory.retention);
         (self.inventory, self.unindexed) = (contents.inventory, contents.unindexed);
         for (start, vote) in contents.votes {
@@ -228,23 +234,11 @@ impl Keeper {
             Input::Plans { mut replicas, plans } => {
                 replicas.sort();
                 self.repair.retain_siblings(&replicas);
-                (self.replicas, self.plan) = (replicas, plans.newest().clone());
                 self.retention = retention::follow(self.retention, &plans);
+                (self.replicas, self.plans) = (replicas, plans);
+                self.doubt_minutes();
             }
             Input::Suspect(start) => self.verify(start),
-        }
-    }
-
-    fn handle_late(&mut self, &Late { minute, ref collector, read_at, is_past_keeping }: &Late) {
-        let lacks_it = |saved: Minute| {
-            let made_at = saved.notes.map_or(Time::start_of(minute + 120), |notes| notes.made_at);
-            read_at.ms_since(made_at) > SURELY_LATER_MS
-                || (is_past_keeping && saved.missing.iter().any(|missing| *missing.name == **collector))
-        };
-        if !self.inventory.superseded.contains(&minute)
-            && self.read(minute, Store::read).is_some_and(|(_, saved)| lacks_it(saved))
-        {
-            self.supersede(vec![minute]);
         }
     }
 
@@ -252,8 +246,8 @@ impl Keeper {
         if !self.inventory.saved.contains(&draft.start) {
             let candidate = Minute::render(draft, &self.sums).into_candidate();
             self.agreements.entry(draft.start).or_default().offer(candidate);
-        } else if self.read(draft.start, Store::read).is_some_and(|(_, saved)| saved.merit < draft.merit()) {
-            self.supersede(vec![draft.start]);
+        } else {
+            self.check_against_draft(draft);
         }
     }
 
@@ -327,7 +321,7 @@ impl Keeper {
     }
 
     fn save(&mut self, start: Epoch, value: &[u8]) {
-        let plan = self.plan.clone();
+        let plan = self.plans.newest().clone();
         if self.inventory.saved.contains(&start) || !self.write(|store| store.save(start, value, &plan)) {
             return;
         }
@@ -338,16 +332,7 @@ impl Keeper {
             tracing::info!("saving minutes again");
         }
         let own = self.agreements.remove(&start).and_then(|agreement| Some(agreement.candidate()?.merit));
-        if own.is_some_and(|own| self.read(start, Store::read).is_some_and(|(_, saved)| saved.merit < own)) {
-            self.supersede(vec![start]);
-        }
-    }
-
-    fn supersede(&mut self, mut starts: Vec<Epoch>) {
-        starts.retain(|start| !self.inventory.superseded.contains(start));
-        if !starts.is_empty() && self.write(|store| store.supersede(&starts)) {
-            self.inventory.superseded.extend(starts.into_iter().map(span));
-        }
+        self.check_newly_saved(start, value, own);
     }
 
     /// Returns whether the change is synced.
@@ -442,7 +427,11 @@ impl Keeper {
 
     /// The epoch before which minutes are deleted.
     fn floor(&self, time: Time) -> Epoch {
-        expiry(&self.inventory.saved, self.plan.policy.retention_days.max(self.retention.days), time)
+        expiry(
+            &self.inventory.saved,
+            self.plans.newest().policy.retention_days.max(self.retention.days),
+            time,
+        )
     }
 
     /// The minutes from `floor` on that are in this set of a sibling's, and not saved here.

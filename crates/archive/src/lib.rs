@@ -8,6 +8,7 @@ mod handle;
 mod index;
 mod keeper;
 mod minute;
+mod outdated;
 mod peaks;
 mod pledges;
 mod queries;

@@ -1,9 +1,10 @@
 //! One shard's minute: made from its windows, and stored as the bytes that the replicas agree on.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, Missing, ShardId, Time};
+use floodwall_model::{Count, Epoch, Missing, Plan, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status};
@@ -11,6 +12,7 @@ use floodwall_wire::routing::Routing;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::outdated::Basis;
 use crate::sealed::{seal_extended, unseal_extended};
 use crate::sums::{Sum, Sums, WindowCounts};
 
@@ -25,6 +27,8 @@ pub struct Draft {
     pub made_at: Time,
     /// How many shards the cluster had, for a minute with no seconds.
     pub shards: ShardId,
+    /// The plan that each of its seconds went by, from the first on.
+    pub plans: Vec<Arc<Plan>>,
     /// Some of its windows are open, or still to come.
     pub open: bool,
     pub seconds: Vec<(Standing, WindowCounts)>,
@@ -56,6 +60,7 @@ pub(crate) struct Minute {
 pub(crate) struct Notes {
     pub(crate) made_at: Time,
     pub(crate) pieces: Vec<Piece>,
+    pub(crate) basis: Basis,
 }
 
 /// The epochs of the minute that starts at `start`.
@@ -86,7 +91,8 @@ impl Minute {
     pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
         let sum = draft.sum(sums);
         let Peaks { rows: peaks, pieces } = sum.peaks(draft.start);
-        let notes = Some(Notes { made_at: draft.made_at, pieces });
+        let notes =
+            Some(Notes { made_at: draft.made_at, pieces, basis: Basis::of(draft.start, &draft.plans) });
         Self { peaks, notes, ..Self::outline(draft).with_summary(&sum.summary()) }
     }
 

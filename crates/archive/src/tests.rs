@@ -52,6 +52,7 @@ fn minute(start: Epoch) -> Minute {
             start,
             made_at: Time(0),
             shards: 1,
+            plans: Vec::new(),
             open: false,
             seconds: vec![(second, counts)],
             absent: None,

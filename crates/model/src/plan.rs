@@ -186,13 +186,11 @@ impl Plan {
         self.customers.places = earlier.customers.places.iter().filter(remains).map(inherit).collect();
     }
 
-    /// Whether both give the same records to the same customers' rows, and expect them from the same collectors.
-    pub fn counts_like(&self, other: &Self) -> bool {
-        let [rows, others] =
-            [self, other].map(|plan| plan.customers.rows().iter().map(|row| (row.prefix, &row.customer)));
-        let [collectors, other_collectors] =
-            [self, other].map(|plan| plan.with_role(Role::Collector).map(|member| &member.name));
-        rows.eq(others) && collectors.eq(other_collectors) && self.policy.exporters == other.policy.exporters
+    /// What decides which records count in which customers' rows, and which collectors they are expected from.
+    pub fn counting(&self) -> impl PartialEq + Serialize {
+        let rows = self.customers.rows().iter().map(|row| (row.prefix, &row.customer));
+        let collectors = self.with_role(Role::Collector).map(|member| &member.name);
+        (Vec::from_iter(rows), Vec::from_iter(collectors), &self.policy.exporters)
     }
 
     /// Whether every address that `earlier` counts stays on its shard under this plan.

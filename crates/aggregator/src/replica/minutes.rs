@@ -45,7 +45,9 @@ impl Replica {
 
     pub(crate) fn draft(&mut self, start: Epoch, now: Now) -> Draft {
         let (open, shards) = (!self.has_settled(start, now), self.plans.at(start + 59).shards);
-        let mut draft = Draft { start, made_at: now.time, shards, open, seconds: Vec::new(), absent: None };
+        let plans = (start..start + 60).map(|epoch| self.judged_by(epoch).clone()).collect();
+        let mut draft =
+            Draft { start, made_at: now.time, shards, plans, open, seconds: Vec::new(), absent: None };
         for epoch in start..start + 60 {
             match self.windows.ledgers.get(&epoch).map(|window| self.describe(epoch, window, window.status)) {
                 Some(standing) => draft.seconds.push((standing, self.second_of(epoch, now))),
@@ -149,7 +151,6 @@ impl Replica {
 
     /// Hands the archive each minute that has settled, and again whenever one of its windows changes.
     pub(super) fn draft_minutes(&mut self, now: Now) {
-        self.supersede_outdated(now);
         for start in self.minutes_held().chain(self.minutes_lost(now)).collect::<Vec<_>>() {
             let version =
                 self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.version).sum();

@@ -9,7 +9,6 @@ mod queries;
 mod tick;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwall_alarm::Detector;
@@ -81,8 +80,6 @@ pub struct Replica {
     drafted: BTreeMap<Epoch, (u64, Instant)>,
     /// For each minute and collector, when the newest of its late records was read.
     late: BTreeMap<(Epoch, CollectorId), Time>,
-    /// The seconds whose minutes were counted under a replaced plan, and when to tell the archive.
-    outdated: Vec<(Instant, RangeInclusive<Epoch>)>,
     /// When a delta last came that was not new.
     resent_at: Instant,
     started: Now,
@@ -115,7 +112,6 @@ impl Replica {
             summed_at: now.instant,
             drafted: BTreeMap::new(),
             late: BTreeMap::new(),
-            outdated: Vec::new(),
             resent_at: now.instant,
             started: now,
             ticked: now,

@@ -7,16 +7,16 @@ use floodwall_model::Epoch;
 use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
-use crate::Now;
 use crate::readings::Sources;
 use crate::window::Circumstances;
-use crate::windows::{Windows, is_past_keeping};
+use crate::windows::is_past_keeping;
+use crate::{Now, minute_of};
 
 /// The time between acknowledgements, and between beats. A window that becomes complete brings both forward.
 const BEAT: Duration = Duration::from_millis(200);
 /// A longer time between two ticks means that this replica was paused.
 const PAUSE: Duration = Duration::from_secs(1);
-/// After a step back of more seconds than this, the windows held belong to another timeline and are dropped.
+/// After a step back of more seconds than this, the windows that are ahead belong to another timeline and are dropped.
 const FAR_BACK: Epoch = 60;
 
 impl Replica {
@@ -56,8 +56,8 @@ impl Replica {
             self.attentive_from = now.instant + PAUSE;
         }
         if now.time.epoch() < self.ticked.time.epoch() - FAR_BACK {
-            self.windows = Windows::new(&self.plans, now);
-            self.drafted.clear();
+            self.windows.step_back(now);
+            self.drafted.split_off(&minute_of(now.time.epoch()));
             self.index_members();
         }
         // The seconds that a step back brings round again are this life's too.

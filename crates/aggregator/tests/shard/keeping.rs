@@ -314,6 +314,52 @@ async fn clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it() {
     assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(45.0).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_minute_that_clocks_leave_early_and_come_back_to_is_saved_with_the_rest_of_its_traffic() {
+    for (at, step_ms) in [(20, 50_000), (20, 75_000), (20, 300_000), (35, 300_000)] {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(at).await;
+        step_clocks(&shard, step_ms);
+        shard.run(15.0).await;
+        step_clocks(&shard, -step_ms);
+        shard.run(60.0).await;
+        // Each step is followed within five seconds.
+        let seconds = packets(&saved(&mut shard, start).await) / BACKGROUND;
+        assert!((40..=60).contains(&seconds), "{seconds} seconds with {step_ms} ms at {at} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_ahead_that_stands_delays_a_minute_by_no_more_than_its_size_or_a_minute() {
+    for (step, delay) in [(3, 3), (30, 30), (100, 60), (3600, 60)] {
+        let mut shard = Shard::start().await;
+        shard.run_into_next_minute(25).await;
+        step_clocks(&shard, step * 1000);
+        shard.run(5.0).await;
+        let start = shard.epoch() / 60 * 60;
+        shard.run((start + 60 - shard.epoch() + delay + 15) as f64).await;
+        assert!(is_saved(&mut shard, "a", start).await, "{step} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(50).await;
+    shard.collectors[0].flood = 5;
+    step_clocks(&shard, 300_000);
+    shard.run(100.0).await;
+    shard.collectors[0].flood = 0;
+    step_clocks(&shard, -300_000);
+    shard.run(10.0).await;
+    (0..2).for_each(|collector| shard.restart_collector(collector));
+    let early = saved(&mut shard, start + 360).await;
+    assert_eq!((early.status, early.superseded), (Status::Complete, false));
+    shard.run((start + 435 - shard.epoch()) as f64).await;
+    assert!(saved(&mut shard, start + 360).await.superseded);
+    assert!(!saved(&mut shard, start + 180).await.superseded);
+}
+
 /// Nothing tells them from clocks that have been put right, after which minutes must be saved again.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "saved ahead")]

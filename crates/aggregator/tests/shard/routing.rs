@@ -3,7 +3,7 @@
 use floodwall_model::{Place, Plan, Row, Time};
 use floodwall_wire::query::Status;
 
-use crate::harness::{BACKGROUND, HOST_PPS, Shard, minute_of, packets, plan, victim, window_of};
+use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, minute_of, packets, plan, victim, window_of};
 
 fn add_shard(plan: &mut Plan) {
     plan.shards += 1;
@@ -203,5 +203,47 @@ async fn a_plan_that_is_committed_late_takes_back_no_window_that_was_shown_as_co
         let part = shard.part(replica, window_of(shown)).await;
         assert_eq!((part.status, part.revised), (Status::Complete, true), "{replica}");
         assert_eq!(shard.part(replica, window_of(shown + 1)).await.status, Status::Partial, "{replica}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn minutes_under_a_replaced_plan_are_marked_though_their_replicas_have_restarted_since() {
+    let add_customer: fn(&mut Plan) = |plan| add_row(plan, "203.0.113.0/24");
+    for (change, is_marked) in [(add_customer, true), (|plan| plan.policy.budget += 1, false)] {
+        let mut shard = Shard::start().await;
+        let start = shard.run_into_next_minute(3 * 60 + 15).await;
+        REPLICAS.into_iter().for_each(|name| shard.kill(name));
+        REPLICAS.into_iter().for_each(|name| shard.restart(name));
+        shard.run(3.0).await;
+        shard.change_plan(|plan| {
+            change(plan);
+            plan.from = start + 119;
+        });
+        (0..2).for_each(|collector| shard.tell_plans(collector));
+        let later = shard.run_into_next_minute(75).await;
+        shard.restart("a");
+        shard.run(5.0).await;
+        for (minute, superseded) in
+            [(start, false), (start + 60, is_marked), (start + 120, is_marked), (later, false)]
+        {
+            let part = shard.part("a", minute_of(minute)).await;
+            assert_eq!((part.saved, part.superseded), (true, superseded), "{}", minute - start);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_alone_missed_a_plan_marks_none_of_the_minutes_that_its_siblings_saved() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(20).await;
+    shard.world.isolate("c");
+    shard.change_plan(|plan| add_row(plan, "203.0.113.0/24"));
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(120.0).await;
+    shard.world.heal();
+    shard.run(30.0).await;
+    for minute in [start, start + 60] {
+        let part = shard.part("c", minute_of(minute)).await;
+        assert_eq!((part.saved, part.status, part.superseded), (true, Status::Complete, false));
     }
 }

@@ -28,10 +28,12 @@ const MAX_SALVAGED: usize = 8;
 impl Keeper {
     pub(super) fn maintain(&mut self, now: Instant, time: Time) {
         let floor = self.floor(time);
+        self.note_saved_early(time);
         if self.is_writable {
             let fetches = self.repair.poll_fetches(&self.inventory.saved, floor, now);
             self.outbox.extend(fetches.into_iter().map(|(from, start)| (from, Exchange::Fetch(start))));
             self.reindex();
+            self.check_against_plans();
             self.salvage();
         }
         if now < self.next_inventory {
@@ -118,7 +120,7 @@ impl Keeper {
         theirs.flat_map(move |theirs| lacking(&self.inventory.superseded, &theirs.superseded, floor))
     }
 
-    fn saved_from(&self, from: Epoch) -> Option<Epoch> {
+    pub(super) fn saved_from(&self, from: Epoch) -> Option<Epoch> {
         self.inventory.saved.overlapping(from..Epoch::MAX).next().map(|range| range.start.max(from))
     }
 
@@ -138,7 +140,8 @@ impl Keeper {
     fn reindex(&mut self) {
         let due: Vec<_> = self.unindexed.iter().rev().cloned().flat_map(starts).take(MAX_REINDEXED).collect();
         let read = |start: &Epoch| self.read(*start, Store::read).map(|(_, minute)| (*start, minute));
-        let (minutes, plan): (Vec<_>, _) = (due.iter().filter_map(read).collect(), self.plan.clone());
+        let (minutes, plan): (Vec<_>, _) =
+            (due.iter().filter_map(read).collect(), self.plans.newest().clone());
         if minutes.is_empty() || self.write(|store| store.reindex(&minutes, &plan)) || self.is_writable {
             due.into_iter().for_each(|start| self.unindexed.remove(span(start)));
         }
@@ -151,7 +154,7 @@ impl Keeper {
         let Some(hour) = hour.filter(|_| self.is_writable) else { return };
         let saved: Vec<_> =
             (hour..hour + HOUR).step_by(60).filter(|start| self.inventory.saved.contains(start)).collect();
-        let (plan, mut suspect) = (self.plan.clone(), None);
+        let (plan, mut suspect) = (self.plans.newest().clone(), None);
         let remade = self.read(saved[0], |store, _| match store.hour(&saved)? {
             Some(_) => Ok(None),
             None => Ok(store.peaks(&saved, &plan, &mut |start| suspect = Some(start)).ok()),

@@ -34,10 +34,18 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         total,
     };
     let seconds = vec![(standing, WindowCounts { epoch: start, version: 0, total, at_rest: true, counts })];
-    Minute::outline(&Draft { start, made_at: Time(0), shards: 1, open: false, seconds, absent: None })
-        .with_summary(&summary)
-        .into_candidate()
-        .value
+    Minute::outline(&Draft {
+        start,
+        made_at: Time(0),
+        shards: 1,
+        plans: Vec::new(),
+        open: false,
+        seconds,
+        absent: None,
+    })
+    .with_summary(&summary)
+    .into_candidate()
+    .value
 }
 
 /// Leaves a minute with no index that this version reads, as earlier ones saved it.

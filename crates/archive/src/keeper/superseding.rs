@@ -1,0 +1,85 @@
+//! Marks the saved minutes that are known to lack something: later records, or a plan.
+
+use floodwall_model::{Epoch, Time};
+use floodwall_wire::minutes::Merit;
+
+use super::Keeper;
+use crate::handle::Late;
+use crate::minute::{Draft, Minute, span};
+use crate::store::Store;
+
+/// A record that was read this long after a minute was added up is surely not in it, though clocks differ a little.
+const SURELY_LATER_MS: i64 = 1000;
+/// The most minutes that are held against the plans in one step.
+const MAX_CHECKED: usize = 16;
+
+impl Keeper {
+    pub(super) fn handle_late(&mut self, &Late { minute, ref collector, read_at, is_past_keeping }: &Late) {
+        let lacks_it = |saved: Minute| {
+            let made_at = saved.notes.map_or(Time::start_of(minute + 120), |notes| notes.made_at);
+            read_at.ms_since(made_at) > SURELY_LATER_MS
+                || (is_past_keeping && saved.missing.iter().any(|missing| *missing.name == **collector))
+        };
+        if !self.inventory.superseded.contains(&minute)
+            && self.read(minute, Store::read).is_some_and(|(_, saved)| lacks_it(saved))
+        {
+            self.supersede(vec![minute]);
+        }
+    }
+
+    /// A minute that is counted for the second time, after a step back, has other traffic even if that is less.
+    pub(super) fn check_against_draft(&mut self, draft: &Draft) {
+        let (start, merit) = (draft.start, draft.merit());
+        let is_recount = self.saved_early.contains(&start) && draft.absent.is_none() && merit.packets > 0;
+        if is_recount || self.read(start, Store::read).is_some_and(|(_, saved)| saved.merit < merit) {
+            self.supersede(vec![start]);
+        }
+    }
+
+    pub(super) fn note_saved_early(&mut self, time: Time) {
+        let next = time.epoch().div_euclid(60) * 60 + 60;
+        if self.inventory.saved.contains(&next) {
+            self.saved_early.insert(span(next));
+        }
+    }
+
+    /// `own` is the merit of this replica's candidate.
+    pub(super) fn check_newly_saved(&mut self, start: Epoch, value: &[u8], own: Option<Merit>) {
+        let Ok(saved) = Minute::decode(start, value) else { return };
+        if Some(saved.merit) < own || saved.notes.is_some_and(|notes| notes.basis.is_outdated(&self.plans)) {
+            self.supersede(vec![start]);
+        }
+    }
+
+    /// Call it when the plans or the store are new.
+    pub(super) fn doubt_minutes(&mut self) {
+        self.unchecked.extend(self.plans.iter().map(|plan| plan.from.div_euclid(60) * 60));
+    }
+
+    /// Goes from each plan's first minute to the first that knew of it.
+    pub(super) fn check_against_plans(&mut self) {
+        let mut outdated = Vec::new();
+        for _ in 0..MAX_CHECKED {
+            let Some(start) = self.unchecked.pop_first().and_then(|from| self.saved_from(from)) else {
+                continue;
+            };
+            match self.read(start, Store::read).map(|(_, saved)| saved.notes) {
+                Some(Some(notes)) if notes.basis.is_behind(&self.plans) => {
+                    outdated.extend(notes.basis.is_outdated(&self.plans).then_some(start));
+                }
+                Some(_) => continue,
+                // A damaged one is checked when it has been fetched again.
+                None => {}
+            }
+            self.unchecked.insert(start + 60);
+        }
+        self.supersede(outdated);
+    }
+
+    pub(super) fn supersede(&mut self, mut starts: Vec<Epoch>) {
+        starts.retain(|start| !self.inventory.superseded.contains(start));
+        if !starts.is_empty() && self.write(|store| store.supersede(&starts)) {
+            self.inventory.superseded.extend(starts.into_iter().map(span));
+        }
+    }
+}
