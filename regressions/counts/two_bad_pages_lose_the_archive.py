@@ -8,71 +8,44 @@ Right (issue 23: "a damaged copy is refilled from a sound one, by itself"; B21):
 With --control the pages are left as they are. With --three no disk is replaced: aggregator-0-0 has a bad page too, in a third minute, which is read.
 """
 
-import random
 import shutil
-import signal
 import struct
 import sys
 import time
 
-from counts_rig import CONTROL, Cluster, Router, broken, finish
+from bad_pages_rig import CUSTOMERS, History
+from counts_rig import Cluster, broken
 
-with Cluster("customer,prefix\nacme,198.18.0.0/16\n") as cluster:
-    Router(cluster, lambda _: [(f"198.18.{random.randrange(256)}.{random.randrange(250)}", "udp", 1, 100) for _ in range(1500)])
-    time.sleep(6)
-    for _ in range(60):
-        cluster.move_clocks(cluster.skew + 60)
-        time.sleep(0.7)
-    time.sleep(15)
-    first, second, third = cluster.role("aggregator")
-    last = int(cluster.now()) - 240
 
-    def saved_minutes():
-        points = cluster.must(f"/series/minutes?from={cluster.first_minute}&to={last}")["points"]
-        return sorted(point["epoch"] for point in points if point["status"])
+def holds(page, minute):
+    """Whether it is the first page of the leaf that holds the minute itself, which has large values."""
+    kind, count = struct.unpack_from("<HH", page)
+    is_leaf_of_it = kind == 1 and 0 < count < 12 and minute in struct.unpack_from(f"<{count}q", page, 4 + 4 * count)
+    return is_leaf_of_it and struct.unpack_from("<I", page, 4 * count)[0] // count > 330
 
-    def spoil(name, minute):
-        """Zeroes the first page of the leaf that holds the minute itself, which has large values."""
-        cluster.signal(name, signal.SIGTERM)
-        cluster.processes[name].wait()
-        with open(cluster.data_dir(name) + "/minutes.redb", "r+b") as file:
-            data, leaves = file.read(), []
-            for at in range(0, len(data), 4096):
-                kind, count = struct.unpack_from("<HH", data, at)
-                if kind == 1 and 0 < count < 12 and minute in struct.unpack_from(f"<{count}q", data, at + 4 + 4 * count):
-                    leaves.append((struct.unpack_from("<I", data, at + 4 * count)[0] // count, at))
-            # A page that is no longer in use may hold an older copy.
-            places = [at for size, at in leaves if size > 330]
-            if not places:
-                broken("the minute's page was not found")
-            for at in [] if CONTROL else places:
-                file.seek(at)
-                file.write(bytes(4096))
+
+with Cluster(CUSTOMERS) as cluster:
+    history = History(cluster)
+    first, second, third = history.replicas
+
+    def spoil(name, number):
+        history.stop(name)
+        history.spoil(name, number, holds)
         cluster.start(name)
         cluster.wait_healthy(name)
-        print(name, "has", len(places), "bad pages, and holds", cluster.metrics(name, "archive_saved"))
+        print(name, "holds", cluster.metrics(name, "archive_saved"))
 
-    before = saved_minutes()
-    if len(before) < 45:
-        broken(f"only {len(before)} minutes were saved")
-    spoil(second, before[24])
-    spoil(third, before[12])
+    spoil(second, 24)
+    spoil(third, 12)
     if any("damaged" in cluster.log(name) for name in (second, third)):
         broken("a bad page was found and mended at once")
     if "--three" in sys.argv:
-        spoil(first, before[30])
+        spoil(first, 30)
         for _ in range(12):
-            cluster.get(f"/minutes/{before[30]}")
+            cluster.get(f"/minutes/{history.minutes[30]}")
     else:
         cluster.kill(first)
         shutil.rmtree(cluster.data_dir(first))
         cluster.start(first)
     time.sleep(12)
-    for name in cluster.dead():
-        cluster.start(name)
-    cluster.wait_healthy(first, second, third, seconds=60)
-    lost = sorted({*before} - {*saved_minutes()})
-    for name in (first, second, third):
-        print(name, cluster.metrics(name, "archive_saved"), [line[:200] for line in cluster.log(name).splitlines() if "damaged" in line][:3])
-    print([cluster.get(f"/minutes/{minute}") for minute in lost[:1]])
-finish(not lost, f"{len(lost)} of {len(before)} saved minutes are gone, and all three replicas answer 200")
+    history.judge()
