@@ -6,7 +6,8 @@
 //!
 //! A pledge names a moment on its holder's own clock, so neither a delay nor a step of true time lengthens it. A life in
 //! between would know nothing of it, so no life vouches for itself until any pledge of an earlier one has run out.
-//! A holder that hears the third replica again gives its pledges up, so that all three can agree at once.
+//! A holder that hears the third replica again gives its pledges up, so that all three can agree at once. So does one
+//! that restarts, since only the life to which a pledge was made can use it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -50,8 +51,16 @@ impl Pledges {
     }
 
     pub(crate) fn handle_greeting(&mut self, from: &NodeName, greeting: Greeting, now: Instant) {
-        for third in self.siblings.values_mut().filter(|_| greeting.releases) {
-            third.shunned.take_if(|(pledge, _)| pledge.to == greeting.life && pledge.at < greeting.at);
+        let last_life = self.siblings.get(from).and_then(|sibling| sibling.last).map(|(last, _)| last.life);
+        let is_over = |pledge: &Pledge| {
+            if pledge.to == greeting.life {
+                greeting.releases && pledge.at < greeting.at
+            } else {
+                Some(pledge.to) == last_life
+            }
+        };
+        for third in self.siblings.values_mut() {
+            third.shunned.take_if(|(pledge, _)| is_over(pledge));
         }
         let sibling = self.siblings.entry(from.clone()).or_default();
         if let Some((last, _)) = sibling.last.filter(|(last, _)| last.life != greeting.life) {

@@ -276,6 +276,42 @@ async fn known_issue_a_replica_that_was_down_for_long_beside_a_dead_one_helps_to
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_minute_that_waits_for_a_dead_replica_is_on_two_disks_and_is_saved_whole_when_that_returns() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(40).await;
+    shard.kill("c");
+    shard.run(19.0).await;
+    shard.kill("b");
+    shard.run(30.0).await;
+    shard.restart("b");
+    shard.run(600.0).await;
+    shard.kill("b");
+    wipe(&mut shard, "a");
+    ["b", "c"].into_iter().for_each(|name| shard.restart(name));
+    shard.run(30.0).await;
+    assert_eq!(packets(&saved(&mut shard, start).await), 60 * BACKGROUND);
+}
+
+/// To `a` and `b`, this is just like an outage of all three.
+#[tokio::test(start_paused = true)]
+async fn two_replicas_that_were_both_away_do_not_deny_a_minute_of_that_time() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(10).await + 60;
+    let old_disk = shard.world.disk_image("b");
+    shard.kill("a");
+    shard.run(600.0).await;
+    assert!(is_saved(&mut shard, "c", start).await);
+    ["b", "c"].into_iter().for_each(|name| shard.kill(name));
+    shard.world.restore_disk("b", old_disk);
+    ["a", "b"].into_iter().for_each(|name| shard.restart(name));
+    shard.run(90.0).await;
+    for replica in ["a", "b"] {
+        let word = shard.ask(replica, Request::Holdings { from: start, to: start + 60 }).await;
+        assert_eq!(word, Reply::Holdings(Default::default()), "{replica}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pledge_never_lets_a_minute_be_saved_twice() {
     // `c` comes back to `b` as `a` is cut off. Some time later `c` is away again, and `b` returns to `a` on its old disk.
     for seconds_apart in [2.0, 4.0, 6.0, 8.0, 10.0, 14.0, 18.0] {
@@ -378,4 +414,18 @@ async fn a_minute_that_needs_all_three_does_not_wait_for_pledges_to_run_out() {
     shard.restart("c");
     shard.run(8.0).await;
     assert!(is_saved(&mut shard, "a", start).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pledge_to_a_replica_that_has_since_restarted_does_not_keep_a_new_disk_waiting() {
+    let mut shard = Shard::start().await;
+    shard.run_into_next_minute(57).await;
+    for name in ["a", "b"] {
+        shard.kill(name);
+        shard.run(2.0).await;
+    }
+    wipe(&mut shard, "a");
+    shard.restart("b");
+    shard.run(8.0).await;
+    assert!(shard.monitor("a").is_ready());
 }
