@@ -8,6 +8,6 @@
 
 **Fix.** A minute notes the peaks of pieces for each of its plans, and they are added only within one minute and one plan.
 
-That is still an upper end if two pieces peak in different seconds of one minute. An exact figure needs every second of every piece, which was reckoned at tens of megabytes for a day's question.
+That was still an upper end, until [pieces were added second by second](pieces-peak-in-different-seconds.md).
 
 **Test.** `a_minute_comes_from_whichever_replica_has_it_and_pieces_add_up_only_under_one_plan` in crates/query, and `regressions/counts/peak_too_high_after_a_move.py`.

@@ -146,6 +146,8 @@ pub(crate) struct Window {
     pub(crate) backing: Backing,
     /// Whether this replica has told a controller that it is complete.
     pub(crate) was_shown_complete: bool,
+    /// It was complete under a plan that had been replaced. A sibling that has yet to learn that still says so.
+    pub(crate) was_taken_back: bool,
     /// Until when it is shown as open, if it is neither partial nor replicated. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
@@ -170,6 +172,7 @@ impl Window {
             revised: false,
             backing: Backing::Unknown,
             was_shown_complete: false,
+            was_taken_back: false,
             open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,
@@ -185,7 +188,9 @@ impl Window {
     }
 
     pub(crate) fn back(&mut self, backing: Backing) {
-        self.backing = self.backing.max(backing);
+        if !self.was_taken_back || self.status == Status::Complete {
+            self.backing = self.backing.max(backing);
+        }
     }
 
     /// The lowest and the highest version of the plans under which its sketches were counted.
@@ -241,6 +246,7 @@ impl Window {
             packets: self.total.packets,
             records: self.total.records,
             settled: !self.is_pending(),
+            revised: self.revised,
         }
     }
 

@@ -11,7 +11,7 @@ use floodwall_node::{Clock, Disk, DiskError, Frame, Monitor, Net};
 use floodwall_sketch::Question;
 use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
-use floodwall_wire::query::{MAX_MINUTES, Part, Reply, Saving, Status, Subject, minutes_in};
+use floodwall_wire::query::{MAX_MINUTES, Part, Piece, Reply, Saving, Status, Subject, minutes_in};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{mpsc, watch};
 
@@ -254,9 +254,14 @@ impl Archive {
     }
 
     pub fn peaks(&self, epochs: Range<Epoch>, respond: Respond) {
-        let plan = self.plan.clone();
+        let (plan, is_long) =
+            (self.plan.clone(), epochs.end.saturating_sub(epochs.start) > Piece::DETAILED_WITHIN);
         self.scan(epochs, respond, move |store, starts, suspect| {
-            Ok(Reply::Peaks(starts.into(), store.peaks(starts, &plan, suspect)?))
+            let mut peaks = store.peaks(starts, &plan, suspect)?;
+            if is_long {
+                peaks.pieces.iter_mut().for_each(|piece| piece.seconds.clear());
+            }
+            Ok(Reply::Peaks(starts.into(), peaks))
         });
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwall_model::{Count, Epoch, Missing, Plan, ShardId, Time};
+use floodwall_model::{Count, Epoch, Missing, Plan, RowsPrint, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
 use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status};
@@ -142,6 +142,11 @@ impl Minute {
         let without_notes = |_| unseal_extended(value).map(|(minute, routing)| (minute, (routing, None)));
         let (minute, (routing, notes)): (Self, _) = unseal_extended(value).or_else(without_notes)?;
         if minute.start == start { Ok(Self { routing, notes, ..minute }) } else { Err(Error::Damaged) }
+    }
+
+    /// Which rows the customer file had, unless an earlier release saved it.
+    pub(crate) fn rows(&self) -> Vec<RowsPrint> {
+        self.notes.as_ref().map(|notes| notes.basis.rows()).unwrap_or_default()
     }
 
     pub(crate) fn summary(&self) -> Result<Summary, Error> {

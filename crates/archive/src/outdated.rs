@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan, Plans};
+use floodwall_model::{Epoch, Plan, Plans, RowsPrint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,7 +16,9 @@ pub(crate) struct Basis(Vec<Stretch>);
 struct Stretch {
     last: Epoch,
     version: u64,
+    from: Epoch,
     counting: u64,
+    rows: RowsPrint,
 }
 
 fn counting(plan: &Plan) -> u64 {
@@ -29,19 +31,33 @@ impl Basis {
         let mut last = start - 1;
         let stretches = plans.chunk_by(|a, b| a.version == b.version).map(|run| {
             last += run.len() as Epoch;
-            Stretch { last, version: run[0].version, counting: counting(&run[0]) }
+            let plan = &run[0];
+            Stretch {
+                last,
+                version: plan.version,
+                from: plan.from,
+                counting: counting(plan),
+                rows: RowsPrint::of(plan),
+            }
         });
         Self(stretches.collect())
     }
 
+    pub(crate) fn rows(&self) -> Vec<RowsPrint> {
+        self.0.iter().map(|stretch| stretch.rows).collect()
+    }
+
+    /// A restored plan has a new number but its old first second, and replaces nothing that was counted before the restore.
     fn missed<'a>(&'a self, plans: &'a Plans) -> impl Iterator<Item = (&'a Stretch, &'a Arc<Plan>)> {
         let pairs = self.0.iter().flat_map(|stretch| plans.iter().map(move |plan| (stretch, plan)));
-        pairs.filter(|(stretch, plan)| plan.version > stretch.version && plan.from <= stretch.last)
+        pairs.filter(|(stretch, plan)| {
+            plan.version > stretch.version && (stretch.from..=stretch.last).contains(&plan.from)
+        })
     }
 
     /// Whether some second went by a plan that had been replaced.
     pub(crate) fn is_behind(&self, plans: &Plans) -> bool {
-        self.missed(plans).next().is_some()
+        self.missed(plans).any(|(stretch, plan)| plan.from > stretch.from) || self.is_outdated(plans)
     }
 
     /// Whether the plan that replaced it counts otherwise.

@@ -1,7 +1,7 @@
 //! The busiest seconds of some minutes.
 //!
 //! A row that is cut into pieces has its traffic on several shards at once, and a shard knows only its own part. Those
-//! parts' peaks are kept for each minute and plan, so that the controller adds up only those that can be of one second.
+//! parts are kept second by second, for each minute and plan, so that the controller adds up only those of one second.
 
 use std::collections::BTreeMap;
 

@@ -57,7 +57,7 @@ pub(crate) const HOUR: Epoch = 3600;
 /// The version of the index, which earlier releases did not write.
 const INDEX: u8 = 1;
 
-/// Its record's addition is the minute's routing, and [`INDEX`].
+/// Its record's addition is the minute's routing, [`INDEX`], and its rows' prints.
 #[derive(Serialize, Deserialize)]
 struct Head {
     start: Epoch,
@@ -96,7 +96,7 @@ impl Derived {
         let (Minute { status, shards, merit, .. }, summary) = (minute, minute.summary()?);
         let by_protocol = summary.rows().map(|(.., counts)| counts).fold(ByProtocol::default(), add);
         let head = Head { start, status: *status, shards: *shards, by_protocol, merit: *merit };
-        let head = seal_extended(&head, &(&minute.routing, INDEX));
+        let head = seal_extended(&head, &(&minute.routing, INDEX, minute.rows()));
         Ok(Self { start, head, pages: index::pages(start, &summary, &plan.customers) })
     }
 

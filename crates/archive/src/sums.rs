@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_model::{Count, Epoch, Plan};
+use floodwall_model::{Count, Epoch, Plan, Volume};
 use floodwall_sketch::{Peaks, Snapshot, Summary};
 use floodwall_wire::query::{self, Peak, Piece};
+use ipnet::IpNet;
 
 use crate::peaks::Highest;
 
@@ -47,6 +48,8 @@ pub(crate) struct Sum {
     parts: Vec<Snapshot>,
     /// By the version of their plan.
     peaks: BTreeMap<u64, (Arc<Plan>, Peaks)>,
+    /// Each second of the rows that are cut, by the version of their plan too.
+    pieces: BTreeMap<(u64, IpNet), Vec<Volume>>,
 }
 
 impl Sum {
@@ -58,11 +61,18 @@ impl Sum {
         let lacking: Vec<_> = seconds.filter(|second| !self.added.contains(&second.identity())).collect();
         for second in lacking.into_iter().take(most) {
             if let Some(plan) = second.counts.plan() {
-                self.peaks
+                let (_, peaks) = self
+                    .peaks
                     .entry(plan.version)
-                    .or_insert_with(|| (plan.clone(), Peaks::new(plan.clone())))
-                    .1
-                    .add(second.counts.sum());
+                    .or_insert_with(|| (plan.clone(), Peaks::new(plan.clone())));
+                peaks.add(second.counts.sum());
+                for (row, count) in peaks.last_window().filter(|(row, _)| plan.is_cut(row.prefix)) {
+                    let seconds = self
+                        .pieces
+                        .entry((plan.version, row.prefix))
+                        .or_insert_with(|| vec![Volume::default(); 60]);
+                    seconds[second.epoch.rem_euclid(60) as usize] = count.volume();
+                }
             }
             self.added.push(second.identity());
             self.parts.push(second.counts.clone());
@@ -84,8 +94,11 @@ impl Sum {
                 Peak { customer: row.customer.clone(), row: row.prefix, host, subnet, prefix }
             }));
             rows.sort_by_key(|peak| peak.row);
-            let cut = rows.iter().filter(|peak| plan.is_cut(peak.row));
-            let pieces = cut.map(|peak| Piece::of(peak, start, plan.version)).collect();
+            let piece = |peak: &Peak| {
+                let seconds = self.pieces.get(&(plan.version, peak.row))?.clone();
+                Some(Piece { seconds, ..Piece::of(peak, start, plan.version) })
+            };
+            let pieces = rows.iter().filter_map(piece).collect();
             highest.extend(query::Peaks { rows, pieces });
         }
         highest.into_peaks()
@@ -131,22 +144,26 @@ impl Sums {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, Time};
+    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, ShardId, Time};
     use floodwall_sketch::{Sample, Sketcher, Treatment};
 
     use super::*;
 
     fn second(epoch: Epoch, version: u64, packets: u64) -> WindowCounts {
+        second_among(1, epoch, version, packets)
+    }
+
+    fn second_among(shards: ShardId, epoch: Epoch, version: u64, packets: u64) -> WindowCounts {
         let row = Row {
             customer: "acme".into(),
-            prefix: "10.0.0.0/24".parse().unwrap(),
+            prefix: "10.0.0.0/8".parse().unwrap(),
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
             escalation: Default::default(),
         };
         let (customers, policy) = (vec![row].into(), Policy::default());
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards, members: Vec::new(), policy });
         let mut sketcher = Sketcher::new(Plans::new(plan.clone()));
         sketcher.add(&Sample {
             dst: [10, 0, 0, 1].into(),
@@ -188,6 +205,17 @@ mod tests {
         assert_eq!(packets(&sums, &seconds), (600, 10));
         seconds[59] = second(59, 1, 15);
         assert_eq!(packets(&sums, &seconds), (605, 15));
+    }
+
+    #[test]
+    fn only_a_row_that_is_cut_keeps_each_of_its_seconds() {
+        let pieces = |shards| {
+            let seconds = [second_among(shards, 61, 0, 10), second_among(shards, 119, 0, 30)];
+            Sums::default().of(60, seconds.iter()).peaks(60).pieces
+        };
+        let packets = Vec::from_iter(pieces(2)[0].seconds.iter().map(|second| second.packets));
+        assert_eq!((packets[1], packets[59], packets.iter().sum::<u64>()), (10, 30, 40));
+        assert!(pieces(1).is_empty());
     }
 
     #[test]

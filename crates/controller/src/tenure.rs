@@ -3,11 +3,11 @@
 //! A saved minute holds nothing both of an idle row and of one that did not exist, and only the first is a zero. Earlier
 //! plans' files are too large to keep for as long as minutes are, so the rows that each plan added and removed are noted.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan};
+use floodwall_model::{Epoch, Plan, RowsPrint};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,13 @@ pub struct Tenure {
     known_from: Epoch,
     /// Oldest first.
     changes: VecDeque<Arc<Change>>,
+}
+
+/// The time between two changes.
+struct Stretch {
+    seconds: Range<Epoch>,
+    rows: RowsPrint,
+    has_wanted: bool,
 }
 
 fn rows_of(plan: &Plan) -> impl Iterator<Item = (&str, IpNet)> {
@@ -79,18 +86,31 @@ impl Tenure {
 
     /// The seconds from [`Self::known_from`] on in which no row was wanted, by its customer and its prefix.
     pub fn absences(&self, newest: &Plan, is_wanted: impl Fn(&str, IpNet) -> bool) -> Vec<Range<Epoch>> {
+        let stretches = self.stretches(newest, is_wanted).into_iter();
+        stretches.filter(|it| !it.has_wanted && !it.seconds.is_empty()).map(|it| it.seconds).collect()
+    }
+
+    /// The sets of rows since then that had a wanted one.
+    pub fn rows_with(&self, newest: &Plan, is_wanted: impl Fn(&str, IpNet) -> bool) -> BTreeSet<RowsPrint> {
+        self.stretches(newest, is_wanted).into_iter().filter(|it| it.has_wanted).map(|it| it.rows).collect()
+    }
+
+    /// Newest first.
+    fn stretches(&self, newest: &Plan, is_wanted: impl Fn(&str, IpNet) -> bool) -> Vec<Stretch> {
         let count =
             |rows: &Rows| rows.iter().filter(|(customer, prefix)| is_wanted(customer, *prefix)).count();
         let mut held = rows_of(newest).filter(|(customer, prefix)| is_wanted(customer, *prefix)).count();
-        let (mut absences, mut until) = (Vec::new(), Epoch::MAX);
+        let (mut stretches, mut until, mut rows) = (Vec::new(), Epoch::MAX, RowsPrint::of(newest));
         for change in self.changes.iter().rev() {
-            absences.extend((held == 0).then_some(change.from..until));
+            stretches.push(Stretch { seconds: change.from..until, rows, has_wanted: held > 0 });
             (held, until) =
                 ((held + count(&change.removed)).saturating_sub(count(&change.added)), change.from);
+            for (customer, prefix) in change.added.iter().chain(&change.removed) {
+                rows = rows.toggled(customer, *prefix);
+            }
         }
-        absences.extend((held == 0).then_some(self.known_from..until));
-        absences.retain(|absence| !absence.is_empty());
-        absences
+        stretches.push(Stretch { seconds: self.known_from..until, rows, has_wanted: held > 0 });
+        stretches
     }
 }
 
@@ -159,6 +179,22 @@ mod tests {
         adopt(&mut state, 1000, &[("acme", 1)]);
         adopt(&mut state, 2000, &[("acme", 2)]);
         assert_eq!(state.registry.tenure().began(), 960);
+    }
+
+    #[test]
+    fn a_restored_state_vouches_for_the_rows_of_its_own_plans_and_not_for_those_of_later_ones() {
+        let (mut state, mut backup, mut prints) = (State::default(), State::default(), Vec::new());
+        let files: [&[_]; 4] = [&[("bolt", 1)], &[("acme", 1)], &[("acme", 2), ("bolt", 1)], &[("acme", 2)]];
+        for (turn, customers) in (1..).zip(files) {
+            adopt(&mut state, 1000 * turn, customers);
+            prints.push(RowsPrint::of(state.registry.newest().unwrap()));
+            if turn < 4 {
+                adopt(&mut backup, 1000 * turn, customers);
+            }
+        }
+        let vouched =
+            backup.registry.tenure().rows_with(backup.registry.newest().unwrap(), |name, _| name == "bolt");
+        assert_eq!(vouched, [prints[0], prints[2]].into());
     }
 
     #[test]

@@ -3,22 +3,33 @@
 //! They take two steps, as a minute does. The replicas say which minutes are saved, until each one is accounted for.
 //! Then a replica that has all of those is asked the question. So an answer has every saved minute, or there is none.
 
+mod peaks;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, ShardId, Volume};
-use floodwall_wire::query::{Holdings, Peak, Peaks, Point, Reply, Request, Status, Subject, minutes_in};
+use floodwall_model::{Count, Epoch, RowsPrint, ShardId};
+use floodwall_wire::query::{Holdings, Point, Reply, Request, Status, Subject, minutes_in};
 use futures_util::future::try_join_all;
 
 use crate::standing::{BETWEEN_LOOKS, SAVING_LOOKS};
 use crate::{Aggregators, Approach, Error, Merit, Period, Reader, Replicas};
 
 const PATIENCE: Duration = Duration::from_millis(300);
+
+/// A subject's traffic in one saved minute.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedMinute {
+    pub status: Status,
+    /// In the order of `Protocol::ALL`.
+    pub by_protocol: [Count; 6],
+    /// The rows that the customer file had in it, as far as its shards have noted that.
+    pub rows: BTreeSet<RowsPrint>,
+}
 
 /// What some of a shard's replicas have said of their minutes.
 #[derive(Default)]
@@ -119,12 +130,12 @@ impl<A: Aggregators> Replicas<A> {
 }
 
 impl<A: Aggregators> Reader<A> {
-    /// The saved minutes that start in `epochs`: each one's status, and its count for each of `Protocol::ALL`.
+    /// The saved minutes that start in `epochs`.
     pub async fn series(
         &self,
         subject: &Subject,
         epochs: Range<Epoch>,
-    ) -> Result<Vec<(Epoch, (Status, [Count; 6]))>, Error> {
+    ) -> Result<Vec<(Epoch, SavedMinute)>, Error> {
         let request = Request::Series { subject: subject.clone(), from: epochs.start, to: epochs.end };
         let answer = |reply| match reply {
             Reply::Series(points) => Some((points.iter().map(|point| point.epoch).collect(), points)),
@@ -160,46 +171,19 @@ impl<A: Aggregators> Reader<A> {
         }
         Ok(minutes)
     }
-
-    /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
-    pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
-        let request = Request::Peaks { from: epochs.start, to: epochs.end };
-        let answer =
-            |reply| if let Reply::Peaks(minutes, peaks) = reply { Some((minutes, peaks)) } else { None };
-        let shards = self.replicas.over_minutes(&epochs, &request, answer).await?;
-        Ok(join(shards.into_iter().filter_map(|(_, peaks)| peaks)))
-    }
 }
 
 fn point_at(points: &[Point], start: Epoch) -> Option<&Point> {
     points.binary_search_by_key(&start, |point| point.epoch).ok().map(|at| &points[at])
 }
 
-fn sum(parts: &[Option<&Point>]) -> (Status, [Count; 6]) {
+fn sum(parts: &[Option<&Point>]) -> SavedMinute {
     let held = || parts.iter().flatten();
     let counted: Vec<_> =
         held().filter(|part| !part.routing.is_outdated_among(held().map(|part| &part.routing))).collect();
     let left_out = (counted.len() < parts.len()).then_some(Status::Partial);
-    let counts = std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
-    (Status::of_whole(counted.iter().map(|part| part.status).chain(left_out)), counts)
-}
-
-/// The pieces of a row add up within one minute and one plan. That is an upper end, as their seconds may differ.
-fn join(shards: impl Iterator<Item = Peaks>) -> Vec<Peak> {
-    let (mut rows, mut together) = (BTreeMap::<_, Peak>::new(), BTreeMap::<_, Volume>::new());
-    for shard in shards {
-        for peak in shard.rows {
-            rows.entry((peak.row, peak.customer.clone()))
-                .and_modify(|held| held.raise(&peak))
-                .or_insert(peak);
-        }
-        for piece in shard.pieces {
-            *together.entry(((piece.row, piece.customer), piece.minute, piece.plan)).or_default() +=
-                piece.peak;
-        }
-    }
-    for ((row, ..), sum) in together {
-        rows.entry(row).and_modify(|peak| peak.prefix = peak.prefix.zip(sum, u64::max));
-    }
-    rows.into_values().collect()
+    let by_protocol =
+        std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
+    let status = Status::of_whole(counted.iter().map(|part| part.status).chain(left_out));
+    SavedMinute { status, by_protocol, rows: counted.iter().flat_map(|part| &part.rows).copied().collect() }
 }

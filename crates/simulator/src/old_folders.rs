@@ -176,7 +176,7 @@ async fn assert_opens_whole(folders: Folders) {
     }
     let (acme, epochs) = (Subject::Customer("acme".into()), START + 60..START + 120);
     let series = traffic.minutes(&acme, epochs.clone(), 1).await.unwrap();
-    assert_eq!(series[&epochs.start].1.into_iter().sum::<Count>(), minute);
+    assert_eq!(series[&epochs.start].by_protocol.into_iter().sum::<Count>(), minute);
     let peaks = traffic.peaks(START - 3600..START + 120).await.unwrap();
     assert_eq!(peaks[0].prefix, SECOND.volume());
 }

@@ -51,6 +51,12 @@ impl Peaks {
         });
     }
 
+    /// What the window that was taken in last has brought to each of its rows, in no order.
+    pub fn last_window(&self) -> impl Iterator<Item = (&Row, Count)> {
+        let seen = self.rows.iter().filter(|(_, tally)| tally.window == self.windows);
+        seen.map(|(row, tally)| (self.plan.customers.row(*row), tally.in_window))
+    }
+
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (&Row, Peak)> {
         self.rows.iter().map(|(row, tally)| (self.plan.customers.row(*row), tally.peak))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{Count, Epoch, Missing, ShardId, Volume};
+use floodwall_model::{Count, Epoch, Missing, RowsPrint, ShardId, Volume};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -202,6 +202,8 @@ pub struct Point {
     /// How many shards the cluster had then. The minute is whole only with a point from each.
     pub shards: ShardId,
     pub routing: Routing,
+    /// The rows that the customer file had in it. Empty if an earlier release saved it.
+    pub rows: Vec<RowsPrint>,
     /// In the order of `Protocol::ALL`.
     pub by_protocol: [Count; 6],
 }
@@ -241,10 +243,22 @@ pub struct Piece {
     /// Tells the plans of one minute apart, and means nothing beyond it.
     pub plan: u64,
     pub peak: Volume,
+    /// What each second of the minute brought. Empty if that is not known, or if the question was too long for it.
+    pub seconds: Vec<Volume>,
 }
 
 impl Piece {
+    /// Only an answer over at most so many seconds has them one by one.
+    pub const DETAILED_WITHIN: Epoch = 3600;
+
     pub fn of(peak: &Peak, minute: Epoch, plan: u64) -> Self {
-        Self { customer: peak.customer.clone(), row: peak.row, minute, plan, peak: peak.prefix }
+        Self {
+            customer: peak.customer.clone(),
+            row: peak.row,
+            minute,
+            plan,
+            peak: peak.prefix,
+            seconds: Vec::new(),
+        }
     }
 }

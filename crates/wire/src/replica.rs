@@ -50,6 +50,7 @@ pub struct CopyStanding {
     pub records: u64,
     /// No running collector has more to say of it.
     pub settled: bool,
+    pub revised: bool,
 }
 
 /// Which deltas are in a window's counts.

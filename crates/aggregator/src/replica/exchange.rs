@@ -61,7 +61,10 @@ impl Replica {
         let is_known = |plan| self.plans.iter().any(|known| known.version == plan);
         let mut closes = copy.streams.iter().filter_map(|stream| stream.contribution.close.as_ref());
         let is_unreadable = |plan| plan > self.plans.newest().version || (copy.complete && !is_known(plan));
-        if closes.any(|(_, close)| is_unreadable(close.plan)) || !counts.is_sound() {
+        if closes.any(|(_, close)| is_unreadable(close.plan))
+            || self.is_outdated_copy(epoch, &copy)
+            || !counts.is_sound()
+        {
             return;
         }
         if self.windows.adopt(epoch, (copy, counts), has_restarted, &mut self.streams, now) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use floodwall_model::{Epoch, Plan, Plans};
 use floodwall_wire::query::{Backing, Status};
+use floodwall_wire::replica::WindowCopy;
 
 use super::Replica;
 
@@ -27,10 +28,21 @@ impl Replica {
                     window.revised = true;
                 } else {
                     (window.status, window.backing) = (Status::Partial, Backing::Unknown);
+                    window.was_taken_back = true;
                 }
                 window.touch(now.instant);
             }
         }
+    }
+
+    /// Whether a sibling calls a window complete only because it has yet to get its plan. Otherwise it says revised.
+    pub(super) fn is_outdated_copy(&self, epoch: Epoch, copy: &WindowCopy) -> bool {
+        let (due, closes) =
+            (self.plans.at(epoch), copy.streams.iter().filter_map(|it| it.contribution.close.as_ref()));
+        let under = closes.map(|(_, close)| close.plan).max().and_then(|version| self.plans.version(version));
+        copy.complete
+            && !copy.revised
+            && under.is_some_and(|plan| plan.version < due.version && plan.counting() != due.counting())
     }
 
     /// The plan by which a window has its status. For one that is complete, that is the one under which it was closed.

@@ -279,6 +279,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
             packets,
             records: 1,
             settled: true,
+            revised: false,
         };
         let windows = packets.map(|packets| (START - 1, Some(standing(packets)))).into_iter().collect();
         Exchange::Beat(Beat {

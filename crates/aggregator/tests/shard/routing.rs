@@ -1,7 +1,7 @@
 //! Rows move between shards while a collector, or the replicas, still have the old plan.
 
-use floodwall_model::{Place, Plan, Row, Time};
-use floodwall_wire::query::Status;
+use floodwall_model::{Place, Plan, Row, RowsPrint, Time};
+use floodwall_wire::query::{Backing, Reply, Request, Status, Subject};
 
 use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, minute_of, packets, plan, victim, window_of};
 
@@ -246,4 +246,43 @@ async fn a_replica_that_alone_missed_a_plan_marks_none_of_the_minutes_that_its_s
         let part = shard.part("c", minute_of(minute)).await;
         assert_eq!((part.saved, part.status, part.superseded), (true, Status::Complete, false));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_was_taken_back_is_not_made_complete_again_by_a_sibling_that_gets_the_plan_later() {
+    let mut shard = Shard::start().await;
+    shard.run(20.0).await;
+    let outdated = shard.epoch() - 10;
+    shard.world.cut("controller", "c");
+    shard.change_plan(|plan| {
+        add_row(plan, "203.0.113.0/24");
+        plan.from = outdated - 2;
+    });
+    shard.run(4.0).await;
+    shard.world.heal();
+    shard.run(15.0).await;
+    for (replica, epoch) in REPLICAS.into_iter().flat_map(|name| [(name, outdated), (name, outdated + 1)]) {
+        let Reply::Standing(standing) = shard.ask(replica, Request::Standing(epoch)).await else { panic!() };
+        assert_eq!((standing.status, standing.backing), (Status::Partial, Backing::Unknown), "{replica}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_plan_under_a_new_number_marks_no_minute_from_before_the_restore() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(10).await;
+    let restored = Plan { version: 4, from: shard.change_plan(|plan| plan.policy.budget += 1), ..plan() };
+    shard.run(5.0).await;
+    shard.change_plan(|plan| add_row(plan, "203.0.113.0/24"));
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(120.0).await;
+    shard.restart_controller_with(restored);
+    shard.run(15.0).await;
+    for minute in [start, start + 60] {
+        assert!(!shard.part("a", minute_of(minute)).await.superseded);
+    }
+    let series = Request::Series { subject: Subject::Carrier, from: start - 60, to: start + 120 };
+    let Reply::Series(points) = shard.ask("a", series).await else { panic!() };
+    assert_eq!(points[0].rows, [RowsPrint::of(&plan())]);
+    assert_ne!(points[2].rows, points[0].rows);
 }

@@ -127,12 +127,13 @@ pub(super) async fn minutes(
             "the network holds {rows} rows, so at most {hours} hours can be read"
         )));
     }
-    let mut minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
-    let (idle, busy) = minutes.keys().partition(|epoch| minutes[*epoch].1 == [Count::ZERO; 6]);
-    let uncounted = owned::uncounted(&api, subject.clone(), idle, busy).await?;
+    let minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
+    let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let history = offload(move || {
         let note = (!uncounted.is_empty()).then(|| gap_note(&subject).into());
-        minutes.retain(|epoch, _| uncounted.binary_search(epoch).is_err());
+        let counted = minutes.into_iter().filter(|(epoch, _)| uncounted.binary_search(epoch).is_err());
+        let mut minutes: BTreeMap<_, _> =
+            counted.map(|(epoch, it)| (epoch, (it.status, it.by_protocol))).collect();
         for (_, counts) in minutes.values_mut() {
             *counts = Protocol::ALL.map(|protocol| match query.protocol {
                 Some(only) if only != protocol => Count::ZERO,

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Count, Epoch};
+use floodwall_model::Epoch;
+use floodwall_query::SavedMinute;
 pub use floodwall_wire::query::Peak;
-use floodwall_wire::query::{MAX_MINUTES, Status, Subject};
+use floodwall_wire::query::{MAX_MINUTES, Subject};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Traffic;
@@ -15,14 +16,13 @@ use crate::Error;
 const AT_ONCE: usize = 4;
 
 impl Traffic {
-    /// The saved minutes that start in `epochs`: each one's status, and its count for each of `Protocol::ALL`.
-    /// One question to a replica spans up to `at_a_time` minutes.
+    /// The saved minutes that start in `epochs`. One question to a replica spans up to `at_a_time` minutes.
     pub async fn minutes(
         &self,
         subject: &Subject,
         epochs: Range<Epoch>,
         at_a_time: i64,
-    ) -> Result<BTreeMap<Epoch, (Status, [Count; 6])>, Error> {
+    ) -> Result<BTreeMap<Epoch, SavedMinute>, Error> {
         let span = 60 * at_a_time.clamp(1, MAX_MINUTES);
         let starts = epochs.clone().step_by(span as usize);
         let pieces =

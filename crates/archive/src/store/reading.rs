@@ -83,8 +83,13 @@ impl Store {
 fn head_in(transaction: &ReadTransaction, start: Epoch) -> Result<Point, Error> {
     let heads = transaction.open_table(HEADS)?;
     let held = heads.get(start)?.ok_or(Error::Damaged)?;
-    let (Head { start: epoch, status, shards, by_protocol, .. }, routing) = unseal_extended(held.value())?;
-    (epoch == start).then_some(Point { epoch, status, shards, routing, by_protocol }).ok_or(Error::Damaged)
+    let routing_only =
+        |_| unseal_extended(held.value()).map(|(head, routing)| (head, (routing, 0u8, Vec::new())));
+    let (Head { start: epoch, status, shards, by_protocol, .. }, (routing, _, rows)) =
+        unseal_extended(held.value()).or_else(routing_only)?;
+    (epoch == start)
+        .then_some(Point { epoch, status, shards, routing, rows, by_protocol })
+        .ok_or(Error::Damaged)
 }
 
 fn pages_from<'a>(
@@ -138,5 +143,12 @@ fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, E
             std::array::from_fn(|protocol| counts[protocol].upper)
         }
     };
-    Ok(Point { epoch, status, shards: minute.shards, routing: minute.routing.clone(), by_protocol })
+    Ok(Point {
+        epoch,
+        status,
+        shards: minute.shards,
+        routing: minute.routing.clone(),
+        rows: minute.rows(),
+        by_protocol,
+    })
 }

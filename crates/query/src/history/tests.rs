@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Member, Plan, Plans, Policy, Role, Time};
+use floodwall_model::{Member, Plan, Plans, Policy, Role, Time, Volume};
 use floodwall_sketch::Question;
-use floodwall_wire::query::{Part, Piece, Saving};
+use floodwall_wire::query::{Part, Peak, Peaks, Piece, Saving};
 use tokio::time::Instant;
 
 use super::*;
@@ -16,6 +16,8 @@ const MINUTE: Range<Epoch> = START..START + 60;
 #[derive(Clone, Copy)]
 enum Has {
     Saved,
+    /// Saved, with a piece that had 50 packets in a second of its own, and 10 in the others.
+    Uneven,
     /// It has voted, and learns of the outcome after a second.
     Soon,
     /// It lacks the minute, and does not know that a sibling has it.
@@ -89,12 +91,14 @@ impl Aggregators for Script {
         let (mut word, minute) = (Holdings::default(), [MINUTE].into());
         match (request, has) {
             (_, Down) | (Request::Saving(_) | Request::Minute(..), NoIdea) => Reply::Unavailable("no".into()),
-            (Request::Holdings { .. }, has) => {
+            (Request::Holdings { from, .. }, has) => {
+                word.never.extend((from < START).then_some(from..START));
+                word.never.insert(MINUTE.end..Epoch::MAX);
                 match has {
-                    Saved => word.saved = minute,
+                    Saved | Uneven => word.saved = minute,
                     Soon => word.voted = minute,
                     Nothing => word.not_begun = minute,
-                    Never => word.never = minute,
+                    Never => word.never.insert(MINUTE),
                     NoIdea | Down => {}
                 }
                 Reply::Holdings(word)
@@ -109,7 +113,14 @@ impl Aggregators for Script {
             }
             (Request::Series { .. }, Saved) => {
                 let by_protocol = [Count { packets: 10, ..Count::ZERO }; 6];
-                Reply::Series(vec![Point { epoch: START, status, shards, routing, by_protocol }])
+                Reply::Series(vec![Point {
+                    epoch: START,
+                    status,
+                    shards,
+                    routing,
+                    rows: Vec::new(),
+                    by_protocol,
+                }])
             }
             // Shard 0 had the whole row under plan 1. Under plan 2 it had 60, and shard 1 had 45. Under plan 3 each had 50.
             (Request::Peaks { .. }, Saved) => {
@@ -125,6 +136,16 @@ impl Aggregators for Script {
                 let pieces = vec![Piece::of(&peak(piece), START, 2), Piece::of(&peak(50), START, 3)];
                 Reply::Peaks(vec![START], Peaks { rows: vec![peak(most)], pieces })
             }
+            (Request::Peaks { from, to }, Uneven) => {
+                let (customer, row, most) = ("acme".into(), "10.0.0.0/16".parse().unwrap(), packets(50));
+                let peak = Peak { customer, row, host: most, subnet: most, prefix: most };
+                let mut piece = Piece::of(&peak, START, 1);
+                if to - from <= Piece::DETAILED_WITHIN {
+                    piece.seconds =
+                        (0..60).map(|second| if second == shard { most } else { packets(10) }).collect();
+                }
+                Reply::Peaks(vec![START], Peaks { rows: vec![peak], pieces: vec![piece] })
+            }
             (Request::Series { .. }, _) => Reply::Series(Vec::new()),
             (Request::Peaks { .. }, _) => Reply::Peaks(Vec::new(), Peaks::default()),
             _ => Reply::NotFound,
@@ -135,7 +156,7 @@ impl Aggregators for Script {
 /// The minute's status and its packets of one protocol, if the series has it.
 async fn point(reader: &Reader<Script>) -> Result<Option<(Status, u64)>, Error> {
     let points = reader.series(&Subject::Carrier, MINUTE).await?;
-    Ok(points.first().map(|(_, (status, counts))| (*status, counts[0].packets)))
+    Ok(points.first().map(|(_, minute)| (minute.status, minute.by_protocol[0].packets)))
 }
 
 async fn is_saved(reader: &Reader<Script>) -> Result<bool, Error> {
@@ -198,12 +219,10 @@ async fn a_minute_of_a_shard_that_a_restore_has_undone_is_a_gap_and_one_of_a_sha
     assert_eq!(point(&under(1)).await, Ok(None));
 }
 
-#[test]
-#[should_panic(expected = "too high")]
-fn known_issue_pieces_that_peak_in_different_seconds_of_a_minute_do_not_add_up() {
-    // Each shard's piece had 50 packets, and nothing in the second of the other's.
-    let (customer, row, most) = ("acme".into(), "10.0.0.0/16".parse().unwrap(), packets(50));
-    let peak = Peak { customer, row, host: most, subnet: most, prefix: most };
-    let shard = Peaks { pieces: vec![Piece::of(&peak, START, 1)], rows: vec![peak] };
-    assert_eq!(join([shard.clone(), shard].into_iter())[0].prefix, most, "too high");
+#[tokio::test(start_paused = true)]
+async fn pieces_add_up_second_by_second_however_long_the_range() {
+    for epochs in [MINUTE, 0..7000] {
+        let peaks = reader([[Uneven; 3]; 2]).peaks(epochs).await.unwrap();
+        assert_eq!(Vec::from_iter(peaks.iter().map(|peak| peak.prefix.packets)), [60]);
+    }
 }

@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::{Epoch, Plan};
+use floodwall_model::{Count, Epoch, Plan};
+use floodwall_query::SavedMinute;
 use floodwall_wire::query::Subject;
 use ipnet::IpNet;
 
@@ -18,9 +19,10 @@ const LEAD_SECONDS: Epoch = 10;
 pub(in crate::routes) async fn uncounted(
     api: &Api,
     subject: Subject,
-    idle: Vec<Epoch>,
-    busy: Vec<Epoch>,
+    minutes: &BTreeMap<Epoch, SavedMinute>,
 ) -> Result<Vec<Epoch>, Error> {
+    let (idle, busy): (Vec<_>, _) =
+        minutes.keys().partition(|epoch| minutes[*epoch].by_protocol == [Count::ZERO; 6]);
     if idle.is_empty() || subject == Subject::Carrier {
         return Ok(Vec::new());
     }
@@ -29,13 +31,16 @@ pub(in crate::routes) async fn uncounted(
     let (lost, idle) = idle.split_at(idle.partition_point(|minute| *minute < tenure.began()));
     let (earlier, noted) = idle.split_at(idle.partition_point(|minute| *minute < tenure.known_from()));
     let mut found = [lost.into(), by_old_files(api, subject.clone(), earlier.into(), busy).await?].concat();
-    let absences = offload(move || {
-        newest.map(|plan| tenure.absences(&plan, |customer, prefix| is_part(&subject, customer, prefix)))
+    let known = offload(move || {
+        let is_wanted = |customer: &str, prefix| is_part(&subject, customer, prefix);
+        newest.map(|plan| (tenure.absences(&plan, is_wanted), tenure.rows_with(&plan, is_wanted)))
     });
-    let absences = absences.await.unwrap_or_default();
-    found.extend(
-        noted.iter().filter(|minute| absences.iter().any(|it| it.start < *minute + 60 && **minute < it.end)),
-    );
+    let (absences, rows_with) = known.await.unwrap_or_default();
+    // A minute of other rows than any that are noted was saved under a plan that a restore has undone.
+    found.extend(noted.iter().filter(|minute| {
+        absences.iter().any(|it| it.start < *minute + 60 && **minute < it.end)
+            || !minutes[*minute].rows.is_subset(&rows_with)
+    }));
     Ok(found)
 }
 

@@ -1,0 +1,78 @@
+//! Each row's busiest seconds, from its shards' parts.
+//!
+//! The pieces of a row that is cut add up second by second. A day of those is too much for one answer, so a long one has only
+//! each minute's peaks. Their sum is an upper end, and shows which hours must be asked for one by one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use floodwall_model::{Epoch, Volume};
+use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request};
+use ipnet::IpNet;
+
+use crate::{Aggregators, Error, Reader};
+
+type Name = (IpNet, String);
+
+impl<A: Aggregators> Reader<A> {
+    /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
+    pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
+        let Peaks { rows: parts, pieces } = self.peaks_of_shards(&epochs).await?;
+        let mut rows = BTreeMap::<Name, Peak>::new();
+        for peak in parts {
+            rows.entry((peak.row, peak.customer.clone()))
+                .and_modify(|held| held.raise(&peak))
+                .or_insert(peak);
+        }
+        for (hour, mut sums) in add_up(pieces) {
+            let may_raise = |(name, sum): (&Name, &Volume)| {
+                rows.get(name).is_some_and(|peak| peak.prefix.zip(*sum, u64::max) != peak.prefix)
+            };
+            if epochs.end - epochs.start > Piece::DETAILED_WITHIN && sums.iter().any(may_raise) {
+                let within = hour.max(epochs.start)..epochs.end.min(hour + Piece::DETAILED_WITHIN);
+                sums = add_up(self.peaks_of_shards(&within).await?.pieces).remove(&hour).unwrap_or(sums);
+            }
+            for (name, sum) in sums {
+                rows.entry(name).and_modify(|peak| peak.prefix = peak.prefix.zip(sum, u64::max));
+            }
+        }
+        Ok(rows.into_values().collect())
+    }
+
+    async fn peaks_of_shards(&self, epochs: &Range<Epoch>) -> Result<Peaks, Error> {
+        let request = Request::Peaks { from: epochs.start, to: epochs.end };
+        let answer =
+            |reply| if let Reply::Peaks(minutes, peaks) = reply { Some((minutes, peaks)) } else { None };
+        let mut all = Peaks::default();
+        for shard in self
+            .replicas
+            .over_minutes(epochs, &request, answer)
+            .await?
+            .into_iter()
+            .filter_map(|(_, peaks)| peaks)
+        {
+            all.rows.extend(shard.rows);
+            all.pieces.extend(shard.pieces);
+        }
+        Ok(all)
+    }
+}
+
+/// By hour, the most that each row's pieces had together under one plan. One with no seconds may have peaked in any.
+fn add_up(mut pieces: Vec<Piece>) -> BTreeMap<Epoch, BTreeMap<Name, Volume>> {
+    fn key(piece: &Piece) -> (Epoch, u64, IpNet, &str) {
+        (piece.minute, piece.plan, piece.row, &piece.customer)
+    }
+    pieces.sort_by(|a, b| key(a).cmp(&key(b)));
+    let mut hours = BTreeMap::<_, BTreeMap<_, Volume>>::new();
+    for together in pieces.chunk_by(|a, b| key(a) == key(b)) {
+        let Piece { minute, row, customer, .. } = &together[0];
+        let hour = hours.entry(minute - minute.rem_euclid(Piece::DETAILED_WITHIN)).or_default();
+        let most = hour.entry((*row, customer.clone())).or_default();
+        for second in 0..60 {
+            let sum = together.iter().map(|piece| *piece.seconds.get(second).unwrap_or(&piece.peak)).sum();
+            *most = most.zip(sum, u64::max);
+        }
+    }
+    hours
+}
