@@ -71,6 +71,8 @@ pub(crate) struct Installed {
     pub(crate) leftovers: Option<String>,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
+    /// This process has run since that second began.
+    is_second_whole: bool,
 }
 
 /// The settings may be from a stale bundle.
@@ -184,7 +186,7 @@ impl Installed {
     }
 
     /// The installations not yet reported, and the drops of a second that has ended. A second that passed
-    /// while this node was paused gets no report, so the controllers do not take it for quiet.
+    /// while this node was paused, or in which it started, gets no report, so that it is not taken for quiet.
     pub(crate) fn report(&mut self, now: Time, instant: Instant) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
@@ -192,6 +194,7 @@ impl Installed {
         let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
         let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
+        let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));
         let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| {
             let mut drops = Drops { epoch, filters: Vec::new(), uncounted: Vec::new() };
             for (target, entry) in &mut self.entries {

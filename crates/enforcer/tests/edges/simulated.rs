@@ -193,6 +193,18 @@ async fn every_second_is_reported_once_with_its_drops() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_in_which_the_enforcer_restarted_is_not_reported() {
+    let mut rig = holding(1, &[A]).await;
+    let second = rig.world.now().epoch() + 5;
+    wait_ms(Time::start_of(second).ms_since(rig.world.now()) as u64 + 250).await;
+    rig.restart(|_| {}).await;
+    wait_ms(3000).await;
+    let reports = rig.reports.lock().unwrap();
+    let is_reported = |epoch| reports.iter().flat_map(|it| &it.drops).any(|drops| drops.epoch == epoch);
+    assert_eq!([second - 1, second, second + 1].map(is_reported), [true, false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_provisional_filter_is_not_lifted_for_a_slow_commit_or_one_that_waits_unread_after_a_pause() {
     for (commit_after_ms, pause_ms) in [(100, 20_000), (8800, 0)] {
         let rig = holding(1, &[]).await;
