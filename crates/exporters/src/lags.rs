@@ -23,6 +23,8 @@ pub(crate) struct Lags {
     /// The same over minutes, outside disturbances.
     calm: RecentMax,
     calm_delay: RecentMax,
+    /// The same as `calm`, with the lag that was inherited and the lengths of the flows in disturbances.
+    held: RecentMax,
     /// The longest time from a flow's end to the sending of its record, in the last few seconds.
     delay: RecentMax,
     /// A lag that only one datagram has shown, and when.
@@ -39,6 +41,7 @@ impl Lags {
             present: RecentMax::new(SECOND, now),
             calm_delay: RecentMax::new(LAG_MEMORY, now),
             calm: RecentMax::new(LAG_MEMORY, now),
+            held: RecentMax::new(LAG_MEMORY, now),
             delay: RecentMax::new(DELAY_MEMORY, now),
             odd: (0, LONG_AGO),
             too_long_at: LONG_AGO,
@@ -48,6 +51,7 @@ impl Lags {
     /// Starts from the lag that the exporter had before the collector restarted.
     pub(crate) fn inherit(&mut self, lag: Ms, now: Ms) {
         self.seen.observe(lag.min(LONGEST_LAG), now);
+        self.held.observe(lag.min(LONGEST_LAG), now);
     }
 
     /// Takes in how long before a datagram was sent its earliest flow started, and its earliest flow ended.
@@ -57,6 +61,7 @@ impl Lags {
         self.present.observe(lag, now);
         self.calm.observe(if is_calm { lag } else { 0 }, now);
         self.calm_delay.observe(if is_calm { delay.min(lag) } else { 0 }, now);
+        self.held.observe(if is_calm { lag } else { lag - delay.clamp(0, lag.max(0)) }, now);
         self.delay.observe(delay.min(lag), now);
     }
 
@@ -113,8 +118,16 @@ impl Lags {
 
     /// How old the traffic in a lost datagram may have been.
     pub(crate) fn of_the_lost(&self, router: &Router) -> Ms {
-        let longest = self.active_timeout(router).map_or(0, |timeout| timeout + self.delay.get());
-        self.longest(router).max(longest.min(LONGEST_LAG))
+        self.longest(router).max(self.delayed_timeout(router))
+    }
+
+    /// For how long it may be holding a flow. Windows wait longer after a stall, but a router that is past one is prompt again.
+    pub(crate) fn held(&self, router: &Router) -> Ms {
+        self.at_least(self.held.get().max(self.present.get()), router).max(self.delayed_timeout(router))
+    }
+
+    fn delayed_timeout(&self, router: &Router) -> Ms {
+        self.active_timeout(router).map_or(0, |timeout| timeout + self.delay.get()).min(LONGEST_LAG)
     }
 
     /// Whether it may hold flows for longer than a window waits.

@@ -58,7 +58,6 @@ fn known_issue_an_added_shard_restarts_no_quiet_count() {
 
 /// A router stalls for 3 s in second 64, and carries bursts in seconds 79 and 82.
 #[test]
-#[should_panic(expected = "a rule ends within 65 quiet seconds")]
-fn known_issue_an_earlier_stall_holds_no_rule() {
+fn an_earlier_stall_holds_no_rule() {
     assert_holds(24_000_217, &[]);
 }

@@ -65,7 +65,7 @@ impl Stream {
 
     /// From when it may still hold traffic, and for how long it holds flows. `None` if it is no longer expected.
     pub(crate) fn unreported(&self, now: Ms, router: &Router) -> Option<(Ms, Ms)> {
-        let lag = self.lags.of_the_lost(router).max(self.active_timeout(router).unwrap_or(0));
+        let lag = self.lags.held(router).max(self.active_timeout(router).unwrap_or(0));
         (self.carries_flows && now < self.expected_until)
             .then(|| (self.counted_through() - lag - MARGIN, lag))
     }

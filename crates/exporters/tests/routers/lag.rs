@@ -131,3 +131,15 @@ fn known_issue_flows_that_are_all_over_ten_minutes_old_block_nobody() {
         assert_eq!(blocked_at(evidence(&rig), 200.0 / 0.75), None, "old flows in {format:?} were blocked");
     }
 }
+
+#[test]
+fn a_router_that_is_past_a_stall_is_taken_to_hold_only_its_long_flows() {
+    for (flow_ms, held) in [(0, None), (20_000, Some(2))] {
+        let mut rig = Rig::with(Format::NetflowV9, |router| router.flow_ms = flow_ms);
+        rig.run_to(10_300).router().sending = false;
+        assert_eq!(rig.run_to(13_300).exporters.awaited().len(), 1);
+        rig.router().sending = true;
+        let awaited = rig.run_to(25_000).exporters.awaited();
+        assert_eq!(awaited.first().map(|it| it.lag / 10), held, "with flows of {flow_ms} ms");
+    }
+}
