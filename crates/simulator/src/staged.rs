@@ -47,8 +47,7 @@ fn a_majority_of_controllers_that_lacks_the_newest_plan_blocks() {
 
 /// A subnet's flood ends in second 22, and the added shard takes it over in second 38.
 #[test]
-#[should_panic(expected = "still listed")]
-fn known_issue_an_added_shard_restarts_no_quiet_count() {
+fn an_added_shard_restarts_no_quiet_count() {
     let (_, record) = play(24_000_037, &[(32.1, 33.0, Fault::Reload { add_shard: true })]);
     let target = "96.0.0.0/24".parse().unwrap();
     let (last, _) =

@@ -201,7 +201,10 @@ impl Forwarder {
         self.v4.write_sums(read_at, &mut self.out);
         self.v6.write_sums(read_at, &mut self.out);
 
-        let (plan, alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
+        let (plan, mut alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
+        // A shard that is to be added gets heartbeats already, or it could not tell that its first second is whole.
+        let shards = plan.shards.max(self.plans.newest().shards);
+        alarms.resize_with(alarms.len().max(shards.into()), Alarm::default);
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
             if !self.asked.is_empty() {
@@ -213,7 +216,7 @@ impl Forwarder {
                 && alarm.runs.is_empty()
                 && alarm.totals.is_empty()
                 && alarm.answered.is_empty();
-            if !is_empty || (now - *sent_at >= HEARTBEAT && shard < plan.shards) {
+            if !is_empty || (now - *sent_at >= HEARTBEAT && shard < shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
                 send(shard, Alarm { sequence: *sequence, read_at, ..alarm });
             }
