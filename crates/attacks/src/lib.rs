@@ -7,7 +7,7 @@
 //!
 //! [`recorder`] turns messages into records, [`windows`] says which windows it reads, [`store`] keeps the records,
 //! [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old, [`salvage`] reads a
-//! damaged file, and [`run`] drives them.
+//! damaged file, [`watch`] knows when anyone was recording, and [`run`] drives them.
 
 mod curve;
 mod driver;
@@ -22,6 +22,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod watch;
 mod windows;
 
 pub use curve::{Curve, CurveSecond, Figure, Steps};
@@ -30,4 +31,5 @@ pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};
 pub use recorder::{Attack, Owner, Present};
 pub use search::{is_found_by, network_in};
+pub use watch::Unwatched;
 pub use windows::WindowCounts;

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use floodwall_consensus::Calls;
 use floodwall_controller::{Handle, Tap};
-use floodwall_model::{NodeName, Role, RuleId, Time, Volume};
+use floodwall_model::{Epoch, NodeName, Role, RuleId, Time, Volume};
 use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
 use floodwall_wire::Message;
 use futures_util::future::join_all;
 use ipnet::IpNet;
 use prometheus_client::metrics::gauge::Gauge;
+use rangemap::RangeSet;
 use redb::Database;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -22,7 +23,7 @@ use crate::curve::Steps;
 use crate::record::{Head, Record, Search};
 use crate::recorder::{Present, Recorder};
 use crate::windows::LEAD_SECONDS;
-use crate::{salvage, store};
+use crate::{salvage, store, watch};
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -47,6 +48,8 @@ enum Exchange {
     Question(u64, Question),
     /// `None` if the controller cannot read its records.
     Answer(u64, Option<Vec<Record>>),
+    AskWatched(u64),
+    Watched(u64, Option<RangeSet<Epoch>>),
 }
 
 /// What the controllers know together.
@@ -69,6 +72,7 @@ pub struct Attacks {
     /// Locked for each use, so that those who wait hold no thread.
     pub(crate) database: tokio::sync::Mutex<ReopeningDatabase>,
     calls: Calls<Option<Vec<Record>>>,
+    watch_calls: Calls<Option<RangeSet<Epoch>>>,
     pub(crate) has_caught_up: AtomicBool,
     /// Records have been lost to damage since the copying last began.
     pub(crate) has_lost: AtomicBool,
@@ -87,6 +91,7 @@ impl Attacks {
             recorder: Mutex::default(),
             database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
+            watch_calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
             has_lost: false.into(),
             current_at: Mutex::default(),
@@ -215,8 +220,34 @@ impl Attacks {
                     attacks.send(&peer, &Exchange::Answer(id, answer.ok().flatten()))
                 });
             }
+            Ok(Exchange::Watched(id, times)) => self.watch_calls.handle_answer(&peer, id, times),
+            Ok(Exchange::AskWatched(id)) => {
+                let attacks = self.clone();
+                tokio::spawn(async move {
+                    attacks.send(&peer, &Exchange::Watched(id, attacks.own_watch().await))
+                });
+            }
             Err(error) => tracing::warn!(%peer, %error, "unreadable message about attacks"),
         }
+    }
+
+    /// The times in which any controller is known to have been recording.
+    pub(crate) async fn watched(&self) -> Merged<RangeSet<Epoch>> {
+        let names = self.controllers();
+        let ask = async |name: &NodeName| {
+            if name == self.controller.name() {
+                return self.own_watch().await;
+            }
+            self.watch_calls.call(name, PATIENCE, |id| self.send(name, &Exchange::AskWatched(id))).await?
+        };
+        let answers = join_all(names.iter().map(ask)).await;
+        let unheard = names.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+        let unheard = unheard.map(|(name, _)| name.clone()).collect();
+        Merged { value: answers.into_iter().flatten().flatten().collect(), unheard }
+    }
+
+    async fn own_watch(&self) -> Option<RangeSet<Epoch>> {
+        tokio::time::timeout(PATIENCE, self.on_disk(watch::read)).await.ok()?
     }
 
     /// The merged answers, newest first.

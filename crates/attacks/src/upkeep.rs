@@ -14,7 +14,7 @@ use crate::curve::Steps;
 use crate::driver::LISTEN_EVERY;
 use crate::peers::{Attacks, Part, Question, span};
 use crate::record::{Head, Record, Search};
-use crate::store;
+use crate::{store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
@@ -29,6 +29,7 @@ const SECONDS_ASKED: i64 = 4 * Steps::MOST;
 const DETAILS_SECONDS: i64 = 300;
 
 pub(crate) async fn run(attacks: &Attacks) {
+    let mut noted_at = None;
     loop {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
         let mut copied_to = catch_up(attacks).await;
@@ -36,6 +37,9 @@ pub(crate) async fn run(attacks: &Attacks) {
         let mut next_round = Instant::now();
         while attacks.has_caught_up() {
             if Instant::now() >= next_round {
+                if attacks.controller.has_true_time() && attacks.full.get() == 0 {
+                    watch::note(attacks, &mut noted_at).await;
+                }
                 tidy(attacks, &mut copied_to).await;
                 next_round = Instant::now() + ROUND;
             }

@@ -97,6 +97,23 @@ impl Cluster {
         &self.running[name].0
     }
 
+    pub(super) fn back_up(&self) -> DiskImage {
+        self.world.disk_image(NAMES[0])
+    }
+
+    /// Restores the whole cluster, with this disk for the first controller.
+    pub(super) async fn restore(&mut self, backup: DiskImage) {
+        self.running.clear();
+        for (name, image) in NAMES.into_iter().zip([backup, DiskImage::default(), DiskImage::default()]) {
+            self.world.crash(name);
+            self.world.restore_disk(name, image);
+        }
+        for name in NAMES {
+            self.start(name).await;
+        }
+        self.wait_ready().await;
+    }
+
     fn is_ready(&self) -> bool {
         self.running.values().all(|(attacks, _)| attacks.has_caught_up())
     }

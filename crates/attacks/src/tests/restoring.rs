@@ -68,3 +68,33 @@ async fn an_unfinished_record_that_the_ledger_does_not_know_ends_where_it_broke_
         assert_eq!(cluster.records(name).await[0].head.ended_at, Some(abandoned.head.updated_at), "{name}");
     }
 }
+
+/// Which of the cluster's first slices have a time that nobody watched.
+async fn unwatched_slices(cluster: &Cluster, name: &str, slices: i64) -> Vec<i64> {
+    let (times, start) = (cluster.attacks(name).unwatched().await, floodwall_fakes::World::START.epoch());
+    (0..slices).filter(|slice| times.touches(&(start + slice * SLICE..start + (slice + 1) * SLICE))).collect()
+}
+
+const SLICE: i64 = 300;
+
+async fn pass(slices: f64) {
+    sleep(Duration::from_secs_f64(slices * SLICE as f64)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_time_since_the_backup_is_unwatched_whichever_disks_are_replaced_later() {
+    let mut cluster = Cluster::holding(0).await;
+    pass(1.3).await;
+    let backup = cluster.back_up();
+    pass(1.3).await;
+    assert_eq!(unwatched_slices(&cluster, NAMES[0], 3).await, [0; 0]);
+    cluster.restore(backup).await;
+    for name in NAMES {
+        pass(0.5).await;
+        cluster.restart(name, |_| None).await;
+        cluster.wait_ready().await;
+        assert_eq!(unwatched_slices(&cluster, name, 5).await, [1, 2], "{name}");
+    }
+    cluster.restore(Default::default()).await;
+    assert_eq!(unwatched_slices(&cluster, NAMES[0], 5).await[..3], [0, 1, 2], "with no backup");
+}

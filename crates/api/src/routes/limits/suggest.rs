@@ -114,6 +114,8 @@ type Floods = HashMap<RowId, Vec<(Range<Epoch>, Flood)>>;
 struct Learner {
     plan: Arc<Plan>,
     floods: Floods,
+    /// The starts of the slices in which any row may have had a rule that left no record.
+    unwatched: BTreeSet<Epoch>,
     histories: HashMap<RowId, History>,
 }
 
@@ -125,7 +127,9 @@ impl Reader for Learner {
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks) {
         let floods = self.floods.get(&row).into_iter().flatten();
         let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
-        self.histories.entry(row).or_default().add(slice.start, peaks, during.map(|(_, flood)| *flood).max());
+        let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Rule);
+        let flood = during.map(|(_, flood)| *flood).chain(unseen).max();
+        self.histories.entry(row).or_default().add(slice.start, peaks, flood);
     }
 }
 
@@ -141,10 +145,18 @@ pub(in crate::routes) async fn suggest(
     let work = async move {
         let now = InForce::read(&api).await?;
         let (plan, (floods, habits)) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
-        let (learner, saved) = period.read(&api, Learner { plan, floods, histories: HashMap::new() }).await?;
+        let times = api.attacks.unwatched().await;
+        let unwatched = period.slices().filter(|it| times.touches(it)).map(|it| it.start).collect();
+        let learner = Learner { plan, floods, unwatched, histories: HashMap::new() };
+        let (learner, saved) = period.read(&api, learner).await?;
+        let is_late = |first: &Epoch| first - period.epochs.start >= DAY;
         // A new cluster's first quiet hour would otherwise pass for a week.
-        if saved.slices.first().is_none_or(|first| first - period.epochs.start >= DAY) {
+        if saved.slices.first().is_none_or(is_late) {
             let why = "no traffic is saved for the first day of the period; give a later --from";
+            return Err(Error::NotFound(why.into()));
+        }
+        if saved.slices.iter().find(|start| !learner.unwatched.contains(start)).is_some_and(is_late) {
+            let why = "the record of attacks lacks the first day of the period; give a later --from";
             return Err(Error::NotFound(why.into()));
         }
         offload(move || {
@@ -308,13 +320,14 @@ impl Learner {
         let (proposals_total, left_out_total) = (proposals.len(), left_out.len());
         proposals.truncate(most);
         left_out.truncate(most);
+        let unwatched = saved.iter().filter(|start| self.unwatched.contains(start)).count();
         let suggestions = Suggestions {
             based_on: self.plan.version,
             from: saved[0],
             to: period.epochs.end,
             slices: saved.len(),
             slice_seconds: period.slice_seconds,
-            warnings: warnings(period, saved.len()),
+            warnings: warnings(period, saved.len() - unwatched, unwatched),
             rows_changed: edits.len(),
             proposals,
             proposals_total,
@@ -326,7 +339,7 @@ impl Learner {
     }
 }
 
-fn warnings(period: &Period, slices: usize) -> Vec<String> {
+fn warnings(period: &Period, slices: usize, unwatched: usize) -> Vec<String> {
     let minutes = slices as i64 * period.slice_seconds / 60;
     let few = (slices < SLICES_TO_SUSTAIN).then(|| {
         format!("only {slices} slice(s) of the period have saved traffic, too few to tell a flood from it")
@@ -334,12 +347,40 @@ fn warnings(period: &Period, slices: usize) -> Vec<String> {
     let short = (minutes < DAY / 60).then(|| {
         format!("about {minutes} minutes of traffic are saved in the period, so a daily peak may be missing")
     });
-    few.into_iter().chain(short).collect()
+    let unwatched = (unwatched > 0).then(|| {
+        format!("{unwatched} slice(s) are left out, since the record of attacks lacks their time, as after a restore")
+    });
+    unwatched.into_iter().chain(few).chain(short).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_at_a_time_that_the_record_of_attacks_lacks_is_not_learned() {
+        let text = "customer,prefix,host_pps\nacme,10.0.0.0/16,200k".into();
+        let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
+        let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
+        let (members, policy) = Default::default();
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members, policy });
+        let period = Period { epochs: 0..360, slice_seconds: 60 };
+        let terms = Terms { headroom: 3.0, floor: USUAL_FLOOR, least_worth: USUAL_FLOOR, may_lower: false };
+        let suggest = |unwatched: &[Epoch]| {
+            let (unwatched, (floods, histories)) = (unwatched.iter().copied().collect(), Default::default());
+            let mut learner = Learner { plan: plan.clone(), floods, unwatched, histories };
+            for slice in period.slices() {
+                let packets = if slice.start < 180 { 1_000_000 } else { 10 };
+                learner.handle_peaks(0, &slice, [Volume { packets, bytes: 0 }; 3]);
+            }
+            let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+            learner.conclude(&period, &saved, terms, 9).0
+        };
+        assert!(!suggest(&[]).proposals.is_empty());
+        let Suggestions { proposals, left_out, warnings, .. } = suggest(&[0, 60, 120]);
+        assert_eq!((proposals.len(), left_out.len()), (0, 1));
+        assert!(warnings[0].starts_with("3 slice(s) are left out"), "{warnings:?}");
+    }
 
     #[test]
     fn an_attack_whose_record_has_gaps_is_left_out_for_as_long_as_its_alert_stood() {

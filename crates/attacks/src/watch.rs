@@ -1,0 +1,85 @@
+//! The times in which some controller was recording. Only in those does no record mean no attack.
+//!
+//! A whole restore loses the records since the backup, while the replicas keep that time's minutes. Each controller
+//! keeps the union of all their times, so these outlive any one disk as the records do.
+
+use std::ops::Range;
+
+use floodwall_model::{Epoch, Time};
+use rangemap::RangeSet;
+use redb::{Database, Error, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+
+use crate::peers::Attacks;
+
+/// The end of each stretch, by its start.
+const WATCHED: TableDefinition<Epoch, Epoch> = TableDefinition::new("watched");
+/// The times are noted twice a minute, so a break up to this long says little.
+const BRIEF_SECONDS: i64 = 60;
+
+/// The times of which no attack can have a record.
+#[derive(Clone, Debug, Default)]
+pub struct Unwatched {
+    /// The first second that was watched.
+    before: Epoch,
+    breaks: Vec<Range<Epoch>>,
+}
+
+impl Unwatched {
+    /// Whether some seconds had a break, or were all before the first that was watched.
+    pub fn touches(&self, seconds: &Range<Epoch>) -> bool {
+        seconds.end <= self.before
+            || self.breaks.iter().any(|it| it.start < seconds.end && seconds.start < it.end)
+    }
+}
+
+impl Attacks {
+    /// As far as the controllers in reach know.
+    pub async fn unwatched(&self) -> Unwatched {
+        let (mut watched, now) = (self.watched().await.value, self.controller.now().epoch());
+        if watched.is_empty() {
+            watched.insert(self.first_watch(now));
+        }
+        watched.insert(now..now + 1);
+        let before = watched.first().map_or(now, |first| first.start);
+        let breaks = watched.gaps(&(before..now)).filter(|gap| gap.end - gap.start > BRIEF_SECONDS).collect();
+        Unwatched { before, breaks }
+    }
+
+    /// Where no controller has noted any time, the cluster is new or ran a version that noted none.
+    fn first_watch(&self, now: Epoch) -> Range<Epoch> {
+        self.controller.registry(|registry| registry.tenure().began()).min(now)..now + 1
+    }
+}
+
+/// Notes that this controller is recording, and has been since `noted_at` unless that is long ago.
+pub(crate) async fn note(attacks: &Attacks, noted_at: &mut Option<Time>) -> Option<()> {
+    let (all, now) = (attacks.watched().await, attacks.controller.now());
+    let mut watched = all.value;
+    if watched.is_empty() {
+        watched.insert(all.unheard.is_empty().then(|| attacks.first_watch(now.epoch()))?);
+    }
+    let since = noted_at.replace(now).filter(|at| (0..2000 * BRIEF_SECONDS).contains(&now.ms_since(*at)));
+    watched.insert(since.unwrap_or(now).epoch()..now.epoch() + 1);
+    attacks.on_disk(move |database| add(database, watched)).await
+}
+
+pub(crate) fn read(database: &Database) -> Result<RangeSet<Epoch>, Error> {
+    let table = match database.begin_read()?.open_table(WATCHED) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(RangeSet::new()),
+        table => table?,
+    };
+    let stretches = table.iter()?.map(|entry| entry.map(|(start, end)| start.value()..end.value()));
+    Ok(stretches.filter(|it| !it.as_ref().is_ok_and(Range::is_empty)).collect::<Result<_, _>>()?)
+}
+
+fn add(database: &Database, mut watched: RangeSet<Epoch>) -> Result<(), Error> {
+    watched.extend(read(database)?);
+    let transaction = database.begin_write()?;
+    transaction.delete_table(WATCHED)?;
+    let mut table = transaction.open_table(WATCHED)?;
+    for stretch in watched {
+        table.insert(stretch.start, stretch.end)?;
+    }
+    drop(table);
+    Ok(transaction.commit()?)
+}
