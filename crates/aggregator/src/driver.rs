@@ -273,8 +273,8 @@ impl Driver {
     }
 
     fn handle_rules(&mut self, rules: &RuleSet) {
-        self.replica
-            .handle_rules(rules.filters.values().map(|filter| (filter.target, filter.classes)).collect());
+        let matched = rules.filters.values().map(|filter| (filter.target, filter.classes));
+        self.replica.handle_rules(rules.version, matched.collect());
     }
 
     fn take_turns(&mut self) {

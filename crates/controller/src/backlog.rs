@@ -23,7 +23,8 @@ pub(crate) enum Work {
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    crossings: VecDeque<(NodeName, Vec<Crossing>)>,
+    /// Each message's sender, and the version of its rule set.
+    crossings: VecDeque<((NodeName, u64), Vec<Crossing>)>,
     crossing_count: usize,
     /// Every edge reports as a second ends, with a line for each flood. A new flood must not wait behind that.
     records: VecDeque<Work>,
@@ -31,11 +32,11 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub(crate) fn push(&mut self, work: Work) {
-        let Work::Evidence(replica, Evidence::Crossings(crossings)) = work else {
+        let Work::Evidence(replica, Evidence::Crossings { rules_version, crossings }) = work else {
             return self.records.push_back(work);
         };
         self.crossing_count += crossings.len();
-        self.crossings.push_back((replica, crossings));
+        self.crossings.push_back(((replica, rules_version), crossings));
         while self.crossing_count > CROSSINGS && self.crossings.len() > 1 {
             self.crossing_count -= self.crossings.pop_front().map_or(0, |(_, oldest)| oldest.len());
         }
@@ -59,12 +60,13 @@ impl Backlog {
         if self.crossings.is_empty() || self.is_full() {
             return self.records.pop_front();
         }
-        let (replica, mut crossings) = self.crossings.pop_front()?;
+        let ((replica, rules_version), mut crossings) = self.crossings.pop_front()?;
         if crossings.len() > SLICE {
             let slice = crossings.split_off(crossings.len() - SLICE);
-            self.crossings.push_back((replica.clone(), std::mem::replace(&mut crossings, slice)));
+            self.crossings
+                .push_back(((replica.clone(), rules_version), std::mem::replace(&mut crossings, slice)));
         }
         self.crossing_count -= crossings.len();
-        Some(Work::Evidence(replica, Evidence::Crossings(crossings)))
+        Some(Work::Evidence(replica, Evidence::Crossings { rules_version, crossings }))
     }
 }

@@ -79,7 +79,8 @@ fn context<'a>(ledger: &'a Ledger, plans: &'a Plans, now: Time, instant: Instant
 
 /// Judges the crossings as a leader would, and commits what it decides.
 fn answer(ledger: &mut Ledger, plans: &Plans, crossings: Vec<Crossing>) {
-    let (mut decider, evidence) = (Decider::default(), Evidence::Crossings(crossings));
+    let (mut decider, evidence) =
+        (Decider::default(), Evidence::Crossings { rules_version: u64::MAX, crossings });
     decider.handle_evidence(&"a".into(), evidence, context(ledger, plans, START, Instant(0)));
     for command in decider.poll_commands(context(ledger, plans, START, Instant(0))) {
         ledger.apply(&command, START, plans.newest()).expect("decisions are never refused");

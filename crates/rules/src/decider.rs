@@ -29,7 +29,6 @@ use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{REVISABLE_SECONDS, ReadingSource, Tally, last_split_flood};
 use crate::silence::Listener;
-use crate::verdict::is_outdated;
 use crate::{Ledger, Origin, Rule, Shares, Unblocked, budget, is_fresh, survey};
 
 /// How often quiet seconds are counted.
@@ -123,8 +122,10 @@ pub(crate) struct AlertWatch {
 impl Decider {
     pub fn handle_evidence(&mut self, replica: &NodeName, evidence: Evidence, context: Context<'_>) {
         match evidence {
-            Evidence::Crossings(crossings) => {
-                crossings.into_iter().for_each(|crossing| self.handle_crossing(crossing, context));
+            Evidence::Crossings { rules_version, crossings } => {
+                crossings
+                    .into_iter()
+                    .for_each(|crossing| self.handle_crossing(crossing, rules_version, context));
             }
             Evidence::Readings { epoch, missing, readings } if epoch <= context.now.epoch() => {
                 let source = ReadingSource { replica, epoch, missing: missing.into() };
@@ -247,7 +248,7 @@ impl Decider {
                 {
                     self.keep_filters_until = Some(context.instant + KEEP_FILTERS_FOR);
                 }
-                self.handle_crossing(crossing, context);
+                self.handle_crossing(crossing, context.ledger.version(), context);
             }
         }
     }
@@ -294,7 +295,7 @@ impl Decider {
         self.pending.poll_provisional(most, context)
     }
 
-    fn handle_crossing(&mut self, mut crossing: Crossing, context: Context<'_>) {
+    fn handle_crossing(&mut self, mut crossing: Crossing, rules_version: u64, context: Context<'_>) {
         let (ledger, target) = (context.ledger, crossing.target);
         if !is_fresh(crossing.arrived_at, context.now) {
             return;
@@ -331,11 +332,8 @@ impl Decider {
                 return;
             }
         }
-        if is_outdated(&crossing, context.plans) {
-            return;
-        }
         let matched = rule.map(|rule| rule.matched()).unwrap_or_default();
-        self.pending.handle_flood(Flood::new(crossing, context.instant), matched, context);
+        self.pending.handle_flood(Flood::new(crossing, rules_version, context.instant), matched, context);
     }
 
     /// Notes that an alert's flood goes on, and says whether to judge it again. In a storm, tens of thousands may wait

@@ -22,6 +22,8 @@ const PROVISIONAL_FOR: Duration = Duration::from_secs(60);
 pub(crate) struct Flood {
     /// The first proof, so that `detected_at` is the earliest.
     pub(crate) evidence: Crossing,
+    /// The version of the rule set that the replica had for that proof.
+    pub(crate) rules_version: u64,
     /// What its rule must match.
     pub(crate) classes: ClassSet,
     /// A later crossing has added to `classes`.
@@ -44,8 +46,9 @@ pub(crate) struct Flood {
 }
 
 impl Flood {
-    pub(crate) fn new(evidence: Crossing, now: Instant) -> Self {
+    pub(crate) fn new(evidence: Crossing, rules_version: u64, now: Instant) -> Self {
         Self {
+            rules_version,
             classes: evidence.classes.as_matched(),
             has_grown: false,
             crossed: vec![evidence.limit],
@@ -62,7 +65,7 @@ impl Flood {
 
     /// A flood whose filter an edge already has.
     pub(crate) fn adopted(warrant: Warrant, Context { now, instant, .. }: Context<'_>) -> Self {
-        let Warrant { evidence, classes, id, crossed, load, arrived_at, seen_at, .. } = warrant;
+        let Warrant { evidence, classes, id, crossed, load, arrived_at, seen_at, judged, .. } = warrant;
         let unseen_ms = now.ms_since(seen_at).clamp(0, PROVISIONAL_FOR.as_millis() as i64);
         Self {
             classes,
@@ -72,7 +75,7 @@ impl Flood {
             seen_at: Instant(instant.0 - unseen_ms * 1000),
             provisional_since: Some(instant),
             provisional_id: id,
-            ..Self::new(evidence, instant)
+            ..Self::new(evidence, judged, instant)
         }
     }
 
@@ -83,7 +86,7 @@ impl Flood {
             classes: rule.filter.classes,
             arrived_at: context.now,
             provisional_id: Some(rule.id().clone()),
-            ..Self::new(evidence, context.instant)
+            ..Self::new(evidence, context.ledger.version(), context.instant)
         })
     }
 

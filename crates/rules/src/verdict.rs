@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time};
+use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time, Volume};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
@@ -13,6 +13,8 @@ use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
 
 /// How far apart two nodes' ideas of true time can be without the time having stepped.
 const SKEW_MS: i64 = 1000;
+/// A replica that is in touch knows of a rule this soon after its commit.
+const RULE_NEWS_MS: i64 = 500;
 
 #[derive(Debug)]
 pub(crate) enum Verdict<'a> {
@@ -37,6 +39,8 @@ pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
     let Some(proved_under) = context.plans.version(flood.evidence.plan) else { return Verdict::Nothing };
     let rule = ledger.answering(target);
     if !flood.is_alive(context)
+        || is_outdated(flood, proved_under, context.plans)
+        || is_explained(flood, context)
         || last_end.is_some_and(|past| predates_end(flood.arrived_at, past, now))
         || rule.is_some_and(|rule| !flood.gets_past(rule.matched()))
     {
@@ -69,14 +73,37 @@ fn is_better_apart(flood: &Flood, rule: &Rule, context: Context<'_>) -> bool {
         && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
 }
 
-/// Whether a crossing is from a replica that had missed a plan, which has other limits for it or sifts its traffic otherwise.
-pub(crate) fn is_outdated(crossing: &Crossing, plans: &Plans) -> bool {
-    let in_force = plans.at(crossing.span_end.plus_ms(-1).epoch());
-    plans.version(crossing.plan).filter(|used| used.version < in_force.version).is_some_and(|used| {
-        let [was, is] = [used, in_force]
-            .map(|plan| plan.customers.covering(crossing.target).map(|id| &plan.customers.row(id).limits));
+/// Whether a flood is from a replica that had missed a plan, which gives its target other limits or addresses, or sifts
+/// its traffic otherwise. A filter that has been sent stands on its first proof.
+fn is_outdated(flood: &Flood, used: &Plan, plans: &Plans) -> bool {
+    let (target, first) = (flood.target(), flood.evidence.span_end);
+    let last = if flood.provisional_since.is_some() { first } else { first.max(flood.arrived_at) };
+    let in_force = plans.at(last.plus_ms(-1).epoch());
+    used.version < in_force.version && {
+        let [was, is] = [used, in_force].map(|Plan { customers, .. }| {
+            let inner = customers.inside(target).map(|row| row.prefix).filter(|row| *row != target);
+            (customers.covering(target).map(|id| &customers.row(id).limits), Vec::from_iter(inner))
+        });
         was != is || Sieve::of(used).is_outdated_by(Sieve::of(in_force))
-    })
+    }
+}
+
+/// Whether the floods of narrower rules that a replica has missed can be all that it saw. It may have seen too little of
+/// each to prove it. If more is there, it proves that once it has the rules, which a tentative controller does not send.
+fn is_explained(flood: &Flood, Context { ledger, now, is_tentative, .. }: Context<'_>) -> bool {
+    let (target, evidence) = (flood.target(), &flood.evidence);
+    if flood.provisional_since.is_some() || is_tentative {
+        return false;
+    }
+    let inside = ledger.rules_in(target..).take_while(|rule| target.contains(&rule.target()));
+    let missed = inside.filter(|rule| {
+        rule.target() != target
+            && rule.first_version > flood.rules_version
+            && now.ms_since(rule.acknowledged_at) >= RULE_NEWS_MS
+    });
+    let theirs: Volume = missed.map(Rule::measured).sum();
+    let all: Volume = evidence.traffic.iter().map(|(_, volume)| *volume).sum();
+    theirs != Volume::ZERO && evidence.limit.limit.load(all.zip(theirs, u64::saturating_sub)) <= 1.0
 }
 
 /// Whether evidence is from before a rule's end.

@@ -9,8 +9,8 @@ use crate::delta::Detail;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Evidence {
     /// Sent at once, and again a few times a second until the aggregator sees a rule that answers it or
-    /// the evidence is ten seconds old.
-    Crossings(Vec<Crossing>),
+    /// the evidence is ten seconds old. They take account of the rule set up to `rules_version`.
+    Crossings { rules_version: u64, crossings: Vec<Crossing> },
     /// How every ruled target of the shard fared in one second. Sent about two seconds after it ends, and
     /// again if more arrives for it. What they lack is named once for all, or it would be most of the message.
     Readings { epoch: Epoch, missing: Vec<Missing>, readings: Vec<Reading> },

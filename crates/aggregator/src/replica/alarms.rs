@@ -57,14 +57,18 @@ impl Replica {
             self.metrics.crossings.inc_by(crossings.iter().filter(is_new).count() as u64);
             let is_renewed = |crossing: &&Crossing| now.time.ms_since(crossing.arrived_at) < RENEWED_MS;
             self.readings.handle_proofs(crossings.iter().filter(|it| is_new(it) || is_renewed(it)));
-            self.outputs.push_front(Output::Evidence(Evidence::Crossings(crossings)));
+            self.outputs.push_front(Output::Evidence(Evidence::Crossings {
+                rules_version: self.rules_version,
+                crossings,
+            }));
         }
         self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
         self.detector.due()
     }
 
     /// Takes the whole committed rule set: each target, and what its rule matches.
-    pub fn handle_rules(&mut self, rules: BTreeMap<IpNet, ClassSet>) {
+    pub fn handle_rules(&mut self, version: u64, rules: BTreeMap<IpNet, ClassSet>) {
+        self.rules_version = version;
         let before = std::mem::replace(&mut self.rules, rules);
         let mine = self.rules.keys().copied().filter(|target| {
             if before.contains_key(target) { self.readings.watches(target) } else { self.reads(*target) }

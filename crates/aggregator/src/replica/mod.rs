@@ -64,6 +64,7 @@ pub struct Replica {
     /// The collectors of each plan, by version.
     collectors: BTreeMap<u64, Vec<CollectorId>>,
     rules: BTreeMap<IpNet, ClassSet>,
+    rules_version: u64,
     /// The plan of the seconds that are being read now.
     reading_plan: Arc<Plan>,
     streams: Streams,
@@ -100,6 +101,7 @@ impl Replica {
             plans: plans.clone(),
             collectors: BTreeMap::new(),
             rules: BTreeMap::new(),
+            rules_version: 0,
             reading_plan: plans.at(now.time.epoch()).clone(),
             streams: Streams::default(),
             windows: Windows::new(&plans, now),

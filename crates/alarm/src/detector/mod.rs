@@ -198,8 +198,17 @@ impl Detector {
                 self.agenda.add(target, track, self.now);
             }
             self.choose_totals(target);
-            if let Some(id) = plan.customers.covering(target).filter(|_| matched.is_empty()) {
-                self.tree.forget_past(target, plan.customers.row(id));
+            let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
+                continue;
+            };
+            if matched.is_empty() {
+                self.tree.forget_past(target, row);
+                continue;
+            }
+            for wider in [Level::Subnet, Level::Prefix].map(|level| row.target(level, target.addr())) {
+                let proofs =
+                    self.tree.track(wider).into_iter().flat_map(|track| track.proved.iter_mut().flatten());
+                proofs.for_each(|proved| proved.is_overtaken |= wider.prefix_len() < target.prefix_len());
             }
         }
     }

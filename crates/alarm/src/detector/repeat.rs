@@ -35,7 +35,8 @@ impl Detector {
         let peaks =
             peaks(&crossing, track.proved[test as usize].as_ref().map(|it| it.peaks).unwrap_or_default());
         let crossing = Crossing { matched: track.matched(test), ..crossing };
-        track.proved[test as usize] = Some(Box::new(Proved { crossing, repeat_at, repeats: 0, peaks }));
+        track.proved[test as usize] =
+            Some(Box::new(Proved { crossing, repeat_at, repeats: 0, is_overtaken: false, peaks }));
         self.repeats.push(Reverse((repeat_at, target)));
     }
 
@@ -57,14 +58,15 @@ impl Detector {
             let classes = self.lasting_classes(case, proved, &finding.shares, proof);
             self.crossing(case, &finding.shares, proof, matched, classes)
         });
+        let is_overtaken = proved.is_overtaken && renewed.is_none();
         let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
         let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
         let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
         let (is_fresh, repeat_at) =
             (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(REPEAT.0 << repeats));
-        found.extend((is_fresh && is_current).then(|| crossing.clone()));
+        found.extend((is_fresh && is_current && !is_overtaken).then(|| crossing.clone()));
         self.tree.track(target).expect("it is tracked").proved[test as usize] =
-            is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, peaks }));
+            is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, is_overtaken, peaks }));
         self.repeats.extend(is_fresh.then_some(Reverse((repeat_at, target))));
         if !is_fresh && matched.is_empty() && test != Test::Spared {
             self.tree.forget_past(target, row);

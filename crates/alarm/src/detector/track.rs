@@ -62,6 +62,8 @@ pub(super) struct Proved {
     pub(super) crossing: Crossing,
     pub(super) repeat_at: Time,
     pub(super) repeats: u32,
+    /// A rule has since come inside its target, so it is sent again only if it can be proved again.
+    pub(super) is_overtaken: bool,
     /// The highest load that each class has had in it.
     pub(super) peaks: [f64; Class::ALL.len()],
 }

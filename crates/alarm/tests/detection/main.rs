@@ -7,6 +7,7 @@ mod known_issues;
 mod lane;
 mod load;
 mod missed_plans;
+mod missed_rules;
 mod network;
 mod pieces;
 mod protocols;

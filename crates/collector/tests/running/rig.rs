@@ -284,7 +284,7 @@ async fn publish(env: Env, mut published: mpsc::UnboundedReceiver<Publish>, cros
                 Publish::Rules(rules) => downlink.publish_rules(rules),
             },
             event = downlink.next() => {
-                if let Event::Message(_, Message::Evidence(Evidence::Crossings(new))) = event {
+                if let Event::Message(_, Message::Evidence(Evidence::Crossings { crossings: new, .. })) = event {
                     *crossings.lock().unwrap() += new.len();
                 }
             }

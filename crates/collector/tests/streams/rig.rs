@@ -108,7 +108,7 @@ impl Rig {
             match timeout_at(self.start.0 + Duration::from_millis(next as u64), self.controller.next()).await
             {
                 Ok(Event::Message(_, Message::Answer(answer))) => return Some(answer.reply),
-                Ok(Event::Message(_, Message::Evidence(Evidence::Crossings(crossings)))) => {
+                Ok(Event::Message(_, Message::Evidence(Evidence::Crossings { crossings, .. }))) => {
                     self.classes =
                         crossings.iter().fold(self.classes, |all, crossing| all | crossing.classes);
                     self.crossed_at.get_or_insert(self.now());

@@ -150,7 +150,8 @@ impl Cluster {
             arrived_at: now,
             detected_at: now,
         };
-        let message = Message::Evidence(Evidence::Crossings(vec![crossing]));
+        let message =
+            Message::Evidence(Evidence::Crossings { rules_version: u64::MAX, crossings: vec![crossing] });
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
     }
 

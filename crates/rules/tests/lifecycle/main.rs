@@ -10,6 +10,7 @@ mod provisional;
 mod quiet;
 mod released;
 mod replication;
+mod returning;
 mod rig;
 mod shares;
 mod start;

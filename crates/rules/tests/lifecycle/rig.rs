@@ -216,9 +216,13 @@ impl Rig {
     }
 
     pub(crate) fn hear(&mut self, crossing: Crossing) {
+        self.hear_from_version(self.ledger.version(), crossing);
+    }
+
+    pub(crate) fn hear_from_version(&mut self, rules_version: u64, crossing: Crossing) {
         self.decider.handle_evidence(
             &"replica-0".into(),
-            Evidence::Crossings(vec![crossing]),
+            Evidence::Crossings { rules_version, crossings: vec![crossing] },
             context!(self),
         );
     }
@@ -280,7 +284,11 @@ impl Rig {
     /// What another controller, which has heard only this, would want committed.
     pub(crate) fn decided_elsewhere(&self, crossings: Vec<Crossing>) -> Option<Command> {
         let mut other = Decider::default();
-        other.handle_evidence(&"replica-0".into(), Evidence::Crossings(crossings), context!(self));
+        other.handle_evidence(
+            &"replica-0".into(),
+            Evidence::Crossings { rules_version: self.ledger.version(), crossings },
+            context!(self),
+        );
         other.poll_commands(context!(self)).pop()
     }
 

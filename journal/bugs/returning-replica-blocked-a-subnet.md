@@ -1,0 +1,13 @@
+# A replica that had been cut off got a /24 blocked for floods that had their own rules
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** A site lost its link while twenty hosts of a /24 were flooded, a fifth of it through that site. The majority blocked the hosts. Within a second of the site's return, the whole /24 was blocked. Version 0.4.0 did the same.
+
+**Cause.** The replica saw each host under its limit and heard of no rule, so it proved a carpet. A proof did not say which rules it had taken into account, and the replica went on repeating it for ten seconds after it had learned of them.
+
+**Fix.** Proofs carry the version of the replica's rule set. A controller drops a wide proof if the floods of narrower rules that are over half a second old, and that the replica had missed, can be all of it. Once a rule has come inside a target, the replica repeats that target's proof only if it can make it again.
+
+**Test.** `a_wide_proof_blocks_nothing_if_rules_that_its_replica_has_missed_can_explain_it` and `a_wide_proof_is_not_repeated_once_new_rules_inside_it_explain_it`, which failed before, and `returning_site_blocks_subnet.py` and `cut_off_replica_blocks_subnet.py` in `regressions/history/`.
+
+**What failed on the way.** A replica that proves no wide target while it is out of touch would not have been enough. It takes a second or two to notice a cut, and what it sends meanwhile arrives when the cut heals.
