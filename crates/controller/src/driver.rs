@@ -75,6 +75,7 @@ pub(crate) async fn run(
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
             () = clock.sleep_until(driver.act_at.unwrap_or_default()), if driver.act_at.is_some() => true,
             _ = ticker.tick() => driver.handle_tick(),
+            Some(Ok(true)) = driver.returning.join_next() => driver.handle_returned(),
             Some(Ok(state)) = driver.replaying.join_next() => driver.handle_replayed(state),
             event = driver.downlink.next() => driver.handle_events(event),
             () = tokio::task::coop::consume_budget(), if !driver.backlog.is_empty() => driver.work(),
@@ -121,6 +122,8 @@ struct Driver {
     floor: Floor,
     /// When this controller was last in touch with a majority, and had a leader or was the best informed.
     in_touch_at: Option<Instant>,
+    /// Waits for what was committed while it was out of touch.
+    returning: JoinSet<bool>,
 }
 
 impl Driver {
@@ -149,6 +152,7 @@ impl Driver {
             seal_key: SealKey(downlink.env.rng.random()),
             floor: Floor::default(),
             in_touch_at: None,
+            returning: JoinSet::new(),
             handle,
             downlink,
         }
@@ -158,7 +162,7 @@ impl Driver {
         tracing::info!("caught up");
         (self.caught_up, self.has_new_files, self.tentative) = (true, has_new_files, None);
         self.replaying.abort_all();
-        self.handle_state();
+        self.handle_returned();
         self.handle_tick()
     }
 
@@ -248,16 +252,27 @@ impl Driver {
         let (consensus, clock) = (&self.handle.0.consensus, &self.handle.0.clock);
         self.in_touch_at.take_if(|at| clock.instant() - *at >= IN_TOUCH_FOR);
         if self.in_touch_at.is_none() {
-            self.decide(Decider::handle_out_of_touch);
+            self.decide(|decider, _| decider.handle_out_of_touch());
             self.tentative = None;
         }
-        if (self.caught_up && consensus.is_current()) || (consensus.is_best_informed() && clock.is_synced()) {
+        let is_led = self.caught_up && consensus.is_current();
+        let has_kept_up = self.in_touch_at.is_some() || self.leadership.is_some();
+        if is_led && !has_kept_up && self.returning.is_empty() {
+            let consensus = consensus.clone();
+            self.returning.spawn(async move { consensus.barrier().await.is_ok() });
+        }
+        if (is_led && has_kept_up) || (consensus.is_best_informed() && clock.is_synced()) {
             self.in_touch_at = Some(clock.instant());
             if !self.caught_up && self.tentative.is_none() && self.replaying.is_empty() {
                 let consensus = consensus.clone();
                 self.replaying.spawn(async move { consensus.tentative_state().await });
             }
         }
+    }
+
+    fn handle_returned(&mut self) -> bool {
+        self.in_touch_at = Some(self.handle.0.clock.instant());
+        self.handle_state()
     }
 
     fn follow_missed_plans(&mut self) {

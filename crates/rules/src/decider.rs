@@ -211,8 +211,8 @@ impl Decider {
     }
 
     /// This controller has been out of touch with a majority for too long to know what became of its filters.
-    pub fn handle_out_of_touch(&mut self, context: Context<'_>) {
-        self.pending.disown(context.instant);
+    pub fn handle_out_of_touch(&mut self) {
+        self.pending.disown();
     }
 
     /// An enforcer has connected, and may have lost its provisional filters.

@@ -142,9 +142,9 @@ impl Pending {
         }
     }
 
-    /// Lets go of each provisional filter once its evidence is old. The edges still have its warrant.
-    pub(crate) fn disown(&mut self, now: Instant) {
-        self.floods.values_mut().for_each(|flood| flood.disown(now));
+    /// Lets go of each provisional filter, whose flood is then like any other. The edges that got it have its warrant.
+    pub(crate) fn disown(&mut self) {
+        self.floods.values_mut().for_each(|flood| flood.provisional_since = None);
     }
 
     /// Drops the floods that the ledger answers, and those whose evidence is too old.

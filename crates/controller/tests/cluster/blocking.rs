@@ -384,3 +384,23 @@ async fn a_widening_from_controllers_that_could_not_vote_outlasts_their_restart(
     sleep(Duration::from_secs(10)).await;
     assert!(cluster.edge.as_ref().unwrap().filters()[0].filter.classes.contains(Class::Icmp));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_returns_from_a_cut_sends_no_filter_until_it_has_what_it_missed() {
+    let cluster = Cluster::running(1).await;
+    let [leader, other, away] = cluster.roles();
+    for name in [leader, other] {
+        cluster.world.cut(away, name);
+        cluster.world.cut(name, away);
+    }
+    sleep(Duration::from_secs(8)).await;
+    cluster.flood(host(7));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(Vec::from_iter(cluster.rules(leader).await.unwrap().into_keys()), [host(7)]);
+    cluster.world.set_disk_latency(away, Duration::from_millis(500));
+    cluster.world.heal();
+    for _ in 0..6 {
+        cluster.prove_as_of(0, "198.18.0.0/24".parse().unwrap(), ClassSet::NONE, Class::Udp);
+        cluster.assert_filters_stay(1).await;
+    }
+}

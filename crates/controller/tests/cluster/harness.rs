@@ -136,6 +136,11 @@ impl Cluster {
 
     /// The same for a flood that gets past what the target's rule matches.
     pub(crate) fn prove(&self, target: IpNet, matched: ClassSet, class: Class) {
+        self.prove_as_of(u64::MAX, target, matched, class);
+    }
+
+    /// The same from replicas that have only this version of the rule set.
+    pub(crate) fn prove_as_of(&self, rules_version: u64, target: IpNet, matched: ClassSet, class: Class) {
         let now = self.world.now();
         let crossing = Crossing {
             target,
@@ -150,8 +155,7 @@ impl Cluster {
             arrived_at: now,
             detected_at: now,
         };
-        let message =
-            Message::Evidence(Evidence::Crossings { rules_version: u64::MAX, crossings: vec![crossing] });
+        let message = Message::Evidence(Evidence::Crossings { rules_version, crossings: vec![crossing] });
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
     }
 

@@ -69,3 +69,30 @@ fn a_wide_proof_blocks_nothing_if_rules_that_its_replica_has_missed_can_explain_
         assert_eq!(rig.ledger.rule(net(SUBNET)).is_some(), is_blocked);
     }
 }
+
+/// Whether a /24 gets a rule if its filter was sent just before the controller learned of rules that explain its proof.
+fn is_blocked_once_sent(loses_touch: bool) -> bool {
+    let mut rig = Rig::new();
+    let (before, hosts) = (rig.ledger.version(), ["10.0.0.1/32", "10.0.0.2/32"]);
+    let missed = rig.decided_elsewhere(hosts.map(|host| rig.crossing(host, Class::Udp)).into()).unwrap();
+    rig.hear_from_version(before, wide(&rig, 3));
+    assert_eq!(rig.provisional().len(), 1);
+    if loses_touch {
+        rig.lose_touch();
+    }
+    rig.apply(missed).unwrap();
+    rig.stall(1000);
+    rig.lead();
+    rig.ledger.rule(net(SUBNET)).is_some()
+}
+
+#[test]
+fn a_controller_that_has_lost_touch_judges_anew_what_it_sent_into_the_cut() {
+    assert!(!is_blocked_once_sent(true));
+}
+
+#[test]
+#[should_panic(expected = "the /24 is blocked")]
+fn known_issue_a_site_that_is_cut_off_as_host_floods_begin_blocks_only_those_hosts() {
+    assert!(!is_blocked_once_sent(false), "the /24 is blocked");
+}

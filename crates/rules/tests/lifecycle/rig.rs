@@ -278,7 +278,7 @@ impl Rig {
     }
 
     pub(crate) fn lose_touch(&mut self) {
-        self.decider.handle_out_of_touch(context!(self));
+        self.decider.handle_out_of_touch();
     }
 
     /// What another controller, which has heard only this, would want committed.
