@@ -16,7 +16,7 @@ use crate::combiner::Combiner;
 /// A piece stays recent for this many foldings.
 const RECENT_FOLDS: usize = 3;
 /// The past is kept by this many slices at first, so that a late router's half of a burst still meets the other.
-const TENTH: Slice = SECOND / 10;
+pub(super) const TENTH: Slice = SECOND / 10;
 /// That is for this long, and every so many foldings the rest is added up by the second.
 const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;

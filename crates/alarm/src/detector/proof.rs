@@ -9,6 +9,7 @@ use floodwall_model::{ClassLimit, ClassSet, chance};
 use floodwall_wire::alarm::SLICE_MS;
 use itertools::Itertools;
 
+use super::log::TENTH;
 use super::series::{Age, Amount, Grade, Series, Share, Slice, extent, units};
 use crate::SECOND;
 
@@ -161,18 +162,25 @@ impl Pool {
 struct Trial<'a> {
     shares: Vec<&'a Share>,
     all: Pool,
+    /// Before this, some of it is known only by the tenth of a second.
+    coarse_until: Slice,
     lighter: OnceCell<Vec<Pool>>,
 }
 
 impl<'a> Trial<'a> {
     fn new(range: Range<Slice>, shares: Vec<&'a Share>, limit: &ClassLimit) -> Self {
         let all = Pool::new(range, shares.iter().copied(), units(limit.limit));
-        Self { shares, all, lighter: OnceCell::new() }
+        let past = shares.iter().filter(|share| share.age == Age::Past);
+        let coarse_until = past.map(|share| share.last + 1).max().unwrap_or(Slice::MIN);
+        Self { shares, all, coarse_until, lighter: OnceCell::new() }
     }
 
-    /// That of the second which ends at `end`.
+    /// The least of the second which ends at `end`. All of a tenth's traffic may lie in the part that a second leaves out.
     fn load(&self, end: Slice) -> f64 {
-        self.all.series.span(end, SECOND).load(self.all.units)
+        let (start, part) = (end - SECOND, end.rem_euclid(TENTH));
+        let start = if start < self.coarse_until { start + (TENTH - part) % TENTH } else { start };
+        let end = if end < self.coarse_until { (end - part).max(self.all.series.range.start) } else { end };
+        self.all.series.span(end, end - start).load(self.all.units)
     }
 
     fn by_load(&self, one: Slice, other: Slice) -> Ordering {

@@ -4,7 +4,7 @@ use floodwall_model::Class::{Esp, Ntp, Tcp, Udp};
 use floodwall_model::ClassSet;
 
 use crate::network::*;
-use crate::rig::{row, victim};
+use crate::rig::{START, Shard, row, sample, targets, victim};
 
 fn network(worth: u64) -> Network {
     Network::new(row("10.1.0.0/16", [worth, 1 << 20, 1 << 20]))
@@ -73,4 +73,17 @@ fn a_flood_is_blocked_behind_the_slowest_router_that_a_window_waits_for() {
     let mut network = network(200);
     network.send(late(150_000), &victim(), Udp, 400.0, -149_000..-147_000);
     assert_eq!(network.play(2000).blocks.len(), 1);
+}
+
+#[test]
+fn turns_a_second_apart_do_not_add_up_once_the_earlier_is_kept_by_tenths() {
+    for phase in [0, 30, 60, 90] {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [1000, 1 << 20, 1 << 20])]);
+        for at in (0..30).map(|second| START.plus_ms(second * 1000 + phase)) {
+            shard.samples.extend((0..740).map(|_| (at, sample(victim()[0], Udp, at))));
+        }
+        // A late record has the past judged again.
+        shard.send_late(&victim(), Udp, 1, 0..15_000, 10_000);
+        assert_eq!(targets(&shard.play()), [""; 0], "phase {phase}");
+    }
 }
