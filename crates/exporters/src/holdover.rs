@@ -18,7 +18,9 @@ use crate::turns::{BURST, LONGEST_TURN, SHORT};
 
 /// A shorter turn that is held over cannot lift three quarters of a limit over it, and nor can a smaller part of one.
 const SLOW: Ms = 300;
-const THIN: f32 = 0.75;
+pub(crate) const THIN: f32 = 0.75;
+/// Traffic often dips to this part of itself and comes back, so only a thinner turn makes windows partial.
+const DISTURBED: f32 = 0.5;
 /// Leaves room for chance.
 const PACE: f32 = 1.15;
 /// No agent that keeps its timer holds samples for longer.
@@ -51,6 +53,7 @@ struct Debt {
     since: Ms,
     rate: f32,
     samples: f32,
+    is_disturbance: bool,
 }
 
 pub(crate) struct Holdover {
@@ -68,9 +71,10 @@ pub(crate) struct Holdover {
     groups: Vec<Group>,
 }
 
-/// Since when samples may have been held over.
+/// Samples that may have been held over.
 pub(crate) struct HeldOver {
-    pub(crate) since: Ms,
+    /// Since when windows are partial for it.
+    pub(crate) since: Option<Ms>,
     /// The places of the datagram's samples that are no evidence.
     pub(crate) doubted: Vec<usize>,
 }
@@ -103,8 +107,11 @@ impl Holdover {
         let allowed =
             |debt: &Debt| PACE * debt.rate * (self.turn.to - self.turn.from).min(LONGEST_TURN) as f32;
         let debt = self.debt.filter(|debt| self.samples > allowed(debt));
-        debt.map(|debt| HeldOver { since: debt.since, doubted: self.doubt(samples) })
-            .or_else(|| self.is_uneven().then_some(HeldOver { since: self.large.to, doubted: Vec::new() }))
+        debt.map(|debt| HeldOver {
+            since: debt.is_disturbance.then_some(debt.since),
+            doubted: self.doubt(samples),
+        })
+        .or_else(|| self.is_uneven().then_some(HeldOver { since: Some(self.large.to), doubted: Vec::new() }))
     }
 
     /// Picks the samples that may be the backlog of both their host and their subnet.
@@ -148,7 +155,9 @@ impl Holdover {
             *group = Group { rate, usual, owed, ..Group::default() };
         }
         if is_thin {
-            self.debt = Some(Debt { since: self.turn.to, rate: self.rate, samples: due - samples });
+            let is_disturbance = samples < DISTURBED * due;
+            self.debt =
+                Some(Debt { since: self.turn.to, rate: self.rate, samples: due - samples, is_disturbance });
         }
         self.rate = if is_burst && samples >= LEAST { samples / length.max(1) as f32 } else { 0.0 };
         if self.rate > 0.0 {

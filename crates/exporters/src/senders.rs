@@ -215,10 +215,10 @@ impl Senders {
         }
     }
 
-    /// Takes in a header that names its stream, and by how much its datagram should raise the next number. Returns
-    /// whether it may be of a second export that has yet to be told from this one.
+    /// Takes in a header that names its stream, and by how much its datagram should raise the next number. If it may be of
+    /// a second export that has yet to be told from this one, returns how many numbers lie unused between the two.
     #[inline]
-    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) -> bool {
+    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>, arrived: Ms) -> Option<i64> {
         let tracks = self.0.entry(kind(&header.stream)).or_default();
         match tracks.iter_mut().find(|track| track.id == header.stream) {
             Some(track) => {
@@ -241,7 +241,7 @@ impl Senders {
                 twins: Twins::default(),
             }),
         }
-        false
+        None
     }
 
     /// The streams whose numbers and clock a new stream's first header carries on.

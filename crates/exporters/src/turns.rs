@@ -6,6 +6,9 @@
 //!
 //! A timer that quickens, or turns at uneven times, can put nearly two seconds of traffic into a span. Only so much of a
 //! turn is evidence as its span has room for.
+//!
+//! A turn stands for all the time since the agent was last known to have nothing left. Nothing shows that before a
+//! stream's first turn, and nor does a lone datagram where a large turn was due.
 
 use std::collections::VecDeque;
 
@@ -13,6 +16,7 @@ use floodwall_model::Time;
 use floodwall_wire::alarm::SLICE_MS;
 
 use crate::clock::{EXACT, STEADY, Stamp};
+use crate::holdover::THIN;
 use crate::span::{Ms, SECOND};
 use crate::stall::LEAST;
 
@@ -28,13 +32,18 @@ const ROOM: Ms = SECOND + EXACT;
 const ROOM_WITH_NO_PAUSE: Ms = SECOND + SECOND / 4;
 /// The datagrams of one turn leave within this time.
 pub(crate) const BURST: Ms = 20;
+/// Fewer samples than this are what was left over in one datagram.
+const LEFTOVER: usize = 10;
 /// The slices in one of the detector's spans.
 const SLICES: i64 = SECOND / SLICE_MS;
 
 struct Turn {
     stamp: Stamp,
-    /// The time since the datagram before, which its samples were taken in.
+    /// The time since the datagram before, and the time before that in which its samples may also have been taken.
     length: Ms,
+    held: Ms,
+    /// The samples that it would have at the rate of its agent's last large turn, if that was lately.
+    expected: f32,
     /// Where its last datagram was placed.
     placed: Time,
     /// [`Turns::proved`] before it.
@@ -56,7 +65,8 @@ pub(crate) struct Turns {
     skew: Ms,
     /// How much of the agent's time has been evidence.
     proved: Ms,
-    last_large: Option<Stamp>,
+    /// The last large turn, and its samples in a millisecond.
+    last_large: Option<(Stamp, f32)>,
 }
 
 fn slice(time: Time) -> i64 {
@@ -68,18 +78,36 @@ impl Turn {
     fn is_large(&self) -> bool {
         // If they keep coming as fast, they were a flood's first, and had not piled up.
         let has_piled_up = self.following.is_none_or(|following| following < 2 * self.samples);
-        has_piled_up && self.samples as f32 >= LEAST && (2 * SHORT..2 * LONGEST_TURN).contains(&self.length)
+        has_piled_up && self.samples as f32 >= LEAST && (2 * SHORT..2 * LONGEST_TURN).contains(&self.span())
+    }
+
+    /// The time that it stands for. A longer pause than an agent's timer allows had no samples, or is a stall.
+    fn span(&self) -> Ms {
+        if self.held > 0 { (self.length + self.held).min(LONGEST_TURN) } else { self.length }
+    }
+
+    /// The time whose samples it may have left for the next turn.
+    fn left(&self) -> Ms {
+        let is_leftover = self.samples < LEFTOVER && self.expected >= LEAST;
+        if is_leftover { self.held + self.length.min(LONGEST_TURN) } else { 0 }
+    }
+
+    /// Whether a datagram with this stamp, after such a pause, is a part of it. A large turn can take a while to leave.
+    fn goes_on(&self, stamp: Stamp, pause: Ms) -> bool {
+        let is_unfinished = pause <= BURST || (self.samples as f32) < THIN * self.expected;
+        let is_slow = self.expected >= LEAST && self.span() >= 2 * SHORT && is_unfinished;
+        (0..if is_slow { SHORT } else { BURST }).contains(&(stamp - self.stamp))
     }
 
     /// Whether a span that begins with this turn has no place for one with this stamp.
     fn has_one_too_many(&self, stamp: Stamp) -> bool {
-        stamp - self.stamp >= SECOND - STEADY && stamp - self.stamp + self.length > FULL
+        stamp - self.stamp >= SECOND - STEADY && stamp - self.stamp + self.span() > FULL
     }
 
     /// Whether the next of its samples are evidence, so that its `part` of all of them are.
     fn admit(&mut self, samples: usize) -> bool {
         self.due += self.part * samples as f32;
-        let is_evidence = self.part > 0.0 && self.due >= samples as f32;
+        let is_evidence = self.part + self.due > 0.0 && self.due >= samples as f32;
         self.due -= if is_evidence { samples as f32 } else { 0.0 };
         is_evidence
     }
@@ -87,19 +115,29 @@ impl Turn {
 
 impl Turns {
     /// Takes a datagram's stamp and place, and its samples unless they are a backlog. If its samples are evidence,
-    /// returns how much later they must be placed.
-    pub(crate) fn admit(&mut self, stamp: Stamp, placed: Time, samples: usize) -> Option<Ms> {
+    /// returns how much later they must be placed. A span that `is_shared` began before this process and may be full, so
+    /// a first turn in it is evidence only for its first few samples.
+    pub(crate) fn admit(
+        &mut self,
+        stamp: Stamp,
+        placed: Time,
+        samples: Option<usize>,
+        is_shared: bool,
+    ) -> Option<Ms> {
+        let (is_backlog, samples) = (samples.is_none(), samples.unwrap_or(0));
         let Some((newest, newest_placed)) = self.newest else {
             self.newest = Some((stamp, placed));
             self.recent.push_back(Turn {
                 stamp,
-                length: 0,
+                length: LONGEST_TURN,
+                held: 0,
+                expected: 0.0,
                 placed,
-                proved_before: 0,
-                part: 1.0,
-                due: 0.0,
+                proved_before: -LONGEST_TURN,
+                part: f32::from(!is_shared),
+                due: LEFTOVER as f32,
                 samples,
-                following: None,
+                following: Some(0),
             });
             return Some(0);
         };
@@ -115,27 +153,26 @@ impl Turns {
         for turn in self.recent.iter_mut().filter(|turn| (BURST..2 * SHORT).contains(&(stamp - turn.stamp))) {
             turn.following = turn.following.map(|following| following + samples);
         }
-        if length <= BURST {
-            let Some(turn) = self.recent.back_mut().filter(|turn| (0..BURST).contains(&(stamp - turn.stamp)))
-            else {
-                let room = ROOM_WITH_NO_PAUSE - self.taken(placed);
-                self.proved += length.min(room).max(0);
-                return (length < room).then_some(0);
-            };
+        if let Some(turn) = self.recent.back_mut().filter(|turn| turn.goes_on(stamp, length)) {
             (turn.placed, turn.samples) = (turn.placed.max(placed), turn.samples + samples);
+            self.proved += if stamp - turn.stamp < BURST { 0 } else { length };
             return turn.admit(samples).then_some((turn.placed.0 - placed.0).min(EXACT));
         }
-        // A stream's first turn is taken to have been as long as its second.
-        if let Some(first) =
-            self.recent.back_mut().filter(|turn| turn.length == 0 && newest - turn.stamp < BURST)
-        {
-            (first.length, first.proved_before) = (length, -length.min(LONGEST_TURN));
+        if length <= BURST {
+            let room = ROOM_WITH_NO_PAUSE - self.taken(placed);
+            self.proved += length.min(room).max(0);
+            return (length < room).then_some(0);
         }
         if length >= 2 * SHORT {
-            self.last_large =
-                self.recent.iter().rfind(|turn| turn.is_large()).map(|turn| turn.stamp).or(self.last_large);
+            let large = self.recent.iter().rfind(|turn| turn.is_large());
+            let rate = |turn: &Turn| turn.samples as f32 / (turn.length + turn.held) as f32;
+            self.last_large = large.map(|turn| (turn.stamp, rate(turn))).or(self.last_large);
         }
-        let following = self.last_large.is_none_or(|last| stamp - last > 3 * LONGEST_TURN).then_some(0);
+        let rate =
+            self.last_large.filter(|(last, _)| stamp - *last <= 3 * LONGEST_TURN).map(|(_, rate)| rate);
+        let following = rate.is_none().then_some(0);
+        let expected = rate.filter(|_| !is_backlog).map_or(0.0, |rate| rate * length as f32);
+        let held = self.recent.back().filter(|turn| newest - turn.stamp < SHORT).map_or(0, Turn::left);
         // The last turn may have been moved to after this one.
         self.recent
             .retain(|turn| (-EXACT / SLICE_MS..SLICES).contains(&(slice(placed) - slice(turn.placed))));
@@ -150,11 +187,21 @@ impl Turns {
         // A large turn that cannot be left behind takes its room.
         let later =
             if later < EXACT { Some(later) } else { crowded.is_some_and(Turn::is_large).then_some(0) };
-        let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN));
+        let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN) + held);
         let proved = later.map_or(0, |_| (ROOM - self.taken(placed)).clamp(0, counted));
         let part = proved as f32 / counted as f32;
-        let mut turn =
-            Turn { stamp, length, placed, proved_before: self.proved, part, due: 0.0, samples, following };
+        let mut turn = Turn {
+            stamp,
+            length,
+            held,
+            expected,
+            placed,
+            proved_before: self.proved,
+            part,
+            due: 0.0,
+            samples,
+            following,
+        };
         let is_evidence = turn.admit(samples);
         self.recent.push_back(turn);
         self.proved += proved;
@@ -174,13 +221,16 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "a split turn")]
-    fn known_issue_a_turn_that_a_short_pause_splits_takes_its_room() {
+    fn a_turn_that_a_short_pause_splits_takes_its_room() {
         let mut turns = Turns::default();
         for (at, samples) in [(0, 740), (1_000, 740), (2_000, 6), (2_025, 734)] {
-            turns.admit(Stamp(at), Time(at), samples);
+            turns.admit(Stamp(at), Time(at), Some(samples), false);
         }
-        assert_eq!(turns.admit(Stamp(2_800), Time(2_800), 1_200), None, "a split turn left room");
+        assert_eq!(
+            turns.admit(Stamp(2_800), Time(2_800), Some(1_200), false),
+            None,
+            "a split turn left room"
+        );
     }
 
     #[test]
@@ -189,7 +239,9 @@ mod tests {
             let mut turns = Turns::default();
             let evidence = (0..16).map(|turn| turn * 250).filter_map(|stamp| {
                 let placed = stamp + phase - i64::from(stamp >= 2_000);
-                turns.admit(Stamp(stamp), Time(placed), 1).map(|later| (placed + later) / SLICE_MS)
+                turns
+                    .admit(Stamp(stamp), Time(placed), Some(1), false)
+                    .map(|later| (placed + later) / SLICE_MS)
             });
             let slices: Vec<_> = evidence.collect();
             assert!(slices.len() >= 15, "phase {phase}: {slices:?}");

@@ -41,11 +41,12 @@ pub(crate) struct Twins {
 }
 
 impl Twins {
-    /// Takes a header and how many numbers its datagram uses. Returns whether it may be the lower counter's of two.
+    /// Takes a header and how many numbers its datagram uses. If it may be the lower counter's of two, returns how
+    /// many numbers it has left before it meets the higher one's.
     #[inline]
-    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>) -> bool {
+    pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>) -> Option<i64> {
         if step == Some(0) {
-            return false;
+            return None;
         }
         let expects = |counter: &Option<Counter>| counter.is_some_and(|it| it.next == header.sequence);
         if expects(&self.counters[1]) {
@@ -62,8 +63,8 @@ impl Twins {
             before: own
                 .map_or(*header, |own| if later(header, &own.last) > 0 { own.last } else { own.before }),
         });
-        self.turns >= TURNS
-            && other.is_some_and(|it| ahead(header.sequence, it.next) < 0 && later(header, &it.last) >= 0)
+        let is_lower = |it: &Counter| ahead(header.sequence, it.next) < 0 && later(header, &it.last) >= 0;
+        other.filter(|it| self.turns >= TURNS && is_lower(it)).map(|it| ahead(it.first, header.sequence))
     }
 
     /// Whether a datagram has proved to be the lower counter's of two. That one is then forgotten.

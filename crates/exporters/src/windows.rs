@@ -54,6 +54,8 @@ fn extend(runs: &mut Runs, epochs: Range<Epoch>, lack: Lack) {
 pub(crate) struct Windows {
     /// True time less monotonic time.
     shift: Ms,
+    /// When this process began to listen.
+    pub(crate) listening_since: Ms,
     first: Epoch,
     next: Epoch,
     /// The windows just before `next`.
@@ -78,6 +80,7 @@ impl Windows {
         let first = time.epoch() + 1;
         Self {
             shift: time.0 - now,
+            listening_since: now,
             first,
             next: first,
             closed: VecDeque::new(),

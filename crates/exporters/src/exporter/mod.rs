@@ -179,7 +179,7 @@ impl Exporter {
         outlet: &mut Outlet<'_, F>,
     ) {
         (self.last_heard, self.has_left) = (self.last_heard.max(arrived), false);
-        let may_be_copy = self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
+        let unused = self.senders.observe(&datagram.header, datagram.sequence_step(), arrived);
         let arrived = self.local(arrived);
         let id = datagram.header.stream;
         self.note_rate_changes(datagram, arrived);
@@ -212,7 +212,7 @@ impl Exporter {
         {
             datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
         }
-        if may_be_copy && !self.router.no_sequence {
+        if unused.is_some_and(|unused| !stream.may_be_overtaken_by(unused)) && !self.router.no_sequence {
             datagram.records.iter_mut().for_each(|record| record.is_suspect = true);
             stream.marks.add(Reason::NoSequence, sent, 0.0);
         }

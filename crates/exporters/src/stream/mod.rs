@@ -126,6 +126,12 @@ impl Stream {
         Numbers::of(datagram, (1..GONE).contains(&self.timeline.age(&datagram.header)))
     }
 
+    /// Whether a steady path can let so many numbers' worth of datagrams overtake. Copies of as many are harmless.
+    pub(crate) fn may_be_overtaken_by(&self, numbers: i64) -> bool {
+        let most = self.pace.per_second().numbers as i64 * STEADY / SECOND;
+        self.pace.last_heard - self.pace.first_heard > WARM_UP && (1..=most).contains(&numbers)
+    }
+
     /// Whether this is a copy of a datagram too old for its bytes to be remembered.
     pub(crate) fn is_stale_copy(&self, datagram: &Datagram, arrived: Ms, remembers_since: Ms) -> bool {
         let numbers = self.numbers(datagram);

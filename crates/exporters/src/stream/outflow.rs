@@ -104,11 +104,14 @@ impl Stream {
             let later = self.turns.admit(
                 Stamp(reading),
                 Time(at + shift),
-                if judge.stall.is_some() { 0 } else { records },
+                judge.stall.is_none().then_some(records),
+                at - cx.outlet.windows.listening_since < SECOND,
             );
             if let Some(held) = self.holdover.observe(at, &datagram.records) {
                 held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
-                self.marks.add(Reason::Stall, Span::between(held.since, at), 0.0);
+                if let Some(since) = held.since {
+                    self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
+                }
             }
             is_evidence = judge.is_evidence && later.is_some();
             (stall, placer.later) = (judge.stall, later.unwrap_or(0));

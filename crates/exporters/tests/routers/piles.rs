@@ -2,10 +2,10 @@
 
 use floodwall_flow::Format;
 
-use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
 use crate::mixes::for_each_seed;
-use crate::rig::Rig;
+use crate::rig::{Rig, noise};
 
 /// Plays an agent that sends each second, and whenever 600 samples have piled up. `traffic` gives the victim's samples
 /// a second and the others' in 5 ms. `most` gives how many a turn of the timer may send, if it is not missed.
@@ -142,4 +142,95 @@ fn windows_are_complete_when_every_second_has_the_same_two_uneven_turns() {
         rig.run_to(now + 1);
     }
     rig.assert_complete(10..25);
+}
+
+/// Plays turns, each with its moment and its samples for the victim and for others.
+fn replay(grain: i64, turns: impl IntoIterator<Item = (i64, i64, i64)>) -> Rig {
+    let mut rig = Rig::with(Format::Sflow, |router| {
+        (router.period, router.grain, router.sending, router.per_second) = (1, grain, false, Some(0));
+    });
+    for (at, victim, others) in turns {
+        // Others are sampled at every fifth millisecond.
+        rig.run_to(at - 5).router().others = others as usize;
+        let router = rig.run_to(at).router();
+        (router.others, router.per_second, router.sending) = (0, Some(victim * 1_000), true);
+        let router = rig.run_to(at + 1).router();
+        (router.per_second, router.sending) = (Some(0), false);
+    }
+    rig.run_to(rig.now + 5_000);
+    rig
+}
+
+/// A turn in each second from the third to the one before `end`.
+fn even(end: i64, victim: i64, others: i64) -> impl Iterator<Item = (i64, i64, i64)> {
+    (3..end).map(move |second| (second * 1_000, victim, others))
+}
+
+#[test]
+fn a_turn_that_is_held_over_does_not_block_a_host_that_has_just_begun() {
+    for grain in [1, 1_000] {
+        for (before, few) in [(370, 1), (100, 6)] {
+            let held = [(14_000, few, 0), (15_000, 740 - few, 0), (16_000, 370, 0), (17_000, 370, 0)];
+            check_innocent(&replay(grain, even(14, 0, before).chain(held)), 0.75).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_short_flood_is_blocked_though_all_other_traffic_has_just_ended() {
+    for first in [0, 300, 600, 1_000] {
+        let flood = [(14_000, 0, 1), (15_000, first, 1), (16_000, 1_000, 1), (17_000, 1_000 - first, 1)];
+        let at = blocked_at(evidence(&replay(1_000, even(14, 0, 370).chain(flood))), 500.0);
+        assert!(at.is_some_and(|at| at < 17_100), "{first}: {at:?}");
+    }
+}
+
+#[test]
+fn a_first_turn_may_have_been_a_long_one() {
+    for grain in [1, 1_000] {
+        let turns = [(2_821, 303, 910), (2_929, 40, 134), (3_741, 300, 916), (3_929, 70, 210)];
+        check_innocent(&replay(grain, turns), 0.75).unwrap();
+    }
+}
+
+#[test]
+fn a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process() {
+    let mut samples = evidence(&replay(1_000, [(700, 303, 303), (880, 67, 67), (1_700, 303, 303)]));
+    samples.push(Evidence { start: -120, end: -120, at: 0, packets: 370 });
+    assert_eq!(crossed_at(samples, 370.0 / 0.75), None);
+}
+
+#[test]
+fn a_turn_that_a_short_pause_splits_takes_its_room() {
+    for (first, pause) in [(0, 25), (6, 25), (30, 60), (100, 90)] {
+        let turns = [(14_000, first, 0), (14_000 + pause, 370 - first, 0), (14_800, 296, 900)];
+        check_innocent(&replay(1_000, even(14, 370, 0).chain(turns)), 0.75).unwrap();
+    }
+}
+
+#[test]
+fn a_turn_that_leaves_slowly_gets_no_more_room_than_one_that_leaves_at_once() {
+    let slow = (0..10).map(|part| (13_800 + 8 * part, 30, 90));
+    check_innocent(&replay(1_000, even(14, 370, 0).chain(slow)), 0.75).unwrap();
+}
+
+#[test]
+fn windows_are_complete_when_traffic_varies_from_turn_to_turn() {
+    let turns = (3..60).map(|second| (second * 1_000 + 300, 0, 200 + noise(second, 200)));
+    replay(1, turns).assert_complete(10..58);
+}
+
+#[test]
+#[should_panic(expected = "blocked at")]
+fn known_issue_a_turn_that_is_held_over_in_part_does_not_block_a_host_that_has_just_begun() {
+    let held = [(14_000, 0, 100), (15_000, 640, 0), (16_000, 370, 0)];
+    check_innocent(&replay(1_000, even(14, 0, 370).chain(held)), 0.75).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "stalled")]
+fn known_issue_windows_are_complete_behind_three_uneven_turns_a_second() {
+    let turns =
+        |second: i64| [(200, 700), (400, 200), (500, 100)].map(|(at, all)| (second * 1_000 + at, 0, all));
+    replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
 }

@@ -77,6 +77,22 @@ fn two_routers_in_one_socket_keep_their_own_rates_though_their_numbers_are_near(
     rig.run_to(20_000).assert_undisturbed(8..16);
     let at = |rate| rig.counted.iter().filter(|it| it.at >= 5_000 && it.rate == rate).count();
     assert!(at(100) > 0 && at(100).abs_diff(at(4000)) <= 10, "{} and {}", at(100), at(4000));
+    let is_denser = |number| rig.routers[1].exported.iter().any(|(own, _)| *own as usize == number);
+    for flow in rig.counted.iter().filter(|flow| flow.at >= 500) {
+        let own = if is_denser(flow.number) { 100 } else { 4000 };
+        assert!(flow.rate <= own, "a record at {} has too high a rate", flow.at);
+        assert!(flow.rate == own || !rig.reasons(flow.end / 1_000).is_empty(), "low at {}", flow.at);
+    }
+}
+
+#[test]
+fn datagrams_that_are_overtaken_when_a_path_gets_quicker_are_no_second_router() {
+    for quicker in [40, 60, 90] {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.period = 5);
+        rig.network(move |sent| vec![if sent > 8_000 && sent % 4_000 < 2_500 { 1 + quicker } else { 1 }]);
+        rig.run_to(24_000).assert_undisturbed(8..20);
+        assert!(rig.counted.iter().all(|flow| flow.is_evidence || flow.at < 5_000));
+    }
 }
 
 #[test]
