@@ -10,7 +10,7 @@ pub(super) struct Dial {
     pub(super) newest_arrived: Ms,
     /// `newest` first arrived at `ticked_at`, and the reading before it last arrived at `ticked_after`.
     ticked_after: Ms,
-    ticked_at: Ms,
+    pub(super) ticked_at: Ms,
     /// It has been seen to advance. Some exporters send a constant.
     pub(super) runs: bool,
     pub(super) whole_seconds: bool,

@@ -57,6 +57,8 @@ const PATH: Ms = 20;
 const LONGEST_TICK: Ms = 1_200;
 /// A new one's flows wait this long for the tick. If it has not come by then it is about to, which says as much.
 const FIRST_WAIT: Ms = 910;
+/// The datagrams of a burst follow one another within the first time, and all come within the second.
+const BURST: (Ms, Ms) = (10, 2 * STEADY);
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
@@ -336,7 +338,16 @@ impl Clock {
         }
     }
 
+    /// Whether a timer's burst is still arriving, and has yet to bring the front as far as it will. Its records wait.
+    fn is_in_mid_burst(&self, now: Ms) -> bool {
+        let is_arriving = now - self.dial.newest_arrived < BURST.0 && now - self.dial.ticked_at < BURST.1;
+        is_arriving && self.coarseness() > STEADY && self.is_waiting()
+    }
+
     pub(crate) fn handle_time(&mut self, now: Ms) {
+        if self.is_in_mid_burst(now) {
+            return;
+        }
         self.judge_recession();
         self.starting_until.take_if(|until| now >= *until);
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());

@@ -2,7 +2,8 @@
 
 use floodwall_flow::Format;
 
-use crate::rig::{Rig, noise};
+use crate::rig::{Rig, START, noise};
+use crate::wire::{Head, Item, encode};
 
 /// About 250 datagrams a second, in bursts that `pause` spaces out.
 fn in_bursts(phase: i64, lag: i64, pause: impl Fn(i64) -> i64) -> Rig {
@@ -87,4 +88,25 @@ fn a_loose_clock_costs_no_window_whose_records_keep_clear_of_its_edges() {
     assert!(rig.health().clock_precision_ms > 200);
     rig.assert_undisturbed(6..15);
     rig.assert_complete_windows_keep_the_bound();
+}
+
+#[test]
+fn a_scan_that_takes_several_ticks_to_arrive_is_evidence_though_some_flows_are_out_of_order() {
+    let mut rig = Rig::with(Format::Ipfix, |router| (router.sampling, router.sending) = (false, false));
+    let source = rig.router().source;
+    for scan in 0..5 {
+        for nth in 0..60 {
+            let (now, sequence) = (10_030 + scan * 10_000 + nth, (scan * 60 + nth) as u32 * 20);
+            let flow = |number: u32| {
+                let is_early = scan == 4 && number.is_multiple_of(200);
+                let end = START - 15_000 + i64::from(number) * 25 / 3 - if is_early { 950 } else { 0 };
+                Item { number, start: end, end, input: 1, egress: false, host: 0, packets: 1 }
+            };
+            let flows: Vec<_> = (sequence..sequence + 20).map(flow).collect();
+            let head = Head { sequence, unix_ms: START + now, ..rig.router().head };
+            rig.run_to(now).inject(source, encode(Format::Ipfix, &head, &flows));
+        }
+    }
+    let doubted = rig.run_to(55_000).counted.iter().filter(|flow| !flow.is_evidence).count();
+    assert_eq!((rig.counted.len(), doubted), (6_000, 0));
 }

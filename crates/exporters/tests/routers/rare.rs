@@ -40,7 +40,7 @@ replay! {
     known_issue_one_second_is_blocked_12019392: check_one_second(12_019_392) => "blocked at None";
     known_issue_one_second_is_blocked_10007409: check_one_second(10_007_409) => "blocked at None";
     known_issue_one_second_is_blocked_10005830: check_one_second(10_005_830) => "blocked at None";
-    known_issue_one_second_is_blocked_11010473: check_one_second(11_010_473) => "blocked at None";
+    one_second_is_blocked_11010473: check_one_second(11_010_473);
     known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
     known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
     known_issue_a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829) => "due at";
