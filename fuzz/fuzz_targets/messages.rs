@@ -12,7 +12,7 @@ const PAUSES_MS: [i64; 4] = [0, 100, 900, 3_000];
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut now = Now { instant: Instant(0), time: START };
     let mut replica = Replica::new("a".into(), 0, plans(), Metrics::default(), now);
-    replica.handle_rules([(prefixes()[1], ClassSet::ALL)].into());
+    replica.handle_rules(1, [(prefixes()[1], ClassSet::ALL)].into());
     for (control, frame) in steps(input).take(12) {
         let collector = &["x", "y"][usize::from(control & 1)].into();
         match postcard::from_bytes(frame) {
