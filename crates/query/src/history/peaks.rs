@@ -3,14 +3,16 @@
 //! The pieces of a row that is cut add up second by second. A day of those is too much for one answer, so a long one has only
 //! each minute's peaks. Their sum is an upper end, and shows which hours must be asked for one by one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use floodwall_model::{Epoch, Volume};
-use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request};
+use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request, Subject};
 use ipnet::IpNet;
 
 use crate::{Aggregators, Error, Reader};
+
+const MINUTES_ASKED: usize = 1440;
 
 type Name = (IpNet, String);
 
@@ -39,22 +41,38 @@ impl<A: Aggregators> Reader<A> {
         Ok(rows.into_values().collect())
     }
 
+    /// A shard's part of a minute that is not saved as a whole would pass for all of it, so it is left out.
     async fn peaks_of_shards(&self, epochs: &Range<Epoch>) -> Result<Peaks, Error> {
-        let request = Request::Peaks { from: epochs.start, to: epochs.end };
-        let answer =
-            |reply| if let Reply::Peaks(minutes, peaks) = reply { Some((minutes, peaks)) } else { None };
         let mut all = Peaks::default();
-        for shard in self
-            .replicas
-            .over_minutes(epochs, &request, answer)
-            .await?
-            .into_iter()
-            .filter_map(|(_, peaks)| peaks)
-        {
+        let (held, mut saved) = (self.add_parts(epochs, &mut all).await?, Vec::new());
+        for day in Vec::from_iter(held.iter().copied()).chunks(MINUTES_ASKED) {
+            let series = self.series(&Subject::Carrier, day[0]..day[day.len() - 1] + 1).await?;
+            saved.extend(series.into_iter().map(|(start, _)| start));
+        }
+        if held.iter().any(|start| saved.binary_search(start).is_err()) {
+            all = Peaks::default();
+            for run in saved.chunk_by(|a, b| a + 60 == *b) {
+                self.add_parts(&(run[0]..run[run.len() - 1] + 1), &mut all).await?;
+            }
+        }
+        Ok(all)
+    }
+
+    /// Adds every shard's peaks, and returns the minutes that any of them are of.
+    async fn add_parts(&self, epochs: &Range<Epoch>, all: &mut Peaks) -> Result<BTreeSet<Epoch>, Error> {
+        let request = Request::Peaks { from: epochs.start, to: epochs.end };
+        let answer = |reply| match reply {
+            Reply::Peaks(minutes, peaks) => Some((minutes.clone(), (minutes, peaks))),
+            _ => None,
+        };
+        let (shards, mut held) =
+            (self.replicas.over_minutes(epochs, &request, answer).await?, BTreeSet::new());
+        for (minutes, shard) in shards.into_iter().filter_map(|(_, answer)| answer) {
+            held.extend(minutes);
             all.rows.extend(shard.rows);
             all.pieces.extend(shard.pieces);
         }
-        Ok(all)
+        Ok(held)
     }
 }
 

@@ -111,7 +111,7 @@ impl Aggregators for Script {
                 let (saved, revised, superseded) = (true, false, false);
                 Reply::Part(Part { status, missing, revised, saved, superseded, shards, routing, findings })
             }
-            (Request::Series { .. }, Saved) => {
+            (Request::Series { .. }, Saved | Uneven) => {
                 let by_protocol = [Count { packets: 10, ..Count::ZERO }; 6];
                 Reply::Series(vec![Point {
                     epoch: START,
@@ -188,6 +188,21 @@ async fn a_minute_that_one_shard_has_lost_for_good_is_saved_as_partial() {
     assert_eq!((is_saved(&lost).await, point(&lost).await), (Ok(true), Ok(Some((Status::Partial, 10)))));
     let awaited = reader([[Saved; 3], [Nothing; 3]]);
     assert_eq!((is_saved(&awaited).await, point(&awaited).await), (Ok(false), Ok(None)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peaks_are_of_the_same_minutes_as_a_series() {
+    for epochs in [MINUTE, 0..7000] {
+        assert_eq!(reader([[Saved; 3], [Nothing; 3]]).peaks(epochs.clone()).await.unwrap().len(), 0);
+        assert_eq!(reader([[Saved; 3], [Never; 3]]).peaks(epochs).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peaks_leave_out_a_minute_of_a_shard_that_a_restore_has_undone() {
+    let script =
+        Script { replicas: [[Saved; 3]; 2], is_restored: true, lacks_shard: Some(1), began: Instant::now() };
+    assert_eq!(Reader::new(script).peaks(MINUTE).await.unwrap().len(), 0);
 }
 
 #[tokio::test(start_paused = true)]
