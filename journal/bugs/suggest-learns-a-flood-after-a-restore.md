@@ -6,10 +6,12 @@
 
 **Cause.** The flood's record went with the abandoned history, and `suggest` took no record for no attack.
 
-**Fix.** Each controller notes twice a minute that it is recording, and keeps the union of its own times and its peers'. `suggest` treats a slice with a break of over a minute as if every row had a rule in it, and says how many there were. It refuses a period whose first day is all unwatched, as it does one whose first day is unsaved, or one quiet hour would set a week's limits.
+**Fix.** Each controller notes twice a minute that it is recording, and keeps the union of its own times and its peers'. `suggest` leaves out every slice with a break of over a minute, and says how many there were. It refuses a period whose first day is all unwatched, as it does one whose first day is unsaved, or one quiet hour would set a week's limits.
 Where no controller has noted any time, the whole life of the log counts as watched, so an upgrade leaves nothing out.
 
 **A first idea.** The store's table of minutes lived through looked like enough. It is not copied, so a new disk would have doubted all history, and copying it would have changed when records are deleted.
+
+**A fault of the first fix.** `regressions/api/suggest_learns_flood_behind_cache.py` turned wrong. Its quiet slices lie beside breaks, and without them an attack's alert filled most of the rest, which passes for how the row lives. A row now keeps its limits if that depends on the unwatched slices.
 
 **What stays.** A backup of 0.3.0 or 0.4.0 has no such times. Restoring one sends the same bytes as an upgrade, so the time since that backup counts as watched.
 

@@ -62,6 +62,8 @@ impl Highest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flood {
     Alert,
+    /// It may have had anything, since the record of attacks lacks that time.
+    Unwatched,
     Rule,
 }
 
@@ -72,6 +74,7 @@ pub(super) struct History {
     unblocked: Highest,
     unflooded: Highest,
     blocked_slices: usize,
+    unwatched_slices: usize,
     alerted_slices: usize,
     /// The start of the slice that had the row's most bytes in a second.
     pub(super) peak_at: Epoch,
@@ -85,6 +88,7 @@ impl History {
         self.all.add(peaks);
         match flood {
             Some(Flood::Rule) => return self.blocked_slices += 1,
+            Some(Flood::Unwatched) => return self.unwatched_slices += 1,
             Some(Flood::Alert) => self.alerted_slices += 1,
             None => self.unflooded.add(peaks),
         }
@@ -95,18 +99,20 @@ impl History {
         self.all.reached(1)
     }
 
-    /// `slices` is how many of the period's slices have saved traffic, for any row. `None` if the row had a rule in all.
+    /// `slices` is how many of the period's slices have saved traffic, for any row. `None` if none is left to learn from,
+    /// or if it depends on the unwatched ones whether alerts are how the row lives.
     pub(super) fn sustained(&self, slices: usize) -> Option<Peaks> {
-        let slices = slices.checked_sub(self.blocked_slices).filter(|slices| *slices > 0)?;
-        Some(if 2 * self.alerted_slices > slices {
-            self.unblocked.reached(slices)
+        let slices =
+            slices.checked_sub(self.blocked_slices + self.unwatched_slices).filter(|slices| *slices > 0)?;
+        if 2 * self.alerted_slices > slices {
+            (2 * self.alerted_slices > slices + self.unwatched_slices).then(|| self.unblocked.reached(slices))
         } else {
-            self.unflooded.reached(slices - self.alerted_slices)
-        })
+            Some(self.unflooded.reached(slices - self.alerted_slices))
+        }
     }
 
     pub(super) fn had_flood(&self) -> bool {
-        self.blocked_slices + self.alerted_slices > 0
+        self.blocked_slices + self.unwatched_slices + self.alerted_slices > 0
     }
 }
 
@@ -208,6 +214,17 @@ mod tests {
         assert_eq!(history.sustained(9), None);
         history.add(0, second(5), None);
         assert_eq!(history.sustained(10), Some(second(5)));
+    }
+
+    #[test]
+    fn unwatched_slices_do_not_make_an_attack_pass_for_how_the_row_lives() {
+        let second = |packets| [Volume { packets, bytes: 1 }; 3];
+        for (unwatched, sustained) in [(1, Some(second(60))), (4, None)] {
+            let mut history = History::default();
+            (0..unwatched).for_each(|_| history.add(0, second(5), Some(Flood::Unwatched)));
+            (0..4).for_each(|_| history.add(0, second(60), Some(Flood::Alert)));
+            assert_eq!(history.sustained(unwatched + 4), sustained);
+        }
     }
 
     #[test]

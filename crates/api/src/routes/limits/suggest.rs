@@ -103,7 +103,7 @@ pub struct LeftOut {
     pub at: Epoch,
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
-    /// Null if the row had a rule throughout, and so keeps its limits.
+    /// Null if there is nothing to learn from, as when the row had a rule throughout, and so it keeps its limits.
     #[schema(value_type = Option<schema::Volume>)]
     pub sustained: Option<Volume>,
 }
@@ -127,7 +127,7 @@ impl Reader for Learner {
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks) {
         let floods = self.floods.get(&row).into_iter().flatten();
         let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
-        let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Rule);
+        let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Unwatched);
         let flood = during.map(|(_, flood)| *flood).chain(unseen).max();
         self.histories.entry(row).or_default().add(slice.start, peaks, flood);
     }
