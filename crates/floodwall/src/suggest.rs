@@ -116,7 +116,7 @@ fn print(all: &Suggestions) -> Result<()> {
     let mut table = Table::new(&["CUSTOMER", "PREFIX", "AROUND", "PEAK", "SUSTAINED"]);
     for it in &all.left_out {
         let (peak, sustained) =
-            (units::traffic(it.peak), it.sustained.map_or("blocked throughout".into(), units::traffic));
+            (units::traffic(it.peak), it.sustained.map_or("not learned".into(), units::traffic));
         table.row([
             it.customer.clone(),
             it.prefix.to_string(),

@@ -193,7 +193,7 @@ function learned(all) {
           ["Row", (row) => row.prefix],
           ["Around", (row) => moment(row.at * 1000)],
           ["Peak", (row) => traffic(row.peak), "num"],
-          ["Sustained", (row) => (row.sustained ? traffic(row.sustained) : "blocked throughout"), "num"],
+          ["Sustained", (row) => (row.sustained ? traffic(row.sustained) : "not learned"), "num"],
         ]),
         cutShort(floods.length, all.left_out_total, "`floodwall suggest` lists them all."),
       ),
