@@ -303,6 +303,7 @@ impl<M: Machine> Consensus<M> {
             charter: contents.charter.as_ref().unwrap_or(&self.0.proposed).clone(),
             chartered: contents.charter.is_some(),
             is_admitted: self.0.floor.borrow().is_some(),
+            now: self.0.clock.now(),
             mark: contents.mark(),
             noted: contents.noted.clone(),
         }

@@ -36,7 +36,7 @@
 //!
 //! A restore of the whole cluster abandons a history, whose disks may still turn up as backups. If the new history used
 //! its terms again, Raft would take their entries for the same. So whenever all controllers start together, they begin a
-//! new *era* of terms, named by the time. A member that has had no part in the era of another's last entry drops its own
+//! new *era* of terms, named by the median of their clocks. A member that has had no part in the era of another's last entry drops its own
 //! log and snapshot. That loses nothing, since a log with a later term holds all that was committed before.
 //!
 //! # Assumptions
@@ -71,6 +71,8 @@ pub(crate) struct Account {
     /// False if the disk is empty, and the charter is only what the controller's files propose.
     pub(crate) chartered: bool,
     pub(crate) is_admitted: bool,
+    /// By a clock that may not have been compared with the others yet.
+    pub(crate) now: Time,
     pub(crate) mark: Mark,
     /// The marks that it has witnessed for other controllers.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
@@ -150,7 +152,9 @@ impl Rejoin {
         }
         let drops_log = era(floor.log.ballot) > era(self.own.mark.ballot);
         if source == AdmissionSource::Everyone && self.heard().all(|(_, account)| !account.is_admitted) {
-            let second = now.epoch().clamp(0, u32::MAX.into()) as u64;
+            let mut clocks = Vec::from_iter(self.heard().map(|(_, account)| account.now).chain([now]));
+            clocks.sort();
+            let second = clocks[clocks.len() / 2].epoch().clamp(0, u32::MAX.into()) as u64;
             floor.ballot.term = second.max(era(floor.ballot) + 1) << ERA_SHIFT;
         }
         Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
@@ -197,7 +201,14 @@ mod tests {
     }
 
     fn account(mark: Mark) -> Account {
-        Account { charter: charter(), chartered: true, is_admitted: true, mark, noted: BTreeMap::new() }
+        Account {
+            charter: charter(),
+            chartered: true,
+            is_admitted: true,
+            now: Time(0),
+            mark,
+            noted: BTreeMap::new(),
+        }
     }
 
     fn wiped() -> Account {

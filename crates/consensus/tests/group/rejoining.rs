@@ -316,3 +316,36 @@ async fn a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored_one() {
+    const YEAR_MS: i64 = 365 * 86_400_000;
+    for wrong in ["a", "b", "c"] {
+        let mut cluster = Cluster::running(3).await;
+        cluster.push("a", 1).await.unwrap();
+        cluster.read_soon("a").await;
+        let monday = cluster.world.disk_image("a");
+        ["a", "b", "c"].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+        cluster.world.step_clock(wrong, YEAR_MS);
+        cluster.start_all().await;
+        cluster.read_soon("a").await;
+        cluster.push("a", 2).await.unwrap();
+        cluster.read_soon("a").await;
+        let tuesday = cluster.world.disk_image("a");
+
+        ["a", "b", "c"].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+        cluster.world.step_clock(wrong, -YEAR_MS);
+        sleep(Duration::from_secs(60)).await;
+        for (name, image) in [("a", monday), ("b", DiskImage::default()), ("c", DiskImage::default())] {
+            cluster.world.restore_disk(name, image);
+        }
+        cluster.start_all().await;
+        cluster.read_soon("a").await;
+        cluster.push("a", 3).await.unwrap();
+        cluster.start_from("a", tuesday).await;
+        sleep(Duration::from_secs(10)).await;
+        for name in ["a", "b", "c"] {
+            assert_eq!(cluster.read_soon(name).await, [1, 3], "{name}, with {wrong}'s clock ahead");
+        }
+    }
+}
