@@ -200,7 +200,10 @@ impl Secrets {
     pub fn claim(&self, data_dir: &Path) -> Result<(), Error> {
         let (path, own) =
             (data_dir.join("cluster"), floodwall_keys::token_digest(self.authority_pem()?.trim()));
-        if lines(&path).first().is_some_and(|noted| noted.len() == own.len() && *noted != own) {
+        // Another cluster's digest has other digits nearly everywhere. Damage changes a few, or leaves no digits.
+        let noted = fs::read(&path).unwrap_or_default();
+        let others = noted.iter().zip(own.bytes()).filter(|(it, own)| it.is_ascii_hexdigit() && *it != own);
+        if others.count() > own.len() / 2 {
             let cause = "this data folder is another cluster's, and holds its tokens, rules and plan; empty the folder, \
                          or delete this file to take all of those over";
             return Err(Error::in_file(&path, cause));
@@ -252,4 +255,32 @@ fn files_of(node: &str) -> [String; 2] {
 
 fn lines(path: &Path) -> Vec<String> {
     fs::read_to_string(path).unwrap_or_default().lines().map(String::from).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_claim_is_mended_and_another_clusters_is_still_refused() {
+        let [own, other, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [own, other] = [&own, &other].map(|folder| Secrets::of(folder.path()));
+        own.write(AUTHORITY_CERT, "one").unwrap();
+        other.write(AUTHORITY_CERT, "another").unwrap();
+        own.claim(data.path()).unwrap();
+        let path = data.path().join("cluster");
+        let whole = fs::read(&path).unwrap();
+        for bit in 0..8 {
+            let mut damaged = whole.clone();
+            damaged.iter_mut().step_by(5).for_each(|byte| *byte ^= 1 << bit);
+            fs::write(&path, damaged).unwrap();
+            assert!(other.claim(data.path()).is_err(), "bit {bit}");
+            own.claim(data.path()).unwrap();
+            assert_eq!(fs::read(&path).unwrap(), whole);
+        }
+        for unreadable in [&[][..], &[0; 64], &[0xff; 64]] {
+            fs::write(&path, unreadable).unwrap();
+            own.claim(data.path()).unwrap();
+        }
+    }
 }
