@@ -178,11 +178,7 @@ impl Readings {
     /// From `epoch` on the shard has these targets. It goes on reading the others' earlier seconds for a while.
     pub(crate) fn handle_move(&mut self, targets: &BTreeSet<IpNet>, epoch: Epoch) {
         for (target, watch) in &mut self.watches {
-            match (targets.contains(target), watch.elsewhere.end == Epoch::MAX) {
-                (true, true) => watch.elsewhere.end = epoch,
-                (false, false) => watch.elsewhere = epoch..Epoch::MAX,
-                _ => {}
-            }
+            watch.handle_move(targets.contains(target), epoch);
         }
         for target in targets {
             self.watches.entry(*target).or_insert_with(|| RuledFlood::new(false).arriving_in(epoch));
@@ -193,7 +189,7 @@ impl Readings {
     /// Once the targets that have left are read to their ends, returns the others.
     pub(crate) fn take_remaining(&mut self, now: Epoch) -> Option<BTreeSet<IpNet>> {
         self.hand_over.take_if(|seconds| seconds.end <= now)?;
-        Some(self.targets().filter(|target| self.watches[target].elsewhere.end != Epoch::MAX).collect())
+        Some(self.targets().filter(|target| self.watches[target].is_here_in(Epoch::MAX)).collect())
     }
 
     pub(crate) fn targets(&self) -> impl Iterator<Item = IpNet> {
@@ -345,8 +341,7 @@ impl Readings {
                 read.was_bounded = sheet.losses.is_empty();
             }
             for target in &targets {
-                let Some(watch) = self.watches.get_mut(target).filter(|it| !it.elsewhere.contains(&epoch))
-                else {
+                let Some(watch) = self.watches.get_mut(target).filter(|it| it.is_here_in(epoch)) else {
                     continue;
                 };
                 if watch.first_read.is_none() && first_time {
@@ -369,7 +364,7 @@ impl Readings {
             let Some(window) = ledgers.get(&epoch) else { continue };
             let mut sheet = self.sheet(epoch, window, sources);
             for target in targets {
-                let watch = self.watches.get_mut(&target).filter(|it| !it.elsewhere.contains(&epoch));
+                let watch = self.watches.get_mut(&target).filter(|it| it.is_here_in(epoch));
                 watch.into_iter().for_each(|watch| sheet.add(target, watch));
             }
             evidence.extend(sheet.finish());

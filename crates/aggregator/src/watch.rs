@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::ops::Range;
 
 use floodwall_alarm::Seen;
 use floodwall_model::{Class, Epoch, Volume};
@@ -53,8 +52,8 @@ pub(crate) struct RuledFlood {
     pub(crate) usual: Vec<(Class, Volume)>,
     pub(crate) brought: Brought,
     pub(crate) late: Lateness,
-    /// The seconds in which the target was another shard's.
-    pub(crate) elsewhere: Range<Epoch>,
+    /// The seconds in which the target left this shard and came to it, in turn.
+    moves: Vec<Epoch>,
     details: BTreeMap<Epoch, Detail>,
     /// How many more times to ask the siblings for their shares.
     pub(crate) asks_left: u8,
@@ -134,7 +133,7 @@ impl RuledFlood {
             usual: Vec::new(),
             brought: Brought::default(),
             late: Lateness::default(),
-            elsewhere: 0..0,
+            moves: Vec::new(),
             details: BTreeMap::new(),
             asks_left: if witnessed { 0 } else { ASKS },
             first_read: None,
@@ -142,7 +141,18 @@ impl RuledFlood {
     }
 
     pub(crate) fn arriving_in(self, epoch: Epoch) -> Self {
-        Self { elsewhere: Epoch::MIN..epoch, ..self }
+        Self { moves: vec![Epoch::MIN, epoch], ..self }
+    }
+
+    /// Says whether the target is this shard's from `epoch` on.
+    pub(crate) fn handle_move(&mut self, is_here: bool, epoch: Epoch) {
+        if is_here != self.is_here_in(Epoch::MAX) {
+            self.moves.push(epoch);
+        }
+    }
+
+    pub(crate) fn is_here_in(&self, epoch: Epoch) -> bool {
+        self.moves.partition_point(|moved| *moved <= epoch).is_multiple_of(2)
     }
 
     /// `counted_part` tells how much of each exporter's records are no copies.

@@ -206,3 +206,23 @@ async fn a_flood_without_a_rule_is_unseen_only_behind_its_own_routers() {
         assert_eq!(shard.unseen_in.is_some(), is_unseen, "{slow}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_reads_no_second_that_a_target_spent_elsewhere_however_often_it_moves() {
+    let mut shard = after_flood(1.0, |_| {}).await;
+    shard.run(30.0).await;
+    let mut moves = Vec::new();
+    for to in [1, 0, 1] {
+        moves.push(shard.change_plan(|plan| {
+            plan.shards = 2;
+            plan.move_rows([Place::whole(plan.customers.rows()[0].prefix, to)]);
+        }));
+        (0..2).for_each(|collector| shard.tell_plans(collector));
+        shard.run(6.0).await;
+    }
+    shard.run(40.0).await;
+    for epoch in moves[0] - 3..moves[2] + 3 {
+        let is_own = epoch < moves[0] || (moves[1]..moves[2]).contains(&epoch);
+        assert_eq!(shard.readings.contains_key(&("a".to_owned(), epoch)), is_own, "{epoch} {moves:?}");
+    }
+}

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use super::address::Address;
 use super::filter::Filter;
 use super::outgoing::Outgoing;
+use super::past::Past;
 use super::recent::{Recent, Tick};
 use super::record::{DatagramOrigin, Record};
 use super::routes::Route;
@@ -125,8 +126,8 @@ impl<A: Address> Family<A> {
         self.filter = Filter::of(watched.all());
     }
 
-    pub(super) fn write_sums(&mut self, read_at: Time, out: &mut Outgoing) {
-        self.totals.poll(read_at, |total| out.add_total(total));
+    pub(super) fn write_sums(&mut self, read_at: Time, past: &Past<'_>, out: &mut Outgoing) {
+        self.totals.poll(read_at, |total| out.add_total(total, past));
         self.sums.write(&mut self.found, out, |run, sum, route, out| {
             let arrived = out.origin(run).arrived;
             let Ok(age) = (slice_of(read_at) - arrived).try_into() else { return };
@@ -137,8 +138,8 @@ impl<A: Address> Family<A> {
             if route.chances.may_sign(traffic.amounts, draw) {
                 out.add_signs(&record, traffic, route, draw);
             }
-            out.add_sum(run, Sum { age, ..sum }, route);
+            out.add_sum(run, Sum { age, ..sum }, route, past);
         });
-        self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route));
+        self.backfills.write(&mut self.found, out, |run, sum, route, out| out.add_sum(run, sum, route, past));
     }
 }

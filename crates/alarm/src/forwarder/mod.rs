@@ -4,6 +4,7 @@ mod address;
 mod family;
 mod filter;
 mod outgoing;
+mod past;
 mod recent;
 mod record;
 mod routes;
@@ -23,6 +24,7 @@ use floodwall_wire::dual::Source;
 
 use self::family::Family;
 use self::outgoing::Outgoing;
+use self::past::Past;
 use self::recent::Tick;
 use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
@@ -198,8 +200,9 @@ impl Forwarder {
             self.v4.totals.set(target, classes);
             self.v6.totals.set(target, classes);
         }
-        self.v4.write_sums(read_at, &mut self.out);
-        self.v6.write_sums(read_at, &mut self.out);
+        let past = Past::new(&self.plans, &self.out.routes.plan, read_at);
+        self.v4.write_sums(read_at, &past, &mut self.out);
+        self.v6.write_sums(read_at, &past, &mut self.out);
 
         let (plan, mut alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
         // A shard that is to be added gets heartbeats already, or it could not tell that its first second is whole.

@@ -10,6 +10,7 @@ use indexmap::IndexSet;
 use smallvec::SmallVec;
 
 use super::address::Address;
+use super::past::{Past, slices};
 use super::record::{DatagramOrigin, Record};
 use super::routes::{Route, Routes};
 use super::signs::{Traffic, Weights};
@@ -92,22 +93,29 @@ impl Outgoing {
         });
     }
 
-    pub(super) fn add_total(&mut self, total: Total) {
-        for shard in shards(&self.routes, &self.former, total.target.addr(), &[total.target.prefix_len()]) {
+    pub(super) fn add_total(&mut self, total: Total, past: &Past<'_>) {
+        let (host, lengths) = (total.target.addr(), [total.target.prefix_len()]);
+        let present = shards(&self.routes, &self.former, host, &lengths);
+        let earlier = past.shards(host, &lengths, slices(total.lag.into(), total.length), present.as_slice());
+        for shard in present.chain(earlier) {
             alarm_for(&mut self.alarms, shard).totals.push(total);
         }
     }
 
     /// The sums of a cut row go to its home too. They leave the collector only once, and the home must have them all
-    /// when it comes to watch the row.
+    /// when it comes to watch the row. An earlier shard sees only a part of what has come since, so its copy proves nothing.
     #[inline]
-    pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route) {
+    pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route, past: &Past<'_>) {
         let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
-        if kind.is_whole() && self.former.is_empty() {
+        let slices = slices(i64::from(sum.age) + i64::from(sum.lag), sum.length);
+        if kind.is_whole() && self.former.is_empty() && !past.holds(slices.start) {
             return self.push_sum(kind.home, run, sum);
         }
-        shards(&self.routes, &self.former, host, &[u8::MAX, 0])
-            .for_each(|shard| self.push_sum(shard, run, sum));
+        let present = shards(&self.routes, &self.former, host, &[u8::MAX, 0]);
+        for shard in past.shards(host, &[u8::MAX, 0], slices, present.as_slice()) {
+            self.push_sum(shard, run, Sum { tag: sum.tag.doubted(), ..sum });
+        }
+        present.for_each(|shard| self.push_sum(shard, run, sum));
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@ mod lane;
 mod load;
 mod missed_plans;
 mod missed_rules;
+mod moves;
 mod network;
 mod pieces;
 mod protocols;
