@@ -3,6 +3,7 @@
 mod blocking;
 mod harness;
 mod missed_plans;
+mod pausing;
 mod plans;
 mod relaying;
 mod restoring;
