@@ -63,7 +63,7 @@ impl NamedTokens {
     }
 }
 
-/// Handlers find the [`Actor`] and the [`Privilege`] among the request's extensions.
+/// Handlers find the [`Actor`], the [`Privilege`] and the folder's [`Tokens`] among the request's extensions.
 pub(crate) async fn authorize(
     State((tokens, named)): State<(Tokens, NamedTokens)>,
     route: MatchedPath,
@@ -101,6 +101,7 @@ pub(crate) async fn authorize(
     let digest = actor.digest.clone();
     request.extensions_mut().insert(actor);
     request.extensions_mut().insert(privilege);
+    request.extensions_mut().insert(tokens);
     let response = next.run(request).await;
     let is_stream = response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
     let Some(digest) = digest.filter(|_| is_stream) else { return Ok(response) };

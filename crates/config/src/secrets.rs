@@ -98,6 +98,18 @@ impl Secrets {
         Ok(())
     }
 
+    /// Fails unless the folder has the tokens with these digests, or has renewed them. A restore can leave a folder with
+    /// tokens that nobody has revoked, and its bundles would put those in place of the ones in force.
+    pub fn check_succeeds(&self, in_force: &[String]) -> Result<(), Error> {
+        let known = Vec::from_iter(self.own_digests().chain(lines(&self.0.join(REVOKED_TOKENS))));
+        if self.0.join(AUTHORITY_KEY).exists() && in_force.iter().any(|digest| !known.contains(digest)) {
+            let cause = "this folder's tokens are not those in force; copy `secrets/` from the folder that renewed \
+                         them last, or run `floodwall token DIR --renew`";
+            return Err(Error::in_file(&self.0, cause));
+        }
+        Ok(())
+    }
+
     fn own_digests(&self) -> impl Iterator<Item = String> {
         let tokens = [OPERATOR_TOKEN, READ_ONLY_TOKEN].into_iter().filter_map(|name| self.token(name).ok());
         tokens.map(|token| floodwall_keys::token_digest(&token))
@@ -131,14 +143,14 @@ impl Secrets {
         let authority = Authority::generate().map_err(|error| Error::in_file(&self.0, error))?;
         self.write(AUTHORITY_CERT, &authority.cert_pem())?;
         self.write(AUTHORITY_KEY, &authority.key_pem())?;
-        self.renew_tokens()
+        self.renew_tokens(&[])
     }
 
-    /// Replaces both tokens. Only the folder that has the authority's key may.
-    pub fn renew_tokens(&self) -> Result<(), Error> {
+    /// Replaces both tokens, and revokes them and those `in_force`. Only the folder that has the authority's key may.
+    pub fn renew_tokens(&self, in_force: &[String]) -> Result<(), Error> {
         self.read(AUTHORITY_KEY)?;
         let mut revoked = lines(&self.0.join(REVOKED_TOKENS));
-        revoked.extend(self.own_digests());
+        revoked.extend(BTreeSet::from_iter(self.own_digests().chain(in_force.iter().cloned())));
         self.write(OPERATOR_TOKEN, &floodwall_keys::new_token())?;
         self.write(READ_ONLY_TOKEN, &floodwall_keys::new_token())?;
         if revoked.is_empty() { Ok(()) } else { self.write(REVOKED_TOKENS, &revoked.join("\n")) }

@@ -193,12 +193,12 @@ fn a_renewed_token_is_private_whatever_the_old_file_was_and_a_failed_write_keeps
     let (folder, config) = create(&SIZES.on_loopback());
     let path = folder.path().join("secrets/operator.token");
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
-    config.secrets().renew_tokens().unwrap();
+    config.secrets().renew_tokens(&[]).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
 
     let token = config.secrets().operator_token().unwrap();
     fs::create_dir(path.with_added_extension("new")).unwrap();
-    config.secrets().renew_tokens().unwrap_err();
+    config.secrets().renew_tokens(&[]).unwrap_err();
     assert_eq!(config.secrets().operator_token().unwrap(), token);
 }
 
@@ -218,7 +218,7 @@ fn secrets_that_root_writes_stay_readable_by_the_clusters_user() {
     let (folder, config) = create(&SIZES.on_loopback());
     let path = |name| folder.path().join("secrets").join(name);
     ["", "operator.token"].into_iter().for_each(|name| chown(path(name), Some(4321), Some(4321)).unwrap());
-    config.secrets().renew_tokens().unwrap();
+    config.secrets().renew_tokens(&[]).unwrap();
     config
         .add(&[Placement { role: Role::Enforcer, shard: None, machine: Machine::loopback() }], [].into())
         .unwrap();

@@ -8,7 +8,7 @@ use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
 use crate::state::{Change, Outcome, Request};
-use crate::{Access, Deed, Denial, Error, Files, Handle, Registry, Reloaded, Route, Token};
+use crate::{Access, Deed, Denial, Error, Files, Handle, Registry, Rejection, Reloaded, Route, Token};
 
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
@@ -32,7 +32,11 @@ impl Handle {
         self.check_plan(&draft.plan)?;
         self.await_true_time().await?;
         // The log checks again. Asking first keeps a large plan that would be refused out of it.
-        self.registry(Registry::clone).admit(&draft, self.now())?;
+        let registry = self.registry(Registry::clone);
+        registry.admit(&draft, self.now())?;
+        if registry.newest().is_some() && registry.has_skipped(draft.base) && !registry.has(&draft) {
+            return Err(Rejection::Stale(registry.version()).into());
+        }
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
             Outcome::Reloaded(outcome) => Ok(outcome?),
             _ => Err(Unavailable::Rejoining.into()),

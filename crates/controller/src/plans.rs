@@ -165,6 +165,12 @@ impl Registry {
             }
     }
 
+    /// Whether a base is the number of a plan that a restore has abandoned. It can lie between two that have the same files.
+    pub(crate) fn has_skipped(&self, base: Base) -> bool {
+        matches!(base, Base::Version(version)
+            if version != self.version() && self.revisions.iter().all(|it| it.version != version))
+    }
+
     /// Whether the newest plan has this meaning.
     pub(crate) fn holds(&self, meaning: u64) -> bool {
         self.plans.is_some() && self.meaning == meaning

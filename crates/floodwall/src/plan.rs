@@ -170,7 +170,8 @@ pub(crate) fn check_current(config: &Config, plans: &Plans) -> Result<()> {
     config.secrets().note_revoked(&plans.revoked_tokens)?;
     config.check_hooks()?;
     config.check_shippable(&plans.key_generations)?;
-    Ok(config.secrets().check_tokens()?)
+    config.secrets().check_tokens()?;
+    Ok(config.secrets().check_succeeds(&plans.folder_tokens)?)
 }
 
 /// After a change that did not come from the folder's files: has the folder follow it, and reports it.

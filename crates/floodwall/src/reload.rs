@@ -63,10 +63,13 @@ fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: boo
     let customers = config.customers_source()?;
     let Some((version, rest)) = split_download(&customers.text) else { return Ok(()) };
     let last_edit = plans.plans.iter().find(|plan| !plan.route.keeps_files()).map_or(0, |plan| plan.version);
+    // The numbers between two plans may be those of a history that a restore has abandoned.
+    let is_listed = plans.plans.iter().any(|plan| plan.version == version);
+    let is_current = version == plans.version || is_listed && version >= last_edit;
     // A file that came by another way than this has kept its line in the plan.
     let kept = split_download(&plan::files(client, None)?.customers).map(|(version, _)| version);
     ensure!(
-        is_forced || (last_edit..=plans.version).contains(&version) || kept == Some(version),
+        is_forced || is_current || kept == Some(version),
         "{} was downloaded from plan {version}, and is not based on plan {}, which is in force. Download it again, or \
          replace the plan anyway with `floodwall reload DIR --force`",
         customers.path.display(),
@@ -83,6 +86,7 @@ pub(crate) fn check_based(config: &Config) -> Result<Option<Plans>> {
     if config.has_bundles() {
         config.secrets().check_tokens()?;
     }
+    plans.iter().try_for_each(|plans| config.secrets().check_succeeds(&plans.folder_tokens))?;
     Ok(plans)
 }
 

@@ -77,10 +77,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let secrets = config.secrets();
     if args.renew {
         let (config, _turn) = Config::load_to_change(config.dir())?;
-        config.check_shippable(
-            &reload::check_files_based(&config)?.map(|it| it.key_generations).unwrap_or_default(),
-        )?;
-        secrets.renew_tokens()?;
+        let plans = reload::check_files_based(&config)?;
+        let (key_generations, in_force) =
+            plans.map(|it| (it.key_generations, it.folder_tokens)).unwrap_or_default();
+        config.check_shippable(&key_generations)?;
+        secrets.renew_tokens(&in_force)?;
         if let Some(bundles) = config.refresh_bundles()? {
             eprintln!("Copy the folders in {} to their hosts again.", bundles.display());
         }

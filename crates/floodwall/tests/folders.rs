@@ -302,6 +302,55 @@ fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_ref
 }
 
 #[test]
+fn a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_ends_those_in_force() {
+    let mut cluster = on_two_hosts();
+    let second = copy_of(cluster.dir());
+    assert!(run_in(second.path(), &["token", "--renew"]).status.success());
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+    let as_admin = |words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.arg(words[0]).arg(second.path()).args(&words[1..]);
+        command.env("FLOODWALL_TOKEN", &cluster.token).output().unwrap()
+    };
+    for words in [&["reload"][..], &["add", "enforcer", "--on", OTHER_HOST]] {
+        let said = String::from_utf8(as_admin(words).stderr).unwrap();
+        assert!(said.contains("are not those in force"), "{words:?}: {said}");
+    }
+    assert!(as_admin(&["token", "--renew"]).status.success());
+    assert!(
+        read(second.path(), "secrets/revoked-tokens").contains(&floodwall_keys::token_digest(&cluster.token))
+    );
+    assert!(as_admin(&["reload"]).status.success(), "the controllers have yet to restart");
+}
+
+#[test]
+#[should_panic(expected = "from before the restore")]
+fn known_issue_tokens_made_since_the_backup_end_with_the_renewal_in_a_restore() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let backup = copy_of(cluster.dir());
+    let between = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    cluster.token.clone_from(&between);
+    cluster.start_all();
+    for node in ["controller-0", "controller-1", "controller-2"] {
+        cluster.kill(node);
+        fs::remove_dir_all(&cluster.node(node).data_dir).unwrap();
+    }
+    fs::remove_file(cluster.dir().join("secrets/revoked-tokens")).unwrap();
+    for file in ["secrets/operator.token", "secrets/read-only.token"] {
+        fs::copy(backup.path().join(file), cluster.dir().join(file)).unwrap();
+    }
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+
+    cluster.kill("controller-1");
+    fs::write(cluster.dir().join("secrets/operator.token"), &between).unwrap();
+    cluster.start_all();
+    cluster.token = between;
+    assert_eq!(ask(&cluster, "GET", "plans", Value::Null).0, 401, "a token from before the restore");
+}
+
+#[test]
 fn a_controller_with_a_faulty_customer_file_starts_only_if_it_has_run_before() {
     let mut cluster = Cluster::start(BINARY, Spec::default());
     append(cluster.dir(), "customers.csv", "dune,192.0.2.0/33\n");

@@ -148,6 +148,10 @@ impl Tokens {
         routes.route_layer(middleware::from_fn_with_state(self.clone(), authorize))
     }
 
+    pub fn digests(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().map(|(digest, _)| digest).filter(|digest| !digest.is_empty())
+    }
+
     /// What a token allows, if it is one of these.
     pub fn privilege(&self, token: &str) -> Option<Privilege> {
         let digest = token_digest(token);

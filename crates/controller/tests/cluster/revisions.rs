@@ -121,3 +121,20 @@ async fn the_budget_cannot_fall_below_the_operators_rules() {
     assert_eq!(controller.registry(|registry| (registry.version(), registry.ignored().count())), (1, 3));
     force(controller, with_budget(3)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_number_of_an_abandoned_plan_is_no_base_though_the_restored_plan_only_moved_rows() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.controllers["c0"].move_rows(1, Vec::new()).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let backup = cluster.world.disk_image("c0");
+    force(&cluster.controllers["c0"], plan("bolt")).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, Default::default()));
+    cluster.world.restore_disk("c0", backup);
+    cluster.restart_controllers().await;
+    sleep(Duration::from_secs(5)).await;
+    let controller = &cluster.controllers["c0"];
+    assert_eq!(note(controller, "abandoned", 3).await, Err(Rejection::Stale(4).into()));
+    assert!(note(controller, "restored", 1).await.is_ok(), "the files of the first plan are in force");
+}

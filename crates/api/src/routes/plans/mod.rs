@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use floodwall_controller::{Revision, Route};
 use floodwall_model::{Epoch, NodeName, Policy, Privilege, Time};
+use floodwall_node::http::Tokens;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -49,6 +50,9 @@ pub struct Plans {
     pub retired_keys: BTreeMap<NodeName, u32>,
     /// The SHA-256 of each revoked token, by which a folder can tell that its own have been renewed.
     pub revoked_tokens: Vec<String>,
+    /// For an admin, the same of the folder's tokens that this controller takes.
+    #[serde(default)]
+    pub folder_tokens: Vec<String>,
     /// The latest first.
     pub plans: Vec<PlanRecord>,
 }
@@ -79,9 +83,15 @@ impl From<&Revision> for PlanRecord {
 
 /// The newest plan, and the record of those before it.
 #[utoipa::path(get, path = "/plans", tag = "plans", responses((status = OK, body = Plans)))]
-pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
+pub(super) async fn list(
+    State(api): State<Api>,
+    Extension(privilege): Extension<Privilege>,
+    Extension(tokens): Extension<Tokens>,
+) -> Result<Json<Plans>, Error> {
     api.controller.catch_up().await?;
     let revoked_tokens = api.controller.access(|access| access.revoked().cloned().collect());
+    let is_shown = |digest: &&String| privilege == Privilege::Admin && !api.controller.is_revoked(digest);
+    let folder_tokens = tokens.digests().filter(is_shown).cloned().collect();
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
         Some(Plans {
@@ -96,6 +106,7 @@ pub(super) async fn list(State(api): State<Api>) -> Result<Json<Plans>, Error> {
                 .collect(),
             retired_keys: registry.retired().clone(),
             revoked_tokens,
+            folder_tokens,
             plans: registry.revisions().rev().map(PlanRecord::from).collect(),
         })
     });
