@@ -24,23 +24,6 @@ pub(super) struct Earlier {
     plan: Arc<Plan>,
     /// The first second of the next.
     until: Epoch,
-    /// Its rows that the next plan lacks, sorted, each after the row that then has its addresses.
-    dissolved: Vec<(IpNet, IpNet)>,
-}
-
-impl Earlier {
-    fn new(plan: Arc<Plan>, next: &Plan) -> Self {
-        let heirs =
-            plan.customers.rows().iter().filter_map(|row| Some((row_around(next, row.prefix)?, row.prefix)));
-        let dissolved = heirs.filter(|(heir, row)| heir != row).sorted_unstable().collect();
-        Self { plan, until: next.from, dissolved }
-    }
-
-    /// Whether a part of a row's target was a row of its own.
-    fn had_row_inside(&self, target: IpNet, row: &Row) -> bool {
-        let next = self.dissolved.get(self.dissolved.partition_point(|it| *it <= (row.prefix, target)));
-        next.is_some_and(|(heir, inner)| *heir == row.prefix && target.contains(inner))
-    }
 }
 
 fn row_around(plan: &Plan, target: IpNet) -> Option<IpNet> {
@@ -72,7 +55,11 @@ impl Detector {
     pub(super) fn follow_plan(&mut self) {
         let plan = self.plans.at(self.now.epoch()).clone();
         let before = std::mem::replace(&mut self.plan, plan.clone());
-        self.earlier_plans.push(Earlier::new(before.clone(), &plan));
+        self.earlier_plans.push(Earlier { plan: before.clone(), until: plan.from });
+        let rows = before.customers.rows().iter().map(|row| row.prefix);
+        let dissolved = rows.filter(|row| row_around(&plan, *row) != Some(*row));
+        let until = self.slice(Time::start_of(plan.from));
+        self.tree.dissolved.push((dissolved.map(|row| (row, ClassSet::ALL)).collect(), until));
         self.tree.set_spared(&plan);
         let (customers, mut strays) = (&plan.customers, Vec::<Piece>::new());
         for prefix in self.tree.prefixes() {
@@ -116,6 +103,8 @@ impl Detector {
     pub(super) fn forget_old_plans(&mut self) {
         let oldest = self.now.epoch() - i64::from(HORIZON / SECOND) - 1;
         self.earlier_plans.retain(|earlier| earlier.until >= oldest);
+        let oldest = self.slice(Time::start_of(oldest));
+        self.tree.dissolved.retain(|(rows, until)| !rows.is_empty() && *until >= oldest);
     }
 
     /// When a target last changed shards, if that is within the horizon.
@@ -133,8 +122,7 @@ impl Detector {
             && self.moved_in(target).is_some_and(|moved| flood.start >= moved)
     }
 
-    /// The first slice that is evidence. What came under a higher limit is not judged by a lower one, nor what came to
-    /// another row by this one's.
+    /// The first slice that is evidence. What came under a higher limit is not judged by a lower one.
     pub(super) fn floor(&self, target: IpNet, row: &Row, test: Test) -> Slice {
         let was_higher = |plan: &Plan| {
             plan.customers.covering(target).is_some_and(|id| {
@@ -145,17 +133,14 @@ impl Detector {
                 })
             })
         };
-        let lowered = self.earlier_plans.iter().rfind(|it| was_higher(&it.plan)).map(
-            |Earlier { plan, until, .. }| {
+        let lowered =
+            self.earlier_plans.iter().rfind(|it| was_higher(&it.plan)).map(|Earlier { plan, until }| {
                 // A second that ends under the new limit is judged by it, unless its start was counted by other settings.
                 let (was, is) = (&plan.policy, &self.plan.policy);
                 let is_alike = was.trusted == is.trusted && was.exporters == is.exporters;
                 self.slice(Time::start_of(*until)) - if is_alike { SECOND - 1 } else { 0 }
-            },
-        );
-        let grown = self.earlier_plans.iter().rfind(|it| it.had_row_inside(target, row));
-        let grown = grown.map(|it| self.slice(Time::start_of(it.until)));
-        lowered.max(grown).unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
+            });
+        lowered.unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
     }
 
     /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits. Returns the work done.

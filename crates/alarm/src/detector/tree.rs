@@ -47,6 +47,8 @@ pub(super) struct Tree {
     pub(super) rules: BTreeMap<IpNet, ClassSet>,
     /// The never-block ranges, each with all classes.
     pub(super) spared: BTreeMap<IpNet, ClassSet>,
+    /// The rows that recent plans have dissolved, and when. Their past is no part of a wider target's.
+    pub(super) dissolved: Vec<(BTreeMap<IpNet, ClassSet>, Slice)>,
     pub(super) copies: Copies,
 }
 
@@ -196,20 +198,25 @@ impl Tree {
     ) {
         let aside = self.aside(target, test);
         let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
+        let dissolved: Vec<(Aside, _)> =
+            self.dissolved.iter().map(|(rows, until)| (inside(rows, target).collect(), *until)).collect();
         let has_node = self.nodes.contains_key(&target);
         for (prefix, node) in self.logs(target, row) {
             let (is_inside, is_aside) = (target.contains(&prefix), aside.within(prefix));
-            let is_own = |to: IpNet, tag: Tag| {
+            let is_own = |to: IpNet, share: &Share| {
                 (is_inside || target.contains(&to))
-                    && !is_aside(to, tag)
+                    && !is_aside(to, share.tag)
+                    && dissolved
+                        .iter()
+                        .all(|(rows, until)| share.first() >= *until || rows.around(to).next().is_none())
                     && only.as_ref().is_none_or(|only| only.around(to).next().is_some())
             };
             // A new node has taken its recent pieces from the logs around it.
             if is_inside || !has_node {
                 let pieces = self.copies.once(node.log.recent()).filter(|piece| piece.share.last >= from);
-                pieces.filter(|piece| is_own(piece.to(prefix), piece.share.tag)).for_each(&mut recent);
+                pieces.filter(|piece| is_own(piece.to(prefix), &piece.share)).for_each(&mut recent);
             }
-            let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share.tag));
+            let shares = node.log.past_from(from).filter(|(to, share)| is_own(*to, share));
             shares.for_each(|(to, share)| past(to, share));
         }
     }
@@ -227,10 +234,12 @@ impl Tree {
         })
     }
 
-    /// Folds a log. Ruled and never-block ranges keep a past of their own, and so do the hosts and subnets that are
+    /// Folds a log. Ruled, never-block and dissolved ranges keep a past of their own, and so do the hosts and subnets that are
     /// heavy enough to be flooded, which may be another shard's to judge.
     pub(super) fn fold(&mut self, prefix: IpNet, row: Option<&Row>, now: Slice, sums: &mut Folded) {
-        let ranges: Aside = inside(&self.rules, prefix).chain(inside(&self.spared, prefix)).collect();
+        let ranges =
+            [&self.rules, &self.spared].into_iter().chain(self.dissolved.iter().map(|(rows, _)| rows));
+        let ranges: Aside = ranges.flat_map(|ranges| inside(ranges, prefix)).collect();
         let Some(node) = self.nodes.get_mut(&prefix) else { return };
         let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));
         let mut loads = Vec::new();

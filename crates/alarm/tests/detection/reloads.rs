@@ -55,6 +55,37 @@ fn a_removed_rows_past_is_no_evidence_against_the_row_around_it() {
 }
 
 #[test]
+fn a_removed_row_hides_no_flood_on_the_other_addresses_of_the_row_around_it() {
+    for (outer, inner) in [("10.1.0.0/20", "10.1.4.0/22"), ("10.1.0.0/24", "10.1.0.128/25")] {
+        for (per_second, during, late_ms) in [(1500, 4500..5500, 0), (3000, 2500..5000, 3000)] {
+            let around = || row(outer, [200, 5000, 1000]);
+            let mut shard = Shard::new(vec![around(), row(inner, [1000, 5000, 5000])]);
+            shard.replan(vec![around()], 5);
+            shard.send_late(&addresses("10.1.0.1", 100, 1), Udp, per_second, during, late_ms);
+            assert_eq!(targets(&shard.play()), [outer]);
+        }
+    }
+}
+
+#[test]
+fn a_removed_rows_past_stays_out_of_the_row_around_it_when_it_comes_late_or_has_been_folded() {
+    for (outer, inner) in [("10.1.0.0/20", "10.1.4.0/22"), ("10.1.0.0/24", "10.1.0.128/25")] {
+        for late_ms in [0, 3000, 12_000] {
+            let around = || row(outer, [200, 5000, 1000]);
+            let mut shard = Shard::new(vec![around(), row(inner, [1000, 5000, 5000])]);
+            shard.replan(vec![around()], 5);
+            shard.send(&addresses("10.1.0.1", 100, 1), Udp, 850, 0..30_000);
+            shard.send_late(&hosts(inner), Udp, 3500, 0..4900, late_ms);
+            shard.play_until(20_000);
+            // Every target is judged again from the start.
+            shard.replan(vec![around()], 21);
+            shard.play();
+            assert_eq!(shard.all_crossings, [], "{outer}, {late_ms} ms late");
+        }
+    }
+}
+
+#[test]
 fn a_former_shard_does_not_take_host_floods_that_it_stops_hearing_for_a_carpet() {
     for onset in [61_700, 61_800, 61_900] {
         let mut network = Network::new(row("10.1.0.0/16", [200, 1000, 100_000]));
