@@ -13,4 +13,6 @@ A second that is loud for one by itself does not hold the other. What that lets 
 
 **The price.** The cover's hidden drops may be its other hosts'. If they and the host's own innocent drops are over the limit together, both stay until the cover is lifted to look. A widened cover was held just so.
 
-**Not chosen.** Giving the inner rule the cover's protocols too would keep an innocent protocol blocked after the cover has gone. A subnet's own rule is not paired with the hosts' rules inside it: its innocent traffic is often over a host's limit, and would hold them for good.
+**Not chosen.** Giving the inner rule the cover's protocols too would keep an innocent protocol blocked after the cover has gone.
+
+**Inside a subnet's rule.** At first only covers were paired, since a subnet's innocent traffic is often over a host's limit and would hold both rules for good. An independent, model-run test of the fix showed the same early end inside a /24's own rule: `regressions/rules/rule_inside_a_subnets_rule_splits_a_flood.py`. Such a second now holds only the inner rule, which sees the whole flood once the wide one has gone. Where the hidden drops were other hosts', the inner rule ends up to a minute after the wide one, which is the safe side. The test is `a_flood_that_is_split_between_a_subnets_rule_and_a_hosts_holds_only_the_hosts_and_only_while_both_stand`.

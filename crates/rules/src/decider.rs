@@ -365,7 +365,7 @@ impl Decider {
             &reading,
             &terms,
             notes.peak(rule),
-            context.ledger.cover_around(rule),
+            context.ledger.rule_around(rule),
         );
         watch.exposure.handle_reading(source.epoch, &reading, rule);
         watch.sizes.handle_reading(source.epoch, &reading, rule);
@@ -492,12 +492,13 @@ impl Decider {
 
     fn hold_split_floods(&mut self, ledger: &Ledger) {
         let split = ledger.rules().filter_map(|rule| {
-            let cover = ledger.cover_around(rule)?;
-            let both = [(&**rule, &self.watch_of(rule)?.tally), (cover, &self.watch_of(cover)?.tally)];
-            Some(([rule.target(), cover.target()], last_split_flood(both, &self.openings)?))
+            let around = ledger.rule_around(rule)?;
+            let both = [(&**rule, &self.watch_of(rule)?.tally), (around, &self.watch_of(around)?.tally)];
+            let cover = (around.origin == Origin::Cover).then(|| around.target());
+            Some(([Some(rule.target()), cover], last_split_flood(both, &self.openings)?))
         });
         for (targets, epoch) in split.collect::<Vec<_>>() {
-            for target in targets {
+            for target in targets.into_iter().flatten() {
                 self.watches.entry(target).and_modify(|watch| watch.tally.restart_after(epoch));
             }
         }

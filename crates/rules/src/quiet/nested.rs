@@ -1,26 +1,26 @@
-//! A flood that is split between a cover and a rule inside it.
+//! A flood that is split between a wide rule and a rule inside it.
 //!
-//! Each filter has its own counter, and both may be under the limit while the inner target is over it. Such a second is
-//! quiet for neither rule. One that is loud for either by itself leaves the other free to go: what that lets through is
+//! Each filter has its own counter, and both may be under the limit while the inner target is over it. Such a second is not
+//! quiet for the inner rule, nor for a cover. Any other wide rule is free to go, and the inner one then sees it all. One that is loud for either by itself leaves the other free to go: what that lets through is
 //! under the limit, and the rule that stays sees it.
 
 use std::sync::Arc;
 
 use floodwall_model::Epoch;
+use ipnet::IpNet;
 
 use super::Tally;
 use crate::account::{Openings, is_under};
-use crate::{Ledger, Origin, Rule};
+use crate::{Ledger, Rule};
 
 impl Ledger {
-    /// The cover that drops a part of an automatic rule's traffic.
-    pub(crate) fn cover_around(&self, rule: &Rule) -> Option<&Rule> {
+    /// The narrowest cover or other automatic rule that drops a part of an automatic rule's traffic.
+    pub(crate) fn rule_around(&self, rule: &Rule) -> Option<&Rule> {
         let target = rule.target();
-        let around =
-            self.answering(target.supernet().filter(|_| !matches!(rule.origin, Origin::Operator { .. }))?);
-        around.map(Arc::as_ref).filter(|around| {
-            around.origin == Origin::Cover
-                && !around.filter.except.iter().any(|spared| spared.contains(&target))
+        let first = target.supernet().filter(|_| rule.is_automatic());
+        let around = std::iter::successors(first, IpNet::supernet).filter_map(|wider| self.rule(wider));
+        around.map(Arc::as_ref).find(|around| {
+            around.is_automatic() && !around.filter.except.iter().any(|spared| spared.contains(&target))
         })
     }
 }

@@ -1,6 +1,6 @@
 //! A cover blocks no more than it must, and stands for as long as its floods' own rules would.
 
-use floodwall_model::{Class, ClassSet};
+use floodwall_model::{Class, ClassSet, Crossing, Level};
 use floodwall_rules::{Command, Progress};
 
 use crate::budget::with_budget;
@@ -101,6 +101,23 @@ fn a_flood_that_is_split_between_a_cover_and_a_rule_inside_it_holds_both() {
     assert_eq!(left_of_both([750, 750], false), [COVER, INSIDE]);
     assert_eq!(left_of_both([450, 450], false), [""; 0]);
     assert_eq!(left_of_both([450, 450], true), [""; 0]);
+}
+
+#[test]
+fn a_flood_that_is_split_between_a_subnets_rule_and_a_hosts_holds_only_the_hosts_and_only_while_both_stand() {
+    const SUBNET: &str = "10.0.0.0/24";
+    for (each, left) in [(750, &[INSIDE][..]), (450, &[])] {
+        let mut rig = Rig::new();
+        rig.flood(INSIDE, Class::Tcp);
+        rig.hear(Crossing { level: Level::Subnet, ..rig.crossing(SUBNET, Class::Ntp) });
+        rig.lead();
+        let second = || Second::seen(&[]).dropped([Some(each), Some(0)]);
+        let both = Second { apart: Some((net(INSIDE), Box::new(second()))), ..second() };
+        rig.pass(70, &both);
+        assert_eq!(rig.targets(), left);
+        rig.pass(65, &both);
+        assert_eq!(rig.targets(), [""; 0]);
+    }
 }
 
 #[test]
