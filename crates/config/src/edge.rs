@@ -124,6 +124,7 @@ pub struct Flowspec {
     /// The route target of the VRF that leads to the scrubbing centre.
     pub redirect: Option<RouteTarget>,
     /// Gives each of the 250 IP protocols in `other` a route of its own, which is the only form that Nokia SR OS takes.
+    /// A rule on `icmp` then has no route for the other family's number.
     /// It is off because twelve such rules then fill the default budget (journal/edges-and-vendors.md).
     #[serde(default)]
     pub single_protocols: bool,

@@ -209,8 +209,10 @@ fn add_flowspec(
     }
     let blocking = route(Some(attributes::traffic_rate(filter.action)));
     routes.extend(matching(filter, flowspec).into_iter().map(|(_, key)| (key, blocking.clone())));
-    let misplaced = nlri::misplaced_icmp(filter.target, filter.classes).map(|key| (key, blocking));
-    redirect.into_iter().chain(misplaced).collect()
+    // Nokia SR OS gets only its own family's number.
+    let misplaced =
+        nlri::misplaced_icmp(filter.target, filter.classes).filter(|_| !flowspec.single_protocols);
+    redirect.into_iter().chain(misplaced.map(|key| (key, blocking))).collect()
 }
 
 pub(super) fn matching(filter: &Filter, flowspec: &Flowspec) -> Vec<(ClassSet, Key)> {

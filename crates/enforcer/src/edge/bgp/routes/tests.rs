@@ -14,8 +14,8 @@ fn any_filter(seed: u64) -> Filter {
     let dice = xxh3_64(&seed.to_le_bytes()).to_le_bytes().map(usize::from);
     let address = Ipv4Addr::new(10, 0, 0, dice[0] as u8 & 0x1e).into();
     let target = IpNet::new_assert(address, [27, 28, 30, 32, 32, 32][dice[1] % 6]).trunc();
-    let kinds = [Class::Udp, Class::Ntp, Class::Dns, Class::Syn, Class::Gre];
-    let classes = ClassSet::from_iter([kinds[dice[2] % 5], kinds[dice[3] % 5]]).as_matched();
+    let kinds = [Class::Udp, Class::Ntp, Class::Dns, Class::Syn, Class::Gre, Class::Icmp];
+    let classes = ClassSet::from_iter([kinds[dice[2] % 6], kinds[dice[3] % 6]]).as_matched();
     let never: IpNet = "10.0.0.5/32".parse().unwrap();
     Filter {
         rule_id: seed.to_string().into(),
@@ -176,4 +176,30 @@ fn known_issue_icmp_routes_at_a_full_edge_match_all_that_counts_as_icmp() {
     let routes =
         routes(&[(target, Arc::new(filter))].into(), Terms { budget, ..terms }, &settings, &BTreeSet::new());
     assert!(routes.contains_key(&nlri::misplaced_icmp(target, classes).unwrap()), "no route matches");
+}
+
+/// An IPv4 rule's routes for `icmp` at an edge with room and `single_protocols`, and the route for protocol 58.
+fn icmp_routes_with_single_protocols() -> (Vec<Key>, Key) {
+    let (mut settings, guard) = redirecting();
+    settings.flowspec.as_mut().unwrap().single_protocols = true;
+    let (target, classes) = ("10.0.0.7/32".parse().unwrap(), Class::Icmp.into());
+    let filter =
+        Filter { target, classes, except: Vec::new(), mitigation: Mitigation::Filter, ..any_filter(0) };
+    let terms = Terms { trusted: &[], guard: &guard, budget: BUDGET, prune: true };
+    let routes = routes(&[(target, Arc::new(filter))].into(), terms, &settings, &BTreeSet::new());
+    (routes.into_keys().collect(), nlri::misplaced_icmp(target, classes).unwrap())
+}
+
+#[test]
+fn with_single_protocols_icmp_has_only_its_own_familys_route() {
+    let (_, own) = nlri::matching("10.0.0.7/32".parse().unwrap(), Class::Icmp.into(), true).remove(0);
+    assert_eq!(icmp_routes_with_single_protocols().0, [own]);
+}
+
+/// Nokia SR OS is not sent the route that this would take.
+#[test]
+#[should_panic(expected = "no route matches")]
+fn known_issue_icmp_routes_with_single_protocols_match_all_that_counts_as_icmp() {
+    let (routes, misplaced) = icmp_routes_with_single_protocols();
+    assert!(routes.contains(&misplaced), "no route matches");
 }
