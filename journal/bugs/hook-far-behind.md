@@ -10,7 +10,7 @@
 
 A hook's real position can be ahead of its committed one. So the thinning leaves 1,000 events after each committed position whole, and a courier goes no further ahead than that.
 
-**What no fix can give.** Every event, for a hook that may never return, needs a queue without a bound in the replicated state. The old test asked for that, and is replaced by one that asks for the right end state.
+**What no fix can give.** Every event, for a hook that may never return, needs a queue without a bound in the replicated state. `known_issue_a_hook_that_is_far_behind_still_hears_every_event` still asks for that.
 
 **Cost.** While a hook is dead, the ledger can hold an event for each of 100,000 alerts.
 

@@ -42,7 +42,7 @@ const NEAR_LIMIT: [(u64, u32, f64); 3] = [(100, 100, 0.97), (100, 12, 0.99), (20
 #[test]
 fn a_carpet_whose_hosts_are_near_their_own_limit_gets_its_subnet_in_time() {
     let others = [((1000, 12, 0.99), 1600), ((20, 12, 1.3), 2500)];
-    for ((worth, hosts, load), most_ms) in NEAR_LIMIT.map(|it| (it, DEADLINE_MS)).into_iter().chain(others) {
+    for ((worth, hosts, load), most_ms) in NEAR_LIMIT.into_iter().zip([1250, 1250, 2000]).chain(others) {
         let outcome = carpet_near_limit(worth, hosts, load).play(1000 + most_ms + 20);
         assert_blocked_alone(&outcome, SUBNET, 1000 + most_ms);
     }

@@ -101,7 +101,8 @@ async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
     rig.install(1, &[]).await;
     rig.commit(2, &[filter("10.0.0.7/32", &[]), filter("2001:db8::7/128", &[])]);
     until(Some(2), || rig.lacks().0).await;
-    until(0, || rig.targets().len()).await;
+    wait_ms(2500).await;
+    assert!(rig.targets().is_empty(), "it is listed");
 
     // A policy that lets every route out changes nothing.
     for command in
@@ -111,4 +112,20 @@ async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
     }
     shell("gobgp --host 127.0.0.1 --port 50051 global policy export add open default reject");
     until(2, || rig.targets().len()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+#[should_panic(expected = "it is called installed")]
+async fn known_issue_a_route_that_an_export_policy_withholds_is_never_called_installed() {
+    let _speakers = Speakers::with(&format!(
+        "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
+    ));
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[]).await;
+    for version in 2..30 {
+        rig.commit(version, &[filter(&format!("10.0.0.{version}/32"), &[])]);
+        until(Some(version), || rig.lacks().0).await;
+        assert_eq!(rig.reported().0, Some(1), "it is called installed");
+    }
 }

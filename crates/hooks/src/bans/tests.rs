@@ -316,6 +316,18 @@ fn the_hosts_of_a_cover_are_banned_again_when_its_lifted_filter_is_put_back() {
 }
 
 #[test]
+#[should_panic(expected = "events are gone")]
+fn known_issue_a_hook_that_is_far_behind_still_hears_every_event() {
+    let mut rig = Rig::new(false);
+    rig.apply(Command::Delivered(Progress { hooks: [("failing".into(), 0)].into(), others: 0 }));
+    for _ in 0..15_000 {
+        rig.block(HOST);
+        rig.withdraw(HOST);
+    }
+    assert_eq!(rig.ledger.events_after(0).len(), 30_000, "events are gone");
+}
+
+#[test]
 fn hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short() {
     let mut rig = Rig::new(false);
     let mut heard = [("dead", Vec::new()), ("slow", Vec::new())];
