@@ -11,3 +11,5 @@
 **Test.** `records_outlive_bad_pages_on_two_controllers_while_the_third_is_refilled` and `a_record_that_lost_a_part_of_its_curve_everywhere_is_no_longer_complete` in crates/attacks, which both failed before.
 
 **What failed on the way.** At first one controller's part was no news to another whose totals were the same, so a record whose details only one of them had found stayed without them.
+
+**What is still open** is shown by `known_issue_a_record_that_an_earlier_release_...`.

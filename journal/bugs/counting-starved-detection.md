@@ -15,3 +15,5 @@ A starved replica also counted only half of each second's signs, and so [could m
 **Test.** `load::a_starved_replica_proves_every_burst` was expected to fail, and passes unchanged. The tests in `turns.rs` hold the waiting. The fake processors cannot be rationed, so only `overload` shows the whole. It passed four runs of four on seed 11101, with release builds and needs of 0.11 to 0.16 cores. `tight-recovery` passed its one run.
 
 **What failed on the way.** A run on a busy machine proves little, because the need that is measured there is half as large again, and the ration with it. That is probably why earlier runs passed and failed with no change.
+
+**What is still open** is shown by `known_issue_a_starved_replica_...`.

@@ -12,4 +12,4 @@
 
 **Cause.** By reading: a candidate's vote and each voter's are witnessed before they count, so a campaign takes several round trips, and the election timeout is 500 to 700 ms.
 
-**Outcome.** It is a limit of the design, which costs time and no right answer, and `docs/deployment.md` now states it. A longer timeout would slow every failover. The bound on a campaign is also part of the proof that a restarted controller may vote, so it cannot simply follow the delay.
+**Outcome.** It is open, and costs time and no right answer. `known_issue_a_killed_leader_is_replaced_at_round_trips_of_400_ms` shows it, and `docs/deployment.md` states the limit. A longer timeout would slow every failover. The bound on a campaign is also part of the proof that a restarted controller may vote, so it cannot simply follow the delay.

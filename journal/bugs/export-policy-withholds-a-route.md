@@ -13,3 +13,5 @@
 **Test.** `a_route_is_installed_just_while_an_export_policy_lets_it_out` in crates/enforcer/tests/edges.
 
 **What failed on the way.** A neighbour's address was first read from the wrong field, from memory.
+
+**What is still open** is shown by `known_issue_a_route_that_an_export_policy_...`.

@@ -13,3 +13,5 @@
 **Test.** `caches::a_subnet_is_stopped_in_time_when_only_some_of_its_hosts_are_proved` was expected to fail, and passes unchanged. The test after it plays the later floods. The property passed seeds 0 to 1,199.
 
 **What failed on the way.** Counting the proved hosts only while they carried under half of the flood mended one seed of the three, at nearly the same cost.
+
+**What is still open** is shown by `known_issue_eight_randomly_sampled_...`.

@@ -13,3 +13,5 @@
 **What failed on the way.** Saving the held filters was the first idea. It would have left the same fault after a lost disk.
 
 **The other half.** A second independent test found the same fault when GoBGP restarts too, as in a reboot: `regressions/edges/reboot_at_a_full_edge_drops_a_filter.py`. Then there are no routes to read, so the filters that fitted are saved as well, in a table of their own. They decide only which filters have a place, and only where GoBGP has none of our routes. `a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had` failed before that. An enforcer that loses its disk in the same reboot has nothing to go by, and fills the edge afresh.
+
+**What is still open** is shown by `known_issue_a_reboot_with_a_lost_disk_...`.

@@ -95,6 +95,15 @@ mod tests {
         assert_eq!(poll_all(&mut turns, 1500), [None, None, None, None, None]);
     }
 
+    /// Answering would take the time that its floods need.
+    #[test]
+    #[should_panic(expected = "refused")]
+    fn known_issue_a_starved_replica_answers_questions_about_counts() {
+        let mut turns = asked(0.5, true);
+        turns.handle_time(at(1500), true, || Duration::from_millis(750));
+        assert!(poll_all(&mut turns, 1500).iter().any(Option::is_some), "refused");
+    }
+
     #[test]
     fn once_it_has_caught_up_it_answers_one_at_a_time_and_then_ever_more() {
         let mut turns = asked(0.05, true);

@@ -475,6 +475,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it waits")]
+    fn known_issue_an_alert_whose_flood_has_many_routers_waits_for_no_other() {
+        let (mut flood, each) = (RuledFlood::new(true), Volume { packets: 10, bytes: 0 });
+        let share = flood.shares.entry(0).or_default();
+        for router in 1..=40 {
+            share.peak += each;
+            raise(&mut share.exporters, [192, 0, 2, router].into(), each);
+        }
+        flood.forget_many_exporters();
+        let unrelated = IpAddr::from([192, 0, 2, 99]);
+        assert!(!flood.depends_on(|_, exporter| exporter.is_none_or(|it| it == unrelated)), "it waits");
+    }
+
+    #[test]
     fn a_router_seen_by_two_collectors_is_in_the_evidence_once() {
         let (shared, own) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
         let volume = |packets| Volume { packets, bytes: packets * 100 };

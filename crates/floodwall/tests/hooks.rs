@@ -478,8 +478,8 @@ fn flood(sequence: u32) -> Vec<u8> {
     header.into_iter().chain(record).flat_map(u32::to_be_bytes).collect()
 }
 
-#[test]
-fn an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again() {
+/// An incident that a late message has just reopened, with the paused leader that sent it and another controller.
+fn reopened_incident() -> (Listener, Cluster, [&'static str; 2]) {
     let pagerduty = Listener::answering(202);
     let (on_its_way, detour) = oneshot::channel();
     *pagerduty.heard.detour.lock().unwrap() = Some(detour);
@@ -495,15 +495,38 @@ fn an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again() {
     let (leader, other) = roles(&cluster);
     cluster.pause(leader);
     withdraw(&cluster, other, &id);
-    let resolved_after = |count| {
-        let requests = pagerduty.heard.requests.lock().unwrap();
-        (requests.len() > count && requests.last()?.2["event_action"] == "resolve").then_some(requests.len())
-    };
-    eventually("the incident's end", || resolved_after(0));
+    eventually("the incident's end", || is_resolved(&pagerduty).then_some(()));
     eventually("that to be committed", || (backlog(&cluster, other, "pager")? == 0).then_some(()));
     let count = pagerduty.heard.requests.lock().unwrap().len();
     drop(on_its_way);
     eventually("the late message", || (pagerduty.heard.requests.lock().unwrap().len() > count).then_some(()));
+    (pagerduty, cluster, [leader, other])
+}
+
+/// Whether the last message about the first incident resolved it.
+fn is_resolved(pagerduty: &Listener) -> bool {
+    let requests = pagerduty.heard.requests.lock().unwrap();
+    let last = requests.iter().rfind(|it| it.2["dedup_key"] == requests[0].2["dedup_key"]);
+    last.is_some_and(|it| it.2["event_action"] == "resolve")
+}
+
+#[test]
+fn an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again() {
+    let (pagerduty, cluster, [leader, _]) = reopened_incident();
     cluster.resume(leader);
-    eventually("the incident to be resolved again", || resolved_after(count));
+    eventually("the incident to be resolved again", || is_resolved(&pagerduty).then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "it stays open")]
+fn known_issue_an_incident_that_a_late_message_reopens_is_resolved_though_its_sender_dies() {
+    let (pagerduty, mut cluster, [leader, other]) = reopened_incident();
+    cluster.kill(leader);
+    cluster.start_all();
+    block(&cluster, other, json!({"target": "198.18.0.2"}));
+    let is_later = |message: &Value| message.to_string().contains("198.18.0.2");
+    eventually("a later incident", || {
+        pagerduty.heard.requests.lock().unwrap().iter().any(|it| is_later(&it.2)).then_some(())
+    });
+    assert!(is_resolved(&pagerduty), "it stays open");
 }

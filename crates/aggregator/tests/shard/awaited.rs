@@ -226,3 +226,13 @@ async fn a_shard_reads_no_second_that_a_target_spent_elsewhere_however_often_it_
         assert_eq!(shard.readings.contains_key(&("a".to_owned(), epoch)), is_own, "{epoch} {moves:?}");
     }
 }
+
+/// The other router's cache holds a part of the flood, and has exported none. So far it looks like one that has no part.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing holds its alert")]
+async fn known_issue_an_alert_waits_for_a_caches_first_record_of_its_flood() {
+    let mut shard = waiting_for(OTHER_ROUTER, 90, 0).await;
+    shard.collectors[0].flood = 0;
+    shard.run(65.0).await;
+    assert!(shard.unseen_in.is_some(), "nothing holds its alert");
+}

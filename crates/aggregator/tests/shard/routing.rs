@@ -286,3 +286,20 @@ async fn a_restored_plan_under_a_new_number_marks_no_minute_from_before_the_rest
     assert_eq!(points[0].rows, [RowsPrint::of(&plan())]);
     assert_ne!(points[2].rows, points[0].rows);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passes for complete")]
+async fn known_issue_minutes_under_a_missed_plan_are_marked_though_the_controllers_have_forgotten_it() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(60 + 200).await;
+    for minute in 1..=3 {
+        shard.change_plan(|plan| {
+            add_row(plan, &format!("203.0.{minute}.0/24"));
+            plan.from = start + 60 * minute;
+        });
+    }
+    shard.forget_plans_before(start + 120);
+    shard.run(30.0).await;
+    assert!(shard.part("a", minute_of(start + 120)).await.superseded);
+    assert!(shard.part("a", minute_of(start + 60)).await.superseded, "it passes for complete");
+}

@@ -23,16 +23,27 @@ fn known_issue_a_flood_that_is_exported_three_minutes_late_is_reported() {
     assert!(!shard.play().is_empty(), "missed");
 }
 
-#[test]
-#[should_panic(expected = "too wide")]
-fn known_issue_fifty_randomly_sampled_host_floods_of_low_worth_never_get_their_subnet() {
+/// So many hosts of a busy subnet get floods of this size, at a limit of 20,000 packets a second.
+fn assert_only_hosts_are_blocked(count: usize, pps: f64) {
     for seed in (0..200).rev() {
         let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 100, 1 << 20])]).seeded(seed);
         let like = sample(victim()[0], Udp, START);
         shard.sample_at_random(&hosts("10.1.2.128/25"), like, 70_000.0, 0..9000);
-        shard.sample_at_random(&hosts("10.1.2.0/25")[..50], like, 50.0 * 40_000.0, 4000..9000);
+        shard.sample_at_random(&hosts("10.1.2.0/25")[..count], like, count as f64 * pps, 4000..9000);
         assert!(targets(&shard.play()).iter().all(|target| target.ends_with("/32")), "too wide: seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "too wide")]
+fn known_issue_fifty_randomly_sampled_host_floods_of_low_worth_never_get_their_subnet() {
+    assert_only_hosts_are_blocked(50, 40_000.0);
+}
+
+#[test]
+#[should_panic(expected = "too wide")]
+fn known_issue_eight_randomly_sampled_host_floods_at_under_twice_their_limit_never_get_their_subnet() {
+    assert_only_hosts_are_blocked(8, 36_000.0);
 }
 
 #[test]

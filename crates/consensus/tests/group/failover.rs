@@ -160,3 +160,14 @@ async fn follower_that_is_cut_off_with_a_deposed_leader_is_not_current_though_it
     }
     assert!(has_heard && others.iter().all(|name| cluster.members[name].is_current()));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no leader")]
+async fn known_issue_a_killed_leader_is_replaced_at_round_trips_of_400_ms() {
+    let mut cluster = Cluster::running(3).await;
+    let leader = cluster.leader().await;
+    cluster.world.set_conditions(Conditions { delay: Duration::from_millis(200), ..Conditions::default() });
+    cluster.kill(leader);
+    sleep(Duration::from_secs(50)).await;
+    cluster.leader().await;
+}

@@ -52,6 +52,8 @@ pub(crate) struct Cluster {
     pub(crate) controllers: BTreeMap<&'static str, Handle>,
     /// What each controller's machine has, from its next start on.
     pub(crate) files: BTreeMap<&'static str, Files>,
+    /// What their bundles have for sealing revocations. Those of 0.4.0 or older have none.
+    pub(crate) folder_secret: Option<&'static str>,
     pub(crate) monitors: BTreeMap<&'static str, Monitor>,
     pub(crate) edge: Option<floodwall_enforcer::Handle>,
     /// Each replica's newest plan, and its rule set.
@@ -66,7 +68,9 @@ impl Cluster {
         let files = Files::from(plan("acme"));
         let files = CONTROLLERS.map(|name| (name, files.clone())).into();
         let (controllers, monitors, edge, held, replicas, tasks) = Default::default();
-        let mut cluster = Self { world, controllers, files, monitors, edge, held, replicas, tasks };
+        let folder_secret = Some("the folder's secret");
+        let mut cluster =
+            Self { world, controllers, files, folder_secret, monitors, edge, held, replicas, tasks };
         for name in CONTROLLERS.into_iter().chain(REPLICAS).chain([EDGE]) {
             cluster.start(name).await;
         }
@@ -82,7 +86,7 @@ impl Cluster {
         match env.me.role {
             Role::Controller => {
                 let (handle, run) = floodwall_controller::start(env, self.files[name].clone()).await.unwrap();
-                handle.seal_revocations_with("the folder's secret");
+                self.folder_secret.into_iter().for_each(|secret| handle.seal_revocations_with(secret));
                 self.controllers.insert(name, handle);
                 tasks.spawn(async { panic!("{}", run.await) });
             }

@@ -8,7 +8,7 @@ use floodwall_model::{ClassSet, Plan};
 use floodwall_rules::{Block, Command, Withdrawal};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, REPLICAS, host, plan};
+use crate::harness::{Cluster, EDGE, REPLICAS, host, plan};
 
 async fn force(controller: &Handle, plan: Plan) {
     let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
@@ -98,4 +98,14 @@ async fn one_replicas_word_gives_a_controller_no_plan() {
     cluster.start(REPLICAS[1]).await;
     sleep(Duration::from_secs(5)).await;
     assert!(is_blocked(&cluster, 1).await, "a replica that starts on its cache has the plan too");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the flood passes")]
+async fn known_issue_an_edge_that_has_restarted_takes_filters_from_a_controller_that_missed_a_plan() {
+    let mut cluster = after_missing(false, async |leader| force(leader, plan("bolt")).await).await;
+    assert!(is_blocked(&cluster, 1).await);
+    cluster.start(EDGE).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(is_blocked(&cluster, 2).await, "the flood passes");
 }

@@ -144,14 +144,26 @@ async fn the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked() {
     assert!(is_first_key_revoked(&cluster));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_retired_key_stays_revoked_when_every_controller_has_lost_its_disk() {
-    let mut cluster = Cluster::running(1).await;
+async fn assert_a_revocation_outlasts_every_controllers_disk(mut cluster: Cluster) {
     force(&cluster, without_the_edge()).await;
     sleep(Duration::from_secs(1)).await;
     cluster.kill(EDGE);
     restore(&mut cluster, DiskImage::default()).await;
-    assert!(is_first_key_revoked(&cluster));
+    assert!(is_first_key_revoked(&cluster), "the key works again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_key_stays_revoked_when_every_controller_has_lost_its_disk() {
+    assert_a_revocation_outlasts_every_controllers_disk(Cluster::running(1).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key works again")]
+async fn known_issue_a_retired_key_stays_revoked_when_controllers_on_old_bundles_have_lost_every_disk() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.folder_secret = None;
+    cluster.restart_controllers().await;
+    assert_a_revocation_outlasts_every_controllers_disk(cluster).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -70,9 +70,7 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
     }
 }
 
-#[tokio::test]
-#[ignore = "needs root, gobgpd and bird2"]
-async fn a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had() {
+async fn assert_a_reboot_changes_no_route(is_wiped: bool) {
     let speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
     rig.replan(|policy| policy.budget = 4);
@@ -86,12 +84,30 @@ async fn a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had() {
     rig.commit(2, &filters);
     until((Some(2), only("10.0.4.0/32")), || rig.lacks()).await;
     wait_ms(2500).await;
-    rig.restart(|_| drop(shell("gobgp --host 127.0.0.1 --port 50051 global rib del all -a ipv4-flowspec")))
-        .await;
+    rig.restart(|world| {
+        shell("gobgp --host 127.0.0.1 --port 50051 global rib del all -a ipv4-flowspec");
+        if is_wiped {
+            world.restore_disk(ENFORCER, DiskImage::default())
+        }
+    })
+    .await;
     rig.commit(3, &filters);
     until(Some(3), || rig.lacks().0).await;
     wait_ms(1500).await;
-    assert_eq!(routes(&speakers), before);
+    assert_eq!(routes(&speakers), before, "a working filter is gone");
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had() {
+    assert_a_reboot_changes_no_route(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+#[should_panic(expected = "a working filter is gone")]
+async fn known_issue_a_reboot_with_a_lost_disk_brings_back_the_routes_of_a_full_edge() {
+    assert_a_reboot_changes_no_route(true).await;
 }
 
 #[tokio::test]

@@ -234,3 +234,15 @@ fn known_issue_windows_are_complete_behind_three_uneven_turns_a_second() {
         |second: i64| [(200, 700), (400, 200), (500, 100)].map(|(at, all)| (second * 1_000 + at, 0, all));
     replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
 }
+
+/// The turns are those of steady traffic that was held over, which must block nobody.
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_burst_of_one_second_is_blocked_after_a_thin_turn() {
+    let is_blocked = |before| {
+        let turns = [(14_000, 0, before), (15_000, 740, 0), (16_000, 0, 370), (17_000, 0, 370)];
+        blocked_at(evidence(&replay(1_000, even(14, 0, 370).chain(turns))), 740.0 / 1.5).is_some()
+    };
+    assert!(is_blocked(370));
+    assert!(is_blocked(1), "missed");
+}

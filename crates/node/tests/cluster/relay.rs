@@ -136,3 +136,16 @@ async fn a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan(
     wait_ms(500).await;
     assert_eq!(cluster.collectors_plan(), 3, "it has missed the plan");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has missed the plan")]
+async fn known_issue_a_collector_that_reaches_one_replica_gets_a_plan_from_restarted_controllers() {
+    let mut cluster = cluster().await;
+    REPLICAS[..2].iter().for_each(|name| cluster.crash(name));
+    cluster.cut_off(&[COLLECTOR], &CONTROLLERS);
+    cluster.start(&CONTROLLERS);
+    cluster.publish(&CONTROLLERS, 3);
+    wait_ms(20_000).await;
+    assert_eq!(cluster.seen(REPLICAS[2]).plans.unwrap().newest().version, 3);
+    assert_eq!(cluster.collectors_plan(), 3, "it has missed the plan");
+}

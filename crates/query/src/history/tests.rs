@@ -18,6 +18,8 @@ enum Has {
     Saved,
     /// Saved, with a piece that had 50 packets in a second of its own, and 10 in the others.
     Uneven,
+    /// The same, saved by 0.4.0 or older, which kept no seconds.
+    Old,
     /// It has voted, and learns of the outcome after a second.
     Soon,
     /// It lacks the minute, and does not know that a sibling has it.
@@ -95,7 +97,7 @@ impl Aggregators for Script {
                 word.never.extend((from < START).then_some(from..START));
                 word.never.insert(MINUTE.end..Epoch::MAX);
                 match has {
-                    Saved | Uneven => word.saved = minute,
+                    Saved | Uneven | Old => word.saved = minute,
                     Soon => word.voted = minute,
                     Nothing => word.not_begun = minute,
                     Never => word.never.insert(MINUTE),
@@ -111,7 +113,7 @@ impl Aggregators for Script {
                 let (saved, revised, superseded) = (true, false, false);
                 Reply::Part(Part { status, missing, revised, saved, superseded, shards, routing, findings })
             }
-            (Request::Series { .. }, Saved | Uneven) => {
+            (Request::Series { .. }, Saved | Uneven | Old) => {
                 let by_protocol = [Count { packets: 10, ..Count::ZERO }; 6];
                 Reply::Series(vec![Point {
                     epoch: START,
@@ -136,11 +138,11 @@ impl Aggregators for Script {
                 let pieces = vec![Piece::of(&peak(piece), START, 2), Piece::of(&peak(50), START, 3)];
                 Reply::Peaks(vec![START], Peaks { rows: vec![peak(most)], pieces })
             }
-            (Request::Peaks { from, to }, Uneven) => {
+            (Request::Peaks { from, to }, Uneven | Old) => {
                 let (customer, row, most) = ("acme".into(), "10.0.0.0/16".parse().unwrap(), packets(50));
                 let peak = Peak { customer, row, host: most, subnet: most, prefix: most };
                 let mut piece = Piece::of(&peak, START, 1);
-                if to - from <= Piece::DETAILED_WITHIN {
+                if matches!(has, Uneven) && to - from <= Piece::DETAILED_WITHIN {
                     piece.seconds =
                         (0..60).map(|second| if second == shard { most } else { packets(10) }).collect();
                 }
@@ -240,4 +242,11 @@ async fn pieces_add_up_second_by_second_however_long_the_range() {
         let peaks = reader([[Uneven; 3]; 2]).peaks(epochs).await.unwrap();
         assert_eq!(Vec::from_iter(peaks.iter().map(|peak| peak.prefix.packets)), [60]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too high")]
+async fn known_issue_pieces_that_an_earlier_release_saved_add_up_second_by_second() {
+    let peaks = reader([[Old; 3]; 2]).peaks(MINUTE).await.unwrap();
+    assert!(peaks[0].prefix.packets <= 60, "too high");
 }

@@ -177,6 +177,15 @@ fn known_issue_a_hidden_syn_flood_that_mimics_the_usual_traffic_holds_its_rule()
     assert_held(&mut rig, &Second { usual, ..second(Class::Syn, 0, [3 * SYN_LIMIT, 0]) });
 }
 
+/// The second is that of a hidden SYN flood beside the usual traffic, which must hold the rule.
+#[test]
+#[should_panic(expected = "lasted None")]
+fn known_issue_ordinary_tcp_that_has_grown_under_a_filter_holds_no_rule() {
+    let mut rig = flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
+    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
+    assert_goes_on_time(&mut rig, &Second { usual, ..second(Class::Tcp, 0, [5 * SYN_LIMIT, 0]) });
+}
+
 #[test]
 fn missing_records_of_a_udp_flood_are_not_judged_by_the_syn_limit() {
     let mut rig = flooded(Class::Udp, |row| row.limits.by_class = vec![syn_limit()]);
