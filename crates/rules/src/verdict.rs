@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time, Volume};
+use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
@@ -40,7 +40,7 @@ pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
     let rule = ledger.answering(target);
     if !flood.is_alive(context)
         || is_outdated(flood, proved_under, context.plans)
-        || is_explained(flood, context)
+        || has_missed_a_rule(flood, context)
         || last_end.is_some_and(|past| predates_end(flood.arrived_at, past, now))
         || rule.is_some_and(|rule| !flood.gets_past(rule.matched()))
     {
@@ -88,22 +88,18 @@ fn is_outdated(flood: &Flood, used: &Plan, plans: &Plans) -> bool {
     }
 }
 
-/// Whether the floods of narrower rules that a replica has missed can be all that it saw. It may have seen too little of
-/// each to prove it. If more is there, it proves that once it has the rules, which a tentative controller does not send.
-fn is_explained(flood: &Flood, Context { ledger, now, is_tentative, .. }: Context<'_>) -> bool {
-    let (target, evidence) = (flood.target(), &flood.evidence);
-    if flood.provisional_since.is_some() || is_tentative {
-        return false;
-    }
-    let inside = ledger.rules_in(target..).take_while(|rule| target.contains(&rule.target()));
-    let missed = inside.filter(|rule| {
-        rule.target() != target
-            && rule.first_version > flood.rules_version
-            && now.ms_since(rule.acknowledged_at) >= RULE_NEWS_MS
-    });
-    let theirs: Volume = missed.map(Rule::measured).sum();
-    let all: Volume = evidence.traffic.iter().map(|(_, volume)| *volume).sum();
-    theirs != Volume::ZERO && evidence.limit.limit.load(all.zip(theirs, u64::saturating_sub)) <= 1.0
+/// Whether a flood is from a replica that had missed a narrower rule, whose flood may be all that it saw. If more is there,
+/// it proves that once it has the rules, which a tentative controller does not send.
+fn has_missed_a_rule(flood: &Flood, Context { ledger, now, is_tentative, .. }: Context<'_>) -> bool {
+    let target = flood.target();
+    let mut inside = ledger.rules_in(target..).take_while(|rule| target.contains(&rule.target()));
+    flood.provisional_since.is_none()
+        && !is_tentative
+        && inside.any(|rule| {
+            rule.target() != target
+                && rule.first_version > flood.rules_version
+                && now.ms_since(rule.acknowledged_at) >= RULE_NEWS_MS
+        })
 }
 
 /// Whether evidence is from before a rule's end.

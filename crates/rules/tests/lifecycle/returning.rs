@@ -55,9 +55,9 @@ fn a_wide_proof_is_outdated_by_a_new_row_inside_its_target() {
 }
 
 #[test]
-fn a_wide_proof_blocks_nothing_if_rules_that_its_replica_has_missed_can_explain_it() {
+fn a_wide_proof_blocks_nothing_if_its_replica_has_missed_rules_inside_it() {
     let cases =
-        [(false, 3000, 3, false), (true, 3000, 3, true), (false, 50, 3, true), (false, 3000, 8, true)];
+        [(false, 3000, 3, false), (true, 3000, 3, true), (false, 50, 3, true), (false, 3000, 8, false)];
     for (knows_rules, rules_age_ms, load, is_blocked) in cases {
         let mut rig = Rig::new();
         let before = rig.ledger.version();
@@ -67,6 +67,9 @@ fn a_wide_proof_blocks_nothing_if_rules_that_its_replica_has_missed_can_explain_
         assert_eq!(rig.provisional().iter().any(|filter| filter.target == net(SUBNET)), is_blocked);
         rig.lead();
         assert_eq!(rig.ledger.rule(net(SUBNET)).is_some(), is_blocked);
+        rig.hear(wide(&rig, load));
+        rig.lead();
+        assert!(rig.ledger.rule(net(SUBNET)).is_some());
     }
 }
 
