@@ -155,7 +155,9 @@ impl Rejoin {
             let mut clocks = Vec::from_iter(self.heard().map(|(_, account)| account.now).chain([now]));
             clocks.sort();
             let second = clocks[clocks.len() / 2].epoch().clamp(0, u32::MAX.into()) as u64;
-            floor.ballot.term = second.max(era(floor.ballot) + 1) << ERA_SHIFT;
+            let term = second.max(era(floor.ballot) + 1) << ERA_SHIFT;
+            // A candidate that is shown a later ballot in its own name goes on with its old campaign, and can never lead.
+            floor.ballot = Ballot { term, candidate: self.charter().id_of(&self.me).unwrap_or_default() };
         }
         Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
     }
@@ -251,6 +253,20 @@ mod tests {
         let noted = BTreeMap::from([("a".into(), mark(1, 10))]);
         rejoin.handle_account("b".into(), Account { noted, ..account(mark(1, 3)) }, false);
         assert_eq!(rejoin.poll_admission(Time(0)), None);
+    }
+
+    #[test]
+    fn the_ballot_that_begins_an_era_names_no_other_member() {
+        let starting = |mark: Mark| Account {
+            is_admitted: false,
+            ..account(Mark { ballot: Ballot { candidate: 2, ..mark.ballot }, ..mark })
+        };
+        let mut rejoin = Rejoin::new("b".into(), starting(mark(1, 1)));
+        ["a", "c"]
+            .into_iter()
+            .for_each(|other| rejoin.handle_account(other.into(), starting(mark(1, 9)), false));
+        let Ballot { term, candidate } = rejoin.poll_admission(Time(0)).unwrap().floor.ballot;
+        assert_eq!((term, candidate), (1 << ERA_SHIFT, 1));
     }
 
     #[test]
