@@ -38,6 +38,7 @@
 //! its terms again, Raft would take their entries for the same. So whenever all controllers start together, they begin a
 //! new *era* of terms, named by the median of their clocks. A member that has had no part in the era of another's last entry drops its own
 //! log and snapshot. That loses nothing, since a log with a later term holds all that was committed before.
+//! It first waits until a majority has such a log, unless the others are too few to bring that about.
 //!
 //! # Assumptions
 //!
@@ -151,6 +152,9 @@ impl Rejoin {
             }
         }
         let drops_log = era(floor.log.ballot) > era(self.own.mark.ballot);
+        if drops_log && self.leader.is_none() && self.is_era_unsettled(era(floor.log.ballot)) {
+            return None;
+        }
         if source == AdmissionSource::Everyone && self.heard().all(|(_, account)| !account.is_admitted) {
             let mut clocks = Vec::from_iter(self.heard().map(|(_, account)| account.now).chain([now]));
             clocks.sort();
@@ -160,6 +164,16 @@ impl Rejoin {
             floor.ballot = Ballot { term, candidate: self.charter().id_of(&self.me).unwrap_or_default() };
         }
         Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
+    }
+
+    /// Whether a majority has joined this era, and no majority has an entry of it yet. Those that have joined never wait
+    /// here, so they can settle it by themselves.
+    fn is_era_unsettled(&self, latest: u64) -> bool {
+        let most_have = |ballot: fn(Mark) -> Ballot| {
+            let have = self.heard().filter(|(_, account)| era(ballot(account.mark)) >= latest);
+            have.count() > self.charter().voters.len() / 2
+        };
+        most_have(|mark| mark.ballot) && !most_have(|mark| mark.log.ballot)
     }
 
     fn forgot_nothing(&self) -> bool {

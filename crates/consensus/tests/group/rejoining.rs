@@ -349,3 +349,48 @@ async fn one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alone_has_the_new_era() {
+    for life_ms in (0..1500).step_by(20) {
+        let mut cluster = Cluster::running(3).await;
+        let [leader, late, lagging] = cluster.roles().await;
+        cluster.kill(lagging);
+        cluster.push(leader, 7).await.unwrap();
+        [leader, late].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+        for name in WITNESSES.into_iter().chain([leader, lagging]) {
+            cluster.start(name).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        // It runs just long enough to give its account. The others then begin an era, and are cut short.
+        cluster.start(late).await;
+        sleep(Duration::from_millis(200)).await;
+        cluster.kill(late);
+        cluster.world.set_disk_latency(lagging, Duration::from_millis(50));
+        sleep(Duration::from_millis(life_ms)).await;
+        [leader, lagging].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+        cluster.world.cut(leader, lagging);
+        cluster.world.cut(lagging, leader);
+        cluster.start_all().await;
+        sleep(Duration::from_secs(2)).await;
+
+        cluster.start_from(leader, DiskImage::default()).await;
+        cluster.world.heal();
+        assert_eq!(cluster.read_soon(late).await, [7], "after a life of {life_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_disks_from_an_earlier_era_do_not_wait_for_each_other() {
+    let mut cluster = Cluster::running(3).await;
+    let images = ["b", "c"].map(|name| (name, cluster.world.disk_image(name)));
+    ["a", "b", "c"].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
+    cluster.start_all().await;
+    cluster.read_soon("a").await;
+    cluster.push("a", 7).await.unwrap();
+    cluster.read_soon("a").await;
+    for (name, image) in images {
+        cluster.start_from(name, image).await;
+    }
+    assert_eq!(cluster.read_soon("b").await, [7]);
+}
