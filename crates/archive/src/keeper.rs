@@ -56,9 +56,13 @@ pub(crate) struct Keeper {
     /// Sorted, this one included.
     replicas: Vec<NodeName>,
     plans: Plans,
+    /// Those of them that may have replaced a plan by which a minute went.
+    successors: Vec<Arc<Plan>>,
+    /// The number of the last plan that came with none before it.
+    founding: Option<u64>,
     /// The saved minutes from each of these on have yet to be held against the plans.
     unchecked: BTreeSet<Epoch>,
-    /// Minutes that were saved already when true time had yet to reach them.
+    /// Minutes that were saved already when true time had yet to reach their end.
     saved_early: RangeSet<Epoch>,
     /// `None` until it is opened, and again after a failure.
     store: Option<Store>,
@@ -105,6 +109,8 @@ impl Keeper {
             started_at: None,
             replicas: Vec::new(),
             plans: Plans::new(plan),
+            successors: Vec::new(),
+            founding: None,
             unchecked: BTreeSet::new(),
             saved_early: RangeSet::new(),
             store: None,
@@ -236,6 +242,7 @@ impl Keeper {
                 self.repair.retain_siblings(&replicas);
                 self.retention = retention::follow(self.retention, &plans);
                 (self.replicas, self.plans) = (replicas, plans);
+                self.find_successors();
                 self.doubt_minutes();
             }
             Input::Suspect(start) => self.verify(start),

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan, Plans, RowsPrint};
+use floodwall_model::{Epoch, Plan, RowsPrint};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -48,7 +48,7 @@ impl Basis {
     }
 
     /// A restored plan has a new number but its old first second, and replaces nothing that was counted before the restore.
-    fn missed<'a>(&'a self, plans: &'a Plans) -> impl Iterator<Item = (&'a Stretch, &'a Arc<Plan>)> {
+    fn missed<'a>(&'a self, plans: &'a [Arc<Plan>]) -> impl Iterator<Item = (&'a Stretch, &'a Arc<Plan>)> {
         let pairs = self.0.iter().flat_map(|stretch| plans.iter().map(move |plan| (stretch, plan)));
         pairs.filter(|(stretch, plan)| {
             plan.version > stretch.version && (stretch.from..=stretch.last).contains(&plan.from)
@@ -56,12 +56,12 @@ impl Basis {
     }
 
     /// Whether some second went by a plan that had been replaced.
-    pub(crate) fn is_behind(&self, plans: &Plans) -> bool {
+    pub(crate) fn is_behind(&self, plans: &[Arc<Plan>]) -> bool {
         self.missed(plans).any(|(stretch, plan)| plan.from > stretch.from) || self.is_outdated(plans)
     }
 
     /// Whether the plan that replaced it counts otherwise.
-    pub(crate) fn is_outdated(&self, plans: &Plans) -> bool {
+    pub(crate) fn is_outdated(&self, plans: &[Arc<Plan>]) -> bool {
         self.missed(plans).any(|(stretch, plan)| stretch.counting != counting(plan))
     }
 }

@@ -396,6 +396,20 @@ async fn a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffi
     assert!(!saved(&mut shard, start + 180).await.superseded);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_saved_minute_that_clocks_step_back_into_is_superseded_by_its_later_traffic_however_little() {
+    let mut shard = Shard::start().await;
+    shard.collectors[0].flood = 5;
+    let start = shard.run_into_next_minute(100).await;
+    assert!(!saved(&mut shard, start).await.superseded);
+    shard.collectors[0].flood = 0;
+    step_clocks(&shard, -70_000);
+    shard.run(10.0).await;
+    (0..2).for_each(|collector| shard.restart_collector(collector));
+    shard.run(40.0).await;
+    assert!(saved(&mut shard, start).await.superseded);
+}
+
 /// Nothing tells them from clocks that have been put right, after which minutes must be saved again.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "saved ahead")]

@@ -1,6 +1,8 @@
 //! Rows move between shards while a collector, or the replicas, still have the old plan.
 
-use floodwall_model::{Place, Plan, Row, RowsPrint, Time};
+use std::sync::Arc;
+
+use floodwall_model::{Place, Plan, Plans, Row, RowsPrint, Time};
 use floodwall_wire::query::{Backing, Reply, Request, Status, Subject};
 
 use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, Shard, minute_of, packets, plan, victim, window_of};
@@ -285,6 +287,37 @@ async fn a_restored_plan_under_a_new_number_marks_no_minute_from_before_the_rest
     let Reply::Series(points) = shard.ask("a", series).await else { panic!() };
     assert_eq!(points[0].rows, [RowsPrint::of(&plan())]);
     assert_ne!(points[2].rows, points[0].rows);
+}
+
+/// The restored plan began before the minute and has a higher number than the minute's, like one that was missed.
+async fn is_a_minute_marked_by_a_newer_backups_plan_and_a_reload(restarts: bool) -> bool {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(80).await;
+    let mut restored = Plan { version: 4, from: start - 5, ..plan() };
+    add_row(&mut restored, "203.0.113.0/24");
+    let reloaded = Plan { version: 5, from: shard.epoch() + 20, ..restored.clone() };
+    let mut plans = Plans::new(Arc::new(restored.clone()));
+    plans.push(Arc::new(reloaded));
+    shard.restart_controller_with(restored);
+    shard.run(15.0).await;
+    shard.controller.publish_plans(plans);
+    shard.run(15.0).await;
+    if restarts {
+        shard.restart("a");
+        shard.run(15.0).await;
+    }
+    shard.part("a", minute_of(start)).await.superseded
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newer_backups_plan_marks_no_minute_from_before_its_restore() {
+    assert!(!is_a_minute_marked_by_a_newer_backups_plan_and_a_reload(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "marked for nothing")]
+async fn known_issue_a_newer_backups_plan_marks_no_minute_after_a_reload_and_a_restart() {
+    assert!(!is_a_minute_marked_by_a_newer_backups_plan_and_a_reload(true).await, "marked for nothing");
 }
 
 #[tokio::test(start_paused = true)]

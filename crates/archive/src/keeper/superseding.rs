@@ -37,18 +37,29 @@ impl Keeper {
     }
 
     pub(super) fn note_saved_early(&mut self, time: Time) {
-        let next = time.epoch().div_euclid(60) * 60 + 60;
-        if self.inventory.saved.contains(&next) {
-            self.saved_early.insert(span(next));
-        }
+        let present = time.epoch().div_euclid(60) * 60;
+        let saved = [present, present + 60].into_iter().filter(|start| self.inventory.saved.contains(start));
+        self.saved_early.extend(saved.map(span));
     }
 
     /// `own` is the merit of this replica's candidate.
     pub(super) fn check_newly_saved(&mut self, start: Epoch, value: &[u8], own: Option<Merit>) {
         let Ok(saved) = Minute::decode(start, value) else { return };
-        if Some(saved.merit) < own || saved.notes.is_some_and(|notes| notes.basis.is_outdated(&self.plans)) {
+        if Some(saved.merit) < own
+            || saved.notes.is_some_and(|notes| notes.basis.is_outdated(&self.successors))
+        {
             self.supersede(vec![start]);
         }
+    }
+
+    /// A reload comes with the plan that it replaces. A plan that comes alone is the first or a restored one, and
+    /// replaces nothing that was counted before it came, whatever its number and its first second.
+    pub(super) fn find_successors(&mut self) {
+        if self.plans.iter().count() == 1 {
+            self.founding = Some(self.plans.newest().version);
+        }
+        let is_founding = self.plans.iter().next().map(|oldest| oldest.version) == self.founding;
+        self.successors = self.plans.iter().skip(is_founding.into()).cloned().collect();
     }
 
     /// Call it when the plans or the store are new.
@@ -64,8 +75,8 @@ impl Keeper {
                 continue;
             };
             match self.read(start, Store::read).map(|(_, saved)| saved.notes) {
-                Some(Some(notes)) if notes.basis.is_behind(&self.plans) => {
-                    outdated.extend(notes.basis.is_outdated(&self.plans).then_some(start));
+                Some(Some(notes)) if notes.basis.is_behind(&self.successors) => {
+                    outdated.extend(notes.basis.is_outdated(&self.successors).then_some(start));
                 }
                 Some(_) => continue,
                 // A damaged one is checked when it has been fetched again.
