@@ -43,6 +43,14 @@ pub(super) fn routes(
     if let Some(flowspec) = &settings.flowspec {
         let mut all: Vec<_> =
             filters.values().flat_map(|filter| parts(filter, filters, flowspec, guard)).collect();
+        // What is repeated at a range must not hide the stricter filter on that very range.
+        for part in all.iter_mut().filter(|part| !is_redirected(part, flowspec)) {
+            let is_stricter =
+                |own: &Filter| !is_redirected(own, flowspec) && allowance(own) < allowance(part);
+            if let Some(own) = filters.get(&part.target).filter(|own| is_stricter(own)) {
+                part.classes = yielding(part.classes, own);
+            }
+        }
         // Of two with a route in common, the later one wins.
         all.sort_by_key(|filter| (!is_redirected(filter, flowspec), Reverse(allowance(filter))));
         let uncounted: Routes = all
@@ -138,10 +146,6 @@ fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec, guard: &Guard)
         })
     };
     let is_redirected = |filter: &Filter| is_redirected(filter, flowspec);
-    // Routers try a route for all protocols last in any case. Any other could hide a stricter filter's.
-    let yielding = |classes: ClassSet, stricter: &Filter| {
-        if classes == ClassSet::ALL { classes } else { classes.without(stricter.classes) }
-    };
     let repeated = |all: Vec<Filter>, target, opened: ClassSet| -> Vec<_> {
         let part = |wider: &Filter| {
             let stricter = all.iter().filter(|it| !is_redirected(it) && allowance(it) < allowance(wider));
@@ -171,6 +175,11 @@ fn parts(filter: &Filter, filters: &Filters, flowspec: &Flowspec, guard: &Guard)
     }
     parts.push(own);
     parts
+}
+
+/// Routers try a route for all protocols last in any case. Any other could hide a stricter filter's.
+fn yielding(classes: ClassSet, stricter: &Filter) -> ClassSet {
+    if classes == ClassSet::ALL { classes } else { classes.without(stricter.classes) }
 }
 
 /// The bits a second that a filter lets through.

@@ -165,6 +165,44 @@ fn however_filters_nest_their_routes_fit_and_a_new_one_displaces_none() {
 }
 
 #[test]
+fn however_filters_and_diversions_nest_traffic_meets_the_strictest_filter() {
+    let (settings, guard) = redirecting();
+    let terms = Terms { trusted: &[], guard: &guard, budget: 1000, prune: true };
+    let net = |text: &str| text.parse::<IpNet>().unwrap();
+    let (row, host) = (net("10.0.0.16/29"), net("10.0.0.17/32"));
+    let nest = [net("10.0.0.0/27"), net("10.0.0.16/28"), row, net("10.0.0.16/30"), host];
+    for run in 0..3000 {
+        let filter = |(target, seed): (IpNet, u64)| {
+            let is_diverted = !row.contains(&target) && xxh3_64(&seed.to_be_bytes()).is_multiple_of(2);
+            let mitigation = if is_diverted { Mitigation::Divert } else { Mitigation::Filter };
+            (target, Arc::new(Filter { target, mitigation, except: Vec::new(), ..any_filter(seed) }))
+        };
+        let chosen = nest.into_iter().zip(run * 5..).enumerate().filter(|(at, _)| run >> at & 1 == 1);
+        let filters: Filters = chosen.map(|(_, it)| filter(it)).collect();
+        let routes = routes(&filters, terms, &settings, &BTreeSet::new());
+        for class in [Class::Udp, Class::Ntp, Class::Dns, Class::Syn, Class::Tcp, Class::Gre] {
+            // A router tries the longest destination first, and there the route that names the most.
+            let matches = routes.iter().filter_map(|(key, route)| {
+                let to = key.destination().filter(|to| to.contains(&host))?;
+                let classes = key.classes(to, false);
+                let rank = (
+                    Reverse(to.prefix_len()),
+                    classes.signatures().all(|it| it != class),
+                    classes == ClassSet::ALL,
+                );
+                classes.contains(class).then_some((rank, route))
+            });
+            let first = matches.min_by_key(|(rank, _)| *rank).map(|(_, route)| route);
+            let action = first.and_then(|it| it.attributes.iter().find(|it| attributes::is_action(it)));
+            let strictest =
+                filters.values().filter(|it| it.classes.contains(class)).min_by_key(|it| allowance(it));
+            let due = strictest.map(|it| attributes::traffic_rate(it.action));
+            assert_eq!(action, due.as_ref(), "run {run}, {class:?}: {filters:?}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "no route matches")]
 fn known_issue_icmp_routes_at_a_full_edge_match_all_that_counts_as_icmp() {
     let (settings, guard) = redirecting();
