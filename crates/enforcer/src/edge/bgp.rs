@@ -39,6 +39,9 @@ pub(super) struct Speaker {
     withheld: BTreeSet<Key>,
     /// Those that it did not even take.
     rejected: BTreeSet<Key>,
+    /// Those that an export policy kept back when they were last in its table. A redirect leaves the table if its
+    /// filter needs the place, and is tried again once the policy lets out another of these.
+    unexported: BTreeSet<Key>,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
     /// The AFIs and SAFIs that some router takes. GoBGP keeps routes of other kinds to itself.
@@ -55,6 +58,7 @@ impl Speaker {
             in_doubt: BTreeSet::new(),
             withheld: BTreeSet::new(),
             rejected: BTreeSet::new(),
+            unexported: BTreeSet::new(),
             has_unicast: true,
             negotiated: BTreeSet::new(),
         }
@@ -109,8 +113,12 @@ impl Speaker {
             self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await?;
         self.rejected.extend(announced.iter().cloned());
         self.rejected.retain(|key| !table.ours.contains_key(key));
-        self.withheld = &table.others_best | &self.rejected;
-        self.withheld.extend(self.gobgp.unexported(&table.ours).await);
+        let unexported = self.gobgp.unexported(&table.ours).await;
+        if self.unexported.difference(&unexported).any(|key| table.ours.contains_key(key)) {
+            self.unexported.clear();
+        }
+        self.unexported.extend(unexported);
+        self.withheld = &(&table.others_best | &self.rejected) | &self.unexported;
         self.in_doubt.clone_from(&self.withheld);
         self.in_doubt.extend(self.held.keys().filter(|key| !table.ours.contains_key(key)).cloned());
         Ok(table.ours)
@@ -201,7 +209,9 @@ impl Edge for Speaker {
 
     async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
         let is_filtered = |target| filters.contains_key(&target) || around(target, filters).next().is_some();
-        self.rejected.retain(|key| key.safi == FLOWSPEC && key.destination().is_some_and(is_filtered));
+        let is_of_use = |key: &Key| key.safi == FLOWSPEC && key.destination().is_some_and(is_filtered);
+        self.rejected.retain(is_of_use);
+        self.unexported.retain(is_of_use);
         let wanted = routes::routes(filters, terms, &self.settings, &self.withheld);
         self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
         self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();

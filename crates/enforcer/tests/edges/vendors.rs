@@ -129,3 +129,34 @@ async fn known_issue_a_route_that_an_export_policy_withholds_is_never_called_ins
         assert_eq!(rig.reported().0, Some(1), "it is called installed");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn an_unexported_redirect_at_a_full_edge_waits_until_the_policy_changes() {
+    let speakers = Speakers::with(&format!(
+        "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
+    ));
+    let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:1'").await;
+    rig.replan(|policy| policy.budget = 10);
+    rig.install(1, &[]).await;
+    let mut filters: Vec<_> =
+        (1..10).map(|host| filter(&format!("10.0.0.{host}/32"), &[Class::Udp])).collect();
+    filters[0].mitigation = Mitigation::Divert;
+    rig.commit(2, &filters);
+    until((Some(2), 0), || (rig.lacks().0, rig.targets().len())).await;
+    for _ in 0..40 {
+        wait_ms(100).await;
+        assert!(rig.targets().is_empty(), "it is listed");
+    }
+
+    for command in [
+        "policy statement add all",
+        "policy statement all add action accept",
+        "policy add open all",
+        "global policy export add open default reject",
+    ] {
+        shell(&format!("gobgp --host 127.0.0.1 --port 50051 {command}"));
+    }
+    until(true, || speakers.received().contains_key("flow4 { dst 10.0.0.1/32; }")).await;
+    until((Some(2), None), || rig.reported()).await;
+}
