@@ -71,6 +71,7 @@ async fn run(
     uplink.forget_customers();
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
+    let former_settings = former::settings(&handle, &devices);
     let former = former::run(handle.clone(), store.clone(), devices);
     let driver = Driver {
         is_saved: true,
@@ -91,7 +92,7 @@ async fn run(
     tokio::select! {
         biased;
         never = driver.run(news) => never,
-        never = keeper.run() => never,
+        never = keeper.run(former_settings) => never,
         never = former => never,
     }
 }

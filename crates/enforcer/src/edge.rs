@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_config::edge::Settings;
+use floodwall_config::edge::{Bgp, Settings};
 use floodwall_model::{Filter, Mitigation, Volume};
 use floodwall_policy::Guard;
 use ipnet::IpNet;
@@ -112,6 +112,8 @@ pub(crate) struct Keeper {
     /// Emptied before each round, so it holds no more than comes within `PATIENCE`.
     orders: mpsc::UnboundedReceiver<Order>,
     handle: Handle,
+    /// Those by which the edge is driven now.
+    settings: Settings,
     /// Marked whenever the edge has carried out an order, or failed to.
     done: watch::Sender<()>,
     /// What all orders so far add up to, on this kind of edge.
@@ -159,16 +161,30 @@ impl Keeper {
     ) -> Self {
         let changed = handle.installed().entries.keys().copied().collect();
         let (filters, beyond, large) = Default::default();
-        Self { orders, handle, done, filters, beyond, large, changed, order: None, applied: None }
+        let settings = Settings::clone(&handle.settings);
+        Self { orders, handle, settings, done, filters, beyond, large, changed, order: None, applied: None }
     }
 
-    pub(crate) async fn run(self) -> Infallible {
-        match Settings::clone(&self.handle.settings) {
+    /// The `former` settings of the same GoBGP hold until a controller has upheld the present ones.
+    pub(crate) async fn run(mut self, former: Option<Bgp>) -> Infallible {
+        if let Some(former) = former {
+            self.take_settings(Settings::Bgp(former.clone()));
+            self.keep(bgp::Speaker::new(former), |handle| handle.installed().doubt.is_some()).await;
+            self.take_settings(Settings::clone(&self.handle.settings));
+        }
+        match self.settings.clone() {
             Settings::Simulated { .. } => self.simulate().await,
-            Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
-            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
+            Settings::Nftables {} => self.keep(nftables::Nftables::default(), |_| true).await,
+            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings), |_| true).await,
         }
         std::future::pending().await
+    }
+
+    fn take_settings(&mut self, settings: Settings) {
+        let all = std::mem::take(&mut self.filters).into_iter().chain(std::mem::take(&mut self.beyond));
+        (self.filters, self.beyond) = all.partition(|(_, filter)| holds(&settings, filter));
+        self.handle.installed().settings = settings.clone();
+        self.settings = settings;
     }
 
     async fn simulate(mut self) {
@@ -183,10 +199,10 @@ impl Keeper {
         }
     }
 
-    async fn keep(mut self, mut edge: impl Edge) {
+    async fn keep(&mut self, mut edge: impl Edge, goes_on: fn(&Handle) -> bool) {
         let mut ticker = self.handle.clock.ticker(INSPECT_EVERY);
         let mut is_known = false;
-        loop {
+        while goes_on(&self.handle) {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => is_known = false,
@@ -276,7 +292,7 @@ impl Keeper {
             Shortfall { targets, trouble, room_for: free.err() }
         });
         installed.handle_shortfall(shortfall);
-        let counts_routes = matches!(&*self.handle.settings, Settings::Bgp(bgp) if bgp.flowspec.is_some());
+        let counts_routes = matches!(&self.settings, Settings::Bgp(bgp) if bgp.flowspec.is_some());
         installed.free_routes = counts_routes.then(|| free.unwrap_or(0));
         if counts_routes && installed.fitted != filters {
             (installed.fitted, installed.is_fitted_new) = (filters, true);
@@ -303,9 +319,7 @@ impl Keeper {
             self.filters.remove(&target);
             self.beyond.remove(&target);
             match filter.filter(|filter| !filter.classes.is_empty()) {
-                Some(filter) if holds(&self.handle.settings, &filter) => {
-                    drop(self.filters.insert(target, filter))
-                }
+                Some(filter) if holds(&self.settings, &filter) => drop(self.filters.insert(target, filter)),
                 Some(filter) => drop(self.beyond.insert(target, filter)),
                 None => drop(self.large.remove(&target)),
             }

@@ -39,8 +39,8 @@ pub struct InstalledFilter {
 }
 
 impl Handle {
-    /// Says, before the enforcer runs, that its settings are from files with this base. It then leaves no former edge
-    /// until a controller has said that they are not stale.
+    /// Says, before the enforcer runs, that its settings are from files with this base. It then leaves no former edge,
+    /// and no saved settings of its GoBGP, until a controller has said that they are not stale.
     pub fn check_settings(&self, base: Option<u64>) {
         let claim = Claim { settings: self.settings.digest(), base };
         self.installed().doubt = Some(Doubt { claim, ruling: None, filters: Default::default() });
@@ -50,7 +50,7 @@ impl Handle {
     pub fn filters(&self) -> Vec<InstalledFilter> {
         let installed = self.installed();
         let filters = installed.entries.values().filter_map(|entry| {
-            let filter = effect(&self.settings, entry.carried.as_ref()?);
+            let filter = effect(&installed.settings, entry.carried.as_ref()?);
             Some(InstalledFilter { filter, installed_at: entry.installed_at, dropped: entry.meter.total })
         });
         filters.collect()

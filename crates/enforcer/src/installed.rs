@@ -48,7 +48,8 @@ pub(crate) struct Installed {
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
     unreported: usize,
-    settings: Settings,
+    /// Those by which the edge is driven now.
+    pub(crate) settings: Settings,
     /// When the routers' counters were last posted, and the scrubbing centre's.
     pub(crate) posted_at: Option<Instant>,
     pub(crate) scrubber_posted_at: Option<Instant>,
@@ -96,8 +97,12 @@ impl Installed {
 
     /// Whether nothing can be said of what the edge holds or drops: it is failing, or simulated in place of a real one.
     fn is_unknown(&self) -> bool {
-        let should_be_real = self.doubt.as_ref().is_some_and(|it| it.ruling == Some(Ruling::OtherReal));
-        self.failure.is_some() || should_be_real && self.settings.device().is_none()
+        self.failure.is_some() || self.should_be_other_real() && self.settings.device().is_none()
+    }
+
+    /// Whether the files in force give it another real edge, which may be dropping what this one never sees.
+    fn should_be_other_real(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|it| it.ruling == Some(Ruling::OtherReal))
     }
 
     /// The version of the rule set that the edge holds.
@@ -191,7 +196,8 @@ impl Installed {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
         let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
+        let hides_drops =
+            (self.settings.hides_drops() || self.should_be_other_real()) && is_old(self.posted_at);
         let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));

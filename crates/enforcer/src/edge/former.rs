@@ -21,6 +21,13 @@ use crate::installed::Handover;
 use crate::store::{Devices, Store};
 use crate::wanted::Filters;
 
+/// The settings that the present GoBGP was driven by, if those that differ from them are in doubt.
+pub(crate) fn settings(handle: &Handle, saved: &Devices) -> Option<Bgp> {
+    let Settings::Bgp(present) = &*handle.settings else { return None };
+    let saved = saved.get(&Device::Gobgp(present.api))?.clone()?;
+    (saved != *present && handle.installed().doubt.is_some()).then_some(saved)
+}
+
 /// Runs until the disk names the present edge and no other, and then rests.
 pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Infallible {
     let bgp = if let Settings::Bgp(bgp) = &*handle.settings { Some(bgp.clone()) } else { None };
@@ -35,7 +42,8 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
     let mut edges = Edges::default();
     while saved != present {
         // One that never answered, as with a mistake in the settings, could never be cleared either.
-        if handle.installed().has_answered {
+        let has_answered = handle.installed().has_answered;
+        if has_answered && settings(&handle, &saved).is_none() {
             devices.extend(present.clone());
         }
         if devices != saved && store.save_devices(devices.clone()).await.is_ok() {
