@@ -95,19 +95,23 @@ impl Replica {
     }
 
     /// Who is silent now, as far as an open window's own lacks cannot say. Collectors have yet to speak of one that
-    /// is newer than the latest.
+    /// is newer than the latest, and one that has started since then has not said which routers it misses.
     fn silences(&self, epoch: Epoch, now: Now) -> impl Iterator<Item = Missing> {
         let is_alone = self.is_attentive(now) && self.siblings.count_live(now.instant) == 0;
         let latest = match self.latest(now) {
-            Reply::Latest(latest) if latest < epoch => self.windows.ledgers.get(&latest),
-            _ => None,
+            Reply::Latest(latest) => latest.min(epoch),
+            _ => epoch,
         };
+        let earlier = self.windows.ledgers.get(&latest).filter(|_| latest < epoch);
         let lacks =
-            latest.into_iter().flat_map(|window| window.shown_lacks(Status::Open)).filter(Lack::is_silence);
-        let awaited = self.windows.ledgers[&epoch].lacks.iter().filter(move |_| self.is_attentive(now));
+            earlier.into_iter().flat_map(|window| window.shown_lacks(Status::Open)).filter(Lack::is_silence);
+        // A window that has not ended has no lacks of its own yet.
+        let windows = earlier.into_iter().chain([&self.windows.ledgers[&epoch]]);
+        let awaited = windows.flat_map(|window| &window.lacks).filter(move |_| self.is_attentive(now));
         let mute = awaited.filter_map(move |lack| match *lack {
-            Lack::Unclosed(id, Unclosed::Waiting | Unclosed::Behind) => {
-                Some(Lack::Unclosed(id, self.streams.cannot_speak_for(id, epoch, now.instant)?))
+            Lack::Unclosed(id, Unclosed::Waiting | Unclosed::Behind | Unclosed::NotListening) => {
+                let why = |epoch| self.streams.cannot_speak_for(id, epoch, now.instant);
+                Some(Lack::Unclosed(id, why(epoch).or(why(latest).and(Some(Unclosed::Behind)))?))
             }
             _ => None,
         });

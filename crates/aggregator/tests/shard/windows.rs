@@ -123,6 +123,34 @@ async fn an_open_window_names_a_collector_that_has_missed_two_heartbeats() {
     assert_eq!((part.status, names), (Status::Open, vec!["y"]));
 }
 
+/// Who the window of the present second lacks. Its collectors have said nothing of it yet.
+async fn missing_now(shard: &mut Shard) -> Vec<String> {
+    let part = shard.part("a", window_of(shard.epoch())).await;
+    assert_eq!(part.status, Status::Open);
+    part.missing.into_iter().map(|missing| missing.name).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_present_window_names_a_collector_that_has_missed_two_heartbeats() {
+    let mut shard = Shard::start().await;
+    shard.run(0.5).await;
+    assert!(missing_now(&mut shard).await.is_empty());
+    shard.collectors[1].running = false;
+    shard.run(1.25).await;
+    assert_eq!(missing_now(&mut shard).await, ["y"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_present_window_names_a_restarted_collector_until_it_has_spoken_of_a_second() {
+    let mut shard = Shard::start().await;
+    shard.run(0.5).await;
+    shard.restart_collector(1);
+    shard.run(1.0).await;
+    assert_eq!(missing_now(&mut shard).await, ["y"]);
+    shard.run(1.0).await;
+    assert!(missing_now(&mut shard).await.is_empty());
+}
+
 #[tokio::test(start_paused = true)]
 async fn with_every_collector_dead_latest_stops_and_windows_are_partial() {
     let mut shard = Shard::start().await;
