@@ -13,3 +13,5 @@
 **Left.** In 3,000 new seeds of each of the first two tests, three floods were missed and eight runs had a partial window. They were not traced.
 
 **Two inputs with the same bytes.** An agent that is starved to a trickle for a second, with no long silence, and then sends all that it owes, looks like traffic that dips and then floods. It has not fallen silent, so it is believed.
+
+**In a whole cluster.** The simulator's seed 33000603 has an undisturbed agent called stalled, with its faults left out too. A flood through it is blocked in second 90, another begins in second 92, and the windows between are partial. That fits a thin stream followed by what looks like its backlog, but was not traced further. It is open, as `known_issue_windows_after_a_stream_thins_are_complete_in_a_whole_cluster`.

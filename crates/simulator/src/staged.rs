@@ -45,6 +45,28 @@ fn a_majority_of_controllers_that_lacks_the_newest_plan_blocks() {
     assert_blocks_without_votes(true);
 }
 
+/// The same flood, with no reload. An enforcer restarts while none of the controllers that run has caught up.
+fn assert_blocks_at_a_restarted_edge(disk: Disk) {
+    let faults = [
+        (65.0, 86.0, crash("controller-2", Disk::Intact)),
+        (83.0, 85.0, crash("controller-0", Disk::Wiped)),
+        (83.0, 118.0, crash("controller-1", Disk::Intact)),
+        (84.0, 86.0, crash("enforcer-0", disk)),
+    ];
+    assert_holds(22_000_078, &faults);
+}
+
+#[test]
+fn a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restarted() {
+    assert_blocks_at_a_restarted_edge(Disk::Intact);
+}
+
+#[test]
+#[should_panic(expected = "was due at enforcer-0")]
+fn known_issue_an_edge_with_an_empty_disk_takes_filters_from_controllers_that_cannot_vote() {
+    assert_blocks_at_a_restarted_edge(Disk::Wiped);
+}
+
 /// A subnet's flood ends in second 22, and the added shard takes it over in second 38.
 #[test]
 fn an_added_shard_restarts_no_quiet_count() {
@@ -59,4 +81,11 @@ fn an_added_shard_restarts_no_quiet_count() {
 #[test]
 fn an_earlier_stall_holds_no_rule() {
     assert_holds(24_000_217, &[]);
+}
+
+/// A flood through an sFlow agent is blocked in second 90, and another begins in second 92.
+#[test]
+#[should_panic(expected = "stalled")]
+fn known_issue_windows_after_a_stream_thins_are_complete_in_a_whole_cluster() {
+    assert_holds(33_000_603, &[]);
 }
