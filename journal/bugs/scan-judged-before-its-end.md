@@ -8,4 +8,4 @@
 
 **Tests.** `a_scan_that_takes_several_ticks_to_arrive_is_evidence_though_some_flows_are_out_of_order` in `crates/exporters/tests/routers/bursts.rs` had 961 doubted records before. `routers/paced_scan_hides_a_flood` replays the capture. One listed seed of a missed burst, 11010473, passes too.
 
-**What remains.** A scan with a pause of over 10 ms in it is still judged there. That was not tried.
+**What remains.** A scan with a pause of over 10 ms in it is still judged there. An independent, model-run test then showed it with a pause of 40 ms, in `routers/scan_with_a_pause_hides_a_flood`. 0.4.0 misses that flood too. No fix was tried.

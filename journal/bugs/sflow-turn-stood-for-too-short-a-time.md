@@ -12,4 +12,6 @@
 
 **Tests.** In `crates/exporters/tests/routers/piles.rs`, `a_first_turn_may_have_been_a_long_one`, `a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process`, `a_turn_that_is_held_over_does_not_block_a_host_that_has_just_begun` and `a_turn_that_leaves_slowly_gets_no_more_room_than_one_that_leaves_at_once` failed before, as did the split turn's test in `turns.rs`. The scripts are `routers/first_turns_block_innocent` and `routers/held_turn_blocks_a_host_that_just_began`.
 
+This fix hid floods, and parts of it were narrowed: see [the first turn](first-sflow-turn-hid-a-flood.md) and [the quiet agent](quiet-sflow-agent-hid-a-burst.md).
+
 **What is still open** is shown by `known_issue_a_burst_of_one_second_...`.

@@ -11,6 +11,7 @@ use std::net::IpAddr;
 use floodwall_flow::Record;
 use floodwall_model::subnet_key;
 
+use crate::clock::EXACT;
 use crate::ration::{GROUPS, group_of, host_key};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stall::LEAST;
@@ -91,9 +92,16 @@ impl Holdover {
         groups: Vec::new(),
     };
 
+    /// Whether the turn after one with samples is not due yet. Counters keep a timer of their own, so a datagram with
+    /// nothing else says nothing then about what the agent holds.
+    pub(crate) fn is_between_turns(&self, at: Ms) -> bool {
+        self.samples > 0.0 && at - self.turn.to < (self.began - self.turn.from).min(LONGEST_TURN) - EXACT
+    }
+
     /// Takes a datagram's place and samples.
     pub(crate) fn observe(&mut self, at: Ms, samples: &[Record]) -> Option<HeldOver> {
-        if at - self.turn.to >= BURST {
+        // Counters may leave just ahead of a turn's samples.
+        if at - self.turn.to >= BURST && (self.samples > 0.0 || at - self.began > EXACT) {
             self.end_turn();
             self.began = at;
         }

@@ -2,13 +2,14 @@
 //!
 //! Its samples all have their datagram's time. With four turns a second, a correction or a jitter of a millisecond can
 //! move a fifth into the same span, which is a quarter more traffic. That turn is placed a little later, in the next span.
-//! If that is too far to move it, it is counted where it is, but is no evidence.
+//! If that is too far to move it, it is counted where it is, but is no evidence. To leave a large turn behind it may move
+//! further, within its window.
 //!
 //! A timer that quickens, or turns at uneven times, can put nearly two seconds of traffic into a span. Only so much of a
 //! turn is evidence as its span has room for.
 //!
-//! A turn stands for all the time since the agent was last known to have nothing left. Nothing shows that before a
-//! stream's first turn, and nor does a lone datagram where a large turn was due.
+//! A turn stands for all the time since the agent was last known to have nothing left. A lone datagram where a large
+//! turn was due does not show that. A stream's first turn stands for a second, until the next has shown the rate.
 
 use std::collections::VecDeque;
 
@@ -30,6 +31,8 @@ const FULL: Ms = SECOND + SHORT + SHORT / 10;
 /// flood that begins sends them too.
 const ROOM: Ms = SECOND + EXACT;
 const ROOM_WITH_NO_PAUSE: Ms = SECOND + SECOND / 4;
+/// A turn is moved by less than this to leave a large one behind.
+const FURTHEST: Ms = SECOND / 4;
 /// The datagrams of one turn leave within this time.
 pub(crate) const BURST: Ms = 20;
 /// Fewer samples than this are what was left over in one datagram.
@@ -101,7 +104,8 @@ impl Turn {
 
     /// Whether a span that begins with this turn has no place for one with this stamp.
     fn has_one_too_many(&self, stamp: Stamp) -> bool {
-        stamp - self.stamp >= SECOND - STEADY && stamp - self.stamp + self.span() > FULL
+        let early = if self.is_large() { FURTHEST } else { STEADY };
+        stamp - self.stamp >= SECOND - early && stamp - self.stamp + self.span() > FULL
     }
 
     /// Whether the next of its samples are evidence, so that its `part` of all of them are.
@@ -156,13 +160,14 @@ impl Turns {
         if let Some(turn) = self.recent.back_mut().filter(|turn| turn.goes_on(stamp, length)) {
             (turn.placed, turn.samples) = (turn.placed.max(placed), turn.samples + samples);
             self.proved += if stamp - turn.stamp < BURST { 0 } else { length };
-            return turn.admit(samples).then_some((turn.placed.0 - placed.0).min(EXACT));
+            return turn.admit(samples).then_some((turn.placed.0 - placed.0).min(FURTHEST));
         }
         if length <= BURST {
             let room = ROOM_WITH_NO_PAUSE - self.taken(placed);
             self.proved += length.min(room).max(0);
             return (length < room).then_some(0);
         }
+        self.measure_first();
         if length >= 2 * SHORT {
             let large = self.recent.iter().rfind(|turn| turn.is_large());
             let rate = |turn: &Turn| turn.samples as f32 / (turn.length + turn.held) as f32;
@@ -172,10 +177,15 @@ impl Turns {
             self.last_large.filter(|(last, _)| stamp - *last <= 3 * LONGEST_TURN).map(|(_, rate)| rate);
         let following = rate.is_none().then_some(0);
         let expected = rate.filter(|_| !is_backlog).map_or(0.0, |rate| rate * length as f32);
-        let held = self.recent.back().filter(|turn| newest - turn.stamp < SHORT).map_or(0, Turn::left);
+        // If the turn before a thin one was thin too, the traffic has ended.
+        let follows_large = |turn: &Turn| {
+            self.last_large.is_some_and(|(last, _)| turn.stamp - last - turn.length < 2 * SHORT)
+        };
+        let before = self.recent.back().filter(|turn| newest - turn.stamp < SHORT && follows_large(turn));
+        let held = before.map_or(0, Turn::left);
         // The last turn may have been moved to after this one.
         self.recent
-            .retain(|turn| (-EXACT / SLICE_MS..SLICES).contains(&(slice(placed) - slice(turn.placed))));
+            .retain(|turn| (-FURTHEST / SLICE_MS..SLICES).contains(&(slice(placed) - slice(turn.placed))));
         if self.recent.len() as i64 == SECOND / BURST {
             self.recent.pop_front();
         }
@@ -184,9 +194,12 @@ impl Turns {
                 first.has_one_too_many(stamp) && self.recent.iter().all(|turn| turn.part > 0.0)
             });
         let later = crowded.map_or(0, |first| (slice(first.placed) + SLICES) * SLICE_MS - placed.0);
+        // Only a sample at the very end of a second may count in the next.
+        let keeps_window = placed.plus_ms(later).epoch() == placed.plus_ms(EXACT - 1).epoch();
         // A large turn that cannot be left behind takes its room.
+        let far = if later < FURTHEST && keeps_window { later } else { 0 };
         let later =
-            if later < EXACT { Some(later) } else { crowded.is_some_and(Turn::is_large).then_some(0) };
+            if later < EXACT { Some(later) } else { crowded.is_some_and(Turn::is_large).then_some(far) };
         let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN) + held);
         let proved = later.map_or(0, |_| (ROOM - self.taken(placed)).clamp(0, counted));
         let part = proved as f32 / counted as f32;
@@ -206,6 +219,18 @@ impl Turns {
         self.recent.push_back(turn);
         self.proved += proved;
         later.filter(|_| is_evidence)
+    }
+
+    /// Once a stream's second turn has ended, its first stands for as long as its samples took at that one's rate.
+    fn measure_first(&mut self) {
+        if let [first, second] = self.recent.make_contiguous()
+            && first.proved_before == -LONGEST_TURN
+            && first.part > 0.0
+        {
+            let length = second.length * first.samples as Ms / second.samples.max(1) as Ms;
+            first.length = length.max(second.length).min(LONGEST_TURN);
+            first.proved_before = -first.length;
+        }
     }
 
     /// How much of the agent's time is evidence in the fullest span that has a large turn in it, and reaches `placed`.

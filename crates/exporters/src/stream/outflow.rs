@@ -101,16 +101,19 @@ impl Stream {
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
             let rate = datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from);
             let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records, rate });
-            let later = self.turns.admit(
-                Stamp(reading),
-                Time(at + shift),
-                judge.stall.is_none().then_some(records),
-                at - cx.outlet.windows.listening_since < SECOND,
-            );
-            if let Some(held) = self.holdover.observe(at, &datagram.records) {
-                held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
-                if let Some(since) = held.since {
-                    self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
+            let mut later = Some(0);
+            if records > 0 || !self.holdover.is_between_turns(at) {
+                later = self.turns.admit(
+                    Stamp(reading),
+                    Time(at + shift),
+                    judge.stall.is_none().then_some(records),
+                    at - cx.outlet.windows.listening_since < SECOND,
+                );
+                if let Some(held) = self.holdover.observe(at, &datagram.records) {
+                    held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
+                    if let Some(since) = held.since {
+                        self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
+                    }
                 }
             }
             is_evidence = judge.is_evidence && later.is_some();

@@ -246,3 +246,99 @@ fn known_issue_a_burst_of_one_second_is_blocked_after_a_thin_turn() {
     assert!(is_blocked(370));
     assert!(is_blocked(1), "missed");
 }
+
+#[test]
+fn a_datagram_of_counters_between_two_turns_hides_no_flood() {
+    for after in (50..1_000).step_by(20) {
+        let flood = [(14_000, 200, 300), (14_000 + after, 0, 0), (15_000, 400, 300), (16_000, 200, 300)];
+        let rig = replay(1, even(14, 0, 300).chain(flood).chain(even(22, 0, 300).skip(14)));
+        assert!(blocked_at(evidence(&rig), 200.0).is_some(), "missed with counters after {after} ms");
+        rig.assert_complete(13..18);
+    }
+}
+
+#[test]
+fn a_turn_with_only_counters_may_have_been_held_over() {
+    for timer in [500, 750, 1_000] {
+        let each = 370 * timer / 1_000;
+        let turns =
+            (4..30).map(|nth| (nth * timer, each * (1 + i64::from(nth == 21) - i64::from(nth == 20)), 0));
+        check_innocent(&replay(1, turns), 0.75).unwrap();
+    }
+}
+
+/// Turns at these moments, with 2,700 samples a second for others, and 40 for the victim in two seconds.
+fn with_small_flood(moments: impl Iterator<Item = i64> + Clone, from: i64) -> Rig {
+    let flood = |at: i64| (at - from).clamp(0, 2_000) / 25;
+    let turns = moments.clone().zip(moments.skip(1));
+    replay(1, turns.map(|(last, at)| (at, flood(at) - flood(last), (at - last) * 27 / 10)))
+}
+
+/// The turns of a captured sfprobe: two when its buffer is full, which come sooner as traffic rises, and one on its timer.
+fn three_turns(phase: i64, sooner: i64) -> impl Iterator<Item = i64> + Clone {
+    (3..20).flat_map(move |second| {
+        let full = if second % 3 == 0 { 446 - sooner } else { 446 };
+        [full, 2 * full, 1_000].map(|at| second * 1_000 + phase + at)
+    })
+}
+
+fn check_small_flood(moments: impl Iterator<Item = i64> + Clone) {
+    let rig = with_small_flood(moments, 11_000);
+    let doubted = rig.counted.iter().filter(|it| it.is_for_victim && !it.is_evidence).count();
+    assert!(doubted <= 4, "{doubted} of 80 samples are no evidence");
+}
+
+#[test]
+fn a_small_flood_is_evidence_though_a_turn_comes_sooner_than_a_second_before() {
+    for phase in [0, 300, 582, 800] {
+        [40, 63, 75].into_iter().for_each(|sooner| check_small_flood(three_turns(phase, sooner)));
+    }
+}
+
+#[test]
+fn a_turn_that_comes_sooner_blocks_nobody_and_stays_in_its_second() {
+    for (phase, sooner) in (0..1_000).step_by(40).flat_map(|phase| [63, 90, 140].map(|it| (phase, it))) {
+        let turns = three_turns(phase, sooner).zip(three_turns(phase, sooner).skip(1));
+        let rig = replay(1, turns.map(|(last, at)| (at, (at - last) * 37 / 100, at - last)));
+        check_innocent(&rig, 0.85).unwrap_or_else(|why| panic!("{why}: {phase}, {sooner}"));
+        for sample in rig.counted.iter().filter(|it| it.at > 7_000) {
+            let passed = rig.truth[sample.number];
+            assert!(sample.end / 1_000 == passed / 1_000 || passed % 1_000 >= 945, "{phase}, {sooner}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "no evidence")]
+fn known_issue_a_small_flood_is_evidence_though_a_turn_comes_sooner_and_near_a_seconds_end() {
+    check_small_flood(three_turns(560, 75));
+}
+
+#[test]
+fn a_flood_of_few_samples_is_blocked_in_an_agents_first_seconds() {
+    for timer in [100, 250, 500, 1_000] {
+        let rig = with_small_flood((3_000..8_000).step_by(timer), 3_000);
+        assert!(blocked_at(evidence(&rig), 20.0).is_some(), "missed on a timer of {timer} ms");
+    }
+}
+
+#[test]
+fn a_burst_is_blocked_behind_a_quiet_agent_soon_after_another_flood() {
+    for (timer, quiet) in [(250, 2), (250, 6), (500, 2), (500, 4), (1_000, 2)] {
+        let burst = 14_000 + quiet * timer;
+        let turns = (3_000..20_000).step_by(timer as usize).map(|at| {
+            let victim = if (burst..burst + 1_000).contains(&at) { 300 * timer / 1_000 } else { 0 };
+            (at, victim, if (12_000..14_000).contains(&at) { 400 * timer / 1_000 } else { 2 })
+        });
+        let at = blocked_at(evidence(&replay(1, turns)), 200.0);
+        assert!(at.is_some(), "missed after {quiet} quiet turns of {timer} ms");
+    }
+}
+
+/// The turns are those of a burst behind an agent that has become quiet, which must be blocked.
+#[test]
+#[should_panic(expected = "blocked at")]
+fn known_issue_a_turn_that_is_held_over_twice_does_not_block_a_host_that_has_just_begun() {
+    let held = [(14_000, 1, 0), (15_000, 1, 0), (16_000, 1_108, 0), (17_000, 370, 0)];
+    check_innocent(&replay(1_000, even(14, 0, 370).chain(held)), 0.75).unwrap();
+}
