@@ -1,20 +1,20 @@
 # What the fixes of 0.5.0 cost
 
-`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and 5963623 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no false, late or over-wide block.
+`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and 76f9c197 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no false, late or over-wide block.
 
-| | 0c804e1 | 5963623 |
+| | 0c804e1 | 76f9c197 |
 | --- | --- | --- |
-| time to block, median | 509, 511, 510 ms | 516, 516, 516 ms |
-| time to block, 99th percentile | 608, 611, 612 ms | 624, 651, 620 ms |
-| time to block the one carpet | 536, 536, 540 ms | 717, 702, 706 ms |
-| cores, whole cluster | 6.56, 6.49, 6.45 | 8.15, 8.24, 7.88 |
-| cores, aggregators | 1.34, 1.33, 1.30 | 2.04, 2.04, 1.93 |
-| cores, collectors | 3.75, 3.69, 3.67 | 4.40, 4.42, 4.24 |
-| memory (PSS) | 3,297, 3,302, 3,278 MiB | 4,648, 4,720, 4,695 MiB |
+| time to block, median | 511, 511, 509 ms | 517, 515, 516 ms |
+| time to block, 99th percentile | 617, 621, 611 ms | 656, 617, 625 ms |
+| time to block the one carpet | 536, 537, 531 ms | 711, 700, 698 ms |
+| cores, whole cluster | 6.80, 6.57, 6.57 | 8.48, 7.78, 8.09 |
+| cores, aggregators | 1.39, 1.36, 1.33 | 2.17, 1.94, 2.08 |
+| cores, collectors | 3.87, 3.72, 3.73 | 4.51, 4.15, 4.28 |
+| memory (PSS) | 3,289, 3,345, 3,286 MiB | 4,722, 4,686, 4,756 MiB |
 
-By the medians, the fixes together cost 1 to 2% in time to block, 26% more processor time and 42% more memory. They were not timed one by one. The second run of 5963623 waited longer for its host than the others.
+By the medians, the fixes together cost 1% in time to block, 23% more processor time and 44% more memory. They were not timed one by one.
 
-An earlier run, on e7e7bf3, gave the same time to block as 0c804e1, 29% more processor time and 14% more memory. The memory since then is probably that of the samples which collectors and replicas now keep for longer.
+Earlier runs gave 29% more processor time and 14% more memory on e7e7bf3, and 26% and 42% on 5963623. The memory between those two is probably that of the samples which collectors and replicas now keep for longer.
 
 ## That memory is bounded
 
