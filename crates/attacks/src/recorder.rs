@@ -119,6 +119,7 @@ impl Recorder {
                 let head =
                     Head { totals: Totals::default(), ended_at: open.head.ended_at, ..theirs.head.clone() };
                 (open.head, open.lead, open.details_saved_at) = (head, None, None);
+                open.edges.clear();
                 open.details.vectors.clear();
             } else if open.head.id != theirs.head.id {
                 return;

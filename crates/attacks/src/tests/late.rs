@@ -354,6 +354,20 @@ fn a_subnets_alert_leaves_out_a_hosts_flood_that_ended_before_a_restart() {
 }
 
 #[test]
+fn a_controller_that_takes_up_the_next_owners_record_leaves_the_earlier_owners_drops_behind() {
+    let (mut peer, mut behind, acme) = (Controller::new(), Controller::new(), attack("r1", START, None));
+    for controller in [&mut peer, &mut behind] {
+        controller.tell(&acme, START);
+        controller.hear(START..START + 25);
+    }
+    peer.tell(&Attack { later_owners: vec![owner("Bolt", START + 30)], ..acme }, START + 30);
+    let (id, now) = (format!("r1.{}", START + 30), Time::start_of(START + 35));
+    let ids = [&*id].into_iter().collect();
+    behind.recorder.raise_drops(&peer.recorder.unsaved(&ids, now)[&*id]);
+    assert_eq!(behind.recorder.unsaved(&ids, now)[&*id].head.totals.dropped, packets(0));
+}
+
+#[test]
 fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_others_record() {
     let (mut peer, mut returning, acme) = (Controller::new(), Controller::new(), attack("r1", START, None));
     for controller in [&mut peer, &mut returning] {
