@@ -80,6 +80,8 @@ impl Cluster {
         let customers = folder.path().join("given.csv");
         fs::write(&customers, spec.customers).unwrap();
         let agent = (ureq::Agent::config_builder().proxy(None).http_status_as_error(false))
+            // A node may close a connection on which it has refused a request without reading its body.
+            .max_idle_connections(0)
             .timeout_global(Some(Duration::from_secs(15)))
             .build()
             .into();
