@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use floodwall_attacks::{Attack, Attacks, Owner, Sources, WindowCounts};
 use floodwall_controller::Handle;
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, Row, RuleId, Time};
+use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
 use floodwall_sketch::{Bounds, Question};
 use floodwall_wire::query::Status;
@@ -97,16 +97,12 @@ impl Known {
     }
 }
 
-fn row_of(plan: &Plan, target: IpNet) -> Option<&Row> {
-    Some(plan.customers.row(plan.customers.covering(target)?))
-}
-
 /// The customers who had a target from one second to another, in order. The first may have had it for longer.
 fn owners(plans: &Plans, target: IpNet, first: Epoch, last: Epoch) -> Vec<Owner> {
     let mut owners = Vec::<Owner>::new();
     // A plan can be replaced before its first second.
     for plan in plans.iter().filter(|plan| plan.from <= last && plans.at(plan.from).version == plan.version) {
-        let customer = row_of(plan, target).map(|row| &row.customer);
+        let customer = plan.customers.row_around(target).map(|row| &row.customer);
         if customer != owners.last().map(|owner| &owner.customer) {
             owners.retain(|_| plan.from > first);
             let since = Time::start_of(plan.from);
@@ -122,7 +118,7 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Atta
     let proved_at = span_end.map_or(rule.detected_at, |at| at.min(rule.detected_at));
     let first = proved_at.epoch();
     let mut owners = owners(plans, target, first, last).into_iter();
-    let (row, policy) = (row_of(plans.at(last), target), &plans.at(last).policy);
+    let (row, policy) = (plans.at(last).customers.row_around(target), &plans.at(last).policy);
     let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) });
     // The limit that was crossed, at the value that the plan gives it now.
     let crossed = rule.evidence.as_ref().and_then(|Crossing { limit: crossed, level, built_in, .. }| {
@@ -207,7 +203,7 @@ mod tests {
     use std::collections::HashSet;
     use std::net::{IpAddr, Ipv4Addr};
 
-    use floodwall_model::{Action, Level, Limit, Limits, Policy};
+    use floodwall_model::{Action, Level, Limit, Limits, Policy, Row};
     use floodwall_rules::{Command, Decision, Decisions, Unblocked};
 
     use super::*;

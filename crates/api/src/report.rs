@@ -50,7 +50,7 @@ pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
     let customer = &record.attack.rule.customer;
     record.source_networks.retain(|share| {
         share.key.parse().is_ok_and(|network| {
-            let around = customers.covering(network).map(|row| customers.row(row));
+            let around = customers.row_around(network);
             around.into_iter().chain(customers.inside(network)).all(|row| row.customer == *customer)
         })
     });

@@ -153,6 +153,11 @@ impl Customers {
             .find(|id| self.row(*id).prefix.prefix_len() <= target.prefix_len())
     }
 
+    /// The row that [`Self::covering`] names.
+    pub fn row_around(&self, target: IpNet) -> Option<&Row> {
+        self.covering(target).map(|id| self.row(id))
+    }
+
     pub(crate) fn chosen_place(&self, row: IpNet) -> Option<&Place> {
         self.places.binary_search_by_key(&row, Place::row).ok().map(|at| &self.places[at])
     }

@@ -152,7 +152,7 @@ impl Plan {
 
     /// The shard that judges a target. `None` if no row covers it.
     pub fn shard_for(&self, target: IpNet) -> Option<ShardId> {
-        Some(self.place(self.customers.row(self.customers.covering(target)?)).shard_of(target))
+        Some(self.place(self.customers.row_around(target)?).shard_of(target))
     }
 
     /// Whether some of a target's addresses are judged by another shard than the target is.

@@ -330,7 +330,7 @@ pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
 /// each host or subnet inside it is held to the limits that those rules would have.
 fn bounds(rule: &Rule, plan: &Plan) -> Vec<Bound> {
     let target = rule.target();
-    let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
+    let Some(row) = plan.customers.row_around(target) else {
         return Vec::new();
     };
     let overall = |limit, each| Bound { on: ClassLimit { classes: ClassSet::ALL, limit }, each };

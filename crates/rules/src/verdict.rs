@@ -167,7 +167,7 @@ impl Decision {
     }
 
     pub(crate) fn alert(evidence: &Crossing, why: Unblocked, plan: &Plan) -> Self {
-        let row = plan.customers.covering(evidence.target).map(|id| plan.customers.row(id));
+        let row = plan.customers.row_around(evidence.target);
         Self::Alert {
             customer: row.map(|row| row.customer.clone()).unwrap_or_default(),
             evidence: evidence.clone(),

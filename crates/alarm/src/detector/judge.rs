@@ -95,7 +95,7 @@ impl Detector {
     /// Adds any crossings to `found`, and puts the target back on the agenda if it needs that. Returns the work done.
     pub(super) fn judge(&mut self, target: IpNet, found: &mut Vec<Crossing>) -> usize {
         let (plan, now) = (self.plan.clone(), self.now);
-        let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else { return 0 };
+        let Some(row) = plan.customers.row_around(target) else { return 0 };
         let Some(track) = self.tree.track(target) else { return 0 };
         let (unjudged_from, is_quiet) = (track.unjudged_from, track.is_quiet);
         let present = self.slice(now);

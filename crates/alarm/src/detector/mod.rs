@@ -198,7 +198,7 @@ impl Detector {
                 self.agenda.add(target, track, self.now);
             }
             self.choose_totals(target);
-            let Some(row) = plan.customers.covering(target).map(|id| plan.customers.row(id)) else {
+            let Some(row) = plan.customers.row_around(target) else {
                 continue;
             };
             if matched.is_empty() {
@@ -328,7 +328,7 @@ impl Detector {
         while work < WORK_PER_POLL
             && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
         {
-            let row = self.plan.customers.covering(prefix).map(|id| self.plan.customers.row(id));
+            let row = self.plan.customers.row_around(prefix);
             self.tree.fold(prefix, row, present, &mut self.folded);
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
             work += 100 + node.log.recent().len();

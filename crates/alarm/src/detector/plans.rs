@@ -26,10 +26,6 @@ pub(super) struct Earlier {
     until: Epoch,
 }
 
-fn row_around(plan: &Plan, target: IpNet) -> Option<IpNet> {
-    Some(plan.customers.row(plan.customers.covering(target)?).prefix)
-}
-
 impl Detector {
     pub fn set_plans(&mut self, plans: Plans) {
         self.sieves = Sieves::new(&plans);
@@ -39,8 +35,9 @@ impl Detector {
         let before = std::mem::replace(&mut self.plans, plans);
         for prefix in self.tree.prefixes() {
             let Some(track) = self.tree.track(prefix) else { continue };
+            let row = |plans: &Plans| plans.newest().customers.row_around(prefix).map(|row| row.prefix);
             // A cover may just have let go of it.
-            if row_around(before.newest(), prefix) != row_around(self.plans.newest(), prefix) {
+            if row(&before) != row(&self.plans) {
                 track.proved.iter_mut().flatten().for_each(|proved| proved.repeat_at = self.now);
                 self.agenda.add(prefix, track, self.now);
             }
@@ -57,7 +54,8 @@ impl Detector {
         let before = std::mem::replace(&mut self.plan, plan.clone());
         self.earlier_plans.push(Earlier { plan: before.clone(), until: plan.from });
         let rows = before.customers.rows().iter().map(|row| row.prefix);
-        let dissolved = rows.filter(|row| row_around(&plan, *row) != Some(*row));
+        let dissolved =
+            rows.filter(|row| plan.customers.row_around(*row).map(|row| row.prefix) != Some(*row));
         let until = self.slice(Time::start_of(plan.from));
         self.tree.dissolved.push((dissolved.map(|row| (row, ClassSet::ALL)).collect(), until));
         self.tree.set_spared(&plan);
@@ -150,7 +148,7 @@ impl Detector {
     pub(super) fn prove_coming_rows(&mut self, target: IpNet, row: &Row, found: &mut Vec<Crossing>) -> usize {
         let (coming, case) = (self.plans.newest(), self.case(target, row, Test::Chosen));
         let is_new = |row: &Row| {
-            let was = self.plan.customers.covering(row.prefix).map(|id| self.plan.customers.row(id));
+            let was = self.plan.customers.row_around(row.prefix);
             row.prefix != target
                 && target.contains(&row.prefix)
                 && was.is_some_and(|was| was.prefix != row.prefix)

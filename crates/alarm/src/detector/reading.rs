@@ -34,7 +34,7 @@ pub struct Seen {
 impl Detector {
     /// How a watched prefix fared in one second. Nothing is seen of one that no row covers.
     pub fn reading(&self, target: IpNet, epoch: Epoch) -> Seen {
-        let Some(row) = self.plan.customers.covering(target).map(|id| self.plan.customers.row(id)) else {
+        let Some(row) = self.plan.customers.row_around(target) else {
             return Seen::default();
         };
         let start = self.slice(Time::start_of(epoch));

@@ -90,7 +90,7 @@ impl Routes {
 
 /// A row with the lower of its own limits and those that a plan has for it, unless those are its own.
 fn lowered(row: &Row, coming: &Plan) -> Option<Row> {
-    let new = &coming.customers.row(coming.customers.covering(row.prefix)?).limits;
+    let new = &coming.customers.row_around(row.prefix)?.limits;
     let (mut limits, old) = (row.limits.clone(), &row.limits);
     (limits.host, limits.subnet) = (old.host.tighter(new.host), old.subnet.tighter(new.subnet));
     limits.prefix = old.prefix.tighter(new.prefix);

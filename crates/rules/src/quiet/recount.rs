@@ -103,7 +103,7 @@ impl Tally {
     /// Edges count a cover as a whole, so if they hide its innocent addresses' traffic, that can add up to one host's limit
     /// for ever. Unless they drop more than the limit for its own width, it gets the long hold from the last proof of a flood.
     fn hold_cover(&mut self, rule: &Rule, plan: &Plan, now: Epoch, long_hold: u32) {
-        let row = plan.customers.covering(rule.target()).map(|id| plan.customers.row(id));
+        let row = plan.customers.row_around(rule.target());
         if row.is_some_and(|row| row.limit(rule.target()).load(self.drop_rate(now)) >= 1.0) {
             self.proved_at = now;
         }

@@ -22,7 +22,7 @@ impl Sketch {
         if self.plan != plan.version && self.plan != SEVERAL_PLANS {
             return self;
         }
-        let row_of = |entry: &Entry| plan.customers.covering(entry.target).map(|row| plan.customers.row(row));
+        let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
         let is_light = |entry: &Entry| entry.sum.within(allowed);
         if self.hosts > FEW_HOSTS {
             self = self.folded(|entry| {

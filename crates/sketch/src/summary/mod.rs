@@ -49,7 +49,7 @@ impl Summary {
         let (mut cells, mut total) =
             (Vec::<Cell>::with_capacity(only_for.map_or(sketch.entries(), |_| 0)), Count::ZERO);
         sketch.for_each(|entry @ Entry { target, floor, lines, sum }| {
-            let Some(row) = plan.customers.covering(target).map(|row| plan.customers.row(row)) else {
+            let Some(row) = plan.customers.row_around(target) else {
                 return;
             };
             let subnet =

@@ -17,7 +17,7 @@ pub(crate) fn find(window: &Sketch, question: &Question, plan: &Plan) -> Option<
     if !question.targets.is_empty() || !question.classes.is_empty() || window.plan != plan.version {
         return None;
     }
-    let row_of = |entry: &Entry| plan.customers.covering(entry.target).map(|row| plan.customers.row(row));
+    let row_of = |entry: &Entry| plan.customers.row_around(entry.target);
     let rows = match by {
         By::Host => return None,
         By::Subnet => sums_by(window, *protocol, |entry| Some(subnet_of(entry.target.addr())), Key::Network)?,

@@ -284,7 +284,7 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
             let rows = if level == Level::Prefix { under_new_rows(&report.rows, &plan) } else { report.rows };
             found.extend(rows.iter().filter_map(|count| {
                 let target = network(&count.key).ok().filter(|target| !narrower.contains_key(target))?;
-                let row = plan.customers.row(plan.customers.covering(target)?);
+                let row = plan.customers.row_around(target)?;
                 let inside = narrower.range(target..).take_while(|(inner, _)| target.contains(*inner));
                 let inside = inside
                     .filter(|(inner, _)| plan.customers.covering(**inner) == plan.customers.covering(target));
@@ -317,7 +317,7 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
     by_protocol.sort_by_key(|finding| finding.target);
     found.extend(busy.iter().zip(&view.answer.counts).filter_map(|(subnet, bounds)| {
         by_protocol.binary_search_by_key(subnet, |finding| finding.target).err()?;
-        let row = plan.customers.row(plan.customers.covering(*subnet)?);
+        let row = plan.customers.row_around(*subnet)?;
         let finding =
             Finding::judge(row, Level::Host, subnet.addr().into(), (*bounds)?.upper.volume(), epoch)?;
         Some(Finding { target: *subnet, ..finding }.under_policy(plan))
@@ -333,7 +333,7 @@ async fn over_limits_by_protocol(
     epoch: Epoch,
     targets: Vec<IpNet>,
 ) -> Result<Vec<Finding>, Error> {
-    let with_row = |target| Some((target, plan.customers.row(plan.customers.covering(target)?)));
+    let with_row = |target| Some((target, plan.customers.row_around(target)?));
     let limited = Vec::from_iter(
         targets.into_iter().filter_map(with_row).filter(|(_, row)| !row.limits.by_class.is_empty()),
     );
@@ -352,7 +352,7 @@ async fn over_limits_by_protocol(
 fn busy_subnets(plan: &Plan, subnets: &[traffic::Row], found: &BTreeSet<IpNet>) -> Vec<IpNet> {
     let busy = subnets.iter().filter_map(|count| {
         let subnet = network(&count.key).ok()?;
-        let row = plan.customers.row(plan.customers.covering(subnet)?);
+        let row = plan.customers.row_around(subnet)?;
         let is_found = found.range(subnet..).next().is_some_and(|first| subnet.contains(first));
         (!is_found && row.limits.tightest_for_host().load(count.count().volume()) > 1.0).then_some(subnet)
     });
