@@ -8,7 +8,7 @@
 
 **Fix.** A minute whose end a step brings forward waits until it would have ended anyway, for 60 s at most. A far step back keeps the windows that are still in the past, or that minute would now lose its first seconds. A minute that was saved before it began is superseded when it is counted again.
 
-**Cost.** After a step ahead that stands, one or two minutes are saved late by up to the step's size, and by 60 s at most.
+**Cost.** After a step ahead that stands, one or two minutes are saved late by up to the step's size, and by 60 s at most. Two promises conflict here: a minute is saved within 15 s, and a saved minute holds its traffic and never changes. Until the clocks step back, nothing says which to keep, so the side that loses no data was taken. For a while the guarantee was reworded to allow the wait. It has its first words again, and the wait is a known issue, shown by `known_issue_a_minute_is_saved_in_time_after_the_clocks_step_ahead`.
 
 **Still open,** for clocks that stay ahead for over 60 s. No fix is possible. Until they step back, they send the same bytes as clocks that were slow and have been put right, whose minutes must be saved. A longer wait only moves that line, and delays every real correction as long. Afterwards the minute is saved, and so can never change.
 

@@ -378,6 +378,17 @@ async fn a_step_ahead_that_stands_delays_a_minute_by_no_more_than_its_size_or_a_
     }
 }
 
+/// The clocks may yet come back, and a minute that was saved by then would lack the rest of its traffic.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "not saved in time")]
+async fn known_issue_a_minute_is_saved_in_time_after_the_clocks_step_ahead() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(20).await;
+    step_clocks(&shard, 50_000);
+    shard.run(25.0).await;
+    assert!(is_saved(&mut shard, "a", start).await, "not saved in time");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little() {
     let mut shard = Shard::start().await;

@@ -1,0 +1,232 @@
+//! A revoked token or key stays revoked, and a controller that cannot know says so.
+
+use super::*;
+
+#[test]
+fn a_controller_takes_renewed_tokens_whatever_an_enforcer_has_left_on_its_host() {
+    let mut cluster = on_two_hosts();
+    let left = read(cluster.dir(), "hosts/127.0.0.2/secrets/token-digests");
+    let renewed = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    fs::write(cluster.dir().join("secrets/token-digests"), left).unwrap();
+    cluster.start_all();
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401);
+    cluster.token = renewed;
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 200);
+}
+
+#[test]
+fn a_stale_copy_of_the_secrets_does_not_bring_a_revoked_token_back() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let secrets = cluster.dir().join("secrets");
+    let stale = copy_of(&secrets);
+    cluster.succeed(&["token", "--renew"]);
+    cluster.start_all();
+    fs::remove_dir_all(&secrets).and_then(|()| fs::rename(stale.path(), &secrets)).unwrap();
+    for (node, path) in [("controller-1", "/api/v1/whoami"), ("enforcer-0", "/api/v1/filters")] {
+        cluster.restart(node);
+        cluster.wait_healthy(node);
+        assert_eq!(cluster.get(node, path).0, 401, "{node}");
+    }
+}
+
+#[test]
+fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it() {
+    let mut cluster = on_two_hosts();
+    let second = copy_of(cluster.dir());
+    let revoked = std::mem::take(&mut cluster.token);
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+    fail_in(second.path(), &["token", "--renew"], "the controllers refuse this token");
+    let valid = cluster.token.clone();
+    let as_admin = |words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command
+            .arg(words[0])
+            .arg(second.path())
+            .args(&words[1..])
+            .env("FLOODWALL_TOKEN", &valid)
+            .output()
+            .unwrap()
+    };
+    let added = as_admin(&["add", "enforcer", "--on", OTHER_HOST]);
+    assert!(String::from_utf8(added.stderr).unwrap().contains("tokens have been revoked"));
+    assert_eq!(read(second.path(), "floodwall.toml"), read(cluster.dir(), "floodwall.toml"));
+    assert!(as_admin(&["plan", "pull"]).status.success());
+    let replaced = as_admin(&["replace", OTHER_HOST, OTHER_HOST]);
+
+    cluster.kill("controller-1");
+    fs::remove_dir_all(&cluster.node("controller-1").data_dir).unwrap();
+    fs::remove_file(cluster.dir().join("secrets/revoked-tokens")).unwrap();
+    fs::write(cluster.dir().join("secrets/operator.token"), &revoked).unwrap();
+    cluster.start_all();
+    cluster.token = revoked;
+    assert_eq!(ask(&cluster, "POST", "rules", json!({ "target": "198.18.0.66" })).0, 401);
+    assert!(String::from_utf8(replaced.stderr).unwrap().contains("tokens have been revoked"));
+    assert!(as_admin(&["token", "--renew"]).status.success());
+}
+
+#[test]
+fn a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_ends_those_in_force() {
+    let mut cluster = on_two_hosts();
+    let second = copy_of(cluster.dir());
+    assert!(run_in(second.path(), &["token", "--renew"]).status.success());
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+    let as_admin = |words: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.arg(words[0]).arg(second.path()).args(&words[1..]);
+        command.env("FLOODWALL_TOKEN", &cluster.token).output().unwrap()
+    };
+    for words in [&["reload"][..], &["add", "enforcer", "--on", OTHER_HOST]] {
+        let said = String::from_utf8(as_admin(words).stderr).unwrap();
+        assert!(said.contains("are not those in force"), "{words:?}: {said}");
+    }
+    assert!(as_admin(&["token", "--renew"]).status.success());
+    assert!(
+        read(second.path(), "secrets/revoked-tokens").contains(&floodwall_keys::token_digest(&cluster.token))
+    );
+    assert!(as_admin(&["reload"]).status.success(), "the controllers have yet to restart");
+}
+
+#[test]
+#[should_panic(expected = "from before the restore")]
+fn known_issue_tokens_made_since_the_backup_end_with_the_renewal_in_a_restore() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let backup = copy_of(cluster.dir());
+    let between = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    cluster.token.clone_from(&between);
+    cluster.start_all();
+    for node in ["controller-0", "controller-1", "controller-2"] {
+        cluster.kill(node);
+        fs::remove_dir_all(&cluster.node(node).data_dir).unwrap();
+    }
+    fs::remove_file(cluster.dir().join("secrets/revoked-tokens")).unwrap();
+    for file in ["secrets/operator.token", "secrets/read-only.token"] {
+        fs::copy(backup.path().join(file), cluster.dir().join(file)).unwrap();
+    }
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+
+    cluster.kill("controller-1");
+    fs::write(cluster.dir().join("secrets/operator.token"), &between).unwrap();
+    cluster.start_all();
+    cluster.token = between;
+    assert_eq!(ask(&cluster, "GET", "plans", Value::Null).0, 401, "a token from before the restore");
+}
+
+#[test]
+fn older_files_do_not_bring_a_retired_node_back_with_its_key() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    let older = read(cluster.dir(), "floodwall.toml");
+    cluster.succeed(&["retire", "enforcer-1"]);
+    cluster.succeed(&["reload"]);
+    fs::write(cluster.dir().join("floodwall.toml"), older).unwrap();
+    fail_in(cluster.dir(), &["reload", "--force"], "enforcer-1 was retired");
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+}
+
+#[test]
+fn a_new_key_revokes_those_that_the_file_has_forgotten() {
+    let cluster = on_two_hosts();
+    let older = read(cluster.dir(), "floodwall.toml");
+    let generations = [(); 3].map(|()| {
+        fs::write(cluster.dir().join("floodwall.toml"), &older).unwrap();
+        cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+        key_generation(cluster.dir())
+    });
+    assert!(generations.is_sorted_by(|a, b| a < b), "{generations:?}");
+}
+
+#[test]
+fn a_new_key_in_a_restored_folder_revokes_those_made_since_the_backup() {
+    let cluster = on_two_hosts();
+    let backup = copy_of(cluster.dir());
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    succeed_in(backup.path(), &["replace", OTHER_HOST, OTHER_HOST]);
+    assert!(key_generation(backup.path()) > key_generation(cluster.dir()));
+}
+
+#[test]
+fn a_folder_with_revoked_keys_ships_none() {
+    let mut cluster = on_two_hosts();
+    cluster.start_all();
+    let second = copy_of(cluster.dir());
+    let older = read(second.path(), "floodwall.toml");
+    cluster.succeed(&["replace", OTHER_HOST, OTHER_HOST]);
+    cluster.succeed(&["reload"]);
+    succeed_in(second.path(), &["plan", "pull"]);
+    for words in [&["check"][..], &["reload"], &["token", "--renew"]] {
+        fail_in(second.path(), words, "key for enforcer-1 has been revoked");
+    }
+    fs::write(second.path().join("floodwall.toml"), older).unwrap();
+    fail_in(second.path(), &["reload"], "key for enforcer-1 has been revoked");
+    copy_over(&cluster.dir().join("secrets"), &second.path().join("secrets"));
+    succeed_in(second.path(), &["check"]);
+}
+
+#[test]
+fn a_bundle_loses_the_secrets_of_the_nodes_that_have_left_its_host() {
+    let cluster = on_two_hosts();
+    cluster.succeed(&["replace", "127.0.0.1", "127.0.0.3"]);
+    cluster.succeed(&["add", "enforcer", "--on", "127.0.0.1"]);
+    for name in ["operator.token", "controller-0.key"] {
+        assert!(!cluster.dir().join("hosts/127.0.0.1/secrets").join(name).exists(), "{name}");
+    }
+}
+
+#[test]
+fn a_controller_that_is_alone_cannot_tell_whether_a_named_token_is_valid() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    cluster.token = cluster.succeed(&["token", "add", "ana", "--role", "viewer"]).trim().into();
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 200);
+    ["controller-0", "controller-2"].into_iter().for_each(|name| cluster.kill(name));
+    assert_eq!(cluster.get("controller-1", "/api/v1/whoami").0, 503, "it may have been revoked since");
+    cluster.token = "fw_made-since".into();
+    assert_eq!(cluster.get("controller-1", "/api/v1/whoami").0, 503);
+}
+
+#[test]
+fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record_or_who_owns_an_address() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    assert_eq!(ask(&cluster, "GET", "attacks/r-7", Value::Null).0, 404);
+    ["controller-0", "controller-2"].into_iter().for_each(|name| cluster.kill(name));
+    for path in ["lookup/198.18.0.7", "customers", "attacks/r-7"] {
+        assert_eq!(cluster.get("controller-1", &format!("/api/v1/{path}")).0, 503, "{path}");
+    }
+}
+
+#[test]
+fn a_restore_does_not_bring_back_a_named_token_that_was_revoked_since_the_backup() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let token = cluster.succeed(&["token", "add", "ana", "--role", "admin"]).trim().to_owned();
+    let controllers = cluster.with_role("controller");
+    controllers.iter().for_each(|node| cluster.kill(&node.name));
+    let backups: Vec<_> = controllers.iter().map(|node| copy_of(&node.data_dir)).collect();
+    cluster.start_all();
+    cluster.succeed(&["token", "revoke", "ana"]);
+    for (node, backup) in controllers.iter().zip(&backups) {
+        cluster.kill(&node.name);
+        fs::remove_dir_all(&node.data_dir).and_then(|()| fs::rename(backup.path(), &node.data_dir)).unwrap();
+    }
+    cluster.start_all();
+    cluster.token = token;
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401, "the revoked token is back");
+}
+
+#[test]
+fn the_command_line_does_not_trust_a_controller_whose_key_has_been_replaced() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let role = "role = \"controller\"\n";
+    let text = read(cluster.dir(), "floodwall.toml").replace(role, &format!("{role}listen = '0.0.0.0'\n"));
+    fs::write(cluster.dir().join("floodwall.toml"), text).unwrap();
+    cluster.launch_all();
+    assert!(cluster.node("controller-0").http.starts_with("https"));
+    eventually("an answer", || cluster.command(&["rules"]).status.success().then_some(()));
+    cluster.succeed(&["replace", "127.0.0.1", "127.0.0.1"]);
+    cluster.succeed(&["reload"]);
+    let said = String::from_utf8(cluster.command(&["rules"]).stderr).unwrap();
+    assert!(said.contains("certificate"), "the token was sent to a revoked key: {said}");
+}
