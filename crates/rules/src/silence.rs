@@ -1,8 +1,9 @@
 //! What an edge that does not report may have been dropping.
 //!
 //! A silent edge counts for the most that it has dropped for the rule. That needs a report from a whole second
-//! in which it had the filter. Without one it counts for the whole flood, unless what passed it was exported:
-//! because it cannot have had the filter, or because the flood [stayed in sight](crate::exposure) once it had.
+//! in which it had the filter, and a flood that lasted until then. Otherwise it counts for the whole flood, unless what
+//! passed it was exported: because it cannot have had the filter, or because the flood
+//! [stayed in sight](crate::exposure) once it had.
 //! The ledger [keeps](crate::survey) what the leader knows of all that, for controllers that restart and for covers.
 //!
 //! To a controller that is behind with their reports, all edges are silent, each from another second. Counting must
@@ -12,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Epoch, NodeName, Time, Volume};
+use floodwall_model::{Crossing, Epoch, NodeName, Time, Volume};
 
 use crate::Rule;
 use crate::account::Openings;
@@ -137,7 +138,8 @@ impl Listener<'_> {
         {
             return Some(Unshown::Unknown);
         }
-        let has_shown = self.installed_at(silence).is_some_and(shows_share);
+        let has_shown =
+            self.installed_at(silence).is_some_and(|at| shows_share(at) && self.has_met_flood(at, tally));
         let has_shown =
             has_shown && last_whole.is_some_and(|whole| !edge.has_lacked_since(rule.target(), whole - 1));
         if !self.is_inherited {
@@ -156,6 +158,18 @@ impl Listener<'_> {
             }
             _ => Some(Unshown::Unknown),
         }
+    }
+
+    /// Whether the flood lasted until a filter that went in at this time could measure it. Shares that are together under
+    /// the limit would otherwise let the flood's return pass for quiet.
+    fn has_met_flood(&self, installed: Time, tally: &Tally) -> bool {
+        let widened_at = self.notes.widened.map(|(at, _)| at);
+        let is_measured = |proof: &Crossing| {
+            let reach_limit = |shares| proof.limit.limit.load(shares) >= 1.0;
+            reach_limit(tally.all_shares) || reach_limit(self.notes.shares.named.values().copied().sum())
+        };
+        tally.loud_in >= Some(installed.max(widened_at.unwrap_or(installed)).epoch() + SLACK)
+            || widened_at.is_none() && self.rule.evidence.as_ref().is_none_or(is_measured)
     }
 
     fn installed_at(&self, silence: &Silence<'_>) -> Option<Time> {

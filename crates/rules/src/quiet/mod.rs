@@ -164,12 +164,16 @@ pub(crate) struct Tally {
     unsure_at: Option<Epoch>,
     /// This controller has itself seen the flood over a limit.
     pub(crate) was_loud: bool,
+    /// The newest second in which it has, since true time last stepped.
+    pub(crate) loud_in: Option<Epoch>,
     /// A class with a limit of its own has been seen over its usual level, so it may be what the edges hide.
     has_class_risen: bool,
     /// The most that all edges have dropped in a second, without their backlogs.
     pub(crate) peak_drops: Volume,
     /// By the edge's index.
     shares: Vec<EdgeShare>,
+    /// The sum of their peaks.
+    pub(crate) all_shares: Volume,
     /// What all edges have dropped.
     pub(crate) dropped: Volume,
     /// The newest second with a reading, and the traffic seen in it.
@@ -195,9 +199,16 @@ impl Tally {
 
     /// Forgets every second, because true time has stepped. The edges' shares still hold.
     pub(crate) fn start_over(&mut self, epoch: Epoch) {
-        let Self { shares, dropped, peak_drops, was_loud, has_class_risen, .. } = std::mem::take(self);
-        *self = Self { shares, dropped, peak_drops, was_loud, has_class_risen, ..Self::default() };
+        let Self { shares, all_shares, dropped, peak_drops, was_loud, has_class_risen, .. } =
+            std::mem::take(self);
+        *self =
+            Self { shares, all_shares, dropped, peak_drops, was_loud, has_class_risen, ..Self::default() };
         self.handle_proof(epoch);
+    }
+
+    fn handle_loud(&mut self, epoch: Epoch) {
+        (self.was_loud, self.loud_in) = (true, self.loud_in.max(Some(epoch)));
+        self.restart_after(epoch);
     }
 
     /// Takes a proof that the flood went on in `epoch`.
@@ -220,8 +231,7 @@ impl Tally {
             self.seen = (epoch, sum(&reading.seen, ClassSet::ALL));
         }
         let Some(loud_drops) = terms.loud_drops_beside(reading) else {
-            self.was_loud = true;
-            return self.restart_after(epoch);
+            return self.handle_loud(epoch);
         };
         let allowance = reading.allowance_for(self.peak_drops.zip(peak, u64::max));
         let rooms = allowance.and_then(|allowance| terms.rooms(reading, allowance, self.has_class_risen));
@@ -243,7 +253,9 @@ impl Tally {
 
     pub(crate) fn handle_drops(&mut self, edge: usize, epoch: Epoch, dropped: &Dropped, is_exported: bool) {
         let share = self.share_mut(edge);
-        (share.peak, share.total) = (share.peak.zip(dropped.rate, u64::max), share.total + dropped.added);
+        let rise = dropped.rate.zip(share.peak, u64::saturating_sub);
+        (share.peak, share.total) = (share.peak + rise, share.total + dropped.added);
+        self.all_shares += rise;
         self.dropped += dropped.added;
         if self.drops.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.drops.retain(|(second, _)| *second > epoch - SHOWN_SECONDS);

@@ -26,8 +26,7 @@ impl Tally {
         }
         let loud_drops = terms.loud_drops();
         if let Some(loud) = self.seconds.iter().rposition(|second| second.is_loud(loud_drops)) {
-            self.was_loud = true;
-            self.restart_after(self.banked_until + loud as Epoch);
+            self.handle_loud(self.banked_until + loud as Epoch);
         }
         let oldest = now - REVISABLE_SECONDS;
         if self.banked_until < oldest - REVISABLE_SECONDS {

@@ -174,3 +174,41 @@ fn an_edge_that_returns_after_the_flood_shows_nothing_of_what_it_dropped_while_u
         assert!(matches!(lasted, Some(59..=65)), "{lasted:?} s after its return, restarted: {is_restarted}");
     }
 }
+
+#[test]
+fn an_edge_shows_no_share_of_a_flood_that_ended_as_its_filter_went_in() {
+    for (tail, is_restarted) in [(0, false), (LIMIT / 2, false), (0, true), (LIMIT / 2, true)] {
+        let mut rig = Rig::flooded();
+        rig.pass(1, &Second::seen(&[(Class::Udp, 3 * LIMIT)]).dropped([Some(tail), Some(0)]));
+        rig.pass(1, &Second::seen(&[(Class::Udp, 2 * LIMIT)]));
+        rig.pass(45, &Second::quiet());
+        if is_restarted {
+            rig.restart();
+        }
+        rig.pass(5, &Second::quiet());
+        rig.pass(12, &dropped([None, Some(0)]));
+        let lasted = rig.lasts(&Second::quiet());
+        assert!(matches!(lasted, Some(59..=65)), "{lasted:?} s after its return, {tail} {is_restarted}");
+    }
+}
+
+#[test]
+fn a_flood_that_stays_in_sight_under_its_filter_shows_that_the_edges_hide_none_of_it() {
+    let mut rig = Rig::flooded();
+    rig.pass(5, &Second::seen(&[(Class::Udp, 3 * LIMIT)]));
+    rig.pass(5, &Second::quiet());
+    assert!(matches!(rig.lasts(&dropped([None, Some(0)])), Some(55..=59)));
+}
+
+#[test]
+fn an_edge_shows_its_share_of_a_flood_that_widened_its_rule_only_if_that_flood_lasted() {
+    for (seconds, is_held) in [(0, true), (4, false)] {
+        let mut rig = Rig::flooded();
+        rig.pass(10, &dropped([Some(2 * LIMIT), Some(0)]));
+        rig.flood(VICTIM, Class::Icmp);
+        rig.pass(seconds, &dropped([Some(2 * LIMIT), Some(0)]));
+        rig.pass(10, &Second::quiet());
+        rig.pass(60, &dropped([Some(0), None]));
+        assert_eq!(rig.ledger.rules().len(), usize::from(is_held), "{seconds}");
+    }
+}
