@@ -6,6 +6,6 @@
 
 **Cause.** Each controller keeps a running sum, which took the others' only at a restart.
 
-**Fix.** A controller that hears every edge again after missing some reports takes the others' sums. If all of them miss reports with no chance to confer in between, the total is still short, which is a known issue.
+**Fix.** A controller that hears every edge again after missing some reports takes the others' sums. If all of them miss reports with no chance to confer in between, the total is still short, and [is marked so](short-sums-marked-complete.md).
 
 **Test.** `a_controller_that_missed_reports_asks_for_the_others_sums_once_it_hears_again` was written with the fix. `regressions/history/record_short_after_controllers_cut_in_turn.py` was wrong before it and is right.

@@ -1,6 +1,7 @@
 //! One attack that is being recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, NodeName, Time, Volume};
 use floodwall_wire::edge::Dropped;
@@ -9,7 +10,7 @@ use ipnet::IpNet;
 
 use crate::curve::{Curve, CurveSecond, Figure, larger};
 use crate::record::{AtEdge, Details, Head, Record};
-use crate::recorder::Attack;
+use crate::recorder::{Attack, DROP_AGES};
 use crate::windows::{ByClass, Counted, LEAD_SECONDS, Lead, Schedule, Second};
 
 /// An end is dated when it is proposed, and every controller may hear of it this much later.
@@ -56,6 +57,9 @@ pub(crate) struct Open {
     is_completeness_held: bool,
     /// The drops of earlier seconds may have been reported before the recorder knew of the attack.
     pub(crate) listening_from: Epoch,
+    /// The seconds up to which `edges` holds every report. Only these are recorded as complete, since records merge to
+    /// the largest of their sums and to all of their complete seconds. `None` until it has taken another controller's sums.
+    pub(crate) summed: Option<Range<Epoch>>,
     /// For each recent second, what the edges dropped, and how many of them could not count.
     pub(crate) drops: BTreeMap<Epoch, (Volume, usize)>,
     /// The newest second that was seen, and its load.
@@ -73,7 +77,9 @@ impl Open {
         edges: Vec<AtEdge>,
         now: Time,
     ) -> Self {
+        let first = detected_in.max(head.began_at.epoch());
         Self {
+            summed: (first >= now.epoch() - DROP_AGES.end).then_some(first..first),
             is_followed: head.ended_at.is_none(),
             head,
             details: Details::default(),
@@ -125,7 +131,21 @@ impl Open {
         self.cut_at_end();
         self.lead.iter_mut().for_each(|lead| lead.end_before(at.epoch()));
         let next = Self::new(head, self.has_filter, self.detected_in, Vec::new(), now);
-        Self { awaits_peers: self.awaits_peers, listening_from: self.listening_from, ..next }
+        let has_taken_its_drops = self.drops.range(at.epoch()..).next().is_some();
+        let summed = next.summed.clone().filter(|_| self.summed.is_some() && !has_taken_its_drops);
+        Self { awaits_peers: self.awaits_peers, listening_from: self.listening_from, summed, ..next }
+    }
+
+    /// Whether its sums lack a report of this second or an earlier one.
+    pub(crate) fn is_short_by(&self, epoch: Epoch) -> bool {
+        self.summed.as_ref().is_none_or(|summed| summed.end <= epoch)
+    }
+
+    /// Its sums are as good as they can be made. The seconds so far stay a gap, unless another controller had them whole.
+    pub(crate) fn resume_sums(&mut self, now: Epoch) {
+        if self.is_short_by(now - DROP_AGES.start - 1) {
+            self.summed = Some(now..now);
+        }
     }
 
     /// A controller that hears late of an end has taken in what came after it. None of that has been saved, since a

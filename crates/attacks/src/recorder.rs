@@ -15,7 +15,7 @@ use crate::record::{Head, Record, Totals};
 use crate::windows::{Counted, LEAD_SECONDS, Lead, Schedule, WindowCounts};
 
 /// The ages of the seconds whose drops are added up. Every edge has had time to report the youngest.
-const DROP_AGES: Range<i64> = 2..6;
+pub(crate) const DROP_AGES: Range<i64> = 2..6;
 /// How long a report waits for its rule. That outlasts the adding up, so a second that was lost is a gap.
 const UNCLAIMED_SECONDS: i64 = 10;
 /// A second older than this no longer describes the present.
@@ -92,6 +92,8 @@ pub(crate) struct Recorder {
     schedule: Schedule,
     /// The newest second that every edge reported, when the drops were last added up.
     all_reported_in: Option<Epoch>,
+    /// The second in which they were.
+    added_up_in: Epoch,
     /// The running sums of drops lack some reports, which another controller may have heard.
     has_missed_reports: bool,
     /// The newest window that was looked at lacked something, or could not be had.
@@ -127,7 +129,13 @@ impl Recorder {
             for (name, theirs) in theirs.details.iter().flat_map(|details| &details.edges) {
                 at(&mut open.edges, self.edges.insert_full(name.clone()).0).raise(*theirs);
             }
+            open.resume_sums(self.added_up_in);
         }
+    }
+
+    /// There is no other controller whose sums it could take.
+    pub(crate) fn handle_no_peers(&mut self) {
+        self.open.values_mut().flatten().for_each(|open| open.resume_sums(self.added_up_in));
     }
 
     /// Takes an attack that is new, has changed or has ended.
@@ -197,6 +205,7 @@ impl Recorder {
             }
         }
         let mut open = Open::new(head, attack.has_filter, began_at.epoch(), edges, now);
+        open.summed.take_if(|_| is_resumed);
         if open.is_followed {
             open.awaits_peers = !attack.are_owners_known;
             self.needs_peers |= open.awaits_peers;
@@ -311,8 +320,9 @@ impl Recorder {
     pub(crate) fn handle_tick(&mut self, now: Epoch, enforcers: usize) {
         let is_recent = |epoch: &Epoch| (now - REVISED_SECONDS..=now + 1).contains(epoch);
         self.reported.retain(|epoch, _| is_recent(epoch));
-        let is_whole = |epoch| self.reported.get(&epoch).is_some_and(|edges| edges.len() >= enforcers);
+        let is_whole = |epoch| self.reported.get(&epoch).map_or(0, BTreeSet::len) >= enforcers;
         let epoch = now - DROP_AGES.start;
+        self.added_up_in = now;
         if is_whole(epoch) {
             let since = self.all_reported_in.replace(epoch).unwrap_or(epoch).max(epoch - REVISED_SECONDS);
             self.has_missed_reports |= !(since..epoch).all(is_whole);
@@ -325,6 +335,13 @@ impl Recorder {
         for open in self.open.values_mut().flatten().filter(|open| open.has_filter) {
             open.drops.retain(|epoch, _| (now - DROP_AGES.end..=now + 1).contains(epoch));
             open.forget_before(now - REVISED_SECONDS);
+            open.summed.take_if(|summed| !is_recent(&summed.end));
+            if let Some(summed) = &mut open.summed {
+                summed.end =
+                    (summed.end..=epoch).find(|it| !is_whole(*it)).unwrap_or(summed.end.max(epoch + 1));
+            }
+            self.has_missed_reports |=
+                open.head.ended_at.is_none() && is_whole(epoch) && open.is_short_by(epoch);
             open.dropping = Figure::default();
             for epoch in DROP_AGES.rev().map(|age| now - age) {
                 if epoch < open.listening_from || !open.covers(epoch) {
@@ -335,8 +352,10 @@ impl Recorder {
                 let is_complete = counting >= enforcers;
                 let dropped = Figure { volume: (is_complete || counting > 0).then_some(sum), is_complete };
                 let is_flood = open.load_of_drops(dropped).is_some_and(|load| load >= 1.0);
-                open.add(epoch, CurveSecond { dropped, is_flood, ..CurveSecond::default() });
                 open.dropping = dropped;
+                let is_summed = open.summed.as_ref().is_some_and(|summed| summed.contains(&epoch));
+                let dropped = Figure { is_complete: is_complete && is_summed, ..dropped };
+                open.add(epoch, CurveSecond { dropped, is_flood, ..CurveSecond::default() });
             }
         }
     }

@@ -149,8 +149,7 @@ fn an_ended_attack_keeps_its_true_peak_and_counts_each_copy_of_a_report_once() {
 }
 
 #[test]
-#[should_panic(expected = "short and complete")]
-fn known_issue_drops_that_each_controller_missed_a_part_of_are_whole_or_marked_though_they_never_confer() {
+fn drops_that_each_controller_missed_a_part_of_are_whole_or_marked_though_they_never_confer() {
     let [first, second] = [START + 5, START + 10].map(|missed| {
         let mut controller = Controller::new();
         controller.restart(START);
@@ -160,6 +159,45 @@ fn known_issue_drops_that_each_controller_missed_a_part_of_are_whole_or_marked_t
         controller.get(1)
     });
     let Record { head, .. } = first.merge(second);
+    assert!(head.totals.dropped == packets(100_000) || !head.is_complete(), "short and complete");
+}
+
+/// Takes what another controller knows of the attack.
+fn confer(controller: &mut Controller, peer: &Controller, now: Epoch) {
+    let theirs = peer.recorder.unsaved(&["r1"].into_iter().collect(), Time::start_of(now));
+    controller.recorder.raise_drops(&theirs["r1"]);
+}
+
+/// Three controllers, each of which misses two seconds. In the given seconds, one takes the sums of another.
+fn missing_in_turn(missed: [Epoch; 3], conferences: &[(Epoch, usize, usize)]) -> Record {
+    let mut all = [(); 3].map(|()| Controller::new());
+    all.iter_mut().for_each(|controller| controller.restart(START));
+    for second in 0..80 {
+        for (controller, _) in all.iter_mut().zip(missed).filter(|(_, at)| !(*at..at + 2).contains(&second)) {
+            controller.hear(START + second..START + second + 1);
+        }
+        for &(_, asker, peer) in conferences.iter().filter(|(at, ..)| *at == second) {
+            let [asker, peer] = all.get_disjoint_mut([asker, peer]).unwrap();
+            confer(asker, peer, START + second);
+        }
+    }
+    all.iter_mut().for_each(|controller| controller.end(START + 80));
+    all.iter().map(|controller| controller.get(1)).reduce(Record::merge).unwrap()
+}
+
+#[test]
+fn drops_that_each_controller_missed_a_part_of_are_complete_only_if_they_conferred_in_between() {
+    let Record { head, .. } = missing_in_turn([2, 9, 16], &[(4, 0, 1), (11, 1, 0), (18, 2, 0)]);
+    assert_eq!((head.totals.dropped, head.is_complete()), (packets(100_000), true));
+    let Record { head, curve, .. } = missing_in_turn([2, 9, 16], &[(18, 0, 1), (18, 1, 2), (18, 2, 0)]);
+    assert_eq!((head.totals.dropped, head.is_complete()), (packets(90_000), false));
+    assert!(curve.0[&(START + 25)].is_complete(), "the later seconds are known again");
+}
+
+#[test]
+#[should_panic(expected = "short and complete")]
+fn known_issue_drops_are_whole_or_marked_though_a_controller_reaches_only_one_that_missed_some_too() {
+    let Record { head, .. } = missing_in_turn([2, 4, 16], &[(7, 0, 1)]);
     assert!(head.totals.dropped == packets(100_000) || !head.is_complete(), "short and complete");
 }
 
@@ -247,7 +285,9 @@ fn a_long_step_shows_its_busiest_second_and_is_incomplete_if_any_is() {
     let mut controller = Controller::new();
     controller.restart(START);
     controller.hear(START..START + 25);
-    controller.hear(START + 26..START + 80);
+    controller.hear(START + 26..START + 28);
+    controller.recorder.handle_no_peers();
+    controller.hear(START + 28..START + 80);
     controller.end(START + 80);
     let steps: Vec<_> = controller.get(16).curve.0.into_values().collect();
     assert_eq!(steps[1].offered(), Some(packets(5000)));

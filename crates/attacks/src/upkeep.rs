@@ -17,6 +17,8 @@ use crate::record::{Head, Record, Search};
 use crate::{store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
+/// The others' running sums are asked for at most this often.
+const CONFER_EVERY: Duration = Duration::from_secs(3);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
 /// The records share a disk with the Raft log. They may always take this much, and more while they leave as much free.
@@ -34,7 +36,7 @@ pub(crate) async fn run(attacks: &Attacks) {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
         let mut copied_to = catch_up(attacks).await;
         attacks.has_caught_up.store(true, Ordering::Relaxed);
-        let mut next_round = Instant::now();
+        let (mut next_round, mut next_conference) = (Instant::now(), Instant::now());
         while attacks.has_caught_up() {
             if Instant::now() >= next_round {
                 if attacks.controller.has_true_time() && attacks.full.get() == 0 {
@@ -43,10 +45,15 @@ pub(crate) async fn run(attacks: &Attacks) {
                 tidy(attacks, &mut copied_to).await;
                 next_round = Instant::now() + ROUND;
             }
-            if attacks.recorder().take_missed_reports() {
-                for peer in peers(attacks) {
+            if Instant::now() >= next_conference && attacks.recorder().take_missed_reports() {
+                let peers = peers(attacks);
+                if peers.is_empty() {
+                    attacks.recorder().handle_no_peers();
+                }
+                for peer in peers {
                     copy(attacks, &peer, &mut ended_since(Some(attacks.controller.now())), true).await;
                 }
+                next_conference = Instant::now() + CONFER_EVERY;
             }
             sleep(LISTEN_EVERY).await;
         }

@@ -368,6 +368,27 @@ fn a_controller_that_takes_up_the_next_owners_record_leaves_the_earlier_owners_d
 }
 
 #[test]
+fn a_next_owners_record_is_not_complete_if_its_first_drops_went_to_the_earlier_owner() {
+    for late in 0..8 {
+        let (mut controller, acme) = (Controller::new(), attack("r1", START, None));
+        let (since, now) = (START + 10, START + 10 + late);
+        let bolt = Attack { later_owners: vec![owner("Bolt", since)], ..acme.clone() };
+        controller.tell(&acme, START);
+        controller.hear(START..now);
+        controller.tell(&bolt, now);
+        (since..now).for_each(|epoch| controller.recorder.handle_window(epoch, whole(), now));
+        controller.hear(now..START + 80);
+        controller.tell(&Attack { ended_at: Some(Time::start_of(START + 80)), ..bolt }, START + 80);
+        controller.save(START + 90);
+        let steps = Steps { epochs: since..START + 80, step: 1 };
+        let head =
+            store::get(&controller.database, &format!("r1.{since}"), &steps, None).unwrap().unwrap().head;
+        let is_whole = head.totals.dropped == packets(50_000);
+        assert_eq!((is_whole, head.is_complete()), (late == 0, late == 0), "heard of {late} s late");
+    }
+}
+
+#[test]
 fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_others_record() {
     let (mut peer, mut returning, acme) = (Controller::new(), Controller::new(), attack("r1", START, None));
     for controller in [&mut peer, &mut returning] {
