@@ -79,6 +79,7 @@ impl Routers {
             edge.generator.tick(now, |datagram| {
                 for collector in self.traffic.collectors_of(datagram.router, self.collectors.len()) {
                     if rng.random_bool(faults.loss.max(self.steady_loss)) {
+                        tracing::info!("a datagram of {} is lost", datagram.source);
                         cluster.log.lock().lost.push(now);
                         continue;
                     }
@@ -140,6 +141,7 @@ impl Edge {
             let before = before.get(&filter.rule_id).copied().unwrap_or_default();
             if before != classes {
                 let enforcer = self.enforcer.clone();
+                tracing::info!("{enforcer} matches {classes:?} of {target}");
                 cluster.log.lock().matches.push(Matched { at: now, enforcer, target, classes, before });
             }
             self.matched.insert(filter.rule_id.clone(), classes);
