@@ -111,8 +111,8 @@ pub(crate) struct Record {
     /// Each change at each edge.
     pub(crate) edges: BTreeMap<NodeName, Vec<(Time, Filters)>>,
     pub(crate) matches: Vec<Matched>,
-    /// When a datagram was lost on its way to a collector.
-    pub(crate) lost: Vec<Time>,
+    /// When a datagram was lost on its way to a collector, and whose it was.
+    pub(crate) lost: Vec<(Time, u32)>,
     /// The rules in force, in the order of the answers. An operator's new rule is in `blocks` first.
     pub(crate) listings: Vec<Call<Option<Vec<Arc<Rule>>>>>,
     pub(crate) blocks: Vec<Call<Arc<Rule>>>,

@@ -80,7 +80,7 @@ impl Routers {
                 for collector in self.traffic.collectors_of(datagram.router, self.collectors.len()) {
                     if rng.random_bool(faults.loss.max(self.steady_loss)) {
                         tracing::info!("a datagram of {} is lost", datagram.source);
-                        cluster.log.lock().lost.push(now);
+                        cluster.log.lock().lost.push((now, datagram.router));
                         continue;
                     }
                     for _ in 0..=u8::from(rng.random_bool(faults.duplication)) {

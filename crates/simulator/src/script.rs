@@ -120,9 +120,16 @@ impl Script {
 
     /// For how long a flood's own routers may hold its flows. Until then a second is not known to be quiet.
     pub(crate) fn timeout_of(&self, flood: &Flood) -> i64 {
+        if flood.routers().iter().any(|router| self.holds_flows(*router)) {
+            self.longest_flow_ms()
+        } else {
+            0
+        }
+    }
+
+    pub(crate) fn holds_flows(&self, router: u32) -> bool {
         let formats = &self.traffic.scenario().routers.formats;
-        let has_cache = |router: &u32| formats[*router as usize % formats.len()] != Format::Sflow;
-        if flood.routers().iter().any(has_cache) { self.longest_flow_ms() } else { 0 }
+        self.longest_flow_ms() > 0 && formats[router as usize % formats.len()] != Format::Sflow
     }
 
     /// When some routers export nothing.

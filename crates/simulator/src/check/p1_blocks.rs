@@ -197,7 +197,7 @@ impl Case<'_> {
     fn is_calm(&self, span: Span) -> bool {
         let around = span.widened(CROSSING_MS, 0);
         self.record.faults_in(around).count() == 0
-            && !self.record.lost.iter().any(|at| span.overlaps(Span::at(*at)))
+            && !self.record.lost.iter().any(|(at, _)| span.overlaps(Span::at(*at)))
             && !self.script.stalls().any(|stall| stall.overlaps(span.widened(STEP_FOLLOWED_MS, 0)))
     }
 
@@ -227,7 +227,7 @@ impl Case<'_> {
             .faults_in(span)
             .map(|fault| if let Fault::Datagrams(faults) = fault { faults.loss } else { 0.0 });
         // One datagram carries all that a router has of a long flow.
-        let may_be_lost = flood.flow_ms > 0 && record.lost.iter().any(|at| span.overlaps(Span::at(*at)));
+        let may_be_lost = flood.flow_ms > 0 && record.lost.iter().any(|(at, _)| span.overlaps(Span::at(*at)));
 
         let shard = |plan: &Plan| plan.shard_for(flood.target).expect("floods are aimed at customers");
         let has_majorities = record.has_controllers_in_touch(span)

@@ -133,7 +133,7 @@ fn settles(script: &Script, record: &Record, call: &Period, outcome: &mut Outcom
     let is_replanned = record.plans.iter().skip(1).any(|(_, plan)| plan.from <= counting.to.epoch());
     let is_undisturbed = !is_in_doubt(script, record, *epoch)
         && (!is_replanned || (record.has_controllers(learning) && record.has_every_shard(learning)))
-        && !record.lost.iter().any(|at| exported.overlaps(Span::at(*at)))
+        && !record.lost.iter().any(|(at, _)| exported.overlaps(Span::at(*at)))
         && record.with_role(Role::Collector).all(|member| record.is_reachable(&member.name, counting));
     if is_undisturbed {
         let is_complete = answer
@@ -220,7 +220,7 @@ fn is_in_doubt(script: &Script, record: &Record, epoch: Epoch) -> bool {
     // A collector that waits for true time has not begun to read. Each lost datagram may have been its templates.
     let is_learning = |gap: &Span| {
         let mut until = gap.to;
-        while record.lost.iter().any(|at| (until..until.plus_ms(LEARNING_MS / 2)).contains(at)) {
+        while record.lost.iter().any(|(at, _)| (until..until.plus_ms(LEARNING_MS / 2)).contains(at)) {
             until = until.plus_ms(LEARNING_MS / 2);
         }
         Span { to: until, ..*gap }.overlaps(learning)

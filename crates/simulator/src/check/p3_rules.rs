@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Member, Role, RuleId, Time};
 use floodwall_rules::Rule;
+use floodwall_traffic::Flood;
 use ipnet::IpNet;
 
 use crate::Outcome;
@@ -116,8 +117,10 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
         };
         outcome.require("P3: every automatic rule ends after healing", life.gone_at.is_some(), about);
         let awaited_ms = script.flood_on(life.target).map_or(0, |flood| script.timeout_of(flood));
-        let quiet = Span::at(flood.to.max(life.known_at)).widened(0, LONGEST_HOLD_MS + awaited_ms);
-        let around = quiet.widened(RECONCILE_MS, 0);
+        let over = flood.to.max(life.known_at);
+        let hidden = script.flood_on(life.target).and_then(|flood| hidden_until(script, record, flood));
+        let quiet = Span::at(hidden.unwrap_or(over).max(over)).widened(0, LONGEST_HOLD_MS + awaited_ms);
+        let around = Span { from: over.plus_ms(-RECONCILE_MS), to: quiet.to };
         if !record.faults_in(around).any(|fault| may_hold_rules(record, fault))
             && !script.stalls().any(|stall| stall.overlaps(around))
         {
@@ -126,6 +129,33 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
             outcome.require("P3: with no fault, a rule ends within 65 quiet seconds", !overdue, about);
         }
     }
+}
+
+/// The end of the last second that lost datagrams keep from being quiet.
+///
+/// One record of a flow cache can hold all of its router's share of a second, so that is what a lost datagram could have
+/// carried. A flood that went on would have had another record within one timeout, so later losses excuse nothing.
+fn hidden_until(script: &Script, record: &Record, flood: &Flood) -> Option<Time> {
+    let held_ms = script.timeout_of(flood) + script.traffic.scenario().routers.longest_lag_ms();
+    let is_random = flood.is_sampled_at_random();
+    let weight = |router: &u32| if is_random { 1.0 } else { f64::from(script.traffic.sampling_of(*router)) };
+    let peak_share = |router: &u32| {
+        let mean = (flood.times_limit + flood.own) * weight(router)
+            / flood.routers().iter().map(weight).sum::<f64>();
+        let sample = f64::from(script.traffic.sampling_of(*router)) / flood.limit_pps as f64;
+        mean + if is_random { 3.0 * (mean * sample).sqrt() } else { sample }
+    };
+    let is_hidden = |second: &Span| {
+        let sent = second.widened(0, held_ms);
+        let has_lost = |router: &&u32| {
+            script.holds_flows(**router)
+                && record.lost.iter().any(|(at, whose)| whose == *router && sent.overlaps(Span::at(*at)))
+        };
+        flood.own + flood.routers().iter().filter(has_lost).map(peak_share).sum::<f64>() >= 1.0
+    };
+    let end = script.span_of(flood).to;
+    let seconds = (end.epoch()..=end.plus_ms(held_ms).epoch()).map(Time::start_of);
+    seconds.map(|start| Span::at(start).widened(0, 1000)).rfind(is_hidden).map(|second| second.to)
 }
 
 /// Whether a fault can cause a failover, hand a target to new replicas, or leave records or drops missing.
