@@ -1,7 +1,6 @@
 //! Many seeds, on many threads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Mutex;
 use std::{fmt, panic, thread};
 
@@ -17,8 +16,8 @@ pub struct SeedBatch {
     pub counters: Counters,
 }
 
-/// Runs every seed of a range. A panic fails its seed. Failures go to standard error as they are found.
-pub fn run_many(seeds: Range<u64>, threads: usize) -> SeedBatch {
+/// Runs every seed. A panic fails its seed. Failures go to standard error as they are found.
+pub fn run_many(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> SeedBatch {
     let (seeds, batch) = (Mutex::new(seeds), Mutex::new(SeedBatch::default()));
     let next = || seeds.lock().unwrap().next();
     thread::scope(|scope| {

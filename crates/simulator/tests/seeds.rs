@@ -1,5 +1,6 @@
 //! The seeded simulator, as part of the test suite.
 
+use std::collections::BTreeMap;
 use std::thread::available_parallelism;
 
 use floodwall_simulator::{run, run_many, run_without_a_majority};
@@ -51,6 +52,36 @@ fn every_promise_holds_under_every_seed() {
             batch.counters.get(name).is_some_and(|count| *count >= 10),
             "too few of \"{name}\":\n{batch}"
         );
+    }
+}
+
+/// The list leaves out the seeds that other tests run, and those that still show a known issue.
+#[test]
+fn every_promise_holds_under_the_seeds_that_once_failed() {
+    let seeds = include_str!("failed-seeds.txt").split_whitespace().map(|seed| seed.parse().unwrap());
+    let batch = run_many(seeds, available_parallelism().map_or(1, usize::from));
+    assert!(batch.failures.is_empty(), "{batch}");
+}
+
+/// Each of these may break the checks that its known issue explains, and no other. A change of timing redraws a seed's
+/// faults, so the expected failures are tests of their own, which `journal/simulator.md` names.
+#[test]
+fn the_seeds_that_show_known_issues_break_no_other_promise() {
+    let issues = BTreeMap::from([
+        (33_000_603, "Partial [\"127.1.0.2 stalled"),
+        (33_001_948, "was due at enforcer-0"),
+        (33_005_612, "enforcer-0 held r8d6ea0237622612e only"),
+        (33_021_048, "true time is uncertain"),
+        (33_021_226, ": Open ["),
+        (33_021_235, "true time is uncertain"),
+        (33_023_278, "for 10.0.2.65/32, flooded from 81.376 to 82.376, went at Some"),
+        (33_023_514, "10.0.0.1/32 was due"),
+        (44_000_093, "was due at enforcer-0"),
+        (44_000_338, "true time is uncertain"),
+    ]);
+    let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
+    for (seed, violations) in &batch.failures {
+        assert!(violations.iter().all(|it| it.detail.contains(issues[seed])), "seed {seed}: {violations:?}");
     }
 }
 
