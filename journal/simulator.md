@@ -305,6 +305,18 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | P22000076, 23000029, S23000018, R23000075, and the listings of the first draft that were looked at | No lasting leader for 10 to 20 s, with round trips of up to a second between the controllers. | The draft was too strict: see the table below. Elections time out after 500 to 700 ms. |
 | S24000197, R24000050 | No list of rules while only added shards had majorities. | The same. Only the original shards are witnesses, as the manual says. |
 
+### Seeds that still fail
+
+| seed | what was seen | its test begins with |
+| --- | --- | --- |
+| 33001948, 44000093 | [Floods passed an edge with an empty disk.](bugs/empty-edge-without-a-leader.md) | `known_issue_an_edge_with_an_empty_disk` |
+| 33023514 | [One protocol of a mixed flood passed.](bugs/slow-rise-is-never-added.md) | `known_issue_a_protocol_whose_rise` |
+| 33005612 | [A dismissed filter came back.](bugs/dismissed-filter-comes-back.md) | `known_issue_a_filter_that_the_leader_dismisses` |
+| 33023278 | [A rule ended late.](bugs/inherited-stall-holds-a-rule.md) | `known_issue_a_stall_before_a_collectors_restart` |
+| 33021048, 33021235, 44000338 | [A window was partial for true time.](bugs/doubt-about-time-marks-its-neighbours.md) | `known_issue_a_moments_doubt` |
+| 33000603 | [A thin sFlow stream was called stalled.](bugs/thin-sflow-taken-for-a-stall.md) | `known_issue_windows_after_a_stream_thins` |
+| 33021226 | [A window was open again.](bugs/settled-window-opens-again.md) | `known_issue_a_window_that_has_settled` |
+
 ### Allowances that were taken back
 
 | before | now |
@@ -332,6 +344,7 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | A window may be partial around a disturbance or a collector's start. | "A window that overlaps a disturbance, or a router's first seconds, is `partial`" |
 | It may be partial while true time cannot be known, or after a reload while no majority can hand that out. | "true time: the median of the controllers' clocks", and "A plan takes effect whole, at one second" |
 | A rule may go one timeout later if its flood crossed a router that has one (`awaited_ms`). | "A second is quiet when the traffic seen, the edges' drops, and an allowance for what is missing are together under the limit." Records that such a router may still hold are missing. Reviewed, and kept. |
+| It may go up to one more timeout later if those routers lost datagrams that could have held the flood (`hidden_until`). | "The allowance is what the missing records could have carried, going by their exporters' peak share of this flood." |
 | A rule may go late after a crash, a pause, a cut, a loss or a stall. | The same, and "a pulse only restarts that count, and a failover may" |
 | A randomly sampled flood's last seconds may be quiet (`last_sign`). | "Traffic here means exported samples, scaled" |
 | Twice a low worth, sampled at random, is owed a block only by its samples. | The 3 s are for "evenly paced export". |

@@ -24,6 +24,11 @@ fn crash(node: &str, first_disk: Disk) -> Fault {
     Fault::Crash { nodes: vec![node.into()], power_cut: true, first_disk }
 }
 
+/// Unlike a power cut, this closes the node's connections.
+fn kill(node: &str, first_disk: Disk) -> Fault {
+    Fault::Crash { nodes: vec![node.into()], power_cut: false, first_disk }
+}
+
 /// A flood begins in second 93. One controller has missed the reload, one has lost it with its disk, and the third is down.
 fn assert_blocks_without_votes(reloads: bool) {
     let mut faults = vec![
@@ -88,4 +93,51 @@ fn an_earlier_stall_holds_no_rule() {
 #[should_panic(expected = "stalled")]
 fn known_issue_windows_after_a_stream_thins_are_complete_in_a_whole_cluster() {
     assert_holds(33_000_603, &[]);
+}
+
+/// A burst in second 59 gets a filter that cannot be committed. The one controller that has run throughout leads from
+/// second 91, and the two that have restarted have never heard the second edge.
+#[test]
+#[should_panic(expected = "an edge keeps a filter while its rule must stand")]
+fn known_issue_a_filter_that_the_leader_dismisses_is_not_put_back_by_a_follower() {
+    let faults = [
+        (59.13, 84.0, kill("controller-2", Disk::Wiped)),
+        (59.6, 91.2, kill("controller-0", Disk::Intact)),
+        (82.0, 93.4, crash("enforcer-1", Disk::Intact)),
+    ];
+    assert_holds(33_005_612, &faults);
+}
+
+/// A flood of five protocols begins in second 102. Its UDP is over the limit only with the dead collector's share.
+#[test]
+#[should_panic(expected = "a flood of five protocols is stopped")]
+fn known_issue_a_protocol_whose_rise_is_plain_only_after_a_second_is_added() {
+    assert_holds(33_023_514, &[(79.8, 113.7, crash("collector-2", Disk::Intact))]);
+}
+
+#[test]
+fn a_flood_of_five_protocols_that_every_collector_hears_is_stopped() {
+    assert_holds(33_023_514, &[]);
+}
+
+/// Every controller is down for 40 s. Two return, one of them on an old disk, and floods begin in seconds 98 and 105.
+fn assert_blocks_after_an_outage(enforcers_disk: Disk) {
+    let faults = [
+        (50.5, 89.97, kill("controller-0", Disk::OldCopy)),
+        (50.5, 89.97, kill("controller-1", Disk::Intact)),
+        (50.5, 117.8, kill("controller-2", Disk::Intact)),
+        (60.85, 63.8, kill("enforcer-0", enforcers_disk)),
+    ];
+    assert_holds(44_000_093, &faults);
+}
+
+#[test]
+fn an_edge_that_restarted_in_an_outage_of_the_controllers_takes_filters_before_they_can_vote() {
+    assert_blocks_after_an_outage(Disk::Intact);
+}
+
+#[test]
+#[should_panic(expected = "was due at enforcer-0")]
+fn known_issue_an_edge_with_an_empty_disk_takes_filters_after_an_outage_of_the_controllers() {
+    assert_blocks_after_an_outage(Disk::Wiped);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::Epoch;
-use floodwall_wire::query::{Backing, Reply};
+use floodwall_wire::query::{Backing, Reply, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, Shard, minute_of, packets, window_of};
 use crate::windows::assert_complete;
@@ -89,4 +89,20 @@ async fn resends_for_windows_that_were_copied_complete_count_once() {
     shard.collectors[0].resend_all();
     shard.run(1.0).await;
     assert_complete(&mut shard, "a", first..first + 10).await;
+}
+
+/// The collector comes back from a silence with a backlog, and so looks like one with slow exporters.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "open again")]
+async fn known_issue_a_window_that_has_settled_is_not_open_at_a_replica_that_restarts() {
+    let mut shard = Shard::start().await;
+    shard.run(5.0).await;
+    let epoch = shard.epoch() + 1;
+    shard.collectors[0].running = false;
+    shard.run(7.0).await;
+    (shard.collectors[0].running, shard.collectors[0].wait) = (true, 30);
+    restart_until_ready(&mut shard, "a").await;
+    shard.run(2.0).await;
+    assert_eq!(shard.part("b", window_of(epoch)).await.status, Status::Partial);
+    assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial, "open again");
 }

@@ -202,6 +202,14 @@ fn known_issue_any_mixed_flood_of_low_worth_is_stopped_in_time_after_most_collec
     [4, 6].into_iter().flat_map(cases).for_each(|case| assert_stopped_when_evenly_paced(case, 0..100));
 }
 
+#[test]
+#[should_panic(expected = "stopped late")]
+fn known_issue_any_mixed_flood_of_low_worth_is_stopped_in_time_when_sampled_at_random() {
+    for case in cases(0).into_iter().filter(|case| case.worth == 20 && case.flood.0.len() == 5) {
+        assert_eq!(case.play(0..300).slow(), 0, "stopped late: {case:?}");
+    }
+}
+
 /// `cargo test --release -p floodwall-alarm table -- --ignored --nocapture` prints the table of `journal/mixed-floods.md`.
 /// Under random sampling some floods are bound to go wrong, so it holds their numbers to the least that has been reached.
 #[test]

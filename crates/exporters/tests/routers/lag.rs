@@ -1,7 +1,9 @@
-use floodwall_flow::Format;
+use floodwall_exporters::{Exporters, Settings};
+use floodwall_flow::{Decoder, Format};
+use floodwall_model::Time;
 
 use crate::detector::{blocked_at, evidence};
-use crate::rig::{FLOW_FORMATS, Rig, Router};
+use crate::rig::{FLOW_FORMATS, Rig, Router, START, instant};
 
 #[test]
 fn a_collector_with_no_exporter_closes_the_windows_that_it_listened_through() {
@@ -142,4 +144,28 @@ fn a_router_that_is_past_a_stall_is_taken_to_hold_only_its_long_flows() {
         let awaited = rig.run_to(25_000).exporters.awaited();
         assert_eq!(awaited.first().map(|it| it.lag / 10), held, "with flows of {flow_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "is awaited")]
+fn known_issue_a_stall_before_a_collectors_restart_is_not_taken_for_long_flows() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    rig.run_to(10_300).router().sending = false;
+    rig.run_to(14_300).router().sending = true;
+    assert_eq!(rig.run_to(25_000).exporters.awaited(), []);
+    let (roster, time) = (rig.exporters.roster(), Time(START + 25_000));
+    rig.exporters = Exporters::new(Settings::default(), Decoder::default(), instant(25_000), time);
+    rig.exporters.inherit(&roster);
+    assert_eq!(rig.run_to(50_000).exporters.awaited(), [], "a prompt router is awaited");
+}
+
+#[test]
+#[should_panic(expected = "windows around the doubt")]
+fn known_issue_a_moments_doubt_about_true_time_makes_only_its_own_window_partial() {
+    let mut rig = Rig::with(Format::NetflowV9, |_| ());
+    rig.run_to(20_500).exporters.handle_doubtful_time(Time(START + 20_500));
+    rig.run_to(30_000);
+    let partial: Vec<_> = (15..25).filter(|window| !rig.reasons(*window).is_empty()).collect();
+    assert!(partial.contains(&20));
+    assert_eq!(partial, [20], "the windows around the doubt are partial too");
 }
