@@ -1,6 +1,6 @@
 # Doubt about true time made the neighbouring windows partial
 
-**Found by** the project's own simulator, in seeds 33021048, 33021235 and 44000338. It is open.
+**Found by** the project's own simulator, in seeds 33021048, 33021235, 44000338 and 1005002138. It is open.
 
 **How it showed.** A window that nothing had disturbed was partial, because "true time is uncertain".
 
@@ -9,6 +9,7 @@
 | 33021048 | 89 | until 88.44 | It had started in congestion, and a lost packet spoilt its first calm pings to one controller. |
 | 33021235 | 92 | from 94.59 | A controller died in congestion, and one of the other two was no longer measured well. |
 | 44000338 | 126 | until 125.23 | It had restarted in reach of one controller only, which had restarted too. |
+| 1005002138 | 112 | until 111.48 | The same. |
 
 **Cause.** The doubt was right each time. But `handle_doubtful_time` marks every window that is still open, and the one after the present second.
 

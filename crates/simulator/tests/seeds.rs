@@ -78,6 +78,7 @@ fn the_seeds_that_show_known_issues_break_no_other_promise() {
         (33_023_514, "10.0.0.1/32 was due"),
         (44_000_093, "was due at enforcer-0"),
         (44_000_338, "true time is uncertain"),
+        (1_005_002_138, "true time is uncertain"),
     ]);
     let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
     for (seed, violations) in &batch.failures {
