@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use floodwall_model::NodeName;
@@ -133,6 +134,7 @@ impl<M: Machine> Consensus<M> {
         };
         let (term, entry) = (admission.floor.ballot.term, admission.floor.log.index);
         tracing::info!(on_the_word_of = ?admission.source, term, entry, "rejoining the controllers");
+        self.0.refills_most.store(inquiry.rejoin.finds_most_empty(), Ordering::Relaxed);
         let seat = self.take_seat(admission).await?;
         let catch_up = async {
             self.reach_floor(inquiry).await;

@@ -1,6 +1,7 @@
 //! A member as its controller sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +83,7 @@ pub(crate) struct Shared<M: Machine> {
     /// The leader that last sent entries or a heartbeat, and when.
     pub(crate) contact: watch::Sender<Option<(NodeName, Instant)>>,
     pub(crate) outlook: watch::Sender<Outlook>,
+    pub(crate) refills_most: AtomicBool,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
@@ -118,6 +120,7 @@ impl<M: Machine> Consensus<M> {
             owed: watch::Sender::default(),
             contact: watch::Sender::default(),
             outlook: watch::Sender::default(),
+            refills_most: AtomicBool::new(false),
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
@@ -171,6 +174,11 @@ impl<M: Machine> Consensus<M> {
     /// Whether its disk has a charter, which an empty one has not.
     pub fn is_chartered(&self) -> bool {
         self.0.store.contents().charter.is_some()
+    }
+
+    /// Whether it started with a log while most members had none. Commits may then have been lost.
+    pub fn refills_most(&self) -> bool {
+        self.0.refills_most.load(Ordering::Relaxed)
     }
 
     /// The size of the commands that no snapshot has replaced yet.

@@ -166,6 +166,12 @@ impl Rejoin {
         Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
     }
 
+    /// Whether this member has entries and a majority has none, as after a restore from one backup.
+    pub(crate) fn finds_most_empty(&self) -> bool {
+        let empty = self.heard().filter(|(_, account)| account.mark.log.index == 0);
+        self.own.mark.log.index > 0 && empty.count() > self.charter().voters.len() / 2
+    }
+
     /// Whether a majority has joined this era, and no majority has an entry of it yet. Those that have joined never wait
     /// here, so they can settle it by themselves.
     fn is_era_unsettled(&self, latest: u64) -> bool {

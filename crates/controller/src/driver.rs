@@ -224,6 +224,9 @@ impl Driver {
         self.follow_touch();
         self.follow_missed_plans();
         self.follow_revocations();
+        if self.caught_up && self.handle.refills_most() {
+            self.handle.note_restore();
+        }
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.floor = self.handle.0.roster.floor();
@@ -324,6 +327,7 @@ impl Driver {
                 let met = self.relay.handle_new_edge(&peer.name, net, now);
                 self.decide(|decider, context| decider.handle_edges_met(handle.name(), &met, context));
                 self.decide(Decider::handle_new_edge);
+                handle.ask_for_lost_rules(&peer.name);
             }
             Event::Up(peer) if peer.role == Role::Controller => {
                 self.relay.handle_new_controller(&peer.name, net, now);
@@ -347,6 +351,7 @@ impl Driver {
                 self.revoker.handle_shown(peer.name, copies)
             }
             Event::Message(peer, Message::EdgeClaim(claim)) => drop(self.claims.try_send((peer.name, claim))),
+            Event::Message(_, Message::Vanished(rules)) => handle.note_vanished(rules),
             Event::Message(peer, Message::Unheard(replicas)) => {
                 self.relay.handle_unheard(peer.name, replicas)
             }
@@ -467,6 +472,7 @@ impl Driver {
                 return Some(Change::OutrankPlan(self.floor.plan));
             }
             if self.floor.rules > context.ledger.version() {
+                self.handle.note_restore();
                 return Some(Change::Rules(vec![Command::Outrank(self.floor.rules)]));
             }
             let mut commands = decider.poll_commands(context);

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::missed::Missed;
+use crate::restore::Restore;
 use crate::startup::Started;
 use crate::state::{Change, Outcome, Proposal, State};
 use crate::{Denial, Rejection, Revocation};
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub(crate) unrecorded: Mutex<BTreeSet<Revocation>>,
     /// Seals revocations too, since the ledger's key is lost with the last controller's disk.
     pub(crate) folder_key: OnceLock<SealKey>,
+    pub(crate) restore: Mutex<Restore>,
     started_at: Instant,
     decider: Mutex<Decider>,
 }
@@ -86,6 +88,7 @@ impl Handle {
             listener: Default::default(),
             unrecorded: Mutex::default(),
             folder_key: OnceLock::new(),
+            restore: Mutex::default(),
             started_at: env.clock.instant(),
             decider: Mutex::default(),
         }))

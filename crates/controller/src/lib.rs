@@ -20,6 +20,7 @@ mod plans;
 mod publisher;
 mod relay;
 mod released;
+mod restore;
 mod revoking;
 mod startup;
 mod state;

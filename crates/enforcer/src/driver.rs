@@ -154,6 +154,7 @@ impl Driver {
             Input::Message(_, Message::Dismissals(dismissals)) => {
                 dismissals.into_iter().for_each(|dismissal| self.wanted.handle_dismissal(dismissal));
             }
+            Input::Message(peer, Message::Restored) => self.wanted.handle_restored(peer.name),
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
             Input::Message(_, Message::EdgeRuling(Ruling::Upheld)) => self.handle.installed().doubt = None,
             Input::Message(_, Message::EdgeRuling(ruling)) => {
@@ -188,6 +189,9 @@ impl Driver {
         if let Some(order) = self.wanted.poll_order() {
             self.handle.installed().doubt.iter_mut().for_each(|doubt| doubt.filters = self.wanted.filters());
             _ = self.orders.send(order);
+        }
+        while let Some((controller, rules)) = self.wanted.poll_vanished() {
+            self.uplink.env.net.send(&controller, &Message::Vanished(rules));
         }
         let has_news = self.handle.installed().has_news();
         let news_due = self.reported.0 + self.report_gap;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, RuleId, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
 use floodwall_wire::edge::Orphan;
@@ -91,6 +91,9 @@ pub(crate) struct Wanted {
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
     changed: bool,
+    /// The last rules that a whole set took away, and the controllers that want to hear of them, each with whether it has.
+    vanished: Vec<(IpNet, RuleId)>,
+    askers: BTreeMap<NodeName, bool>,
 }
 
 impl Wanted {
@@ -113,6 +116,8 @@ impl Wanted {
             refused: BTreeMap::new(),
             large: Vec::new(),
             changed: false,
+            vanished: Vec::new(),
+            askers: BTreeMap::new(),
         };
         wanted.follow_members(plan);
         saved.into_iter().for_each(|saved| wanted.apply(saved));
@@ -145,6 +150,19 @@ impl Wanted {
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
         self.feed.handle_down(controller);
+        self.askers.remove(controller);
+    }
+
+    /// The controller knows of a restore, and may have lost rules of which only the edges know.
+    pub(crate) fn handle_restored(&mut self, controller: NodeName) {
+        self.askers.insert(controller, false);
+    }
+
+    /// A controller that has yet to hear of the rules that have vanished, and those rules.
+    pub(crate) fn poll_vanished(&mut self) -> Option<(NodeName, Vec<(IpNet, RuleId)>)> {
+        let (controller, has_heard) = self.askers.iter_mut().find(|(_, has_heard)| !**has_heard)?;
+        *has_heard = true;
+        Some((controller.clone(), self.vanished.clone()))
     }
 
     /// Takes a committed set or a change to it, unless a newer one is known. Returns whether it was news.
@@ -274,7 +292,12 @@ impl Wanted {
             let restricted_at = version::last_restriction(version);
             let kept: ByTarget<_> = put.iter().map(|filter| (filter.target, &filter.rule_id)).collect();
             let ended = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
-            touched.extend(ended.map(|(target, _)| target));
+            let ended = Vec::from_iter(ended.map(|(target, old)| (target, old.rule_id.clone())));
+            touched.extend(ended.iter().map(|(target, _)| *target));
+            if !ended.is_empty() {
+                self.vanished = ended;
+                self.askers.values_mut().for_each(|has_heard| *has_heard = false);
+            }
             touched.iter().for_each(|target| self.provisional.handle_end(*target, restricted_at));
             let explained = held.map(|held| version::restrictions(held) + touched.len() as u64);
             match explained.and_then(|it| version::restrictions(version).checked_sub(it)) {

@@ -15,7 +15,7 @@ pub(crate) async fn run(courier: &Courier, script: &Script, takes_cidr: bool, co
         async |calls| controller.command(Command::Hooked(HookNews::Calls(courier.name.clone(), calls))).await;
     let (mut bans, mut running, mut ended) =
         (Bans::new(&courier.name, takes_cidr), JoinSet::new(), Vec::new());
-    let mut failures = 0;
+    let (mut failures, mut has_doubted, mut lost_seen) = (0, false, 0);
     loop {
         let mut joined = tokio::select! {
             Some(joined) = running.join_next() => Some(joined),
@@ -31,6 +31,17 @@ pub(crate) async fn run(courier: &Courier, script: &Script, takes_cidr: bool, co
         let is_deposed = controller.leader().is_some() && !leads(controller);
         if !ended.is_empty() && (is_deposed || commit(ended.clone()).await.is_ok()) {
             ended.drain(..).for_each(|(target, _)| bans.handle_recorded(target));
+        }
+
+        // The controller that learns of a restore need not lead by now.
+        let (is_stale, lost) =
+            (!has_doubted && controller.refills_most(), controller.lost_targets(lost_seen));
+        if (is_stale || !lost.is_empty())
+            && let Ok(doubts) =
+                controller.read(|_, context| bans.doubts(context.ledger, is_stale, &lost)).await
+            && controller.command(Command::Hooked(doubts)).await.is_ok()
+        {
+            (has_doubted, lost_seen) = (has_doubted || is_stale, lost_seen + lost.len());
         }
 
         let mut poll = |ledger: &Ledger| {

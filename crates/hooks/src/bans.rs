@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_model::Time;
-use floodwall_rules::{Ban, EventKind, Ledger, Rule};
+use floodwall_rules::{Ban, EventKind, HookNews, Ledger, Rule};
 use ipnet::IpNet;
 
 use crate::members::Members;
@@ -99,6 +99,14 @@ impl Bans {
         let most = if has_waited || is_slow { MOST_RUNNING } else { 1 };
         calls.truncate(most.saturating_sub(self.running.len()));
         calls
+    }
+
+    /// The targets to call the script for after a restore: the `lost` ones, and all in the record if that `is_stale`.
+    pub(crate) fn doubts(&self, ledger: &Ledger, is_stale: bool, lost: &[IpNet]) -> HookNews {
+        let recorded =
+            ledger.hooks().bans.get(&self.hook).filter(|_| is_stale).into_iter().flat_map(BTreeMap::keys);
+        let targets = recorded.chain(lost.iter().filter(|target| self.takes(**target)));
+        HookNews::Doubted(self.hook.clone(), targets.copied().collect())
     }
 
     pub(crate) fn handle_begun(&mut self, call: &Call) {

@@ -74,6 +74,11 @@ pub enum Message {
 
     EdgeClaim(edge::Claim),
     EdgeRuling(edge::Ruling),
+
+    /// The controller knows of a whole restore, and asks for each [`Self::Vanished`] from the latest on.
+    Restored,
+    /// The rules that a whole set has taken from an enforcer without naming their ends.
+    Vanished(Vec<(ipnet::IpNet, floodwall_model::RuleId)>),
 }
 
 impl Message {
@@ -107,8 +112,8 @@ impl Message {
                 (from, to) == (Controller, Enforcer)
             }
 
-            Self::EdgeRuling(_) => (from, to) == (Controller, Enforcer),
-            Self::Edge(_) | Self::EdgeClaim(_) => (from, to) == (Enforcer, Controller),
+            Self::EdgeRuling(_) | Self::Restored => (from, to) == (Controller, Enforcer),
+            Self::Edge(_) | Self::EdgeClaim(_) | Self::Vanished(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
             Self::Unheard(_) | Self::PassedEvidence(..) | Self::EdgesMet(_) => {
                 (from, to) == (Controller, Controller)

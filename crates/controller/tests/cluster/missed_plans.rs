@@ -6,7 +6,7 @@ use floodwall_controller::{Actor, Base, Deed, Files, Handle, Route};
 use floodwall_fakes::DiskImage;
 use floodwall_model::{ClassSet, Plan};
 use floodwall_rules::{Block, Command, Withdrawal};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, EDGE, REPLICAS, host, plan};
 
@@ -84,6 +84,18 @@ async fn a_missed_plan_does_not_excuse_a_missed_pause() {
         .await;
         assert!(!is_blocked(&cluster, 1).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_with_an_empty_disk_takes_no_filter_from_a_controller_that_missed_a_pause() {
+    let pause = async |leader: &Handle| drop(leader.command(Command::Pause(true)).await.unwrap());
+    let mut cluster = after_missing(true, pause).await;
+    cluster.kill(EDGE);
+    cluster.world.restore_disk(EDGE, DiskImage::default());
+    // It starts only once it has a plan.
+    _ = timeout(Duration::from_secs(5), cluster.start(EDGE)).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(!is_blocked(&cluster, 1).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -112,6 +112,56 @@ async fn nodes_that_were_out_of_reach_follow_whatever_numbers_the_new_history_ha
     }
 }
 
+fn lost_targets(cluster: &Cluster) -> Vec<ipnet::IpNet> {
+    cluster.controllers.values().flat_map(|controller| controller.lost_targets(0)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_names_the_rules_that_a_restore_has_lost() {
+    for (restores_all, edge_is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::running(1).await;
+        block(&cluster, 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backups = CONTROLLERS.map(|name| (name, cluster.world.disk_image(name)));
+        block(&cluster, 2).await;
+        sleep(Duration::from_secs(3)).await;
+        if edge_is_late {
+            cluster.kill(EDGE);
+        }
+        for (name, backup) in backups {
+            cluster.kill(name);
+            let is_restored = restores_all || name == "c1";
+            cluster.world.restore_disk(name, if is_restored { backup } else { DiskImage::default() });
+        }
+        cluster.restart_controllers().await;
+        if edge_is_late {
+            cluster.start(EDGE).await;
+            sleep(Duration::from_secs(3)).await;
+        }
+        assert_eq!(lost_targets(&cluster), [host(2)], "{restores_all} {edge_is_late}");
+        assert_eq!(cluster.controllers["c1"].refills_most(), !restores_all);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_ended_while_its_edge_was_away_is_not_lost() {
+    for emptied in [&[][..], &["c2"], &["c1", "c2"]] {
+        let mut cluster = Cluster::running(1).await;
+        let (id, (by, comment)) = (block(&cluster, 1).await, Default::default());
+        sleep(Duration::from_secs(3)).await;
+        cluster.kill(EDGE);
+        let withdrawal = Withdrawal { id, suppress_seconds: 0, by, comment };
+        cluster.controllers["c0"].command(Command::Withdraw(withdrawal)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        emptied.iter().for_each(|name| cluster.world.restore_disk(name, DiskImage::default()));
+        cluster.restart_controllers().await;
+        cluster.start(EDGE).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!((lost_targets(&cluster), cluster.filters()), Default::default());
+        assert_eq!(cluster.controllers.values().any(|it| it.refills_most()), emptied.len() == 2);
+    }
+}
+
 /// Whether the plan that a replica goes by refuses the edge's first key. The fake network takes any.
 fn is_first_key_revoked(cluster: &Cluster) -> bool {
     let (plan, _) = &cluster.held.lock().unwrap()[REPLICAS[0]];

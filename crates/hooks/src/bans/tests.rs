@@ -1,7 +1,7 @@
 use floodwall_model::{
     Action, ClassLimit, ClassSet, Crossing, Filter, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
 };
-use floodwall_rules::{Block, Command, Decision, Decisions, Event, Floods, HookNews, Progress, Withdrawal};
+use floodwall_rules::{Block, Command, Decision, Decisions, Event, Floods, Progress, Withdrawal};
 
 use super::*;
 
@@ -105,6 +105,11 @@ impl Rig {
     fn spare(&mut self, ranges: &[&str]) {
         self.plan.policy.never_block = ranges.iter().map(|range| range.parse().unwrap()).collect();
         self.ledger.apply_plan(&self.plan, self.now);
+    }
+
+    fn doubt(&mut self, is_stale: bool, lost: &[&str]) {
+        let lost = Vec::from_iter(lost.iter().map(|target| target.parse().unwrap()));
+        self.apply(Command::Hooked(self.bans.doubts(&self.ledger, is_stale, &lost)));
     }
 
     fn fail_over(&mut self) {
@@ -412,6 +417,44 @@ fn a_restored_rule_is_banned_again_once_a_node_shows_the_restore() {
     rig.fail_over();
     rig.apply(Command::Outrank(version));
     rig.expect(&[("ban", HOST)]);
+    rig.expect(&[]);
+}
+
+#[test]
+fn a_lost_rules_host_is_unbanned_once_and_a_restored_ones_is_banned() {
+    const LOST: &str = "198.18.0.8/32";
+    let mut rig = Rig::new(false);
+    rig.block(HOST);
+    rig.expect(&[("ban", HOST)]);
+    for (is_stale, lost, call) in [(true, &[][..], ("ban", HOST)), (false, &[LOST], ("unban", LOST))] {
+        rig.doubt(is_stale, lost);
+        rig.expect(&[call]);
+        rig.now = rig.now.plus_ms(2 * FIRST_REPEAT_MS);
+        rig.expect(&[]);
+    }
+}
+
+#[test]
+fn a_lost_rules_host_is_not_unbanned_while_a_rule_in_force_stands_for_it() {
+    const OTHER: &str = "198.18.1.1/32";
+    let mut rig = Rig::new(false);
+    rig.flood(HOST, &[]);
+    rig.expect(&[("ban", HOST)]);
+    rig.flood(SUBNET, &[HOST]);
+    rig.doubt(true, &[HOST, "198.18.0.8/32"]);
+    rig.expect(&[("ban", HOST)]);
+    rig.doubt(false, &[OTHER]);
+    rig.block(OTHER);
+    rig.expect(&[("ban", OTHER)]);
+    rig.now = rig.now.plus_ms(2 * FIRST_REPEAT_MS);
+    rig.expect(&[]);
+}
+
+#[test]
+fn a_lost_target_that_the_script_could_not_ban_makes_no_call() {
+    let mut rig = Rig::new(false);
+    rig.spare(&[HOST]);
+    rig.doubt(true, &[HOST, SUBNET, "192.0.2.1/32"]);
     rig.expect(&[]);
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{NodeName, Plan, Role, Time};
+use floodwall_policy as policy;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub enum HookNews {
     Trouble(BTreeMap<String, String>),
     /// A script's calls. `None` forgets a target.
     Calls(String, Vec<(IpNet, Option<Ban>)>),
+    /// A restore may have lost a script's last calls for these targets. Whichever call is due for each is then made.
+    Doubted(String, Vec<IpNet>),
 }
 
 impl Ledger {
@@ -74,6 +77,24 @@ impl Ledger {
                         Some(ban) => bans.insert(*target, *ban),
                         None => bans.remove(target),
                     };
+                }
+            }
+            HookNews::Doubted(hook, targets) => {
+                let bans = hooks.bans.entry(hook.clone()).or_default();
+                let forgotten = Ban {
+                    is_on: true,
+                    called_at: Time::default(),
+                    has_ended: false,
+                    packets: 0,
+                    stray: None,
+                };
+                for target in targets {
+                    if let Some(ban) = bans.get_mut(target) {
+                        ban.has_ended = false;
+                    } else if policy::permit(plan, *target).is_ok() {
+                        // An enforcer named it, and must not get a script called for what no rule could block.
+                        bans.insert(*target, forgotten);
+                    }
                 }
             }
         }
