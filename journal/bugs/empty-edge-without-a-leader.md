@@ -6,8 +6,10 @@
 
 **Cause.** An enforcer starts only once it has a plan, from a controller or from its own disk. A controller hands out plans only once it has caught up, because its disk may be an old copy. So the enforcer waits for the first leader.
 
-**Why it is open.** No fix was tried, since it was found in the last half hour before the release's tests. Offering the plan of an unproved disk to nodes that have none could give an edge old never-block addresses, or admit revoked keys. That needs more testing than there was time for.
+**What failed.** The best informed controller was made to hand out the plans on its disk. The empty edge then started and took its filters, even though an operator had paused blocking while that controller was away. Only the edge's own memory of later rule sets refuses such a filter, and it goes with the disk. The change also broke `one_replicas_word_gives_a_controller_no_plan`, and was dropped.
 
-**Tests.** `known_issue_an_edge_with_an_empty_disk_...` in `crates/simulator/src/staged.rs`. Its flood is blocked only when the third controller returns. The same faults with the enforcer's disk intact pass, in `a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restarted`.
+**Why it is open.** A safe fix needs the replicas to vouch for the newest plan and rule set before an empty edge takes a filter, which is a new protocol. Until then the doubt costs time, and causes no false block.
+
+**Tests.** `known_issue_an_edge_with_an_empty_disk_...` in `crates/simulator/src/staged.rs`. Its flood is blocked only when the third controller returns. The same faults with the enforcer's disk intact pass, in `a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restarted`. `an_edge_with_an_empty_disk_takes_no_filter_from_a_controller_that_missed_a_pause` in crates/controller fails with the dropped change.
 
 In seed 44000093, two floods were missed in the same way after an outage of all three controllers. With all its other faults kept and the enforcer's disk intact, it passes. It has a second pair of tests in the same file.
