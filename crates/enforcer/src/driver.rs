@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time, Volume};
+use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks, Ruling};
@@ -72,7 +72,13 @@ async fn run(
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
     let former_settings = former::settings(&handle, &devices);
-    let former = former::run(handle.clone(), store.clone(), devices);
+    // The very first report must not deny a step that the edge in use can take.
+    handle.installed().former = former::unread(&handle.settings, &devices);
+    if let Some(settings) = &former_settings {
+        handle.installed().settings = Settings::Bgp(settings.clone());
+    }
+    let fitted = handle.installed().fitted.clone();
+    let former = former::run(handle.clone(), store.clone(), devices, fitted);
     let driver = Driver {
         is_saved: true,
         report_gap: report_gap(uplink.plans().newest()),
@@ -231,16 +237,20 @@ impl Driver {
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
         let has_overdue_filters = self.wanted.has_overdue_filters(instant);
-        let has_dropped =
-            |target| installed.entries.get(&target).is_some_and(|it| it.meter.total != Volume::ZERO);
+        let has_dropped = |target| installed.has_dropped(target);
         // Controllers judge orphans by the drops that come with them.
         let orphans = if is_new_second { self.wanted.orphans(has_dropped) } else { Vec::new() };
-        let mut report =
-            EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..installed.report(now, instant) };
+        let report = installed.report(now, instant, |held| self.wanted.rule_of(held));
+        let mut report = EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..report };
         if let Lacks::Only(targets) = &mut report.lacks {
             targets.extend(refused.keys());
         }
-        report.wants_advice = self.wanted.authority() == Authority::Heard || report.room_for.is_some();
+        // An edge must know which filters to keep before a new plan leaves it short of routes.
+        let may_run_short =
+            !installed.former.is_empty() || (report.free_routes.is_some() && !self.wanted.is_advised());
+        report.wants_advice = self.wanted.authority() == Authority::Heard
+            || report.room_for.is_some()
+            || (is_new_second && may_run_short);
         env.net.broadcast_role(Role::Controller, &Message::Edge(Box::new(report)));
         self.uplink.set_rules_floor(self.wanted.floor());
         self.uplink.report_health();

@@ -60,8 +60,8 @@ trait Edge {
     /// Whether it is known to hold all that these filters call for.
     fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool;
 
-    /// The filters that take up its budget, as far as a reading tells them.
-    fn found(&self, _wanted: &Filters) -> Filters {
+    /// The filters that take up its budget, as far as a reading tells them, or else what it was last `given`.
+    fn found(&self, _wanted: &Filters, _given: &Filters) -> Filters {
         Filters::new()
     }
 
@@ -242,7 +242,11 @@ impl Keeper {
         let Some(order) = &self.order else { return Ok(()) };
         let (terms, held) = (Terms::of(order), self.handle.installed().filters());
         let has_pruned = self.applied == Some(Authority::Current);
-        let mut found = if has_pruned { Filters::new() } else { edge.found(&self.filters) };
+        let mut found = if has_pruned {
+            Filters::new()
+        } else {
+            edge.found(&self.filters, &self.handle.installed().fitted)
+        };
         if found.is_empty() && !has_pruned {
             found.clone_from(&self.handle.installed().fitted);
         }
@@ -300,12 +304,18 @@ impl Keeper {
         edge.check()
     }
 
-    /// What a former edge must keep, while this one lacks these targets.
+    /// What a former edge must keep, while this one lacks these targets. For so long the controllers count on its
+    /// abilities, so it also takes the steps that this one cannot.
     fn handover<'a>(&self, lacking: impl IntoIterator<Item = &'a IpNet>) -> Option<Handover> {
         let order = self.order.as_ref().filter(|order| order.authority == Authority::Current)?;
         let filter =
             |target: &IpNet| Some((*target, self.filters.get(target).or(self.beyond.get(target))?.clone()));
-        Some(Handover { filters: lacking.into_iter().filter_map(filter).collect(), order: order.clone() })
+        let mut filters: Filters = lacking.into_iter().filter_map(filter).collect();
+        if !filters.is_empty() {
+            let untaken = self.filters.values().filter(|it| step_at(&self.settings, it) != it.step());
+            filters.extend(untaken.map(|it| (it.target, it.clone())));
+        }
+        Some(Handover { filters, order: order.clone(), large: self.large.clone() })
     }
 
     fn take_orders(&mut self) {
@@ -325,7 +335,9 @@ impl Keeper {
             }
             self.changed.insert(target);
         }
-        self.large.extend(order.large.drain(..).filter(|target| self.filters.contains_key(target)));
+        let is_wanted =
+            |target: &IpNet| self.filters.contains_key(target) || self.beyond.contains_key(target);
+        self.large.extend(order.large.drain(..).filter(is_wanted));
         self.order = Some(order);
     }
 }

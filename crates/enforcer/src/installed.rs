@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_config::edge::Settings;
-use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Claim, Counting, Drops, EdgeReport, INSTALLATIONS, Lacks, Ruling};
+use floodwall_config::edge::{Device, Settings};
+use floodwall_model::{Abilities, Epoch, Filter, Instant, Mitigation, Time, Volume};
+use floodwall_wire::edge::{Claim, Counting, Dropped, Drops, EdgeReport, INSTALLATIONS, Lacks, Ruling};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
@@ -25,6 +25,12 @@ pub(crate) struct Entry {
     pub(crate) meter: Meter,
 }
 
+impl Entry {
+    fn new(filter: Arc<Filter>, installed_at: Time) -> Self {
+        Self { carried: Some(filter.clone()), filter, installed_at, meter: Meter::default() }
+    }
+}
+
 /// The edge works, but lacks some filters.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Shortfall {
@@ -39,6 +45,44 @@ pub(crate) struct Shortfall {
 pub(crate) struct Handover {
     pub(crate) filters: Filters,
     pub(crate) order: Order,
+    /// The targets that may take the last tenth of the budget.
+    pub(crate) large: BTreeSet<IpNet>,
+}
+
+/// An edge that this enforcer drove before, and that may still be dropping.
+#[derive(Debug)]
+pub(crate) struct Former {
+    pub(crate) settings: Settings,
+    pub(crate) entries: BTreeMap<IpNet, Entry>,
+    /// It was read and set at the last try. Otherwise it may be dropping whatever the present edge lacks.
+    pub(crate) is_known: bool,
+}
+
+impl Former {
+    pub(crate) fn new(settings: Settings) -> Self {
+        Self { settings, entries: BTreeMap::new(), is_known: false }
+    }
+
+    pub(crate) fn handle_installed(&mut self, filters: Filters, now: Time) {
+        self.entries
+            .retain(|target, old| filters.get(target).is_some_and(|new| new.rule_id == old.filter.rule_id));
+        for (target, filter) in filters {
+            let entry = self.entries.entry(target).or_insert_with(|| Entry::new(filter.clone(), now));
+            entry.filter = filter;
+        }
+        self.is_known = true;
+    }
+
+    /// Counters that are posted may be only those of the present edge's routers, so they do not vouch for this one.
+    fn hides(&self, filter: &Filter) -> bool {
+        !self.is_known
+            || self.settings.hides_drops()
+            || (self.settings.hides_diverted() && filter.step() == Mitigation::Divert)
+    }
+}
+
+pub(crate) fn filters_of(entries: &BTreeMap<IpNet, Entry>) -> Filters {
+    entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
 }
 
 #[derive(Debug, Default)]
@@ -68,6 +112,7 @@ pub(crate) struct Installed {
     pub(crate) is_fitted_new: bool,
     /// Set until a controller has said that the settings are those in force.
     pub(crate) doubt: Option<Doubt>,
+    pub(crate) former: BTreeMap<Device, Former>,
     /// Why an edge that this enforcer drove before may still hold filters.
     pub(crate) leftovers: Option<String>,
     /// The second whose drops are being gathered.
@@ -151,7 +196,7 @@ impl Installed {
     }
 
     pub(crate) fn filters(&self) -> Filters {
-        self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
+        filters_of(&self.entries)
     }
 
     pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
@@ -160,13 +205,21 @@ impl Installed {
     }
 
     pub(crate) fn insert(&mut self, filter: Arc<Filter>, installed_at: Time) {
-        self.entries.insert(
-            filter.target,
-            Entry { carried: Some(filter.clone()), filter, installed_at, meter: Meter::default() },
-        );
+        self.entries.insert(filter.target, Entry::new(filter, installed_at));
     }
 
-    /// Returns whether the edge has a filter on the target.
+    /// The filter on a target at the present edge, or else at a former one.
+    fn entry_mut(&mut self, target: IpNet) -> Option<&mut Entry> {
+        let mut former = self.former.values_mut();
+        self.entries.get_mut(&target).or_else(|| former.find_map(|edge| edge.entries.get_mut(&target)))
+    }
+
+    pub(crate) fn has_dropped(&self, target: IpNet) -> bool {
+        let mut each = self.former.values().map(|edge| &edge.entries).chain([&self.entries]);
+        each.any(|entries| entries.get(&target).is_some_and(|entry| entry.meter.total != Volume::ZERO))
+    }
+
+    /// Returns whether the present edge or a former one has a filter on the target.
     pub(crate) fn handle_drops(
         &mut self,
         target: IpNet,
@@ -174,7 +227,7 @@ impl Installed {
         now: Time,
         instant: Instant,
     ) -> bool {
-        let Some(entry) = self.entries.get_mut(&target) else {
+        let Some(entry) = self.entry_mut(target) else {
             return false;
         };
         entry.meter.add(dropped, Instant(instant.0 - now.ms_since(entry.installed_at) * 1000), instant);
@@ -192,25 +245,18 @@ impl Installed {
 
     /// The installations not yet reported, and the drops of a second that has ended. A second that passed
     /// while this node was paused, or in which it started, gets no report, so that it is not taken for quiet.
-    pub(crate) fn report(&mut self, now: Time, instant: Instant) -> EdgeReport {
+    /// `rule_of` gives the target of the rule that a filter stands for.
+    pub(crate) fn report(
+        &mut self,
+        now: Time,
+        instant: Instant,
+        rule_of: impl Fn(&Filter) -> IpNet,
+    ) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
-        let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops =
-            (self.settings.hides_drops() || self.should_be_other_real()) && is_old(self.posted_at);
-        let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));
-        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| {
-            let mut drops = Drops { epoch, filters: Vec::new(), uncounted: Vec::new() };
-            for (target, entry) in &mut self.entries {
-                drops.filters.extend(entry.meter.take(*target, instant));
-                if hides_drops || (hides_diverted && entry.filter.step() == Mitigation::Divert) {
-                    drops.uncounted.push(*target);
-                }
-            }
-            drops
-        });
+        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| self.drops(epoch, instant, rule_of));
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         let lacks = if self.is_unknown() || self.versions.is_empty() {
@@ -218,16 +264,50 @@ impl Installed {
         } else {
             Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())
         };
+        let counting = match counting(&self.settings) {
+            Counting::Exported if !self.former.is_empty() => Counting::Partial,
+            counting => counting,
+        };
+        let of_former = self.former.values().map(|edge| edge.settings.abilities());
         EdgeReport {
             installed,
             lacks,
             free_routes: self.free_routes,
             drops,
-            counting: counting(&self.settings),
+            counting,
             room_for,
-            abilities: self.settings.abilities(),
+            abilities: of_former.fold(self.settings.abilities(), Abilities::union),
             ..EdgeReport::default()
         }
+    }
+
+    /// Whatever any edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
+    fn drops(&mut self, epoch: Epoch, instant: Instant, rule_of: impl Fn(&Filter) -> IpNet) -> Drops {
+        let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
+        let hides_drops =
+            (self.settings.hides_drops() || self.should_be_other_real()) && is_old(self.posted_at);
+        let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
+        let is_hidden =
+            |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);
+        let rule = |entry: &Entry| rule_of(&entry.filter);
+        let mut uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
+        for edge in self.former.values() {
+            uncounted.extend(edge.entries.values().filter(|entry| edge.hides(&entry.filter)).map(rule));
+            uncounted.extend(self.shortfall.iter().filter(|_| !edge.is_known).flat_map(|it| &it.targets));
+        }
+
+        let mut sums = BTreeMap::<IpNet, Dropped>::new();
+        let former = self.former.values_mut().flat_map(|edge| edge.entries.values_mut());
+        for entry in self.entries.values_mut().chain(former) {
+            let Some(more) = entry.meter.take(rule_of(&entry.filter), instant) else { continue };
+            let add = |sum: &mut Dropped| {
+                sum.rate += more.rate;
+                sum.backlog += more.backlog;
+                sum.added += more.added;
+            };
+            sums.entry(more.target).and_modify(add).or_insert(more);
+        }
+        Drops { epoch, filters: sums.into_values().collect(), uncounted: uncounted.into_iter().collect() }
     }
 }
 

@@ -51,6 +51,11 @@ pub(crate) fn cover_of(target: IpNet, classes: ClassSet, among: &Filters) -> Opt
     around(target, among).find(|cover| covers(cover, target, classes))
 }
 
+fn narrowest_cover(filter: &Filter, among: &ByTarget<Arc<Filter>>) -> Option<IpNet> {
+    std::iter::successors(filter.target.supernet(), IpNet::supernet)
+        .find(|net| among.get(net).is_some_and(|cover| covers(cover, filter.target, filter.classes)))
+}
+
 /// How what an edge should hold has changed since the last order.
 #[derive(Clone, Debug)]
 pub(crate) struct Order {
@@ -90,6 +95,8 @@ pub(crate) struct Wanted {
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
+    /// The version of the set whose large floods and operators' rules a controller has named.
+    advised: Option<u64>,
     changed: bool,
     /// The last rules that a whole set took away, and the controllers that want to hear of them, each with whether it has.
     vanished: Vec<(IpNet, RuleId)>,
@@ -115,6 +122,7 @@ impl Wanted {
             changes: Vec::new(),
             refused: BTreeMap::new(),
             large: Vec::new(),
+            advised: None,
             changed: false,
             vanished: Vec::new(),
             askers: BTreeMap::new(),
@@ -204,7 +212,12 @@ impl Wanted {
             self.authority = Authority::Current;
         }
         self.large.extend(large);
+        self.advised = self.version.min(Some(version));
         self.changed = true;
+    }
+
+    pub(crate) fn is_advised(&self) -> bool {
+        self.advised == self.version
     }
 
     pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {
@@ -251,6 +264,14 @@ impl Wanted {
     pub(crate) fn filters(&self) -> Filters {
         let matching = self.filters.iter().filter(|(_, filter)| !filter.classes.is_empty());
         matching.map(|(target, filter)| (*target, filter.clone())).collect()
+    }
+
+    /// The target of the rule that a filter at an edge stands for: its own, or that of the cover which has replaced it.
+    pub(crate) fn rule_of(&self, held: &Filter) -> IpNet {
+        if self.filters.contains_key(&held.target) {
+            return held.target;
+        }
+        narrowest_cover(held, &self.filters).unwrap_or(held.target)
     }
 
     pub(crate) fn authority(&self) -> Authority {
@@ -367,7 +388,14 @@ impl Wanted {
         let unruled =
             self.provisional.by_target.values().filter(|it| !self.committed.contains_key(&it.filter.target));
         let mut spare: Vec<_> = unruled
-            .map(|it| (!self.is_covered(&it.filter), it.is_large, Reverse(it.since), it.filter.target))
+            .map(|it| {
+                (
+                    narrowest_cover(&it.filter, &self.committed).is_none(),
+                    it.is_large,
+                    Reverse(it.since),
+                    it.filter.target,
+                )
+            })
             .collect();
         spare.sort_unstable();
         for (is_needed, is_large, _, target) in spare {
@@ -377,13 +405,6 @@ impl Wanted {
             self.provisional.by_target.remove(&target);
             self.refresh(target);
         }
-    }
-
-    fn is_covered(&self, filter: &Filter) -> bool {
-        let wider = std::iter::successors(filter.target.supernet(), IpNet::supernet);
-        wider
-            .filter_map(|net| self.committed.get(&net))
-            .any(|cover| covers(cover, filter.target, filter.classes))
     }
 
     /// Works out a target's filter again.

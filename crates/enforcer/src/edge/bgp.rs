@@ -153,7 +153,7 @@ impl Edge for Speaker {
     }
 
     /// Routes tell a filter's target and classes. The rest is that of its rule, or of the cover that replaced it.
-    fn found(&self, wanted: &Filters) -> Filters {
+    fn found(&self, wanted: &Filters, given: &Filters) -> Filters {
         let Some(flowspec) = &self.settings.flowspec else { return Filters::new() };
         let mut matched = BTreeMap::<IpNet, ClassSet>::new();
         for (key, _) in self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && !route.spares) {
@@ -162,7 +162,26 @@ impl Edge for Speaker {
                 *classes = *classes | key.classes(target, flowspec.single_protocols);
             }
         }
-        let filter = |(target, classes): (IpNet, ClassSet)| {
+        // A redirect matches all traffic, whatever its filter's classes. If nothing tells those, it has the classes of one
+        // route, so that it stays and displaces nothing. It is then widened if there is room.
+        let redirected = |target: IpNet| {
+            let is_diverted =
+                |it: &&Arc<Filter>| flowspec.redirect.is_some() && it.step() == Mitigation::Divert;
+            let saved = given.get(&target).filter(is_diverted).map(|it| it.classes);
+            let saved = saved.filter(|classes| match wanted.get(&target) {
+                Some(own) => !(own.classes & *classes).is_empty(),
+                None => cover_of(target, *classes, wanted).is_some(),
+            });
+            saved.or_else(|| {
+                let cover = cover_of(target, ClassSet::NONE, wanted);
+                let waiting = cover.filter(|cover| !matched.contains_key(&cover.target));
+                let rule = wanted.get(&target).or(waiting).filter(is_diverted)?;
+                Some(routes::matching(rule, flowspec).first()?.0)
+            })
+        };
+        let filter = |(&target, &classes): (&IpNet, &ClassSet)| {
+            let may_be_redirected = classes == ClassSet::ALL;
+            let classes = may_be_redirected.then(|| redirected(target)).flatten().unwrap_or(classes);
             let filter = match wanted.get(&target) {
                 Some(own) => Filter { classes: classes & own.classes, ..Filter::clone(own) },
                 None => {
@@ -171,11 +190,10 @@ impl Edge for Speaker {
                     Filter { target, classes, except, ..Filter::clone(cover) }
                 }
             };
-            let may_be_redirected = classes == ClassSet::ALL;
             let mitigation = if may_be_redirected { filter.mitigation } else { Mitigation::Filter };
             (!filter.classes.is_empty()).then(|| (target, Arc::new(Filter { mitigation, ..filter })))
         };
-        matched.into_iter().filter_map(filter).collect()
+        matched.iter().filter_map(filter).collect()
     }
 
     /// Diversions and blackholes are ordinary routes, of which routers hold a million.

@@ -4,7 +4,7 @@
 //! each filter that the new edge does not carry, so that the move lets no flood through. It keeps them all
 //! until a controller has said that the move is meant, and not the work of a stale bundle.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::ErrorKind;
 
@@ -15,9 +15,9 @@ use tokio::net::TcpStream;
 use super::bgp::Speaker;
 use super::nftables::Nftables;
 use super::room::Room;
-use super::{Edge, EdgeError, INSPECT_EVERY, PATIENCE, Terms};
+use super::{Edge, EdgeError, INSPECT_EVERY, PATIENCE, Terms, holds};
 use crate::Handle;
-use crate::installed::Handover;
+use crate::installed::{Former, Handover, filters_of};
 use crate::store::{Devices, Store};
 use crate::wanted::Filters;
 
@@ -28,8 +28,21 @@ pub(crate) fn settings(handle: &Handle, saved: &Devices) -> Option<Bgp> {
     (saved != *present && handle.installed().doubt.is_some()).then_some(saved)
 }
 
+/// The former edges as the enforcer starts.
+pub(crate) fn unread(present: &Settings, saved: &Devices) -> BTreeMap<Device, Former> {
+    let former = saved.iter().filter(|(device, _)| present.device() != Some(**device));
+    former.map(|(device, bgp)| (*device, Former::new(settings_of(*device, bgp.clone())))).collect()
+}
+
+fn settings_of(device: Device, saved: Option<Bgp>) -> Settings {
+    match device {
+        Device::Nftables => Settings::Nftables {},
+        Device::Gobgp(api) => Settings::Bgp(saved.unwrap_or_else(|| Bgp::empty(api))),
+    }
+}
+
 /// Runs until the disk names the present edge and no other, and then rests.
-pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Infallible {
+pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices, fitted: Filters) -> Infallible {
     let bgp = if let Settings::Bgp(bgp) = &*handle.settings { Some(bgp.clone()) } else { None };
     let present = Devices::from_iter(handle.settings.device().map(|device| (device, bgp)));
     let former = |devices: &Devices| -> Devices {
@@ -39,7 +52,7 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
     let trouble = |device: &Device, why: &str| format!("has yet to clear its former edge, {device}: {why}");
     let waiting = |device: &Device| trouble(device, "the new one must take over first");
     handle.installed().leftovers = former(&devices).keys().next().map(waiting);
-    let mut edges = Edges::default();
+    let mut edges = Edges { fitted, ..Edges::default() };
     while saved != present {
         // One that never answered, as with a mistake in the settings, could never be cleared either.
         let has_answered = handle.installed().has_answered;
@@ -57,14 +70,14 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
             let is_in_doubt = in_doubt.map(|all| handover.filters = all).is_some();
             let mut leftovers = None;
             for (device, settings) in former(&devices) {
-                let reduced = edges.reduce(device, settings, &handover, &handle);
-                match tokio::time::timeout(PATIENCE, reduced).await.unwrap_or(Err(EdgeError::Timeout)) {
+                match edges.keep(device, settings, &handover, &handle).await {
                     Ok(()) if is_in_doubt || !handover.filters.is_empty() => {
                         leftovers = Some(waiting(&device))
                     }
                     Ok(()) => {
                         tracing::info!(%device, "the former edge is clear");
                         devices.remove(&device);
+                        handle.installed().former.remove(&device);
                     }
                     Err(error) => leftovers = Some(trouble(&device, &error.to_string())),
                 }
@@ -81,36 +94,78 @@ pub(crate) async fn run(handle: Handle, store: Store, mut saved: Devices) -> Inf
 struct Edges {
     nftables: Nftables,
     speakers: BTreeMap<Device, Speaker>,
+    /// What the enforcer's edge had room for before it restarted.
+    fitted: Filters,
 }
 
 impl Edges {
-    /// Has an edge hold what is still to be handed over, and nothing else.
+    /// Reduces an edge, and notes what it then holds for the reports.
+    async fn keep(
+        &mut self,
+        device: Device,
+        saved: Option<Bgp>,
+        kept: &Handover,
+        handle: &Handle,
+    ) -> Result<(), EdgeError> {
+        let reduced = tokio::time::timeout(PATIENCE, self.reduce(device, saved.clone(), kept, handle)).await;
+        let mut installed = handle.installed();
+        let edge =
+            installed.former.entry(device).or_insert_with(|| Former::new(settings_of(device, saved.clone())));
+        edge.is_known = false;
+        match reduced.unwrap_or(Err(EdgeError::Timeout))? {
+            Some(mut filters) => {
+                // Without saved settings, it may hold filters of any kind.
+                filters.retain(|_, filter| saved.is_none() || holds(&edge.settings, filter));
+                edge.handle_installed(filters, handle.clock.now());
+            }
+            None => drop(installed.former.remove(&device)),
+        }
+        Ok(())
+    }
+
+    /// Has an edge hold what is still to be handed over, and nothing else. Returns what it holds, unless it is gone.
     async fn reduce(
         &mut self,
         device: Device,
         settings: Option<Bgp>,
         kept: &Handover,
         handle: &Handle,
-    ) -> Result<(), EdgeError> {
-        let Device::Gobgp(api) = device else { return follow(&mut self.nftables, kept, handle).await };
+    ) -> Result<Option<Filters>, EdgeError> {
+        let given = {
+            let installed = handle.installed();
+            let entries = installed.former.get(&device).map(|edge| &edge.entries).filter(|it| !it.is_empty());
+            entries.map_or_else(|| self.fitted.clone(), filters_of)
+        };
+        let Device::Gobgp(api) = device else {
+            return follow(&mut self.nftables, kept, &given, handle).await.map(Some);
+        };
         match (TcpStream::connect(api).await, settings) {
             // It has stopped, and its routes went with it.
-            (Err(error), _) if error.kind() == ErrorKind::ConnectionRefused => Ok(()),
+            (Err(error), _) if error.kind() == ErrorKind::ConnectionRefused => Ok(None),
             (_, Some(settings)) => {
-                follow(self.speakers.entry(device).or_insert_with(|| Speaker::new(settings)), kept, handle)
-                    .await
+                let speaker = self.speakers.entry(device).or_insert_with(|| Speaker::new(settings));
+                follow(speaker, kept, &given, handle).await.map(Some)
             }
-            (_, None) => Speaker::new(Bgp::empty(api)).withdraw_all_but(&kept.filters).await,
+            (_, None) => {
+                Speaker::new(Bgp::empty(api)).withdraw_all_but(&kept.filters).await?;
+                Ok(Some(kept.filters.clone()))
+            }
         }
     }
 }
 
-async fn follow(edge: &mut impl Edge, kept: &Handover, handle: &Handle) -> Result<(), EdgeError> {
+async fn follow(
+    edge: &mut impl Edge,
+    kept: &Handover,
+    given: &Filters,
+    handle: &Handle,
+) -> Result<Filters, EdgeError> {
     handle.count_drops(edge.inspect().await?);
-    let Handover { filters, order } = kept;
+    let Handover { filters, order, large } = kept;
     let filters = {
         let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, Terms::of(order));
-        Room { budget: order.budget, large: &BTreeSet::new(), routes }.fit(filters, &edge.found(filters))
+        Room { budget: order.budget, large, routes }.fit(filters, &edge.found(filters, given))
     };
-    edge.apply(&filters, Terms::of(order)).await
+    edge.apply(&filters, Terms::of(order)).await?;
+    Ok(filters)
 }

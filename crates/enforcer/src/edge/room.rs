@@ -56,9 +56,8 @@ impl<R: Fn(&Filter, &Filters) -> usize> Room<'_, R> {
             }
         }
         // A new plan can lower the budget, or add a route to every filter.
-        while let Some(last) = chosen.filters.keys().next_back().filter(|_| chosen.used > self.budget.all) {
-            let last = *last;
-            self.set(&mut chosen, last, None);
+        while chosen.used > self.budget.all {
+            self.trim(&mut chosen);
         }
         for (_, new) in changed {
             self.admit(&mut chosen, new, wanted, true);
@@ -93,6 +92,22 @@ impl<R: Fn(&Filter, &Filters) -> usize> Room<'_, R> {
 
     fn allowed(&self, used_by_large: usize) -> usize {
         self.budget.all.min(self.budget.ordinary + used_by_large)
+    }
+
+    /// Removes large filters until they fit by themselves, and then ordinary ones until they are out of the last tenth.
+    fn trim(&self, chosen: &mut Chosen) {
+        let (large, ordinary): (Vec<IpNet>, Vec<_>) =
+            chosen.filters.keys().rev().partition(|target| self.large.contains(target));
+        for target in large {
+            if chosen.used_by_large > self.budget.all {
+                self.set(chosen, target, None);
+            }
+        }
+        for target in ordinary {
+            if chosen.used > self.allowed(chosen.used_by_large) {
+                self.set(chosen, target, None);
+            }
+        }
     }
 
     /// Adds a filter if it fits in place of those that it replaces, and returns whether it did.
@@ -253,6 +268,16 @@ mod tests {
         let held = filters(&[("10.0.0.0/24", ONE), ("10.0.0.7/32", ONE)]);
         let wanted = filters(&[("10.0.0.0/24", ONE)]);
         assert_eq!(fit_in(10, &wanted, &held), wanted);
+    }
+
+    #[test]
+    fn an_edge_that_runs_short_keeps_its_last_tenth_for_large_floods() {
+        let all = [("10.0.0.1/32", TWO), ("10.0.0.2/32", TWO), ("10.0.0.3/32", TWO), ("10.0.0.4/32", TWO)];
+        let held = filters(&all);
+        let last = [all[3].0.parse().unwrap()].into();
+        assert_eq!(room(4, 6, &last).fit(&held, &held), filters(&[all[0], all[1], all[3]]));
+        assert_eq!(room(4, 6, &NONE).fit(&held, &held), filters(&all[..2]));
+        assert_eq!(room(4, 6, &held.keys().copied().collect()).fit(&held, &held), filters(&all[..3]));
     }
 
     #[test]

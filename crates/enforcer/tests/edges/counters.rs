@@ -7,7 +7,7 @@ use crate::rig::*;
 
 const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
 
-fn uncounted(rig: &Rig) -> Option<Vec<String>> {
+pub(crate) fn uncounted(rig: &Rig) -> Option<Vec<String>> {
     let reports = rig.reports.lock().unwrap();
     let drops = reports.iter().rev().find_map(|report| report.drops.as_ref())?;
     Some(drops.uncounted.iter().map(ToString::to_string).collect())
@@ -44,4 +44,25 @@ async fn a_filter_that_has_lost_one_route_to_a_rival_still_has_its_drops_counted
     until(true, || rig.reported().1.is_some()).await;
     assert_eq!(rig.handle.add_drops([(net(target), Volume { packets: 1000, bytes: 0 })]), 1);
     until(Some(vec![target.to_owned()]), || uncounted(&rig)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn the_drops_of_filters_that_stand_in_for_a_waiting_cover_are_the_covers() {
+    let _speakers = Speakers::start();
+    let mut rig = Rig::start(FLOWSPEC).await;
+    rig.replan(|policy| policy.budget = 2);
+    let (members, cover) = (["10.0.0.6/32", "10.0.0.7/32"], "10.0.0.4/30");
+    rig.install(1, &members.map(|member| filter(member, &[Class::Udp]))).await;
+    rig.commit(2, &[filter(cover, &[Class::Udp, Class::Tcp, Class::Gre])]);
+    until(Some(vec![cover.to_owned()]), || uncounted(&rig)).await;
+    assert_eq!(rig.targets(), members);
+
+    rig.handle.add_drops(members.map(|member| (net(member), Volume { packets: 1000, bytes: 0 })));
+    let added = || {
+        let reports = rig.reports.lock().unwrap();
+        let each = reports.iter().flat_map(|report| &report.drops).flat_map(|drops| &drops.filters);
+        each.map(|dropped| (dropped.target, dropped.added.packets)).collect::<Vec<_>>()
+    };
+    until(vec![(net(cover), 2000)], added).await;
 }

@@ -3,6 +3,7 @@
 mod bgp;
 mod counters;
 mod escalation;
+mod former;
 mod gobgp4;
 mod nftables;
 mod rig;

@@ -35,6 +35,19 @@ async fn restart_alone(rig: &mut Rig) {
     rig.restart(|world| CONTROLLERS.iter().for_each(|name| world.isolate(name))).await;
 }
 
+async fn restart_under(rig: &mut Rig, version: u64, filters: &[Filter], is_wiped: bool) {
+    wait_ms(2500).await;
+    rig.restart(|world| {
+        if is_wiped {
+            world.restore_disk(ENFORCER, DiskImage::default())
+        }
+    })
+    .await;
+    rig.commit(version, filters);
+    until(Some(version), || rig.lacks().0).await;
+    wait_ms(1500).await;
+}
+
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
 async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
@@ -56,17 +69,34 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
     for (version, is_wiped) in [(2, false), (4, true)] {
         rig.commit(version, &filters);
         until((Some(version), waiting.clone()), || rig.lacks()).await;
-        wait_ms(2500).await;
-        rig.restart(|world| {
-            if is_wiped {
-                world.restore_disk(ENFORCER, DiskImage::default())
-            }
-        })
-        .await;
-        rig.commit(version + 1, &filters);
-        until(Some(version + 1), || rig.lacks().0).await;
-        wait_ms(1500).await;
+        restart_under(&mut rig, version + 1, &filters, is_wiped).await;
         assert_eq!((routes(&speakers), rig.targets().len()), (before.clone(), 5));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_restart_changes_no_route_while_the_widening_or_the_cover_of_a_redirect_waits() {
+    let speakers = Speakers::start();
+    let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;
+    rig.replan(|policy| policy.budget = 4);
+    let plain = ["10.0.9.1/32", "10.0.9.2/32"].map(|host| at(Mitigation::Filter, host));
+    let redirects = ["10.0.4.1/32", "10.0.4.6/32"].map(|host| at(Mitigation::Divert, host));
+    rig.install(1, &[redirects, plain.clone()].concat()).await;
+    until(4, || routes(&speakers).len()).await;
+    let before = speakers.received();
+
+    let waiting = ["10.0.4.1/32", "10.0.4.6/31"];
+    let wider = waiting.map(|target| Filter {
+        mitigation: Mitigation::Divert,
+        ..filter(target, &[Class::Udp, Class::Tcp, Class::Gre])
+    });
+    let (filters, waiting) = ([wider, plain].concat(), Lacks::Only(waiting.map(net).into()));
+    for (version, is_wiped) in [(2, false), (4, true)] {
+        rig.commit(version, &filters);
+        until((Some(version), waiting.clone()), || rig.lacks()).await;
+        restart_under(&mut rig, version + 1, &filters, is_wiped).await;
+        assert_eq!(speakers.received(), before);
     }
 }
 
