@@ -6,14 +6,13 @@ The edge posts its drops. With --exported it also exports them, so the cluster c
 Right: the rule ends 60 to 65 s after the carpet. In the control the server's row has another customer's name.
 """
 
-import os
 import sys
 import time
 
 from load_rig import record
 from rules_rig import CONTROL, Cluster, Edge, broken, finish, wait_for
 
-SERVER, SUBNET, WAIT = "198.18.1.53", "198.18.1.0/24", int(os.environ.get("WAIT", 100))
+SERVER, SUBNET, WAIT = "198.18.1.53", "198.18.1.0/24", 100
 ROWS = f"acme,198.18.0.0/16,200k,1M,20M\n{'other' if CONTROL else 'acme'},{SERVER}/32,5M,5M,5M\n"
 with Cluster("customer,prefix,host_pps,subnet_pps,prefix_pps\n" + ROWS) as cluster:
     edge = Edge(cluster)
