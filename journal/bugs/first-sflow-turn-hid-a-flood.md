@@ -11,3 +11,5 @@
 **The same bytes.** The new process hears a first turn of 400 samples 0.7 s after its start. That is this flood, or a host at 0.75 times a limit of 533, whose former turn left just before the restart and lies in the same span. Only the limit and the former turn differ, and the code that judges turns has neither. No fixed part serves both: the flood needs over half of the turn, and the innocent host has room for under a third.
 
 Telling them apart needs a detector that never adds two processes' turns together, which was not built. Each case needs a restart in a particular second. The false block cuts a customer off for a rule's lifetime, and a flood that lasts is blocked by its next turn, so the side that blocks nothing stays.
+
+One attempt believed the first turn, and placed it a second after the process's start, where no span holds the former turn. It was dropped on review, since it moves samples by up to a second, into the wrong window and into the span of the next turn.

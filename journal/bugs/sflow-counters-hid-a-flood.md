@@ -12,4 +12,4 @@
 
 **What failed.** Passing over empty datagrams after an empty turn too made a steady agent's first samples no evidence in one seed.
 
-**Not checked.** The tester also saw misses with counters at random times, twice a second, in 0.4.0 as well. That input was not run again.
+**Frequent counters.** The tester also saw misses with counters at random times, twice a second, in 0.4.0 as well. They had [another cause](counters-between-turns-blocked-a-steady-host.md).

@@ -2,11 +2,12 @@
 //!
 //! A pause that is longer than usual begins a [`Stall`]. One that only the arrivals show begins a [`Suspicion`].
 
-use crate::clock::STEADY;
+use crate::clock::{EXACT, STEADY};
 use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::stall::{LEAST, LONGEST, LULL, Late, Pause, Stall};
 use crate::suspicion::Suspicion;
+use crate::timer::Timer;
 use crate::usual::{Rate, Usual};
 
 /// A pause that is less than this longer than usual cannot lift three quarters of a limit over it.
@@ -47,6 +48,11 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Backlog {
     last: Option<Turn>,
     pause: Usual,
+    timer: Timer,
+    /// It has sent a datagram with no samples, so its pauses may be shorter than its turns.
+    sends_counters_alone: bool,
+    /// The last datagram, if it had only counters and came when a turn was due.
+    possible_turn: Option<Turn>,
     records: Rate,
     numbers: Rate,
     /// The sparsest sampling rate that it has lately used.
@@ -68,6 +74,9 @@ impl Backlog {
         Self {
             last: None,
             pause: Usual::new(now),
+            timer: Timer::NONE,
+            sends_counters_alone: false,
+            possible_turn: None,
             records: Rate::default(),
             numbers: Rate::default(),
             sparsest: RecentMax::new(LONGEST, now),
@@ -91,10 +100,13 @@ impl Backlog {
     }
 
     /// Its usual samples in a millisecond, and its usual pause. Until they are known, a busy stream has the least and the longest.
+    /// A pause is also usual if it ends when the next turn is due.
     fn habits(&self) -> (f32, Ms) {
+        let until_next_turn =
+            self.last.filter(|_| self.sends_counters_alone).map_or(0, |last| self.timer.due() - last.at);
         match self.records.get() {
             0.0 if self.expected_since.is_some() => (BUSY.0, BUSY.1 - HARMLESS),
-            rate => (rate, self.pause.get()),
+            rate => (rate, self.pause.get().max(until_next_turn)),
         }
     }
 
@@ -113,6 +125,22 @@ impl Backlog {
     pub(crate) fn missing_before(&self, sequence: u32) -> i32 {
         self.last
             .map_or(0, |last| sequence.wrapping_sub(last.sequence.wrapping_add(last.numbers)).cast_signed())
+    }
+
+    /// Takes a datagram, and returns the turns that must now be observed. One with only counters is no turn until the
+    /// next is overdue. If it came when that was due, it then proves to have been a turn with no samples.
+    pub(crate) fn sift(&mut self, turn: Turn) -> [Option<Turn>; 2] {
+        self.sends_counters_alone |= turn.records == 0;
+        let early = self.timer.due() - turn.at;
+        let is_overdue = early < -STEADY;
+        let is_no_turn = turn.records == 0 && !is_overdue && self.missing_before(turn.sequence) == 0;
+        let Some(last) = self.last.as_mut().filter(|_| is_no_turn) else {
+            return [self.possible_turn.take().filter(|_| is_overdue), Some(turn)];
+        };
+        (last.sequence, last.numbers) = (turn.sequence, turn.numbers);
+        self.numbers.observe(turn.numbers as usize, 0);
+        self.possible_turn = (early <= EXACT).then_some(turn);
+        [None; 2]
     }
 
     pub(crate) fn observe(&mut self, turn: Turn) -> Judge<'_> {
@@ -146,6 +174,7 @@ impl Backlog {
         self.past = ended.filter(|stall| stall.is_long).or(self.past.take());
 
         self.learn(&last, &turn, pause);
+        self.timer.observe(pause.placed.to, turn.records, last.at + usual_pause);
         self.last = Some(Turn { at: pause.placed.to, ..turn });
         Judge { late, is_evidence, stall: self.stall.as_deref_mut().filter(|stall| stall.rations()) }
     }

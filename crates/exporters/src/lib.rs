@@ -34,6 +34,7 @@ mod stream;
 mod succession;
 mod suspicion;
 mod timeline;
+mod timer;
 mod turns;
 mod twins;
 mod usual;

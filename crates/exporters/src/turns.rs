@@ -36,7 +36,7 @@ const FURTHEST: Ms = SECOND / 4;
 /// The datagrams of one turn leave within this time.
 pub(crate) const BURST: Ms = 20;
 /// Fewer samples than this are what was left over in one datagram.
-const LEFTOVER: usize = 10;
+pub(crate) const LEFTOVER: usize = 10;
 /// The slices in one of the detector's spans.
 const SLICES: i64 = SECOND / SLICE_MS;
 

@@ -57,8 +57,9 @@ const PATH: Ms = 20;
 const LONGEST_TICK: Ms = 1_200;
 /// A new one's flows wait this long for the tick. If it has not come by then it is about to, which says as much.
 const FIRST_WAIT: Ms = 910;
-/// The datagrams of a burst follow one another within the first time, and all come within the second.
-const BURST: (Ms, Ms) = (10, 2 * STEADY);
+/// The datagrams of a burst follow one another within the first time, as a steady router's may, and all come within the
+/// second.
+const BURST: (Ms, Ms) = (STEADY, 2 * STEADY);
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.

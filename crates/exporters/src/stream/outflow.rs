@@ -100,30 +100,34 @@ impl Stream {
             let (reading, records) =
                 (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
             let rate = datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from);
-            let judge = self.backlog.observe(Turn { at, reading, arrived, sequence, numbers, records, rate });
-            let mut later = Some(0);
-            if records > 0 || !self.holdover.is_between_turns(at) {
-                later = self.turns.admit(
-                    Stamp(reading),
-                    Time(at + shift),
-                    judge.stall.is_none().then_some(records),
-                    at - cx.outlet.windows.listening_since < SECOND,
-                );
-                if let Some(held) = self.holdover.observe(at, &datagram.records) {
-                    held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
-                    if let Some(since) = held.since {
-                        self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
+            let turn = Turn { at, reading, arrived, sequence, numbers, records, rate };
+            for turn in self.backlog.sift(turn).into_iter().flatten() {
+                let Turn { at, reading, records, .. } = turn;
+                let judge = self.backlog.observe(turn);
+                let mut later = Some(0);
+                if records > 0 || !self.holdover.is_between_turns(at) {
+                    later = self.turns.admit(
+                        Stamp(reading),
+                        Time(at + shift),
+                        judge.stall.is_none().then_some(records),
+                        at - cx.outlet.windows.listening_since < SECOND,
+                    );
+                    if let Some(held) = self.holdover.observe(at, &datagram.records[..records]) {
+                        held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
+                        if let Some(since) = held.since {
+                            self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
+                        }
                     }
                 }
-            }
-            is_evidence = judge.is_evidence && later.is_some();
-            (stall, placer.later) = (judge.stall, later.unwrap_or(0));
-            let epoch = |moment: Ms| Time(moment + shift).epoch();
-            if let Some(Late { span, .. }) =
-                judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
-            {
-                // Windows look this far beyond their edges for marks, but these samples' places are known.
-                self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);
+                is_evidence = judge.is_evidence && later.is_some();
+                (stall, placer.later) = (judge.stall, later.unwrap_or(0));
+                let epoch = |moment: Ms| Time(moment + shift).epoch();
+                if let Some(Late { span, .. }) =
+                    judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
+                {
+                    // Windows look this far beyond their edges for marks, but these samples' places are known.
+                    self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);
+                }
             }
             // A whole-second header can show that the time of arrival is too late.
             if placer.reading.is_none() && sent.to < arrived - EXACT {

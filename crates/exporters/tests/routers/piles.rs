@@ -145,7 +145,7 @@ fn windows_are_complete_when_every_second_has_the_same_two_uneven_turns() {
 }
 
 /// Plays turns, each with its moment and its samples for the victim and for others.
-fn replay(grain: i64, turns: impl IntoIterator<Item = (i64, i64, i64)>) -> Rig {
+pub(crate) fn replay(grain: i64, turns: impl IntoIterator<Item = (i64, i64, i64)>) -> Rig {
     let mut rig = Rig::with(Format::Sflow, |router| {
         (router.period, router.grain, router.sending, router.per_second) = (1, grain, false, Some(0));
     });
