@@ -11,6 +11,7 @@
 
 mod banning;
 mod bans;
+mod connection;
 mod courier;
 mod members;
 mod message;

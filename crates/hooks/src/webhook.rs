@@ -7,7 +7,10 @@ use floodwall_rules::{Event, EventKind};
 use ureq::Agent;
 use ureq::http::{HeaderMap, HeaderValue, Request, StatusCode, Uri, header, request};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, RustlsConnector};
 
+use crate::connection::Dialler;
 use crate::message::Reach;
 use crate::notice::Notice;
 use crate::{Failure, Sender, message};
@@ -40,7 +43,12 @@ impl Webhook {
             .user_agent(concat!("floodwall/", env!("CARGO_PKG_VERSION")))
             .http_status_as_error(false)
             .timeout_global(Some(settings.timeout));
-        Self { settings, secrets, agent: config.build().into() }
+        let connector = Dialler.chain(RustlsConnector::default());
+        Self {
+            settings,
+            secrets,
+            agent: Agent::with_parts(config.build(), connector, DefaultResolver::default()),
+        }
     }
 
     /// Reads the secrets each time, so that they can be replaced without a restart. Returns the token too.
