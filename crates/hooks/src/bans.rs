@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_model::Time;
-use floodwall_rules::{Ban, EventKind, HookNews, Ledger, Rule};
+use floodwall_rules::{Ban, EventKind, HookNews, Ledger, Rule, Strays};
 use ipnet::IpNet;
 
 use crate::members::Members;
@@ -117,7 +117,7 @@ impl Bans {
 
     /// What the ledger should have for a call that has ended, unless it has been given up on.
     pub(crate) fn ending(&self, target: IpNet, record: Ban) -> Option<(IpNet, Option<Ban>)> {
-        let is_kept = record.is_on || record.stray.is_some_and(|(was_on, _)| was_on);
+        let is_kept = record.is_on || record.stray.is_some_and(|(strays, _)| strays != Strays::Unbans);
         let ended = is_kept.then_some(Ban { has_ended: true, ..record });
         (self.running.get(&target) == Some(&record)).then_some((target, ended))
     }
@@ -139,10 +139,12 @@ impl Bans {
             return None;
         }
         let is_on = rule.is_some();
-        let unseen = last.filter(|last| !last.has_ended).map(|last| (last.is_on, last.called_at));
-        let stray = unseen.or(last.and_then(|last| last.stray));
-        let is_repeat_due = last.zip(stray).is_some_and(|(last, (stray_is_on, since))| {
-            stray_is_on != is_on
+        let like = |is_on| if is_on { Strays::Bans } else { Strays::Unbans };
+        let unseen = last.filter(|last| !last.has_ended).map(|last| (like(last.is_on), last.called_at));
+        let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
+            .reduce(|new, old| (if new.0 == old.0 { new.0 } else { Strays::Both }, new.1.max(old.1)));
+        let is_repeat_due = last.zip(stray).is_some_and(|(last, (strays, since))| {
+            strays != like(is_on)
                 && now.ms_since(last.called_at) >= last.called_at.ms_since(since).max(FIRST_REPEAT_MS)
         });
         let stray = stray.filter(|(_, since)| now.ms_since(*since) < LONGEST_MS);

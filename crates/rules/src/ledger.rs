@@ -12,7 +12,7 @@ mod operator;
 pub mod v030;
 
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
-pub use hooks::{Ban, HookNews, Hooks};
+pub use hooks::{Ban, HookNews, Hooks, Strays};
 pub use notes::Shares;
 pub(crate) use notes::{NAMED, Notes, Unshown};
 use std::collections::BTreeMap;

@@ -465,3 +465,24 @@ fn known_issue_a_flood_that_only_a_subnets_rule_stands_for_is_banned() {
     rig.flood(SUBNET, &[]);
     assert!(!rig.calls(20, true).is_empty(), "nothing is banned");
 }
+
+#[test]
+fn a_call_is_repeated_though_a_later_one_than_its_opposite_was_left_running_too() {
+    for is_blocked_again in [false, true] {
+        let mut rig = Rig::new(false);
+        for change in [Rig::block, Rig::withdraw] {
+            change(&mut rig, HOST);
+            assert_eq!(rig.calls(10, false).len(), 1);
+            rig.fail_over();
+        }
+        rig.expect(&[("unban", HOST)]);
+        if is_blocked_again {
+            rig.block(HOST);
+            rig.expect(&[("ban", HOST)]);
+        }
+        let repeat = format!("{} {HOST}", if is_blocked_again { "ban" } else { "unban" });
+        assert_eq!(rig.calls(200, true), [repeat.as_str(); 2]);
+        rig.calls(15_000, true);
+        assert!(rig.calls(30_000, true).is_empty());
+    }
+}

@@ -28,8 +28,15 @@ pub struct Ban {
     pub has_ended: bool,
     /// The rate that the script was given.
     pub packets: u64,
-    /// An earlier call whose end nobody saw: whether it was a `ban`, and when it began.
-    pub stray: Option<(bool, Time)>,
+    /// The earlier calls whose ends nobody saw, and when the last of them began.
+    pub stray: Option<(Strays, Time)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Strays {
+    Unbans,
+    Bans,
+    Both,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
