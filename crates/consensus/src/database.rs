@@ -6,7 +6,9 @@ use bytes::Bytes;
 use floodwall_model::NodeName;
 use floodwall_wire::consensus::Mark;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Charter;
 use crate::types::{Entry, LogId, SnapshotMeta, Vote, ballot, encode, position};
@@ -102,8 +104,22 @@ impl Contents {
     }
 }
 
+/// A value with a checksum of its own. redb checks its pages only at a start, and would copy a page that was damaged since
+/// under a fresh checksum.
+fn seal(value: &impl Serialize) -> Vec<u8> {
+    let bytes = encode(value);
+    [&bytes, &xxh3_64(&bytes).to_le_bytes()[..]].concat()
+}
+
+/// What 0.3.0 and 0.4.0 wrote has no checksum.
+fn unseal<T: DeserializeOwned>(stored: &[u8]) -> Result<T, redb::Error> {
+    let (value, sum) =
+        postcard::take_from_bytes(stored).map_err(|error| redb::Error::Corrupted(error.to_string()))?;
+    let is_sound = sum.is_empty() || sum == xxh3_64(&stored[..stored.len() - sum.len()]).to_le_bytes();
+    is_sound.then_some(value).ok_or_else(|| redb::Error::Corrupted("a value fails its checksum".into()))
+}
+
 pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
-    let corrupt = |error: postcard::Error| redb::Error::Corrupted(error.to_string());
     let mut contents = Contents::default();
     let transaction = database.begin_read()?;
     let latest = match transaction.open_table(LATEST) {
@@ -111,11 +127,15 @@ pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
         table => table?,
     };
     for row in latest.iter()? {
-        contents.apply(postcard::from_bytes(row?.1.value()).map_err(corrupt)?);
+        contents.apply(unseal(row?.1.value())?);
     }
     for row in transaction.open_table(LOG)?.iter()? {
         let (index, entry) = row?;
-        contents.log.insert(index.value(), postcard::from_bytes(entry.value()).map_err(corrupt)?);
+        let entry: Entry = unseal(entry.value())?;
+        if entry.log_id.index != index.value() {
+            return Err(redb::Error::Corrupted("an entry is not in its place".into()));
+        }
+        contents.log.insert(index.value(), entry);
     }
     if !contents.has_beginning() {
         return Err(redb::Error::Corrupted("the log has no beginning".into()));
@@ -133,7 +153,7 @@ pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb:
             let key = match change {
                 Change::Append(entries) => {
                     for entry in entries {
-                        log.insert(entry.log_id.index, &*encode(entry))?;
+                        log.insert(entry.log_id.index, &*seal(entry))?;
                     }
                     continue;
                 }
@@ -155,7 +175,7 @@ pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb:
                 Change::Snapshot(..) => "snapshot",
                 Change::Noted(_) => "noted",
             };
-            latest.insert(key, &*encode(change))?;
+            latest.insert(key, &*seal(change))?;
         }
     }
     Ok(transaction.commit()?)
@@ -168,6 +188,29 @@ mod tests {
 
     use super::*;
     use crate::types::LeaderId;
+
+    #[test]
+    fn an_entry_that_was_damaged_under_a_sound_page_counts_as_damaged() {
+        let entry =
+            Entry { log_id: LogId::new(LeaderId { term: 1, node_id: 0 }, 0), payload: EntryPayload::Blank };
+        let database = Database::builder().create_with_backend(InMemoryBackend::new()).unwrap();
+        write(&database, &[Change::Append(vec![entry.clone()])]).unwrap();
+        let log = database.begin_read().unwrap().open_table(LOG).unwrap();
+        let stored = log.get(0).unwrap().unwrap().value().to_vec();
+        let opens_with = |index: u64, bytes: &[u8]| {
+            let transaction = database.begin_write().unwrap();
+            transaction.open_table(LOG).unwrap().insert(index, bytes).unwrap();
+            transaction.commit().unwrap();
+            read(&database).is_ok()
+        };
+        for bit in 0..stored.len() * 8 {
+            let mut damaged = stored.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!opens_with(0, &damaged), "bit {bit}");
+        }
+        assert!(opens_with(0, &encode(&entry)), "as earlier releases wrote it");
+        assert!(opens_with(0, &stored) && !opens_with(1, &stored));
+    }
 
     #[test]
     fn a_log_with_no_beginning_counts_as_damaged() {
