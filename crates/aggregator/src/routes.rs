@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::{Epoch, Plans};
+use floodwall_model::{Epoch, Plans, ShardId};
 use floodwall_wire::routing::Versions;
 
 /// Windows can outlive their plans, so this many versions are remembered.
@@ -16,6 +16,7 @@ const REMEMBERED: usize = 1024;
 #[derive(Clone, Copy)]
 struct Known {
     from: Epoch,
+    shards: ShardId,
     /// The oldest version since which no address has moved.
     unmoved_since: u64,
 }
@@ -37,7 +38,7 @@ impl Routes {
                 let alike = earlier.filter(|earlier| plan.keeps_routes_of(earlier));
                 let unmoved_since =
                     alike.map_or(plan.version, |earlier| self.0[&earlier.version].unmoved_since);
-                self.0.insert(plan.version, Known { from: plan.from, unmoved_since });
+                self.0.insert(plan.version, Known { from: plan.from, shards: plan.shards, unmoved_since });
             }
         }
         while self.0.len() > REMEMBERED {
@@ -55,6 +56,13 @@ impl Routes {
             }
             later => later.is_some(),
         }
+    }
+
+    /// The most shards of any plan from `lowest` to `highest` that was in force by a second.
+    pub(crate) fn shards(&self, epoch: Epoch, (lowest, highest): (u64, u64)) -> ShardId {
+        let known =
+            self.0.range(lowest..).take_while(|(version, _)| **version <= highest).map(|(_, known)| known);
+        known.filter(|known| known.from <= epoch).map(|known| known.shards).max().unwrap_or(0)
     }
 
     /// The plans that route like every one from `lowest` to `highest`.

@@ -142,7 +142,7 @@ impl Replica {
             backing: window.backing,
             missing: missing.into_iter().collect(),
             revised: window.revised,
-            shards: self.plans.at(epoch).shards,
+            shards: self.windows.shards(epoch, window),
             routing: self.windows.routing(epoch),
             total: window.total,
         }

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, Plan, Plans, Time};
+use floodwall_model::{Count, Epoch, Instant, Plan, Plans, ShardId, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
@@ -103,6 +103,11 @@ impl Windows {
     pub(crate) fn routing(&self, epoch: Epoch) -> Routing {
         let plans = self.ledgers.get(&epoch).and_then(Window::plans);
         plans.map(|plans| Routing::of_window(epoch, self.routes.versions(plans))).unwrap_or_default()
+    }
+
+    /// How many shards share a window. After a restore, it may have been counted on more than the plan of its second has.
+    pub(crate) fn shards(&self, epoch: Epoch, window: &Window) -> ShardId {
+        window.plans().map_or(0, |plans| self.routes.shards(epoch, plans)).max(self.plans.at(epoch).shards)
     }
 
     pub(crate) fn horizon(&self) -> Epoch {

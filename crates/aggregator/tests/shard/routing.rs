@@ -289,6 +289,19 @@ async fn a_restored_plan_under_a_new_number_marks_no_minute_from_before_the_rest
     assert_ne!(points[2].rows, points[0].rows);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_window_still_says_how_many_shards_counted_it_after_a_restore_from_before_one_was_added() {
+    let mut shard = Shard::start().await;
+    let from = shard.change_plan(add_shard);
+    (0..2).for_each(|collector| shard.tell_plans(collector));
+    shard.run(10.0).await;
+    shard.restart_controller_with(Plan { version: 3, ..plan() });
+    shard.run(15.0).await;
+    for (epoch, shards) in [(from - 1, plan().shards), (from, plan().shards + 1)] {
+        assert_eq!(shard.part("a", window_of(epoch)).await.shards, shards);
+    }
+}
+
 /// The restored plan began before the minute and has a higher number than the minute's, like one that was missed.
 async fn is_a_minute_marked_by_a_newer_backups_plan_and_a_reload(restarts: bool) -> bool {
     let mut shard = Shard::start().await;
