@@ -36,6 +36,8 @@ pub(crate) struct Fetcher {
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
     adopted: Vec<PlanId>,
+    /// The cache's newest plan, if the first offer was older, as after a restore.
+    abandoned: Option<PlanId>,
     /// One plan is fetched at a time: from whom, which, and since when.
     asked: Option<(Vec<NodeName>, PlanDigest, Instant)>,
     decoding: Option<Offloaded<Decoded>>,
@@ -55,6 +57,7 @@ impl Fetcher {
             vouchers: Vouchers::default(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
+            abandoned: None,
             asked: None,
             decoding: None,
         }
@@ -131,9 +134,13 @@ impl Fetcher {
         }
     }
 
-    /// The lowest version of a plan that it would take. A number that it holds cannot be given to another plan.
+    /// The lowest version that the newest plan may have. A number that it has held cannot be given to another plan.
     pub(crate) fn floor(&self) -> u64 {
-        let Some(held) = self.adopted.last() else { return 0 };
+        self.floor_of(self.adopted.last()).max(self.floor_of(self.abandoned.as_ref()))
+    }
+
+    fn floor_of(&self, held: Option<&PlanId>) -> u64 {
+        let Some(held) = held else { return 0 };
         let is_reused = |id: &PlanId| id.version == held.version && id.digest != held.digest;
         held.version + u64::from(self.offers.values().flatten().any(is_reused))
     }
@@ -144,7 +151,7 @@ impl Fetcher {
         let vouched = self.relayed.offers.iter().filter(|(_, offer)| self.vouchers.has_offer(offer));
         let single = vouched.chain(&self.offers).map(|(name, offer)| (vec![name.clone()], offer));
         let (from, offer) = self.relayed.agreed().chain(single).max_by_key(|(_, offer)| rank(offer))?;
-        if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor() {
+        if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor_of(self.adopted.last()) {
             return None;
         }
         if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {
@@ -154,6 +161,11 @@ impl Fetcher {
                 self.asked = Some((from, lacking.digest, now));
             }
             return None;
+        }
+        if self.adopted.is_empty() {
+            let held =
+                self.held.iter().map(|(digest, plan)| PlanId { version: plan.version, digest: *digest });
+            self.abandoned = held.max().filter(|newest| offer.iter().all(|id| id.version < newest.version));
         }
         self.adopted = offer.clone();
         self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));
