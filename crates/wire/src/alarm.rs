@@ -23,6 +23,8 @@ pub struct Alarm {
     pub sequence: u32,
     /// Every datagram that arrived before this is in this alarm or an earlier one.
     pub read_at: Time,
+    /// For so many seconds before that, the collector has forgotten no record that a backfill could ask for.
+    pub kept_seconds: u8,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that no rule matches and no doubt lies on.

@@ -1,6 +1,6 @@
 //! Gives [`classes`] a target's traffic with what is known of its past, and keeps a flood's choice of classes open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodwall_model::{ClassSet, Level, Time, subnet_of};
 use itertools::Itertools;
@@ -9,8 +9,9 @@ use super::Detector;
 use super::classes::{self, Known, Suspects, Taken};
 use super::judge::{Finding, Width};
 use super::narrower::Traffic;
-use super::series::{Condensed, Piece, Slice};
+use super::series::{Condensed, Piece, Share, Slice};
 use super::track::{Case, Choice};
+use super::turns::Turns;
 use crate::{LEAST_KEPT, SECOND, backfill_ms};
 
 /// A crossing waits this long at most while its choice is in doubt.
@@ -48,16 +49,16 @@ impl Detector {
     /// its alarms.
     pub(super) fn known_traffic(&self, case: Case<'_>, width: Width<'_>) -> Vec<Known> {
         let Traffic { pieces, past } = self.cleared(case, width);
-        let (filled_from, lags) = (self.slice(self.filled_from(case)), SteadyLags::of(&pieces));
+        let (filled_from, lags) = (self.filled_from(case), SteadyLags::of(&pieces));
         // What the shard before watched has gone there, and is in no backfill.
         let moved = self
             .moved_in(case.target)
             .filter(|at| past.is_empty() && pieces.iter().all(|it| it.arrived() >= *at));
         let floor = case.floor.max(moved.unwrap_or(Slice::MIN));
         // The past names neither its lags nor its collectors, so no comparison may start inside it ahead of a break.
-        let past_from = (filled_from - lags.least).max(floor).max(self.slice(self.collectors.whole_from));
+        let past_from = filled_from(lags.least).max(floor).max(self.slice(self.collectors.whole_from));
         let past_end = past.iter().map(|(_, share)| share.last + 1).max().unwrap_or(Slice::MIN);
-        let from = |piece: &Piece| (filled_from - lags.like(piece)).max(floor).max(past_end.min(past_from));
+        let from = |piece: &Piece| filled_from(lags.like(piece)).max(floor).max(past_end.min(past_from));
         // After a break, a router may be heard later than its collector, as when its templates have yet to come.
         let resumed: Vec<Slice> = self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect();
         let resumed = |piece: &Piece| resumed[usize::from(piece.collector)];
@@ -69,7 +70,7 @@ impl Detector {
         let totalled =
             self.tree.rules.get(&subnet_of(case.target.addr())).filter(|_| case.track.level == Level::Host);
         let totalled = totalled.copied().unwrap_or_default().as_matched();
-        let mut known = Condensed::default();
+        let (mut known, turns) = (Condensed::default(), Turns::of(&pieces));
         for piece in &pieces {
             let heard = heard.get(&(piece.collector, piece.source)).copied();
             let from = if totalled.contains(piece.share.tag.class()) {
@@ -77,32 +78,44 @@ impl Detector {
             } else {
                 from(piece)
             };
-            known.add(from.max(resumed(piece)).max(heard.unwrap_or(from)), &piece.share);
+            let from = from.max(resumed(piece)).max(heard.unwrap_or(from));
+            known.add((from, turns.around(piece)), &piece.share);
         }
-        past.iter().for_each(|(_, share)| known.add(past_from, share));
-        known.into_shares().map(|(from, share)| Known { share, from }).collect()
+        past.iter().for_each(|(_, share)| known.add((past_from, None), share));
+        let known = known.into_shares().map(|((from, turn), placed)| {
+            let share =
+                turn.map_or(placed, |turn| Share::new(turn, placed.kind(), placed.age, placed.amount()));
+            Known { placed, share, from }
+        });
+        known.collect()
     }
 
-    /// The time of arrival from which a target's sums have come.
-    fn filled_from(&self, Case { target, track, .. }: Case<'_>) -> Time {
-        let usual = track.filled_at.plus_ms(-backfill_ms(target));
-        if !self.collectors.have_answered(track.asked.0, self.now) {
-            return usual;
+    /// The slice from which a target's sums have come, for records with some lag.
+    fn filled_from(&self, Case { target, track, .. }: Case<'_>) -> impl Fn(Slice) -> Slice + use<> {
+        let (mut arrived_from, mut passed_from) =
+            (self.slice(track.filled_at.plus_ms(-backfill_ms(target))), Slice::MAX);
+        let (watch, asked_at) = track.asked;
+        if self.collectors.have_answered(watch, self.now)
+            && track.since < asked_at.plus_ms(-backfill_ms(target))
+        {
+            let owed_from = asked_at.plus_ms(-1000 * i64::from(LEAST_KEPT - 1));
+            arrived_from = arrived_from.min(self.slice(track.since.max(owed_from)));
+            // Collectors that have room keep more than they owe, which reaches the start of a long flow.
+            let kept_from = self.collectors.each().map(|stream| stream.kept_from);
+            passed_from = self.slice(kept_from.fold(track.since, Time::max));
         }
-        let kept_from = track.asked.1.plus_ms(-1000 * i64::from(LEAST_KEPT - 1));
-        if track.since < track.asked.1.plus_ms(-backfill_ms(target)) {
-            usual.min(track.since.max(kept_from))
-        } else {
-            usual
-        }
+        move |lag| (arrived_from - lag).min(passed_from)
     }
 }
 
 /// The export lags with which a target's records have kept arriving for a while, as a backlog's do not. A backfill goes by
 /// arrival, so for records like those it reaches that much further back.
+///
+/// Behind a cache that is scanned, the same traffic has a whole run of lags, by its place between two scans. All of it is
+/// known only as far back as the least of them reaches.
 struct SteadyLags {
-    /// In steps.
-    steady: BTreeSet<Slice>,
+    /// Each with the least of its run, in steps.
+    steady: BTreeMap<Slice, Slice>,
     /// The least that it gives for any of the pieces.
     least: Slice,
 }
@@ -125,13 +138,17 @@ impl SteadyLags {
             let near = arrivals.range(step - 1..=step + 1).flat_map(|(_, (first, last))| [first, last]);
             near.minmax().into_option().is_some_and(|(first, last)| last - first >= SECOND / 2)
         };
-        let steady: BTreeSet<Slice> = arrivals.keys().copied().filter(is_steady).collect();
-        let least = arrivals.keys().next().filter(|_| steady.len() == arrivals.len());
+        let steps = arrivals.keys().copied().collect_vec();
+        let runs = steps.chunk_by(|one, next| (next - one) * Self::STEP <= SECOND);
+        let runs = runs.filter(|run| run.iter().any(is_steady));
+        let steady: BTreeMap<Slice, Slice> =
+            runs.flat_map(|run| run.iter().map(|step| (*step, run[0]))).collect();
+        let least = steps.first().filter(|_| steady.len() == steps.len());
         Self { least: least.map_or(0, |step| step * Self::STEP), steady }
     }
 
-    /// The lag of a piece if that is steady, and otherwise none.
+    /// The least lag of records like a piece if that is steady, and otherwise none.
     fn like(&self, piece: &Piece) -> Slice {
-        Some(Self::step(piece)).filter(|step| self.steady.contains(step)).map_or(0, |step| step * Self::STEP)
+        self.steady.get(&Self::step(piece)).map_or(0, |step| step * Self::STEP)
     }
 }

@@ -39,6 +39,9 @@ const EVERYDAY: [(Class, f64); 2] = [(Class::Tcp, 0.2), (Class::Udp, 0.5)];
 /// Some of a target's traffic, and the slice from which nothing of its collector's is missing.
 #[derive(Clone, Copy)]
 pub(super) struct Known {
+    /// As it counts in a proof.
+    pub(super) placed: Share,
+    /// The same over all the time in which its samples were taken.
     pub(super) share: Share,
     pub(super) from: Slice,
 }
@@ -89,7 +92,7 @@ impl Comparison {
 struct Halves([Amount; (2 * BASELINE[0] / SECOND) as usize]);
 
 impl Halves {
-    fn add(&mut self, Known { share, from }: &Known, flood: &Range<Slice>) {
+    fn add(&mut self, Known { share, from, .. }: &Known, flood: &Range<Slice>) {
         for (half, end) in self.0.iter_mut().zip((0..).map(|back| flood.start - back * SECOND / 2)) {
             let span = (end - SECOND / 2).max(*from)..end;
             if span.end - span.start >= BASELINE[1] {
@@ -162,7 +165,7 @@ pub(super) struct Suspects {
 impl Suspects {
     pub(super) fn new(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLimit) -> Self {
         let mut compared = BTreeMap::<ClassSet, (Comparison, Halves)>::new();
-        for known @ Known { share, from } in
+        for known @ Known { share, from, .. } in
             traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class()))
         {
             // Doubted traffic shows what was usual, and is no evidence of a rise.

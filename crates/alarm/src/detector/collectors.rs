@@ -32,6 +32,8 @@ pub(super) struct AlarmStream {
     pub(super) read_at: Time,
     pub(super) heard_at: Time,
     pub(super) answered: u32,
+    /// The time of arrival back to which its backfills have been able to reach.
+    pub(super) kept_from: Time,
     /// The times of reading before its alarms began, or of their last break or hole.
     pub(super) gap: Range<Time>,
     /// The times of reading whose alarms never came.
@@ -85,6 +87,7 @@ impl Collectors {
             note_break(&mut stream.skipped, stream.read_at..alarm.read_at, now);
         }
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
+        stream.kept_from = alarm.read_at.plus_ms(-1000 * i64::from(alarm.kept_seconds));
         stream.answered = answered.unwrap_or(stream.answered);
     }
 

@@ -259,7 +259,7 @@ impl Detector {
         let (limits, work) = (case.test.limits(case.row, case.target), found.work);
         let is_proved = |width: Width<'_>, found: &mut Finding| {
             let known = self.known_traffic(case, width);
-            found.shares = known.iter().map(|it| it.share).collect();
+            found.shares = known.iter().map(|it| it.placed).collect();
             found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
             (found.known, found.work) = (Some(known), found.work + CLEARING * work);
             found.verdict.proof.is_some()
@@ -323,12 +323,16 @@ impl Detector {
             |to, share| past.push((to, share)),
         );
         if target.prefix_len() < target.max_prefix_len() {
-            let doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
+            let mut doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
             let visible = match width {
                 Width::Expected(flood) => Some(self.expected(case, pieces, flood)),
                 Width::Arrived { .. } => Some(self.arrived()),
                 Width::Proved => None,
             };
+            // Doubted traffic proves nothing, but it may be the rest of a narrower flood.
+            if matches!(width, Width::Expected(_)) {
+                pieces.append(&mut doubted);
+            }
             for level in [Level::Host, Level::Subnet] {
                 let narrower = row.target(level, target.addr());
                 if narrower.prefix_len() > target.prefix_len() {

@@ -20,6 +20,7 @@ mod repeat;
 mod series;
 mod track;
 mod tree;
+mod turns;
 mod visible;
 mod warmth;
 

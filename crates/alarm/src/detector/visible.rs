@@ -118,31 +118,36 @@ impl Detector {
         let read: Vec<f64> = self.collectors.each().map(|stream| self.in_slices(stream.read_at)).collect();
         let mut is_behind = vec![false; read.len()];
         behind.iter().for_each(|(id, ..)| is_behind[usize::from(*id)] = true);
-        let timely = pieces.iter().filter(|piece| {
-            !is_behind[usize::from(piece.collector)] && i64::from(piece.lag) * SLICE_MS < PROOF_MS
-        });
         let units = units(case.test.limits(case.row, case.target)[0].limit);
-        let (load, mut loads) = (|piece: &Piece| piece.share.amount().load(units), [0.0; 2]);
-        timely.clone().for_each(|piece| loads[usize::from(piece.arrived() >= onset)] += load(piece));
-        let weights = [1.0, (FLOODS_SAY / loads[1]).min(1.0)];
-        let rest = (1.0 - behind.iter().map(|(_, _, part)| part).sum::<f64>()).max(0.0);
-        let scale = rest / (loads[0] + loads[1] * weights[1]);
-        // Traffic like each piece's has been seen up to its front.
-        let front = |piece: &Piece| {
-            read[usize::from(piece.collector)]
-                - f64::from(Slice::from(piece.lag.max(0)) + cached(piece, flood))
-        };
-        let fronts = timely.map(|piece| {
-            (front(piece), scale * weights[usize::from(piece.arrived() >= onset)] * load(piece))
-        });
-        let fronts = fronts.chain(
-            behind
+        // Traffic like each piece's has been seen up to its front. The weights add up to one.
+        let fronts_at = |has: &dyn Fn(CollectorId) -> bool| {
+            let timely = pieces
                 .iter()
-                .flat_map(|(_, [gap, end, front], part)| [(*gap, *part), (*end, -part), (*front, *part)]),
-        );
+                .filter(|piece| has(piece.collector) && i64::from(piece.lag) * SLICE_MS < PROOF_MS);
+            let (load, mut loads) = (|piece: &Piece| piece.share.amount().load(units), [0.0; 2]);
+            timely.clone().for_each(|piece| loads[usize::from(piece.arrived() >= onset)] += load(piece));
+            let weights = [1.0, (FLOODS_SAY / loads[1]).min(1.0)];
+            let all = loads[0] + loads[1] * weights[1];
+            let fronts = timely.filter(|_| all > 0.0).map(|piece| {
+                let held = f64::from(Slice::from(piece.lag.max(0)) + cached(piece, flood));
+                let weight = weights[usize::from(piece.arrived() >= onset)] * load(piece) / all;
+                (read[usize::from(piece.collector)] - held, weight)
+            });
+            fronts.collect::<Vec<_>>()
+        };
+        let rest = (1.0 - behind.iter().map(|(_, _, part)| part).sum::<f64>()).max(0.0);
+        let mut fronts = fronts_at(&|id| !is_behind[usize::from(id)]);
+        fronts.iter_mut().for_each(|(_, weight)| *weight *= rest);
+        for (id, [gap, end, reach], part) in behind {
+            // Its routers are as late as ever, on top of that.
+            let own = fronts_at(&|other| other == id);
+            for (front, weight) in if own.is_empty() { vec![(reach, 1.0)] } else { own } {
+                let parts = [(gap, part), (end, -part), (reach, part)];
+                fronts.extend(parts.map(|(until, part)| (until.min(front), part * weight)));
+            }
+        }
         let start = pieces.iter().map(|piece| piece.share.first()).min().unwrap_or(0);
-        let has_any = !behind.is_empty() || loads != [0.0; 2];
-        let allowance = has_any.then(|| (start, seconds_seen(fronts, start)));
+        let allowance = (!fronts.is_empty()).then(|| (start, seconds_seen(fronts.into_iter(), start)));
         // The heavier the flood, the fewer of its hosts need be unlucky for those to lift the wide target by themselves.
         let all = pieces.iter().map(|piece| piece.share.within(flood).load(units)).sum::<f64>();
         let deviations = (2.0 * (all / seconds(flood.len() as Slice) / 2.0).ln()).max(1.0).sqrt();

@@ -122,6 +122,11 @@ impl<A: Address> Family<A> {
         }
     }
 
+    /// The time of arrival back to which a backfill can reach.
+    pub(super) fn kept_from(&self) -> Time {
+        self.recent.kept_from
+    }
+
     pub(super) fn refilter(&mut self, watched: &Watched) {
         self.filter = Filter::of(watched.all());
     }

@@ -205,6 +205,8 @@ impl Forwarder {
         self.v6.write_sums(read_at, &past, &mut self.out);
 
         let (plan, mut alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
+        let kept_ms = read_at.ms_since(self.v4.kept_from().max(self.v6.kept_from()));
+        let kept_seconds = (kept_ms / 1000).clamp(0, u8::MAX.into()) as u8;
         // A shard that is to be added gets heartbeats already, or it could not tell that its first second is whole.
         let shards = plan.shards.max(self.plans.newest().shards);
         alarms.resize_with(alarms.len().max(shards.into()), Alarm::default);
@@ -221,7 +223,7 @@ impl Forwarder {
                 && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
-                send(shard, Alarm { sequence: *sequence, read_at, ..alarm });
+                send(shard, Alarm { sequence: *sequence, read_at, kept_seconds, ..alarm });
             }
         }
 

@@ -81,11 +81,13 @@ pub(super) struct Recent<A> {
     entries: Vec<Entry<A>>,
     blocks: VecDeque<Block<A>>,
     bytes: usize,
+    /// The end of the last tick whose records it has forgotten.
+    pub(super) kept_from: Time,
 }
 
 impl<A: Address> Recent<A> {
     pub(super) fn new() -> Self {
-        Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0 }
+        Self { entries: Vec::new(), blocks: VecDeque::new(), bytes: 0, kept_from: Time(0) }
     }
 
     #[inline(always)]
@@ -114,6 +116,7 @@ impl<A: Address> Recent<A> {
             .pop_front_if(|block| tick.running - block.tick.running >= LONGEST || self.bytes > KEPT_BYTES)
         {
             self.bytes -= block.bytes();
+            self.kept_from = block.tick.read_at;
         }
         if self.entries.is_empty() {
             return;

@@ -57,6 +57,26 @@ fn known_issue_a_prompt_carpet_is_detected_within_a_second_though_its_subnets_tr
 }
 
 #[test]
+fn floods_on_single_addresses_get_no_wider_rule_when_their_cache_has_a_quiet_collector_of_its_own() {
+    for case @ (ordinary, scan_ms) in iproduct!([20.0, 60.0], (0..1000).step_by(90)) {
+        let mut network = Network::new(row("10.0.0.0/16", [100, 400, 1 << 20]));
+        let cached = Router { cache: Cache::Scanned(scan_ms), collector: 1, ..PROMPT };
+        for (router, thirds) in [(PROMPT, 1.0), (cached, 2.0)] {
+            network.send(router, &addresses("10.0.17.130", 3, 1), Tcp, thirds * ordinary, 0..ONSET + 4000);
+            network.send(
+                router,
+                &addresses("10.0.17.1", 11, 1),
+                Udp,
+                thirds * 11.0 * 73.0,
+                ONSET..ONSET + 4000,
+            );
+        }
+        let targets = network.play(ONSET + 4000).targets();
+        assert!(targets.len() == 11 && targets.iter().all(|it| it.prefix_len() == 32), "too wide: {case:?}");
+    }
+}
+
+#[test]
 fn a_subnet_is_stopped_in_time_when_only_some_of_its_hosts_are_proved() {
     let mut network = Network::new(row("10.0.0.0/16", [200, 1000, 1 << 20]));
     let cached = Router { cache: Cache::Scanned(102), ..PROMPT };

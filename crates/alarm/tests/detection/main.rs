@@ -2,6 +2,7 @@
 
 mod caches;
 mod chance;
+mod exports;
 mod floods;
 mod known_issues;
 mod lane;
