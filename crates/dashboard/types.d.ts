@@ -44,6 +44,7 @@ type Prefix = {
   customer: string;
   prefix: string;
   limits: Record<string, number | null>;
+  built_in: string[];
   rate_limit_bps: number | null;
   alert_only: boolean;
   divert: boolean;

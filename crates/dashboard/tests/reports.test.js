@@ -10,6 +10,7 @@ acme,198.18.0.0/24,100k,,
 web,198.18.1.0/24,1M,30k,
 limited,198.18.2.0/24,100k,,rate-limit 300M
 bolt,198.19.0.0/24,100k,,
+plain,198.19.1.0/24,,,
 `;
 
 const cluster = new Cluster(6, 2);
@@ -87,6 +88,33 @@ test("a report names no other customer's range as a source", async (t) => {
     ),
   );
   assert.doesNotMatch(await report(id), /198\.19\.0\./);
+});
+
+test("a row's page does not say that limits which nobody chose drop a flood", async () => {
+  await see(await signedIn("?within=198.19.1.0/24"), /^alert only, since nobody chose these limits$/);
+  await see(await signedIn("?within=198.19.0.0/24"), /^drop, but alert only for host_bps, /);
+});
+
+test("a flood that was detected late is dated from its onset", async (t) => {
+  const id = await flood(t, "198.19.0.7", 30);
+  await cluster.output("rules", "withdraw", id);
+  const onset = Math.floor((await cluster.get(SERVER, `rules/${id}`)).detected_at / 1000) - 1000;
+  /** Gives every answer the onset that a flow cache would. @param {import("playwright-core").Page} page */
+  const backdate = (page) =>
+    page.addInitScript((epoch) => {
+      const parse = JSON.parse;
+      JSON.parse = (text) => parse(text, (key, value) => (key === "flood_from" ? epoch : value));
+      Response.prototype.json = async function () {
+        return JSON.parse(await this.text());
+      };
+    }, onset);
+  const list = await signedIn("attacks?show=past", backdate);
+  const shown = await list.evaluate(async ({ module, at }) => (await import(module)).time(at), {
+    module: "/assets/format.js",
+    at: 1000 * onset,
+  });
+  await see(list, shown, "tbody");
+  await seeFigure(await signedIn(`attack?id=${id}`, backdate), "Flood lasted", shown);
 });
 
 test("a router that has fallen silent has no lag", async (t) => {

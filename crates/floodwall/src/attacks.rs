@@ -140,9 +140,10 @@ fn table(attacks: &[Attack]) -> Result<()> {
     let mut table =
         Table::new(&["ID", "BEGAN", "TARGET", "CUSTOMER", "STOPPED", "STATE", "LASTED", "PEAK", "VOLUME"]);
     for Attack { rule, totals } in attacks {
+        let began_at = totals.flood_from.map(Time::start_of).into_iter().fold(rule.detected_at, Time::min);
         table.row([
             rule.id.to_string(),
-            moment(rule.detected_at),
+            moment(began_at),
             rule.target.to_string(),
             rule.customer.clone(),
             if units::name(rule.origin) == "alert" { "nothing".into() } else { rule.matches() },

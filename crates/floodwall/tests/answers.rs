@@ -59,3 +59,24 @@ fn a_preview_tries_limits_by_protocol_on_the_present() {
         assert_eq!((over, under), (vec![json!("198.18.0.7/32")], vec![]));
     });
 }
+
+#[test]
+fn explain_names_every_rule_and_says_blocked_only_if_an_edge_has_one() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let explain = |cluster: &Cluster, address: &str| {
+        let (code, answer) = cluster.get("controller-0", &format!("/api/v1/explain/{address}"));
+        (code == 200).then(|| (answer["blocked"] == true, answer["verdict"].to_string()))
+    };
+    cluster.succeed(&["rules", "add", "198.18.0.7", "--protocol=icmp"]);
+    cluster.succeed(&["rules", "add", "198.18.0.0/24", "--protocol=udp"]);
+    let (_, verdict) = eventually("a block", || explain(&cluster, "198.18.0.7").filter(|it| it.0));
+    assert!(
+        verdict.contains("/32, which matches icmp") && verdict.contains("/24, which matches udp"),
+        "{verdict}"
+    );
+
+    cluster.kill("enforcer-0");
+    cluster.succeed(&["rules", "add", "198.18.1.7"]);
+    let (is_blocked, verdict) = eventually("an answer", || explain(&cluster, "198.18.1.7"));
+    assert!(!is_blocked && verdict.contains("on 198.18.1.7/32"), "{verdict}");
+}

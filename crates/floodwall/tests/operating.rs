@@ -45,6 +45,9 @@ fn a_rule_is_added_explained_and_withdrawn_while_the_first_controller_is_frozen(
     assert_eq!((&rule["id"], &rule["target"]), (&filters[0]["rule_id"], &json!("198.18.0.7/32")));
     assert_eq!((&rule["protocols"], &rule["signatures"]), (&json!(["tcp", "udp"]), &json!(["syn"])));
     assert!(cluster.succeed(&["rules"]).contains("udp,syn"));
+    eventually("the edge to confirm the rule", || {
+        (json_of(&cluster, &["rules"])["rules"][0]["live"]["edges_installed"] != 0).then_some(())
+    });
     assert_eq!(json_of(&cluster, &["explain", "198.18.0.7"])["blocked"], true);
     assert_eq!(json_of(&cluster, &["explain", "198.18.0.8"])["blocked"], false);
 

@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, RowsPrint, ShardId};
-use floodwall_wire::query::{Holdings, Point, Reply, Request, Status, Subject, minutes_in};
+use floodwall_wire::query::{Holdings, Point, Precision, Reply, Request, Status, Subject, minutes_in};
 use futures_util::future::try_join_all;
 
 use crate::standing::{BETWEEN_LOOKS, SAVING_LOOKS};
@@ -27,6 +27,7 @@ pub struct SavedMinute {
     pub status: Status,
     /// In the order of `Protocol::ALL`.
     pub by_protocol: [Count; 6],
+    pub precision: Precision,
     /// The rows that the customer file had in it, as far as its shards have noted that.
     pub rows: BTreeSet<RowsPrint>,
 }
@@ -185,5 +186,7 @@ fn sum(parts: &[Option<&Point>]) -> SavedMinute {
     let by_protocol =
         std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
     let status = Status::of_whole(counted.iter().map(|part| part.status).chain(left_out));
-    SavedMinute { status, by_protocol, rows: counted.iter().flat_map(|part| &part.rows).copied().collect() }
+    let precision = counted.iter().map(|part| part.precision).max().unwrap_or_default();
+    let rows = counted.iter().flat_map(|part| &part.rows).copied().collect();
+    SavedMinute { status, by_protocol, precision, rows }
 }

@@ -206,6 +206,18 @@ pub struct Point {
     pub rows: Vec<RowsPrint>,
     /// In the order of `Protocol::ALL`.
     pub by_protocol: [Count; 6],
+    pub precision: Precision,
+}
+
+/// How near the truth a point's counts are. Only a part of a subnet that was no row of its own can be inexact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Precision {
+    #[default]
+    Exact,
+    /// They may be too high, within the bound on every count.
+    UpperBound,
+    /// They may hold more of the neighbours' traffic than that bound allows.
+    Unknown,
 }
 
 /// The most that one second has brought to any host of a row, to any of its subnets, and to all of it.

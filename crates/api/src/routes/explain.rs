@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::customers::{Prefix, owner};
 use super::present::some_of;
 use super::problems;
-use super::rule::{Rate, Rule, Stage, limit_name, limited};
+use super::rule::{Live, Rate, Rule, Stage, limit_name, limited};
 use super::rules::{InForce, Suppression, in_force, show_alerts};
 use crate::traffic::{Period, View};
 use crate::{Api, Error, schema};
@@ -26,6 +26,7 @@ const SETTLING_SECONDS: i64 = 4;
 pub struct Explanation {
     #[schema(value_type = String)]
     pub address: IpAddr,
+    /// Whether some edge is known to carry a rule for it.
     pub blocked: bool,
     /// Why, in words.
     pub verdict: String,
@@ -117,7 +118,10 @@ pub(super) async fn explain(
     let suppressed = suppressions.into_iter().find(|suppression| is_own(&suppression.target));
     let facts = Facts { address, rules, suppressed, paused, doubt, now: api.controller.now() };
     let (blocked, verdict) = match (facts.blocking(), lingering) {
-        (Some(verdict), _) => (true, verdict),
+        (Some((false, verdict)), Some(why)) => {
+            (false, format!("{verdict}; an earlier rule has ended, but {why}"))
+        }
+        (Some(answer), _) => answer,
         (None, Some(why)) => (false, format!("perhaps still blocked: its rule has ended, but {why}")),
         (None, None) => (false, format!("not blocked: {}", facts.excuse(&plan, row.alert_only, &targets))),
     };
@@ -193,6 +197,27 @@ async fn doubt(api: &Api, view: &Result<View, Error>) -> Option<String> {
     }
 }
 
+/// What a rule does, which edges lack it, and how it fares.
+fn describe(rule: &Rule, live: &Live) -> String {
+    let how = match rule.mitigation {
+        Mitigation::Filter => format!("which matches {}", rule.matches()),
+        Mitigation::Divert => "which diverts it to a scrubbing centre".into(),
+        Mitigation::Blackhole => "a blackhole that drops all of its traffic".into(),
+    };
+    let in_reach = live.edges_total.saturating_sub(live.edges_unreachable);
+    let lacking = match in_reach.saturating_sub(live.edges_installed) {
+        0 => String::new(),
+        count => format!("; {count} of {} edges lack it", live.edges_total),
+    };
+    let outlook = match &live.held {
+        Some(held) => format!("it stays because {held}"),
+        None => {
+            format!("it has been quiet for {} of {} s", live.quiet_seconds, live.hold_seconds.unwrap_or(0))
+        }
+    };
+    format!("rule {} on {}, {how}{lacking}; {outlook}", rule.id, rule.target)
+}
+
 struct Facts {
     address: IpAddr,
     rules: Vec<Rule>,
@@ -203,39 +228,34 @@ struct Facts {
 }
 
 impl Facts {
-    fn blocking(&self) -> Option<String> {
+    /// Whether an edge carries a rule for the address, and the verdict. Each rule is named, since they can match
+    /// different traffic. `None` if there is no rule.
+    fn blocking(&self) -> Option<(bool, String)> {
         let applies = |rule: &&Rule| {
             let is_spared = rule.except.iter().any(|range| range.contains(&self.address));
             matches!(rule.state, Stage::Pending | Stage::Installed) && !rule.lifted && !is_spared
         };
-        let is_blackhole = |rule: &Rule| rule.mitigation == Mitigation::Blackhole;
-        let rule = self
-            .rules
-            .iter()
-            .filter(applies)
-            .max_by_key(|rule| (is_blackhole(rule), rule.target.prefix_len()))?;
-        let live = rule.live.as_ref()?;
-        let outlook = match &live.held {
-            Some(held) => format!("it stays because {held}"),
-            None => format!(
-                "it has been quiet for {} of {} s",
-                live.quiet_seconds,
-                live.hold_seconds.unwrap_or(0)
-            ),
+        let rules = self.rules.iter().filter(applies).filter_map(|rule| Some((rule, rule.live.as_ref()?)));
+        let mut rules: Vec<_> = rules.collect();
+        rules.sort_by_key(|(rule, live)| {
+            let is_blackhole = rule.mitigation == Mitigation::Blackhole;
+            std::cmp::Reverse((live.edges_installed > 0, is_blackhole, rule.target.prefix_len()))
+        });
+        let (_, first) = rules.first()?;
+        let state = match (first.edges_installed, first.edges_unreachable) {
+            (0, 0) => "not yet blocked",
+            (0, _) => "perhaps blocked",
+            _ => "blocked",
         };
-        let how = match rule.mitigation {
-            Mitigation::Filter => String::new(),
-            Mitigation::Divert => ", which diverts it to a scrubbing centre".into(),
-            Mitigation::Blackhole => ", a blackhole that drops all of its traffic".into(),
-        };
-        let unknown = match live.edges_unreachable {
+        let unknown = match first.edges_unreachable {
             0 => String::new(),
             count => format!(
                 "; {count} of {} edges cannot be reached, and what they drop is unknown",
-                live.edges_total
+                first.edges_total
             ),
         };
-        Some(format!("blocked by rule {} on {}{how}; {outlook}{unknown}", rule.id, rule.target))
+        let each = Vec::from_iter(rules.iter().map(|(rule, live)| describe(rule, live)));
+        Some((first.edges_installed > 0, format!("{state} by {}{unknown}", each.join("; there is also "))))
     }
 
     fn excuse(&self, plan: &Plan, alert_only: bool, targets: &[Target]) -> String {

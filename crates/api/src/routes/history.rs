@@ -1,12 +1,13 @@
 //! Saved minutes as a series of up to a year, with its mean, its peak and its 95th percentile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use axum::Json;
 use axum::extract::{Query, State};
 use floodwall_model::{Count, Epoch, Missing, Plan, Protocol, Volume};
-use floodwall_wire::query::{Status, Subject};
+use floodwall_query::SavedMinute;
+use floodwall_wire::query::{Precision, Status, Subject};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -27,8 +28,9 @@ const SAMPLE_SECONDS: i64 = 300;
 /// tenth of a second's worth of rows, and one request up to ten seconds' worth.
 const ROWS_A_QUESTION: i64 = 640_000;
 const ROWS_A_REQUEST: i64 = 100 * ROWS_A_QUESTION;
+const MIXED_NOTE: &str = "Some minutes are gaps, because this network was no row of its own then, and its traffic cannot be told from that of the rest of its subnet.";
 
-type Minutes = BTreeMap<Epoch, (Status, [Count; 6])>;
+type Minutes = BTreeMap<Epoch, (Status, Precision, [Count; 6])>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -58,7 +60,8 @@ pub struct SavedMinutes {
     /// The network that is counted, if `within` was given.
     #[schema(value_type = Option<String>)]
     pub network: Option<IpNet>,
-    /// Set if some saved minutes are gaps, because the customer or network was not in the customer file then.
+    /// Set if some saved minutes are gaps, because the customer or network was not in the customer file then, or
+    /// cannot be told from the rest of its subnet.
     pub note: Option<String>,
     /// Null if no minute is saved.
     pub summary: Option<Usage>,
@@ -130,11 +133,8 @@ pub(super) async fn minutes(
     let minutes = api.traffic.minutes(&subject, epochs.clone(), ROWS_A_QUESTION / rows).await?;
     let uncounted = owned::uncounted(&api, subject.clone(), &minutes).await?;
     let history = offload(move || {
-        let note = (!uncounted.is_empty()).then(|| gap_note(&subject).into());
-        let counted = minutes.into_iter().filter(|(epoch, _)| uncounted.binary_search(epoch).is_err());
-        let mut minutes: BTreeMap<_, _> =
-            counted.map(|(epoch, it)| (epoch, (it.status, it.by_protocol))).collect();
-        for (_, counts) in minutes.values_mut() {
+        let (mut minutes, note) = without_gaps(minutes, &uncounted, &subject);
+        for (.., counts) in minutes.values_mut() {
             *counts = Protocol::ALL.map(|protocol| match query.protocol {
                 Some(only) if only != protocol => Count::ZERO,
                 _ => counts[protocol as usize],
@@ -170,6 +170,25 @@ fn subject(query: &MinutesQuery, plan: &Plan) -> Result<Subject, Error> {
     })
 }
 
+/// The minutes that can tell the subject's traffic, and why the others cannot.
+fn without_gaps(
+    saved: BTreeMap<Epoch, SavedMinute>,
+    uncounted: &[Epoch],
+    subject: &Subject,
+) -> (Minutes, Option<String>) {
+    let (mut minutes, mut notes) = (Minutes::new(), BTreeSet::new());
+    for (epoch, SavedMinute { status, precision, by_protocol, .. }) in saved {
+        if uncounted.binary_search(&epoch).is_ok() {
+            notes.insert(gap_note(subject));
+        } else if precision == Precision::Unknown {
+            notes.insert(MIXED_NOTE);
+        } else {
+            minutes.insert(epoch, (status, precision, by_protocol));
+        }
+    }
+    (minutes, (!notes.is_empty()).then(|| Vec::from_iter(notes).join(" ")))
+}
+
 /// Minutes are kept under the name that a customer had then.
 fn gap_note(subject: &Subject) -> &'static str {
     match subject {
@@ -187,11 +206,12 @@ fn minutes_in(epochs: &Range<Epoch>) -> usize {
 fn interval(minutes: &Minutes, epochs: Range<Epoch>) -> Interval {
     let saved: Vec<_> = minutes.range(epochs.clone()).map(|(_, minute)| minute).collect();
     let counts = Protocol::ALL
-        .map(|protocol| saved.iter().map(|(_, counts)| counts[protocol as usize]).sum::<Count>());
+        .map(|protocol| saved.iter().map(|(.., counts)| counts[protocol as usize]).sum::<Count>());
     let is_whole =
-        saved.len() == minutes_in(&epochs) && saved.iter().all(|(status, _)| *status == Status::Complete);
+        saved.len() == minutes_in(&epochs) && saved.iter().all(|(status, ..)| *status == Status::Complete);
     let rows = Protocol::ALL.into_iter().zip(counts).filter(|(_, count)| *count != Count::ZERO);
-    let rows = rows.map(|(protocol, count)| Row::from((protocol.to_string(), count)));
+    let exact = saved.iter().all(|(_, precision, _)| *precision == Precision::Exact);
+    let rows = rows.map(|(protocol, count)| Row { exact, ..Row::from((protocol.to_string(), count)) });
     let is_known = !saved.is_empty();
     Interval {
         epoch: epochs.start,
@@ -205,7 +225,7 @@ fn interval(minutes: &Minutes, epochs: Range<Epoch>) -> Interval {
 
 fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
     let counts: Vec<(Epoch, Count)> =
-        minutes.iter().map(|(epoch, (_, counts))| (*epoch, counts.iter().copied().sum())).collect();
+        minutes.iter().map(|(epoch, (.., counts))| (*epoch, counts.iter().copied().sum())).collect();
     let mean = |minutes: &[(Epoch, Count)]| {
         minutes
             .iter()
@@ -229,7 +249,7 @@ fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
         last_minute: counts.last()?.0,
         minutes: minutes_in(&epochs),
         saved_minutes: minutes.len(),
-        partial_minutes: minutes.values().filter(|(status, _)| *status != Status::Complete).count(),
+        partial_minutes: minutes.values().filter(|(status, ..)| *status != Status::Complete).count(),
         total: counts.iter().map(|(_, count)| *count).sum(),
         mean: mean(&counts),
         peak: counts.chunks(1).map(mean).fold(Volume::ZERO, |peak, minute| peak.zip(minute, u64::max)),
@@ -240,12 +260,28 @@ fn usage(minutes: &Minutes, epochs: Range<Epoch>) -> Option<Usage> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_minute_that_may_be_the_neighbours_traffic_is_a_gap_and_an_upper_bound_is_marked() {
+        let minute = |precision| SavedMinute {
+            status: Status::Complete,
+            by_protocol: [Count { packets: 60, ..Count::ZERO }; 6],
+            precision,
+            rows: BTreeSet::new(),
+        };
+        let saved = [Precision::Exact, Precision::UpperBound, Precision::Unknown].map(minute);
+        let subject = Subject::Network("10.0.0.0/26".parse().unwrap());
+        let (minutes, note) = without_gaps([0, 60, 120].into_iter().zip(saved).collect(), &[], &subject);
+        let is_exact = |start| interval(&minutes, start..start + 60).rows.map(|rows| rows[0].exact);
+        assert_eq!([0, 60, 120].map(is_exact), [Some(true), Some(false), None]);
+        assert_eq!((note.as_deref(), usage(&minutes, 0..180).unwrap().saved_minutes), (Some(MIXED_NOTE), 2));
+    }
+
     /// Complete minutes of UDP at these packets a second.
     fn saved(rates: impl IntoIterator<Item = (Epoch, u64)>) -> Minutes {
         let minute = |pps: u64| {
             let mut counts = [Count::ZERO; 6];
             counts[Protocol::Udp as usize] = Count { records: pps, packets: 60 * pps, bytes: 6000 * pps };
-            (Status::Complete, counts)
+            (Status::Complete, Precision::Exact, counts)
         };
         rates.into_iter().map(|(number, pps)| (60 * number, minute(pps))).collect()
     }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, Protocol};
 use floodwall_sketch::{BOUND, Question};
-use floodwall_wire::query::{Peaks, Point, Status, Subject};
+use floodwall_wire::query::{Peaks, Point, Precision, Subject};
 use redb::{ReadOnlyTable, ReadTransaction, ReadableTable};
 
 use super::{HEADS, HOURLY_PEAKS, Head, Hour, PAGES, Store, hour_of};
@@ -88,7 +88,7 @@ fn head_in(transaction: &ReadTransaction, start: Epoch) -> Result<Point, Error> 
     let (Head { start: epoch, status, shards, by_protocol, .. }, (routing, _, rows)) =
         unseal_extended(held.value()).or_else(routing_only)?;
     (epoch == start)
-        .then_some(Point { epoch, status, shards, routing, rows, by_protocol })
+        .then_some(Point { epoch, status, shards, routing, rows, by_protocol, precision: Precision::Exact })
         .ok_or(Error::Damaged)
 }
 
@@ -121,7 +121,7 @@ fn indexed_point(
 }
 
 fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, Error> {
-    let (summary, mut status) = (minute.summary()?, minute.status);
+    let (summary, mut precision) = (minute.summary()?, Precision::Exact);
     let of_rows = |is_part: &dyn Fn(&str, _) -> bool| {
         let rows = summary.rows().filter(|(customer, prefix, _)| is_part(customer, *prefix));
         rows.map(|(.., counts)| counts).fold(ByProtocol::default(), add)
@@ -138,17 +138,20 @@ fn point_of(epoch: Epoch, minute: &Minute, subject: &Subject) -> Result<Point, E
             // Of a part of a subnet, a minute may know too little.
             let doubt = counts.iter().map(|count| count.doubt).sum::<Count>();
             if !doubt.within(summary.total().map(|amount| amount / BOUND)) {
-                status = Status::Partial;
+                precision = Precision::Unknown;
+            } else if doubt != Count::ZERO {
+                precision = Precision::UpperBound;
             }
             std::array::from_fn(|protocol| counts[protocol].upper)
         }
     };
     Ok(Point {
         epoch,
-        status,
+        status: minute.status,
         shards: minute.shards,
         routing: minute.routing.clone(),
         rows: minute.rows(),
         by_protocol,
+        precision,
     })
 }

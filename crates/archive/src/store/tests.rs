@@ -2,7 +2,7 @@
 
 use floodwall_model::{Action, Class, Instant, Limits, Row, Time};
 use floodwall_sketch::{Cell, Line, Snapshot, Summary};
-use floodwall_wire::query::{Backing, Standing, Subject};
+use floodwall_wire::query::{Backing, Precision, Standing, Subject};
 use ipnet::IpNet;
 
 use super::*;
@@ -20,6 +20,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
         let mut cell = Cell::new(customer.as_str().into(), *prefix, subnet);
         let count = Count { records: packets / 1000, packets: *packets, bytes: packets * 731 };
         cell.lines.push(Line { host: None, class: Class::Udp, count });
+        cell.floor = count.map(|amount| amount / 100);
         cell
     };
     let summary = Summary::new(1, rows.iter().map(cell).collect());
@@ -106,6 +107,23 @@ fn every_subject_adds_up_to_its_rows_across_pages_and_in_minutes_of_either_versi
         check(Subject::Network(*network), &|_, prefix| network.contains(&prefix));
         let subject = Subject::Row { customer: name.clone(), prefix: *network };
         check(subject, &|customer, prefix| customer == name && prefix == *network);
+    }
+}
+
+#[test]
+fn a_part_of_a_subnet_says_how_much_of_its_count_may_be_its_neighbours() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(Database::create(folder.path().join("minutes")).unwrap().into()).unwrap();
+    let rows = [("10.0.0.0/24", 100), ("10.0.1.0/24", 1_000_000)];
+    let rows = rows.map(|(prefix, packets)| ("acme".to_owned(), prefix.parse().unwrap(), packets));
+    store.save(0, &value(0, &rows.into()), &plan(1)).unwrap();
+    for (network, expected) in [
+        ("10.0.0.0/24", Precision::Exact),
+        ("10.0.0.0/26", Precision::UpperBound),
+        ("10.0.1.0/26", Precision::Unknown),
+    ] {
+        let points = store.series(&Subject::Network(network.parse().unwrap()), &[0], &mut drop).unwrap();
+        assert_eq!((points[0].status, points[0].precision), (Status::Complete, expected), "{network}");
     }
 }
 

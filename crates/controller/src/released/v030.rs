@@ -30,7 +30,7 @@ pub(crate) struct Tail {
 
 impl Tail {
     pub(crate) fn into_registry(self, plans: Option<Plans>) -> Registry {
-        let tenure = Tenure::since(plans.as_ref().map(Plans::newest));
+        let tenure = plans.as_ref().map(Tenure::over).unwrap_or_default();
         Registry { plans, tenure, meaning: self.source.digest, edits: self.edits, ..Registry::default() }
     }
 }

@@ -155,6 +155,7 @@ function headline(rule, totals) {
   const { live: now, detected_at, installed_at, origin } = rule;
   const [bound, total] = [now?.load_limit, (/** @type {string} */ text) => bounded(text, !totals?.complete)];
   const lasted = totals?.flood_seconds ? duration(1000 * totals.flood_seconds) : UNKNOWN;
+  const since = !now && totals?.flood_from ? 1000 * totals.flood_from : detected_at;
   return [
     now && [
       figure("Traffic now", offered(rule, "packets"), offered(rule, "bytes")),
@@ -184,7 +185,7 @@ function headline(rule, totals) {
     figure(
       now ? "Age" : "Flood lasted",
       now ? duration(live.now() - detected_at) : total(lasted),
-      `from ${day(detected_at)} ${time(detected_at)}`,
+      `from ${day(since)} ${time(since)}`,
     ),
     h(
       ".figure.wide",

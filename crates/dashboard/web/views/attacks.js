@@ -202,6 +202,12 @@ function currentPanel(tabs, page, order) {
   );
 }
 
+/** Behind late export a flood begins well before it is detected. @param {Attack} attack */
+function began({ detected_at, totals }) {
+  const at = Math.min(detected_at, 1000 * (totals.flood_from ?? Infinity));
+  return `${day(at)} ${time(at)}`;
+}
+
 /** @param {Attack} attack */
 function stopped(attack) {
   if (attack.origin === "alert") return h("span.bad", null, "not blocked");
@@ -226,7 +232,7 @@ function pastPanel(tabs, past, isLaterPage) {
   const content = table(
     found.attacks,
     [
-      ["Began", (attack) => `${day(attack.detected_at)} ${time(attack.detected_at)}`],
+      ["Began", began],
       ["Target", ruleLink],
       ["Customer", (attack) => customerLink(attack.customer), "name"],
       ["Stopped", stopped, "text"],

@@ -350,6 +350,18 @@ function protocolsPanel(source, moment, chosen) {
   return protocols.length > 0 && h("section.panel", null, content);
 }
 
+/** What a flood over one of a row's limits gets. A limit that nobody chose never blocks. @param {Prefix} row */
+function response({ limits, built_in, alert_only, rate_limit_bps }) {
+  if (alert_only) return "alert only";
+  const action = rate_limit_bps ? `limit to ${si(rate_limit_bps, "bit/s")}` : "drop";
+  const names = Object.keys(limits).filter((name) => limits[name] !== null);
+  const unchosen = built_in.filter((name) => names.includes(name));
+  if (unchosen.length === 0) return action;
+  return unchosen.length === names.length
+    ? "alert only, since nobody chose these limits"
+    : `${action}, but alert only for ${unchosen.join(", ")}, which nobody chose`;
+}
+
 /** @param {Scope} scope @param {Explanation | undefined} explanation */
 function ownerPanel(scope, explanation) {
   const [{ owner }, found] = [scope, scope.rows.value];
@@ -374,7 +386,6 @@ function ownerPanel(scope, explanation) {
       cutShort(found.rows.length, found.matching, "Search for any other."),
     );
   }
-  const action = owner.rate_limit_bps ? `limit to ${si(owner.rate_limit_bps, "bit/s")}` : "drop";
   const from = (/** @type {Rate | null} */ size) => (size ? `above ${limit(size)}` : "every rule");
   const content = facts([
     ["Now", explanation && h(explanation.blocked ? "span.bad" : "span", null, explanation.verdict)],
@@ -382,7 +393,7 @@ function ownerPanel(scope, explanation) {
     ["Each address", limitOf(owner, "host")],
     ["Each subnet", limitOf(owner, "subnet")],
     ["Whole prefix", limitOf(owner, "prefix")],
-    ["Over a limit", owner.alert_only ? "alert only" : action],
+    ["Over a limit", response(owner)],
     ["Divert", owner.divert && from(owner.divert_above)],
     ["Blackhole", owner.blackhole && from(owner.blackhole_above)],
   ]);

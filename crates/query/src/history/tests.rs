@@ -122,6 +122,7 @@ impl Aggregators for Script {
                     routing,
                     rows: Vec::new(),
                     by_protocol,
+                    precision: Default::default(),
                 }])
             }
             // Shard 0 had the whole row under plan 1. Under plan 2 it had 60, and shard 1 had 45. Under plan 3 each had 50.

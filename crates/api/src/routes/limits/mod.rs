@@ -7,7 +7,8 @@ pub mod suggest;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Customers, Epoch, RowId, Volume, subnet_of};
+use floodwall_model::{Customers, Epoch, Plan, RowId, Volume, subnet_of};
+use floodwall_rules::policy::outermost;
 use ipnet::IpNet;
 
 use crate::offload::offload;
@@ -129,6 +130,18 @@ fn by_row(saved: Vec<Peak>, customers: &Customers, split: &mut BTreeSet<IpNet>) 
         *held = [larger(held[0], host), subnet, held[2] + prefix];
     }
     of_now
+}
+
+/// The rows whose counts may hold traffic that detection leaves out: that of trusted sources, and that to never-block
+/// addresses among the row's others. Peaks do not keep it apart.
+fn rows_with_exempt_traffic(Plan { customers, policy, .. }: &Plan) -> BTreeSet<RowId> {
+    let families = BTreeSet::from_iter(policy.trusted.iter().map(|source| source.addr().is_ipv4()));
+    let rows = customers.rows().iter().zip(0..);
+    let trusting = rows.filter(|(row, _)| families.contains(&row.prefix.addr().is_ipv4())).map(|(_, id)| id);
+    let sparing = outermost(policy.never_block.iter().copied())
+        .into_iter()
+        .filter_map(|range| customers.covering(range).filter(|id| customers.row(*id).prefix != range));
+    trusting.chain(sparing).collect()
 }
 
 /// Takes in the saved peaks of each row, once for a slice.

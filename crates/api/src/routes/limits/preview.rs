@@ -18,7 +18,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Peaks, Period, Reader};
+use super::{Peaks, Period, Reader, rows_with_exempt_traffic};
 use crate::offload::offload;
 use crate::routes::plans::texts::InForce;
 use crate::routes::rule::limited;
@@ -220,6 +220,10 @@ fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
             rows().filter(|row| !row.limits.by_class.is_empty()).count(),
             "have limits by protocol, which are tried only on the present second",
         ),
+        (
+            rows_with_exempt_traffic(plan).len(),
+            "may be listed for traffic from trusted sources or to never-block addresses, which is not blocked",
+        ),
     ];
     counts
         .into_iter()
@@ -253,6 +257,51 @@ fn under_new_rows(rows: &[traffic::Row], plan: &Plan) -> Vec<traffic::Row> {
     sums.into_iter().map(|(prefix, count)| (prefix.to_string(), count).into()).collect()
 }
 
+/// One second's traffic under a proposed plan.
+struct Second {
+    plan: Arc<Plan>,
+    epoch: Epoch,
+    /// In the order of `Level::ALL`. A subnet's count holds the rows inside it, and a row's does not.
+    counts: [Vec<traffic::Row>; 3],
+}
+
+impl Second {
+    fn volumes(&self, level: Level) -> impl Iterator<Item = (IpNet, Volume)> {
+        let counts = self.counts[level as usize].iter();
+        counts.filter_map(|count| Some((network(&count.key).ok()?, count.count().volume())))
+    }
+
+    /// Adds a level's findings to those of the narrower levels.
+    fn judge(&self, level: Level, mut found: Vec<Finding>) -> Vec<Finding> {
+        let Plan { customers, policy, .. } = &*self.plan;
+        let is_spared = |host: &IpNet| policy.never_block.iter().any(|range| range.contains(host));
+        // Each has its traffic, and whether that is sure to count towards no wider block.
+        let mut narrower =
+            BTreeMap::from_iter(found.iter().map(|it| (it.target, (it.peak, it.alert.is_none()))));
+        let spared = self.volumes(Level::Host).filter(|(host, _)| level != Level::Host && is_spared(host));
+        narrower.extend(spared.map(|(host, volume)| (host, (volume, true))));
+        let rows = BTreeMap::from_iter(self.volumes(Level::Prefix).take_while(|_| level == Level::Subnet));
+        found.extend(self.volumes(level).filter_map(|(target, volume)| {
+            let row = customers.row_around(target).filter(|_| !narrower.contains_key(&target))?;
+            let nested = within(&rows, target).filter(|(inner, _)| **inner != target);
+            let volume = volume.zip(nested.map(|(_, volume)| *volume).sum(), u64::saturating_sub);
+            let less = |sure_only: bool| {
+                let gone = within(&narrower, target).filter(|(inner, (_, is_sure))| {
+                    (*is_sure || !sure_only) && customers.covering(**inner) == customers.covering(target)
+                });
+                let own = volume.zip(gone.map(|(_, (peak, _))| *peak).sum(), u64::saturating_sub);
+                Some(Finding::judge(row, level, target, own, self.epoch)?.under_policy(&self.plan))
+            };
+            less(true).filter(|finding| finding.alert.is_none()).or_else(|| less(false))
+        }));
+        found
+    }
+}
+
+fn within<T>(networks: &BTreeMap<IpNet, T>, target: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
+    networks.range(target..).take_while(move |(inner, _)| target.contains(*inner))
+}
+
 /// Judges a recent second's hosts, then its subnets and rows, each less what is blocked inside it.
 async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Result<Vec<Finding>, Error> {
     let latest = api.traffic.latest_epoch().await?;
@@ -263,49 +312,30 @@ async fn present(api: &Api, plan: &Arc<Plan>, warnings: &mut Vec<String>) -> Res
     let (age, warning) = settled_age(has_settled).await;
     warnings.extend(warning);
     let epoch = latest - age;
-    let (mut found, mut subnets) = (Vec::<Finding>::new(), Default::default());
-    for (level, by) in Level::ALL.into_iter().zip([By::Host, By::Subnet, By::Prefix]) {
+    let report_by = |by| async move {
         let question = Question::rows(Breakdown { by, protocol: None, scope: Scope::All, limit: usize::MAX });
-        let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await?;
-        let report = Report::of_rows(view, api.traffic.now());
-        if level == Level::Host && !report.missing.is_empty() {
-            warnings.push("the present second lacks some records, so more may be over a limit now".into());
-        }
-        let hosts = report.rows.iter().filter(|_| level == Level::Host).flat_map(|count| network(&count.key));
-        let mut hosts = BTreeSet::from_iter(hosts);
-        if level == Level::Subnet {
-            subnets = report.rows.clone();
-        }
-        let shared = plan.clone();
-        let judge = move || {
-            let plan = shared;
-            let narrower: BTreeMap<_, _> =
-                found.iter().map(|it| (it.target, (it.peak, it.alert.is_none()))).collect();
-            let rows = if level == Level::Prefix { under_new_rows(&report.rows, &plan) } else { report.rows };
-            found.extend(rows.iter().filter_map(|count| {
-                let target = network(&count.key).ok().filter(|target| !narrower.contains_key(target))?;
-                let row = plan.customers.row_around(target)?;
-                let inside = narrower.range(target..).take_while(|(inner, _)| target.contains(*inner));
-                let inside = inside
-                    .filter(|(inner, _)| plan.customers.covering(**inner) == plan.customers.covering(target));
-                let less = |blocked_only: bool| {
-                    let gone = inside.clone().filter(|(_, (_, is_blocked))| *is_blocked || !blocked_only);
-                    let own = count
-                        .count()
-                        .volume()
-                        .zip(gone.map(|(_, (peak, _))| *peak).sum(), u64::saturating_sub);
-                    Finding::judge(row, level, target, own, epoch).map(|finding| finding.under_policy(&plan))
-                };
-                less(true).filter(|finding| finding.alert.is_none()).or_else(|| less(false))
-            }));
-            found
-        };
-        found = offload(judge).await;
+        let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await;
+        view.map(|view| Report::of_rows(view, api.traffic.now()))
+    };
+    let Report { rows: hosts, missing, .. } = report_by(By::Host).await?;
+    if !missing.is_empty() {
+        warnings.push("the present second lacks some records, so more may be over a limit now".into());
+    }
+    let (subnets, rows) = (report_by(By::Subnet).await?.rows, report_by(By::Prefix).await?.rows);
+    let shared = plan.clone();
+    let rows = offload(move || under_new_rows(&rows, &shared)).await;
+    let (second, mut found) =
+        (Arc::new(Second { plan: plan.clone(), epoch, counts: [hosts, subnets, rows] }), Vec::new());
+    for level in Level::ALL {
+        let hosts = second.volumes(Level::Host).take_while(|_| level == Level::Host);
+        let (mut hosts, second) = (BTreeSet::from_iter(hosts.map(|(host, _)| host)), second.clone());
+        found = offload(move || second.judge(level, found)).await;
         found.iter().filter(|it| it.alert.is_none()).for_each(|it| _ = hosts.remove(&it.target));
         found.extend(over_limits_by_protocol(api, plan, epoch, hosts.into_iter().collect()).await?);
     }
-    let (shared, targets) = (plan.clone(), found.iter().map(|finding| finding.target).collect());
-    let busy = offload(move || busy_subnets(&shared, &subnets, &targets)).await;
+    let targets = found.iter().map(|finding| finding.target).collect();
+    let busy =
+        offload(move || busy_subnets(&second.plan, &second.counts[Level::Subnet as usize], &targets)).await;
     if busy.len() > MOST_SUBNETS {
         warnings.push(format!("only the {MOST_SUBNETS} busiest subnets are searched for light hosts now"));
     }
@@ -378,6 +408,24 @@ mod tests {
         let mut replay = Replay { plan, found: BTreeMap::new() };
         replay.handle_peaks(0, &(0..60), [Volume { packets: 150_000, bytes: 0 }; 3]);
         assert_eq!(replay.found.len(), 1, "not tried");
+    }
+
+    #[test]
+    fn a_subnet_is_judged_without_the_rows_and_the_never_block_hosts_inside_it() {
+        let text = "customer,prefix,subnet_pps\nouter,10.0.0.0/22,300k\ninner,10.0.0.128/25,5M".into();
+        let file = SourceFile { path: "customers.csv".into(), text };
+        let customers = parse_customers(&file, &LimitTable::default()).unwrap();
+        let policy = Policy { never_block: vec!["10.0.1.7/32".parse().unwrap()], ..Policy::default() };
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let count =
+            |key: &str, packets| traffic::Row::from((key.to_owned(), Count { packets, ..Count::ZERO }));
+        for (own, blocks) in [(290_000, 0), (310_000, 2)] {
+            let subnets = vec![count("10.0.0.0/24", 800_000 + own), count("10.0.1.0/24", 500_000 + own)];
+            let counts = [vec![count("10.0.1.7", 500_000)], subnets, vec![count("10.0.0.128/25", 800_000)]];
+            let second = Second { plan: plan.clone(), epoch: 0, counts };
+            let found = second.judge(Level::Subnet, second.judge(Level::Host, Vec::new()));
+            assert_eq!(Findings::new(found, 9).blocks, blocks);
+        }
     }
 
     #[tokio::test]

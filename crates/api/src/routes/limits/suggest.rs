@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, attacks_among};
-use super::{DAY, Peaks, Period, Reader};
+use super::{DAY, Peaks, Period, Reader, rows_with_exempt_traffic};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
 use crate::routes::attacks::story_of;
@@ -258,8 +258,17 @@ fn flooded(
 }
 
 fn habits_warning(rows: &BTreeSet<IpNet>) -> Option<String> {
+    naming("long alerts that recur cannot be told from a daily peak, and are learned as traffic; check", rows)
+}
+
+fn not_raised_warning(rows: &BTreeSet<IpNet>) -> Option<String> {
+    let why = "traffic that may be from trusted sources or to never-block addresses raises no limit, and a built-in \
+               limit that it would have raised still only alerts; choose by hand the limits of";
+    naming(why, rows)
+}
+
+fn naming(why: &str, rows: &BTreeSet<IpNet>) -> Option<String> {
     let rows: Vec<_> = rows.iter().map(IpNet::to_string).collect();
-    let why = "long alerts that recur cannot be told from a daily peak, and are learned as traffic; check";
     (!rows.is_empty()).then(|| format!("{why} {}", some_of(&rows)))
 }
 
@@ -273,6 +282,7 @@ impl Learner {
     ) -> (Suggestions, RowEdits) {
         let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
         let idle = History::default();
+        let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
             let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
@@ -283,15 +293,22 @@ impl Learner {
                 Level::ALL.into_iter().zip(["host", "subnet", "prefix"]).filter(|_| learned.is_some())
             {
                 let (peak, sustained) = (peaks[level as usize], sustained[level as usize]);
-                let (limit, proposed) = (row.limits.at(level), terms.propose(&row.limits, level, sustained));
-                for (unit, old, new) in
-                    [(Unit::Packets, limit.pps, proposed.pps), (Unit::Bits, limit.bps, proposed.bps)]
-                {
-                    if old != new || row.limits.built_in.contains(level, unit) {
-                        cells.insert(format!("{name}_{}", unit.name()), rate::format(new));
+                let (limit, mut proposed) =
+                    (row.limits.at(level), terms.propose(&row.limits, level, sustained));
+                exceeds |= proposed.load(peak) > 1.0;
+                let if_idle = terms.propose(&row.limits, level, Volume::ZERO);
+                for (unit, old, if_idle, new) in [
+                    (Unit::Packets, limit.pps, if_idle.pps, &mut proposed.pps),
+                    (Unit::Bits, limit.bps, if_idle.bps, &mut proposed.bps),
+                ] {
+                    if *new > old.max(if_idle) && with_exempt.contains(&id) {
+                        // A built-in limit is not written out either, since it could then block the row's own traffic.
+                        *new = old;
+                        not_raised.insert(prefix);
+                    } else if old != *new || row.limits.built_in.contains(level, unit) {
+                        cells.insert(format!("{name}_{}", unit.name()), rate::format(*new));
                     }
                 }
-                exceeds |= proposed.load(peak) > 1.0;
                 if proposed != limit {
                     proposals.push(Proposal {
                         customer: customer(),
@@ -321,13 +338,15 @@ impl Learner {
         proposals.truncate(most);
         left_out.truncate(most);
         let unwatched = saved.iter().filter(|start| self.unwatched.contains(start)).count();
+        let mut warnings = warnings(period, saved.len() - unwatched, unwatched);
+        warnings.extend(not_raised_warning(&not_raised));
         let suggestions = Suggestions {
             based_on: self.plan.version,
             from: saved[0],
             to: period.epochs.end,
             slices: saved.len(),
             slice_seconds: period.slice_seconds,
-            warnings: warnings(period, saved.len() - unwatched, unwatched),
+            warnings,
             rows_changed: edits.len(),
             proposals,
             proposals_total,
@@ -355,7 +374,42 @@ fn warnings(period: &Period, slices: usize, unwatched: usize) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
+    use floodwall_model::Policy;
+
     use super::*;
+
+    #[test]
+    fn traffic_that_may_count_towards_no_limit_raises_none_and_makes_none_block_it() {
+        let text =
+            "customer,prefix,host_pps\na,10.0.0.0/24,200k\nb,10.0.1.0/24,\nc,2001:db8::/48,200k".into();
+        let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
+        let period = Period { epochs: 0..60, slice_seconds: 60 };
+        let terms = Terms { headroom: 3.0, floor: USUAL_FLOOR, least_worth: USUAL_FLOOR, may_lower: false };
+        let is_written = |policy| {
+            let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
+            let plan =
+                Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+            let (floods, unwatched, histories) = Default::default();
+            let mut learner = Learner { plan: plan.clone(), floods, unwatched, histories };
+            for row in 0..3 {
+                learner.handle_peaks(row, &period.epochs, [Volume { packets: 1_000_000, bytes: 0 }; 3]);
+            }
+            let (_, edits) = learner.conclude(&period, &[0], terms, 9);
+            let cells = plan.customers.rows().iter().map(|row| edits[&row.prefix].as_ref().unwrap());
+            assert!(cells.clone().all(|cells| cells.contains_key("host_bps")));
+            Vec::from_iter(cells.map(|cells| cells.contains_key("host_pps")))
+        };
+        let list = |network: &str| vec![network.parse().unwrap()];
+        assert_eq!(is_written(Policy::default()), [true; 3]);
+        assert_eq!(
+            is_written(Policy { trusted: list("192.0.2.9/32"), ..Policy::default() }),
+            [false, false, true]
+        );
+        assert_eq!(
+            is_written(Policy { never_block: list("10.0.0.7/32"), ..Policy::default() }),
+            [false, true, true]
+        );
+    }
 
     #[test]
     fn a_flood_at_a_time_that_the_record_of_attacks_lacks_is_not_learned() {
