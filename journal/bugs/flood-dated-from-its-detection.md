@@ -6,6 +6,6 @@
 
 **Cause.** All three went by the time of the rule, though the record has the flood's first second.
 
-**Fix.** They go by that second.
+**Fix.** The dashboard and the list go by that second. The search does not yet.
 
 **Test.** "a flood that was detected late is dated from its onset" in `crates/dashboard/tests/reports.test.js`, and `regressions/api/attacks_dates_flood_from_detection.py`.
