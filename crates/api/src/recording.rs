@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use floodwall_attacks::{Attack, Attacks, Owner, Sources, WindowCounts};
+use floodwall_attacks::{Attack, Attacks, Owner, Sources, TargetLimits, WindowCounts};
 use floodwall_controller::Handle;
 use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Plan, Plans, RuleId, Time};
 use floodwall_rules::{Ledger, Rule};
@@ -112,6 +112,27 @@ fn owners(plans: &Plans, target: IpNet, first: Epoch, last: Epoch) -> Vec<Owner>
     owners
 }
 
+/// The limits that a plan sets on a rule's target.
+fn limits(rule: &Rule, plan: &Plan) -> TargetLimits {
+    let (target, stopped) = (rule.target(), rule.filter.stopped());
+    let Some(row) = plan.customers.row_around(target) else {
+        let all = rule.evidence.iter().map(|crossing| crossing.limit).collect();
+        return TargetLimits { all, stopped, overall: None };
+    };
+    let on_all = |limit| ClassLimit { classes: ClassSet::ALL, limit };
+    let crossed =
+        rule.evidence.as_ref().and_then(|Crossing { limit, level, built_in, .. }| match limit.classes {
+            ClassSet::ALL if *built_in => Some(on_all(row.limits.at(*level))),
+            ClassSet::ALL => Some(on_all(row.limits.chosen(*level))),
+            classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),
+        });
+    let mut all = vec![crossed.unwrap_or(on_all(row.limit(target))), on_all(row.chosen_limit(target))];
+    if target.prefix_len() == target.max_prefix_len() {
+        all.extend(&row.limits.by_class);
+    }
+    TargetLimits { all, stopped, overall: crossed.map(|_| row.limit(target)) }
+}
+
 fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Attack {
     let (target, last) = (rule.target(), ended_at.unwrap_or(now).epoch());
     let span_end = rule.evidence.as_ref().map(|crossing| crossing.span_end.plus_ms(-1));
@@ -119,19 +140,8 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Atta
     let first = proved_at.epoch();
     let mut owners = owners(plans, target, first, last).into_iter();
     let (row, policy) = (plans.at(last).customers.row_around(target), &plans.at(last).policy);
-    let overall = row.map(|row| ClassLimit { classes: ClassSet::ALL, limit: row.limit(target) });
-    // The limit that was crossed, at the value that the plan gives it now.
-    let crossed = rule.evidence.as_ref().and_then(|Crossing { limit: crossed, level, built_in, .. }| {
-        let Some(row) = row else { return Some(*crossed) };
-        match crossed.classes {
-            ClassSet::ALL if *built_in => Some(ClassLimit { limit: row.limits.at(*level), ..*crossed }),
-            ClassSet::ALL => Some(ClassLimit { limit: row.limits.chosen(*level), ..*crossed }),
-            classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),
-        }
-    });
-    let kinds = crossed
-        .zip(overall)
-        .map(|(crossed, overall)| ClassLimit { classes: crossed.classes | rule.filter.stopped(), ..overall });
+    let changes = plans.iter().map(|plan| plan.from.min(last));
+    let limits = changes.map(|from| (from, limits(rule, plans.at(from)))).collect();
     Attack {
         id: rule.id().clone(),
         target,
@@ -144,8 +154,7 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Atta
         has_filter: !rule.is_alert(),
         has_exempt_traffic: !policy.trusted.is_empty()
             || policy.never_block.iter().any(|range| range.contains(&target) || target.contains(range)),
-        limit: crossed.or(overall),
-        kinds,
+        limits,
         proved_at,
         proof: rule.evidence.as_ref().map(|crossing| crossing.traffic.clone()),
         story: serde_json::to_string(&Story::recorded(rule)).expect("a story has a JSON form"),
@@ -192,6 +201,7 @@ impl Sources for LedgerAndWindows {
         Some(WindowCounts {
             is_complete: view.status == Status::Complete,
             is_lacking: view.status == Status::Partial || !view.missing.is_empty(),
+            is_revised: view.revised,
             targets: targets.into_iter().zip(volumes).collect(),
             inexact,
         })

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::routes::attacks::{CurvePoint, Record};
-use crate::routes::rule::{Share, Source};
+use crate::routes::rule::{Rule, Share, Source};
 
 /// The plot is about this many pixels wide.
 pub const POINTS: i64 = 720;
@@ -56,11 +56,31 @@ pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
     });
 }
 
+/// What became of an alert's flood. `others` are its customer's rules and alerts that overlap it and had not ended before it.
+fn response_to_alert(alert: &Rule, others: &[Rule]) -> String {
+    let wider = others.iter().filter(|rule| {
+        rule.origin != Source::Alert
+            && rule.target != alert.target
+            && rule.target.contains(&alert.target)
+            && !rule.except.iter().any(|spared| spared.contains(&alert.target))
+            && alert.ended_at.is_none_or(|end| rule.detected_at < end)
+    });
+    let name =
+        |rule: &Rule| format!("{} ({}, from {})", rule.target, rule.matches(), moment(rule.detected_at));
+    let wider = Vec::from_iter(wider.map(name)).join(" and ");
+    if wider.is_empty() {
+        return "The flood was reported and not blocked.".into();
+    }
+    format!(
+        "The flood got no rule of its own. Its target was under a rule on {wider}, whose figures may hold the same traffic."
+    )
+}
+
 /// What was done about the flood. Only a rule that every edge confirmed is said to have worked.
-fn response(record: &Record) -> String {
+fn response(record: &Record, others: &[Rule]) -> String {
     let (rule, matches) = (&record.attack.rule, record.attack.rule.matches().replace(',', ", "));
     if rule.origin == Source::Alert {
-        return "The flood was reported and not blocked.".into();
+        return response_to_alert(rule, others);
     }
     let (done, meant) = match (rule.mitigation, rule.rate_limit_bps) {
         (Mitigation::Blackhole, _) => (
@@ -89,7 +109,7 @@ fn response(record: &Record) -> String {
     }
 }
 
-pub fn render(record: &Record, now: Time) -> String {
+pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
     let (rule, totals) = (&record.attack.rule, &record.attack.totals);
     let at_least = if totals.complete { "" } else { "at least " };
     let known = |volume: Option<Volume>, show: fn(Volume) -> String| {
@@ -133,8 +153,8 @@ pub fn render(record: &Record, now: Time) -> String {
                     }
                     dt { "Response" }
                     dd {
-                        (response(record))
-                        @for step in record.timeline.iter().filter(|step| step.mitigation.is_some()) {
+                        (response(record, others))
+                        @for step in record.timeline.iter().filter(|step| step.mitigation.is_some() || step.changes_filter) {
                             br; (moment(step.at)) ": " (step.what)
                         }
                     }
@@ -225,6 +245,37 @@ fn plot(record: &Record, title: &str, unit: &str, amount: fn(Volume) -> f64, lim
             @for (index, point) in curve.iter().enumerate().step_by(curve.len().div_ceil(6).max(1)) {
                 text x=(x(index)) y=(HEIGHT + 18.0) text-anchor="middle" { (utc(Time::start_of(point.epoch), format)) }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn rule(origin: &str, target: &str, except: &[&str], detected_at: i64) -> Rule {
+        let rule = json!({
+            "id": "r1", "target": target, "customer": "acme", "mitigation": "filter", "protocols": ["udp"],
+            "signatures": [], "except": except, "state": "ended", "lifted": false, "origin": origin,
+            "detected_at": detected_at, "acknowledged_at": detected_at, "ended_at": detected_at + 9000,
+        });
+        serde_json::from_value(rule).unwrap()
+    }
+
+    #[test]
+    fn an_alerts_flood_is_called_not_blocked_only_if_no_wider_rule_held_its_target() {
+        let (host, subnet) = ("198.18.0.7/32", "198.18.0.0/24");
+        let said = |other| response_to_alert(&rule("alert", host, &[], 0), &[other]);
+        let under_a_rule = said(rule("automatic", subnet, &[], 0));
+        assert!(under_a_rule.contains("198.18.0.0/24 (udp") && !under_a_rule.contains("not blocked"));
+        for other in [
+            rule("alert", subnet, &[], 0),
+            rule("operator", subnet, &[host], 0),
+            rule("cover", subnet, &[], 9000),
+        ] {
+            assert!(said(other).contains("not blocked"));
         }
     }
 }

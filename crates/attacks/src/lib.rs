@@ -11,6 +11,7 @@
 
 mod curve;
 mod driver;
+mod limits;
 mod open;
 mod packing;
 mod peers;
@@ -27,6 +28,7 @@ mod windows;
 
 pub use curve::{Curve, CurveSecond, Figure, Steps};
 pub use driver::{Sources, run};
+pub use limits::TargetLimits;
 pub use peers::{Attacks, Merged, Unanswered};
 pub use record::{AtEdge, Head, Record, Search, Totals};
 pub use recorder::{Attack, Owner, Present};

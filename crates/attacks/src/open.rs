@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, NodeName, Time, Volume};
+use floodwall_model::{Class, Epoch, NodeName, Time, Volume};
 use floodwall_wire::edge::Dropped;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
 use crate::curve::{Curve, CurveSecond, Figure, larger};
+use crate::limits::TargetLimits;
 use crate::record::{AtEdge, Details, Head, Record};
 use crate::recorder::{Attack, DROP_AGES};
 use crate::windows::{ByClass, Counted, LEAD_SECONDS, Lead, Schedule, Second};
@@ -39,8 +40,7 @@ pub(crate) struct Open {
     pub(crate) detected_in: Epoch,
     /// It is not saved or shown until the other controllers have said whose it is.
     pub(crate) awaits_peers: bool,
-    pub(crate) limit: Option<ClassLimit>,
-    pub(crate) kinds: Option<ClassLimit>,
+    limits: BTreeMap<Epoch, TargetLimits>,
     pub(crate) row: Option<IpNet>,
     has_exempt_traffic: bool,
     /// A rule's recent readings, until their windows bear them out. They hold only its own traffic, but may be short.
@@ -88,8 +88,7 @@ impl Open {
             has_filter,
             detected_in,
             awaits_peers: false,
-            limit: None,
-            kinds: None,
+            limits: BTreeMap::new(),
             row: None,
             has_exempt_traffic: false,
             readings: BTreeMap::new(),
@@ -113,11 +112,11 @@ impl Open {
     pub(crate) fn follow(&mut self, attack: &Attack) {
         (self.head.ended_at, self.row) = (attack.ended_at, attack.row);
         self.cut_at_end();
-        (self.limit, self.kinds) = (attack.limit, attack.kinds);
+        self.limits.clone_from(&attack.limits);
         self.has_exempt_traffic = attack.has_exempt_traffic;
         (self.details.story, self.details_saved_at) = (attack.story.clone(), None);
         if let Some(traffic) = attack.proof.as_ref().filter(|_| !self.is_inherited()) {
-            let traffic = self.flood_in(traffic);
+            let traffic = self.limits_in(attack.proved_at.epoch()).flood_in(traffic);
             self.head.totals.peak = traffic.iter().map(|(_, volume)| *volume).sum();
             self.details.raise_vectors(traffic);
             let epoch = attack.proved_at.epoch().max(self.free_from);
@@ -128,6 +127,9 @@ impl Open {
     /// Ends it, and returns the record of the target's next owner.
     pub(crate) fn hand_over(&mut self, customer: String, at: Time, now: Time) -> Self {
         let head = self.head.hand_over(customer, at);
+        if self.drops.range(at.epoch()..).any(|(_, (sum, _))| *sum != Volume::ZERO) {
+            self.forget_sums();
+        }
         self.cut_at_end();
         self.lead.iter_mut().for_each(|lead| lead.end_before(at.epoch()));
         let next = Self::new(head, self.has_filter, self.detected_in, Vec::new(), now);
@@ -149,15 +151,21 @@ impl Open {
     }
 
     /// A controller that hears late of an end has taken in what came after it. None of that has been saved, since a
-    /// save waits for the ledger. Running sums cannot be cut, so they fall back to what was saved.
+    /// save waits for the ledger.
     fn cut_at_end(&mut self) {
         let Some(last) = self.head.ended_at.map(Time::epoch) else { return };
         let later = self.curve.0.split_off(&(last + 1));
         if later.keys().any(|epoch| *epoch > last + COMMIT_SECONDS) {
-            self.edges.clear();
-            self.details.vectors.clear();
-            self.curve.0.values_mut().for_each(|second| second.dropped.is_complete = false);
+            self.forget_sums();
         }
+    }
+
+    /// Running sums cannot be cut, so they fall back to what was saved.
+    fn forget_sums(&mut self) {
+        self.edges.clear();
+        self.summed = None;
+        self.details.vectors.clear();
+        self.curve.0.values_mut().for_each(|second| second.dropped.is_complete = false);
     }
 
     /// Forgets an alert's unsaved seconds that may hold a narrower flood, which it has only now heard of. Returns whether
@@ -200,8 +208,9 @@ impl Open {
     /// `is_complete` says only that the reading names nothing missing, which is too little for the record. It may be
     /// made before a router is missed or has exported, and detection never sees what a collector sends again.
     pub(crate) fn handle_reading(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
-        let known = self.readings.get(&epoch).and_then(|known| self.load(known));
-        if !self.settled.contains(&epoch) && self.load(by_class) > known {
+        let limits = self.limits_in(epoch);
+        let known = self.readings.get(&epoch).and_then(|known| limits.load(known));
+        if !self.settled.contains(&epoch) && limits.load(by_class) > known {
             self.readings.insert(epoch, by_class.to_vec());
         }
         if self.covers(epoch) {
@@ -226,12 +235,15 @@ impl Open {
             }
         }
         let lead = self.lead.as_mut().filter(|lead| lead.wants(epoch));
-        let Some(seconds) = lead.and_then(|lead| lead.handle_second(epoch, second, schedule)) else { return };
+        let Some((seconds, is_whole)) = lead.and_then(|lead| lead.handle_second(epoch, second, schedule))
+        else {
+            return;
+        };
         // A window that could not be had is unknown, and not empty.
         for (epoch, second) in seconds.iter().filter(|(_, it)| it.is_complete || !it.seen.is_empty()) {
             self.add_seen(*epoch, &second.seen, second.is_complete);
         }
-        if seconds.iter().all(|(_, second)| second.is_complete) {
+        if is_whole {
             self.lead = None;
             if self.is_completeness_held {
                 self.confirm(self.head.judged_from());
@@ -241,37 +253,33 @@ impl Open {
 
     /// Where a window may hold other traffic than a rule's own, the reading stands in its place. That is complete if the
     /// window is under the limit, or the reading has nine tenths of it. An alert has no readings.
-    fn own_part(&self, epoch: Epoch, Counted { seen, is_complete, is_exact }: Counted) -> Second {
-        let load = |seen: &[(Class, Volume)]| self.load(seen).unwrap_or_default();
+    fn own_part(&self, epoch: Epoch, Counted { seen, is_complete, is_exact, is_late }: Counted) -> Second {
+        let load = |seen: &[(Class, Volume)]| self.limits_in(epoch).load(seen).unwrap_or_default();
         let target = self.head.target;
+        let (is_pure, is_over) = (is_exact && !self.has_exempt_traffic, load(&seen) >= 1.0);
         // A wider target may hold a flood whose rule this controller has yet to hear of.
-        let is_own = is_exact && !self.has_exempt_traffic && target.prefix_len() == target.max_prefix_len();
+        let is_own = is_pure && target.prefix_len() == target.max_prefix_len();
         let (seen, is_whole) = match self.readings.get(&epoch) {
             _ if !self.has_filter || is_own => (seen, true),
-            Some(read) => (read.clone(), load(&seen) < 1.0 || load(read) >= 0.9 * load(&seen)),
-            None if load(&seen) < 1.0 => (seen, true),
+            Some(read) => (read.clone(), !is_over || load(read) >= 0.9 * load(&seen)),
+            None if !is_over => (seen, true),
             None => (Vec::new(), false),
         };
-        Second { is_flood: load(&seen) >= 1.0, seen, is_complete: is_complete && is_whole }
+        let (is_flood, is_complete) = (load(&seen) >= 1.0, is_complete && is_whole);
+        let is_in_doubt = if self.has_filter { !is_whole } else { is_over && !is_pure };
+        Second { seen, is_flood, is_complete, is_in_doubt, is_late }
     }
 
-    fn load(&self, by_class: &[(Class, Volume)]) -> Option<f64> {
-        let ClassLimit { classes, limit } = self.limit?;
-        let limited = by_class.iter().filter(|(class, _)| classes.contains(*class));
-        Some(limit.load(limited.map(|(_, volume)| *volume).sum()))
-    }
-
-    /// A second's traffic without the customer's own, where the two can be told apart.
-    fn flood_in(&self, by_class: &[(Class, Volume)]) -> Vec<(Class, Volume)> {
-        let all = by_class.iter().map(|(_, volume)| *volume).sum();
-        let kinds = self.kinds.filter(|kinds| kinds.limit.load(all) < 1.0);
-        let classes = kinds.map_or(ClassSet::ALL, |kinds| kinds.classes);
-        by_class.iter().copied().filter(|(class, _)| classes.contains(*class)).collect()
+    /// The earliest limits that are known also stand for the time before them.
+    pub(crate) fn limits_in(&self, epoch: Epoch) -> &TargetLimits {
+        let in_force = self.limits.range(..=epoch).next_back().or(self.limits.first_key_value());
+        in_force.expect("an attack comes with the limits of at least one plan").1
     }
 
     fn add_seen(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
-        let by_class = self.flood_in(by_class);
-        let is_flood = self.load(&by_class).is_some_and(|load| load >= 1.0);
+        let limits = self.limits_in(epoch);
+        let by_class = limits.flood_in(by_class);
+        let is_flood = limits.load(&by_class).is_some_and(|load| load >= 1.0);
         // Nothing is dropped without a filter, or before there is one.
         let dropped = Figure { volume: None, is_complete: !self.has_filter || epoch < self.detected_in };
         self.add(epoch, CurveSecond { seen: figure(&by_class, is_complete), dropped, is_flood });
@@ -281,8 +289,9 @@ impl Open {
     }
 
     fn note_present(&mut self, epoch: Epoch, by_class: &[(Class, Volume)], is_complete: bool) {
-        let by_class = self.flood_in(by_class);
-        let (seen, load) = (figure(&by_class, is_complete), self.load(&by_class));
+        let limits = self.limits_in(epoch);
+        let by_class = limits.flood_in(by_class);
+        let (seen, load) = (figure(&by_class, is_complete), limits.load_on_first(&by_class));
         if epoch > self.seen.0 {
             self.seen = (epoch, seen, load);
         } else if epoch == self.seen.0 {
@@ -297,10 +306,6 @@ impl Open {
         *sum += rate;
         let at_edge = at(&mut self.edges, edge);
         *at_edge = AtEdge { dropped: at_edge.dropped + dropped.added, peak: larger(at_edge.peak, rate) };
-    }
-
-    pub(crate) fn load_of_drops(&self, dropped: Figure) -> Option<f64> {
-        Some(self.limit?.limit.load(dropped.volume?))
     }
 
     pub(crate) fn record(&self, now: Time, has_details: bool, names: &IndexSet<NodeName>) -> Record {

@@ -85,6 +85,12 @@ impl Head {
             && self.totals.flood.is_none_or(is_over)
     }
 
+    /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.
+    pub(crate) fn has_gaps(&self) -> bool {
+        let first = self.first_second();
+        self.totals.complete.gaps(&(first..self.last_known().epoch().max(first + 1))).next().is_some()
+    }
+
     /// The second after its detection, or its last if the target had changed hands by then.
     pub(crate) fn judged_from(&self) -> Epoch {
         let handed_over = self.ended_at.filter(|ended_at| *ended_at < self.began_at);

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassLimit, Epoch, Limit, NodeName, RuleId, Time, Volume};
+use floodwall_model::{Class, Epoch, Limit, NodeName, RuleId, Time, Volume};
 use floodwall_wire::edge::Drops;
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
 use ipnet::IpNet;
 
 use crate::curve::{Curve, CurveSecond, Figure};
+use crate::limits::TargetLimits;
 use crate::open::{Open, Report, at};
 use crate::record::{Head, Record, Totals};
 use crate::windows::{Counted, LEAD_SECONDS, Lead, Schedule, WindowCounts};
@@ -47,11 +48,8 @@ pub struct Attack {
     pub has_filter: bool,
     /// Its windows may hold traffic that detection leaves out: from trusted sources, or to never-block addresses.
     pub has_exempt_traffic: bool,
-    /// The limit that tells the flood from ordinary traffic.
-    pub limit: Option<ClassLimit>,
-    /// The kinds of traffic that the flood is of, and the limit on all kinds together. While the target is under
-    /// that, its other kinds are the customer's own.
-    pub kinds: Option<ClassLimit>,
+    /// The limits that tell the flood from ordinary traffic, by the first second of each plan. It is never empty.
+    pub limits: BTreeMap<Epoch, TargetLimits>,
     /// The last moment of the span that proved the flood, which behind late export is long before `began_at`.
     pub proved_at: Time,
     /// That span's traffic. An operator's rule has none, and counts as proved when it began.
@@ -351,7 +349,7 @@ impl Recorder {
                 let counting = self.reported.get(&epoch).map_or(0, BTreeSet::len).saturating_sub(uncounted);
                 let is_complete = counting >= enforcers;
                 let dropped = Figure { volume: (is_complete || counting > 0).then_some(sum), is_complete };
-                let is_flood = open.load_of_drops(dropped).is_some_and(|load| load >= 1.0);
+                let is_flood = dropped.volume.is_some_and(|sum| open.limits_in(epoch).are_drops_a_flood(sum));
                 open.dropping = dropped;
                 let is_summed = open.summed.as_ref().is_some_and(|summed| summed.contains(&epoch));
                 let dropped = Figure { is_complete: is_complete && is_summed, ..dropped };
@@ -367,12 +365,14 @@ impl Recorder {
         };
         let (_, seen, load) =
             Some(open.seen).filter(|seen| now - seen.0 <= PRESENT_SECONDS).unwrap_or_default();
-        let load = [load, open.load_of_drops(open.dropping)].into_iter().flatten().reduce(f64::max);
+        let limit = open.limits_in(now).first();
+        let of_drops = limit.zip(open.dropping.volume).map(|(limit, dropped)| limit.load(dropped));
+        let load = [load, of_drops].into_iter().flatten().reduce(f64::max);
         Present {
             seen: Figure { is_complete: seen.is_complete && !self.is_lacking, ..seen },
             dropping: open.dropping,
             load,
-            limit: load.and(open.limit).map(|limit| limit.limit),
+            limit: load.and(limit),
         }
     }
 
@@ -441,5 +441,6 @@ fn own_traffic(window: &WindowCounts, standing: &Standing, open: &Open) -> Optio
             }
         }
     }
-    Some(Counted { seen, is_complete: window.is_complete, is_exact })
+    let is_late = !window.is_complete || window.is_revised;
+    Some(Counted { seen, is_complete: window.is_complete, is_exact, is_late })
 }

@@ -284,14 +284,23 @@ pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>
     Ok(found)
 }
 
-/// Those of `heads` that know something which this store does not.
-pub(crate) fn news_among(database: &Database, heads: Vec<Head>) -> Result<Vec<Head>, Error> {
+/// Those of `heads` whose records may know something that this store does not.
+///
+/// A head does not show which incomplete seconds its curve has. So where a record has gaps, a new database takes every
+/// copy of it, and any other takes those that `is_due` picks.
+pub(crate) fn news_among(
+    database: &Database,
+    heads: Vec<Head>,
+    is_due: impl Fn(&Head) -> bool,
+) -> Result<Vec<Head>, Error> {
     let (table, mut news) = (database.begin_read()?.open_table(HEADS)?, Vec::new());
-    // Two damaged files may have kept different parts of a record.
-    let wants_parts = is_new(database)?;
+    let is_new = is_new(database)?;
     for head in heads {
+        // Two damaged files may have kept different parts of a record.
+        let may_lack =
+            |held: &Head| (is_new && held.is_part()) || ((is_new || is_due(&head)) && held.has_gaps());
         if head_at(&table, (head.began_at.0, &head.id))?
-            .is_none_or(|held| held.is_behind(&head) || (wants_parts && held.is_part()))
+            .is_none_or(|held| held.is_behind(&head) || may_lack(&held))
         {
             news.push(head);
         }

@@ -4,7 +4,7 @@ use ipnet::IpNet;
 use redb::Database;
 
 use crate::recorder::Recorder;
-use crate::{Attack, Figure, Owner, Record, Search, Steps, WindowCounts, store};
+use crate::{Attack, Figure, Owner, Record, Search, Steps, TargetLimits, WindowCounts, store};
 
 mod copying;
 mod damage;
@@ -26,6 +26,12 @@ fn owner(customer: &str, since: Epoch) -> Owner {
     Owner { customer: customer.into(), since: Time::start_of(since) }
 }
 
+/// Limits in packets a second, on a target whose filter stops everything.
+fn limits(each: &[(ClassSet, u64)]) -> TargetLimits {
+    let all = each.iter().map(|&(classes, pps)| ClassLimit { classes, limit: Limit { pps, bps: u64::MAX } });
+    TargetLimits { all: all.collect(), stopped: ClassSet::ALL, overall: None }
+}
+
 fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
     Attack {
         id: id.into(),
@@ -38,8 +44,7 @@ fn attack(id: &str, began: Epoch, ended: Option<Epoch>) -> Attack {
         began_at: Time::start_of(began).plus_ms(400),
         ended_at: ended.map(Time::start_of),
         has_filter: true,
-        limit: Some(ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, bps: u64::MAX } }),
-        kinds: None,
+        limits: [(0, limits(&[(ClassSet::ALL, 1000)]))].into(),
         proved_at: Time::start_of(began).plus_ms(399),
         proof: Some(vec![(Class::Ntp, packets(1001))]),
         story: format!("{ended:?}"),
@@ -225,8 +230,10 @@ fn seconds_that_a_controller_missed_are_a_gap_until_a_peers_record_is_merged() {
     assert!(!own.head.is_complete() && !own.curve.0.contains_key(&(START + 10)));
     assert!(own.head.totals.dropped.packets < 100_000);
 
-    let news =
-        |controller: &Controller| store::news_among(&controller.database, vec![peer.head.clone()]).unwrap();
+    store::set_new(&restarted.database, false).unwrap();
+    let news = |controller: &Controller| {
+        store::news_among(&controller.database, vec![peer.head.clone()], |_| true).unwrap()
+    };
     assert_eq!(news(&restarted).len(), 1);
     store::merge(&restarted.database, vec![peer.clone(), peer.clone()]).unwrap();
     assert_eq!(restarted.get(1), peer);
@@ -254,8 +261,8 @@ fn drops_are_unknown_with_no_edge_counting_and_a_lower_bound_with_some() {
 #[test]
 fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old() {
     let mut recorder = Recorder::default();
-    let syn = ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 100, bps: u64::MAX } };
-    let alert = Attack { has_filter: false, limit: Some(syn), ..attack("a1", START, None) };
+    let limits = [(0, limits(&[(Class::Syn.into(), 100)]))].into();
+    let alert = Attack { has_filter: false, limits, ..attack("a1", START, None) };
     recorder.handle_attack(&alert, Time::start_of(START));
     assert_eq!(recorder.poll_window(START + 3), Some((START, vec![target()])));
     let targets = [(target(), vec![(Class::Syn, packets(320)), (Class::Udp, packets(900))])].into();

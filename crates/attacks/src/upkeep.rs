@@ -1,7 +1,8 @@
 //! Copies what the other controllers have recorded and this one lacks, and deletes what is old.
 //!
 //! A controller has caught up once it has copied from one other. On a new disk it must have copied from both, since
-//! either may hold the only other copy of a record.
+//! either may hold the only other copy of a record. An incomplete record is also copied once from each, when all have
+//! done adding to it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -166,13 +167,16 @@ fn ended_since(from: Option<Time>) -> Search {
 /// Copies what a peer knows better of the ended attacks that a search finds, and `with_lasting` of those that go on.
 /// `None` if that broke off, and the search is then for what is left.
 async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_lasting: bool) -> Option<()> {
+    // The next round will not find the attacks that ended before this.
+    let due_before = search.from.map(|_| attacks.controller.now().plus_ms(-OVERLAP_MS));
+    let is_due = move |head: &Head| due_before.is_some_and(|time| head.last_known() < time);
     loop {
         let page = attacks.ask(peer, Question::Search(search.clone())).await?;
         let Some(last) = page.last().map(|record| record.head.key()) else { return Some(()) };
         let (ended, mut heads): (Vec<_>, Vec<_>) =
             page.into_iter().map(|record| record.head).partition(|head| head.ended_at.is_some());
         heads.retain(|_| with_lasting);
-        heads.extend(attacks.on_disk(|database| store::news_among(database, ended)).await?);
+        heads.extend(attacks.on_disk(move |database| store::news_among(database, ended, is_due)).await?);
         let mut going_on = Vec::new();
         let mut batches = batches(&heads).into_iter().peekable();
         while let Some(parts) = batches.next() {

@@ -25,6 +25,8 @@ pub struct WindowCounts {
     pub is_complete: bool,
     /// Something is known to be missing from it.
     pub is_lacking: bool,
+    /// Records came for it after it was complete.
+    pub is_revised: bool,
     pub targets: BTreeMap<IpNet, ByClass>,
     /// The targets that are too light to be told from their neighbours, whose counts are upper bounds.
     pub inexact: BTreeSet<IpNet>,
@@ -35,6 +37,8 @@ pub(crate) struct Counted {
     pub(crate) seen: ByClass,
     pub(crate) is_complete: bool,
     pub(crate) is_exact: bool,
+    /// Its window still waits for records, or has had some late.
+    pub(crate) is_late: bool,
 }
 
 /// The windows that have yet to be read.
@@ -91,12 +95,19 @@ pub(crate) struct Second {
     pub(crate) seen: ByClass,
     pub(crate) is_flood: bool,
     pub(crate) is_complete: bool,
+    /// Its window is over a limit with traffic that may not be the attack's.
+    pub(crate) is_in_doubt: bool,
+    /// As in [`Counted`], at any of its readings.
+    pub(crate) is_late: bool,
 }
 
 /// An attack's seconds up to its detection.
 ///
 /// They count only once quiet seconds are found before them. A window also has the traffic that detection leaves out,
 /// such as that of trusted sources, and traffic with no onset in sight may be that.
+///
+/// A flow cache can export several pulses at once, and the proof may name the last. So the search goes on past quiet
+/// seconds for as long as their records come late.
 #[derive(Debug)]
 pub(crate) struct Lead {
     /// The seconds that have been asked for.
@@ -123,24 +134,45 @@ impl Lead {
     }
 
     /// Takes a second, or `None` if its window could not be had. Returns all seconds from before the onset, if that is
-    /// in sight, and otherwise asks for an earlier one.
+    /// in sight, and whether nothing more can come of the lead. It asks for any earlier second that it needs.
     pub(crate) fn handle_second(
         &mut self,
         epoch: Epoch,
         second: Option<Second>,
         schedule: &mut Schedule,
-    ) -> Option<Vec<(Epoch, Second)>> {
+    ) -> Option<(Vec<(Epoch, Second)>, bool)> {
         let held = self.seconds.entry(epoch).or_default();
-        *held = second.unwrap_or_else(|| held.clone());
-        let (mut first, mut quiet) = (*self.epochs.end() + 1, 0);
-        while quiet < LEAD_SECONDS && first > self.owned_from {
+        if let Some(second) = second {
+            *held = Second { is_late: held.is_late || second.is_late, ..second };
+        }
+        let (mut first, mut quiet, mut onset) = (*self.epochs.end() + 1, 0, None);
+        let is_searched = loop {
+            if first <= self.owned_from {
+                onset = if quiet < LEAD_SECONDS { Some(first) } else { onset };
+                break true;
+            }
             first -= 1;
             if first < *self.epochs.start() {
                 self.epochs = first..=*self.epochs.end();
                 schedule.want(first..=first);
             }
-            quiet = if self.seconds.get(&first)?.is_flood || first >= self.proved_in { 0 } else { quiet + 1 };
-        }
-        Some(self.seconds.range(first..).map(|(epoch, second)| (*epoch, second.clone())).collect())
+            let Some(second) = self.seconds.get(&first) else {
+                break quiet >= LEAD_SECONDS && !schedule.awaits(first..=first);
+            };
+            if quiet >= LEAD_SECONDS && second.is_in_doubt {
+                break false;
+            }
+            quiet = if second.is_flood || first >= self.proved_in { 0 } else { quiet + 1 };
+            if quiet == LEAD_SECONDS {
+                onset = Some(first);
+            }
+            if quiet >= LEAD_SECONDS && !second.is_late {
+                break true;
+            }
+        };
+        let seconds = self.seconds.range(onset?..).map(|(epoch, second)| (*epoch, second.clone()));
+        let seconds = Vec::from_iter(seconds);
+        let is_whole = is_searched && seconds.iter().all(|(_, second)| second.is_complete);
+        Some((seconds, is_whole))
     }
 }

@@ -202,11 +202,25 @@ pub(super) async fn search(
     found.truncate(limit);
     let mut attacks = Vec::new();
     for record in found.iter().filter(|record| record.details.is_some()) {
-        let rule = story_of(record)?.rule;
-        attacks.push(Attack { totals: Totals::new(&record.head, &rule), rule });
+        let story = story_of(record)?;
+        attacks.push(Attack { totals: Totals::new(&record.head, &story), rule: story.rule });
     }
     note_still_dropped(&api, &mut attacks);
     Ok(Json(Attacks { attacks, next, unheard }))
+}
+
+/// A customer's rules and alerts whose targets and times overlap those of one of them.
+pub(super) async fn overlapping(api: &Api, rule: &Rule) -> Result<Vec<Rule>, Error> {
+    let search = Search {
+        from: Some(rule.detected_at),
+        before: rule.ended_at.map(|at| (at, "".into())),
+        customer: Some(rule.customer.clone()),
+        within: Some(rule.target),
+        text: String::new(),
+        limit: MOST_ATTACKS,
+    };
+    let found = api.attacks.search(search).await?.value;
+    found.iter().filter(|record| record.details.is_some()).map(|record| Ok(story_of(record)?.rule)).collect()
 }
 
 /// Goes by this controller's own ledger, so that it needs no leader.
@@ -269,7 +283,7 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
             complete: second.is_complete(),
         }
     });
-    let mut attack = [Attack { totals: Totals::new(&record.head, &story.rule), rule: story.rule.clone() }];
+    let mut attack = [Attack { totals: Totals::new(&record.head, &story), rule: story.rule.clone() }];
     note_still_dropped(api, &mut attack);
     let [attack] = attack;
     let record = Record {

@@ -268,6 +268,12 @@ pub struct Step {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub mitigation: Option<Mitigation>,
+    /// Set if this step says that a flood or a reload changed the rule.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub changes_filter: bool,
+    /// Set if the rule may have had another action before this step, such as a rate limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_change_action: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -290,6 +296,11 @@ impl Story {
                     at: step.at,
                     what: step.change.to_string(),
                     mitigation: if let Change::Stepped { to, .. } = step.change { Some(to) } else { None },
+                    changes_filter: matches!(
+                        step.change,
+                        Change::Widened { .. } | Change::Narrowed { .. } | Change::Replanned
+                    ),
+                    may_change_action: matches!(step.change, Change::Replanned | Change::TakenOver { .. }),
                 })
                 .collect(),
             edges: Vec::new(),
@@ -327,8 +338,8 @@ pub struct Totals {
     /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume: Option<Volume>,
-    /// Behind a rate limit, what was seen and what was dropped together. That is the whole flood if the routers do not
-    /// export what they drop. Null for other rules, and if some second lacks a router or an edge.
+    /// Behind a rate limit, or if the rule may have had one, what was seen and what was dropped together. That is the whole
+    /// flood if the routers do not export what they drop. Null for other rules, and if some second lacks a router or an edge.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume_at_most: Option<Volume>,
     /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
@@ -343,10 +354,12 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub(super) fn new(head: &Head, rule: &Rule) -> Self {
+    pub(super) fn new(head: &Head, Story { rule, timeline, .. }: &Story) -> Self {
         let (totals, complete) = (&head.totals, head.is_complete());
         let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
-        let is_split = rule.rate_limit_bps.is_some() && totals.dropped != Volume::ZERO;
+        let may_have_been_limited = timeline.iter().any(|step| step.may_change_action);
+        let is_split =
+            (may_have_been_limited || rule.rate_limit_bps.is_some()) && totals.dropped != Volume::ZERO;
         Self {
             volume_at_most: (is_split && complete).then(|| totals.seen + totals.dropped),
             peak: known(totals.peak),

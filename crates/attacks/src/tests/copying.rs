@@ -238,3 +238,40 @@ async fn a_record_that_lost_a_part_of_its_curve_everywhere_is_no_longer_complete
     assert_eq!((record.head.is_complete(), record.head.totals.dropped), (false, packets(100_000)));
     assert_eq!(record.curve.0.len(), 70);
 }
+
+impl Cluster {
+    /// Each controller has a record with no complete second, which ends now. The first one's curve has a hole.
+    async fn with_a_hole() -> Self {
+        let (cluster, mut record) = (Self::holding(0).await, whole_record());
+        let shift = cluster.attacks(NAMES[0]).controller.now().epoch() - (START + 80);
+        let moved = |time: Time| time.plus_ms(1000 * shift);
+        let head = &mut record.head;
+        (head.began_at, head.updated_at) = (moved(head.began_at), moved(head.updated_at));
+        (head.ended_at, head.totals) = (head.ended_at.map(moved), Default::default());
+        record.curve.0.values_mut().for_each(|second| second.seen = Figure::default());
+        record.curve.0 = record.curve.0.into_iter().map(|(epoch, second)| (epoch + shift, second)).collect();
+        for name in NAMES {
+            let mut copy = record.clone();
+            copy.curve.0.retain(|epoch, _| name != NAMES[0] || !(5..15).contains(&(epoch - shift - START)));
+            cluster.attacks(name).save(vec![copy]).await.unwrap();
+        }
+        cluster
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_seconds_outlive_the_disks_of_the_two_controllers_that_had_them() {
+    let mut cluster = Cluster::with_a_hole().await;
+    for name in &NAMES[1..] {
+        cluster.restart(name, |_| None).await;
+        cluster.wait_ready().await;
+        assert_eq!(cluster.records(name).await[0].curve.0.len(), 82);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hole_that_no_head_shows_is_mended_after_the_attack() {
+    let cluster = Cluster::with_a_hole().await;
+    sleep(Duration::from_secs(200)).await;
+    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 82);
+}

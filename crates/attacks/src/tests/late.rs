@@ -253,7 +253,7 @@ fn a_second_whose_reading_is_short_of_its_window_is_filled_in_or_marked() {
             let (targets, inexact) =
                 ([(target(), counted)].into(), (!is_exact).then(target).into_iter().collect());
             controller.recorder.handle_reading(target(), epoch, &[(Class::Udp, packets(3000))], true);
-            let window = WindowCounts { is_complete: true, is_lacking: false, targets, inexact };
+            let window = WindowCounts { is_complete: true, targets, inexact, ..WindowCounts::default() };
             controller.recorder.handle_window(epoch, Some(window), epoch + 3);
         }
         controller.end(START + 20);
@@ -420,4 +420,88 @@ fn drops_from_before_a_late_commit_go_to_the_owner_of_their_second() {
     controller.run(START + 5..START + 60, 1, &[]);
     let totals = controller.totals().into_iter().map(|(customer, _, packets, _)| (customer, packets));
     assert_eq!(Vec::from_iter(totals), [("Bolt".into(), 15_000), ("Acme".into(), 10_000)]);
+}
+
+#[test]
+fn an_earlier_owners_record_has_none_of_the_next_owners_drops_however_late_the_change_is_heard_of() {
+    for late in 0..10 {
+        let (mut controller, acme) = (Controller::new(), attack("r1", START, None));
+        let (since, now) = (START + 10, START + 10 + late);
+        controller.tell(&acme, START);
+        controller.hear(START..since);
+        controller.is_current = false;
+        controller.hear(since..now);
+        controller.is_current = true;
+        controller.tell(&Attack { later_owners: vec![owner("Bolt", since)], ..acme }, now);
+        controller.hear(now..START + 40);
+        let head = controller.get(1).head;
+        let dropped = head.totals.dropped.packets;
+        let is_lower_bound = late > 0 && dropped < 50_000 && !head.is_complete();
+        assert!(dropped == 50_000 || is_lower_bound, "{dropped} drops, heard of {late} s late");
+    }
+}
+
+#[test]
+fn a_record_has_the_seconds_that_are_over_another_limit_than_the_first() {
+    for has_filter in [false, true] {
+        for second in [ClassSet::ALL, Class::Udp.into()] {
+            let mut limits = limits(&[(Class::Ntp.into(), 1000), (second, 4000), (ClassSet::ALL, 9000)]);
+            (limits.stopped, limits.overall) = (Class::Ntp.into(), Some(limits.all[2].limit));
+            let mut controller = Controller::new();
+            let attack = Attack { has_filter, limits: [(0, limits)].into(), ..attack("r1", START, None) };
+            controller.tell(&attack, START);
+            let floods = [(target(), START + 8..START + 23, 4900), (target(), START..START + 60, 100)];
+            controller.run(START..START + 60, 1, &floods);
+            assert_eq!(controller.totals(), [("Acme".into(), Some(23), 75_000, true)]);
+        }
+    }
+}
+
+#[test]
+fn each_second_is_judged_by_the_limit_of_its_time_however_late_it_is_read() {
+    for (has_filter, lag, pps) in [(false, 1, 500), (true, 30, 500), (false, 30, 9000), (true, 30, 9000)] {
+        let mut controller = Controller::new();
+        let mut attack = Attack { has_filter, ..attack("r1", START, None) };
+        let floods = [(target(), START..START + 5, 2400), (target(), START - 4..START + 20, 600)];
+        controller.tell(&attack, START);
+        controller.run(START..START + 25, lag, &floods);
+        attack.limits.insert(START + 25, limits(&[(ClassSet::ALL, pps)]));
+        controller.tell(&attack, START + 25);
+        controller.run(START + 25..START + 150, lag, &floods);
+        let (_, seconds, packets, _) = controller.totals().remove(0);
+        assert_eq!((seconds, packets), (Some(5), 15_000), "{has_filter}, {lag} s, {pps}");
+    }
+}
+
+#[test]
+fn a_pulse_that_is_exported_with_a_later_one_is_in_its_record_or_makes_it_a_lower_bound() {
+    for (has_filter, has_exempt_traffic, lull) in
+        [(true, false, 5), (false, false, 12), (true, true, 5), (false, true, 5)]
+    {
+        let (mut controller, later) = (Controller::new(), START - 10..START - 7);
+        let earlier = later.start - lull - 6..later.start - lull;
+        let proved_at = Time::start_of(later.start);
+        let attack = Attack { has_filter, has_exempt_traffic, proved_at, ..attack("r1", START, None) };
+        let flood = vec![(Class::Udp, packets(5000))];
+        controller.tell(&attack, START);
+        later.clone().for_each(|epoch| controller.recorder.handle_reading(target(), epoch, &flood, true));
+        for now in START..START + 200 {
+            if now == START + 70 {
+                controller.tell(&ended(&attack, now), now);
+            }
+            controller.recorder.handle_drops(&"edge".into(), &drops(now - 1, 0));
+            while let Some((epoch, _)) = controller.recorder.poll_window(now) {
+                let is_flood = earlier.contains(&epoch) || later.contains(&epoch);
+                let targets = [(target(), if is_flood { flood.clone() } else { Vec::new() })].into();
+                let window =
+                    WindowCounts { is_complete: epoch + 30 < now, targets, ..WindowCounts::default() };
+                controller.recorder.handle_window(epoch, Some(window), now);
+            }
+            controller.recorder.handle_tick(now, 1);
+            controller.save(now);
+        }
+        let (_, _, packets, is_complete) = controller.totals().remove(0);
+        let expected = if has_exempt_traffic { (15_000, false) } else { (45_000, true) };
+        assert_eq!((packets, is_complete), expected, "a lull of {lull} s");
+    }
 }
