@@ -1,6 +1,6 @@
 # Five faults that came with the fixes to the ends of rules
 
-**Found by** an independent, model-run test of those fixes. Version 0.4.0 is right in each. All are open, no fix has been tried, and their scripts are in `regressions/rules/`. The causes come from reading.
+**Found by** an independent, model-run test of those fixes. Version 0.4.0 is right in each. Each has a later entry with its outcome, and their scripts are in `regressions/rules/`. The causes come from reading.
 
 | script | what happens | cause | why the earlier fix stays |
 | --- | --- | --- | --- |

@@ -10,4 +10,4 @@
 
 **What failed.** Leaving out a whole turn that could not be moved missed 2 floods in 200. A turn that had been moved to after the next one was forgotten.
 
-**Still open.** The script was right once and blocked once, on a loaded machine. Captures that are replayed with pauses of up to 30 ms added put over 1.35 times the traffic into a second in 4 of 16 runs. The likely cause is that a turn which such a pause splits is taken for two small ones. `known_issue_a_turn_that_a_short_pause_splits_takes_its_room` shows that.
+**Left at the time.** The script was right once and blocked once, on a loaded machine. Captures that are replayed with pauses of up to 30 ms added put over 1.35 times the traffic into a second in 4 of 16 runs. The likely cause is that a turn which such a pause splits is taken for two small ones. That was mended later, and `a_turn_that_a_short_pause_splits_takes_its_room` passes.

@@ -55,7 +55,10 @@ impl fmt::Display for SeedBatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.counters.iter().try_for_each(|(name, count)| writeln!(f, "{count:>10}  {name}"))?;
         for (seed, violations) in &self.failures {
-            for Violation { check, detail } in violations.iter().take(SHOWN) {
+            let mut checks = std::collections::BTreeSet::new();
+            for Violation { check, detail } in
+                violations.iter().filter(|it| checks.insert(it.check)).take(SHOWN)
+            {
                 writeln!(f, "seed {seed} breaks \"{check}\": {detail}")?;
             }
         }

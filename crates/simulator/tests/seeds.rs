@@ -68,21 +68,28 @@ fn every_promise_holds_under_the_seeds_that_once_failed() {
 #[test]
 fn the_seeds_that_show_known_issues_break_no_other_promise() {
     let issues = BTreeMap::from([
-        (33_000_603, "Partial [\"127.1.0.2 stalled"),
-        (33_001_948, "was due at enforcer-0"),
-        (33_005_612, "enforcer-0 held r8d6ea0237622612e only"),
-        (33_021_048, "true time is uncertain"),
-        (33_021_226, ": Open ["),
-        (33_021_235, "true time is uncertain"),
-        (33_023_278, "for 10.0.2.65/32, flooded from 81.376 to 82.376, went at Some"),
-        (33_023_514, "10.0.0.1/32 was due"),
-        (44_000_093, "was due at enforcer-0"),
-        (44_000_338, "true time is uncertain"),
-        (1_005_002_138, "true time is uncertain"),
+        (33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled")),
+        (33_001_948, ("P1: ", "was due at enforcer-0")),
+        (33_005_612, ("an edge keeps a filter", "enforcer-0 held r8d6ea0237622612e only")),
+        (33_021_048, ("an undisturbed window is complete", "true time is uncertain")),
+        (33_021_226, ("within 4 s", ": Open [")),
+        (33_021_235, ("an undisturbed window is complete", "true time is uncertain")),
+        (
+            33_023_278,
+            ("within 65 quiet seconds", "for 10.0.2.65/32, flooded from 81.376 to 82.376, went at Some"),
+        ),
+        (33_023_514, ("P1: a", "10.0.0.1/32 was due")),
+        (44_000_093, ("P1: ", "was due at enforcer-0")),
+        (44_000_338, ("an undisturbed window is complete", "true time is uncertain")),
+        (1_005_002_138, ("an undisturbed window is complete", "true time is uncertain")),
     ]);
     let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
     for (seed, violations) in &batch.failures {
-        assert!(violations.iter().all(|it| it.detail.contains(issues[seed])), "seed {seed}: {violations:?}");
+        let (check, detail) = issues[seed];
+        assert!(
+            violations.iter().all(|it| it.check.contains(check) && it.detail.contains(detail)),
+            "seed {seed}: {violations:?}"
+        );
     }
 }
 

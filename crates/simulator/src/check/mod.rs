@@ -32,10 +32,10 @@ pub struct Violation {
 pub type Counters = BTreeMap<&'static str, u64>;
 
 impl Outcome {
-    /// Counts one application of a check. Only its first failure is kept.
+    /// Counts one application of a check.
     fn require(&mut self, check: &'static str, holds: bool, detail: impl FnOnce() -> String) {
         self.count(check);
-        if !holds && self.violations.iter().all(|violation| violation.check != check) {
+        if !holds {
             self.violations.push(Violation { check, detail: detail() });
         }
     }

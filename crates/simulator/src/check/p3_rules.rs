@@ -134,14 +134,13 @@ fn rules_end(script: &Script, record: &Record, lives: &BTreeMap<RuleId, Life>, o
 /// The end of the last second that lost datagrams keep from being quiet.
 ///
 /// One record of a flow cache can hold all of its router's share of a second, so that is what a lost datagram could have
-/// carried. A flood that went on would have had another record within one timeout, so later losses excuse nothing.
+/// carried. A flood that went on would have had another record within one timeout, so later seconds are not excused.
 fn hidden_until(script: &Script, record: &Record, flood: &Flood) -> Option<Time> {
     let held_ms = script.timeout_of(flood) + script.traffic.scenario().routers.longest_lag_ms();
     let is_random = flood.is_sampled_at_random();
     let weight = |router: &u32| if is_random { 1.0 } else { f64::from(script.traffic.sampling_of(*router)) };
     let peak_share = |router: &u32| {
-        let mean = (flood.times_limit + flood.own) * weight(router)
-            / flood.routers().iter().map(weight).sum::<f64>();
+        let mean = flood.times_limit * weight(router) / flood.routers().iter().map(weight).sum::<f64>();
         let sample = f64::from(script.traffic.sampling_of(*router)) / flood.limit_pps as f64;
         mean + if is_random { 3.0 * (mean * sample).sqrt() } else { sample }
     };
