@@ -106,7 +106,8 @@ fn lost_from(lack: &Lack) -> Option<CollectorId> {
 }
 
 struct Read {
-    version: u64,
+    /// Of its window. `None` if what that lacks has since risen in worth.
+    version: Option<u64>,
     /// Replicas notice a death at about the same moment, and hear each other say so only a beat later.
     awaited_siblings: bool,
     /// It has had a bound. A replica only ever gains records, so that is never taken back.
@@ -244,9 +245,15 @@ impl Readings {
         collector: CollectorId,
         attribution: Attribution,
         counted_part: impl Fn(IpAddr) -> f64,
+        detector: &Detector,
     ) {
-        if let Some(watch) = self.watches.get_mut(&attribution.target) {
-            watch.handle_attribution(collector, attribution.epoch, attribution.detail, counted_part);
+        let Attribution { target, epoch, detail } = attribution;
+        let Some(watch) = self.watches.get_mut(&target) else { return };
+        let before = watch.attributed_peak(collector);
+        watch.handle_attribution(collector, epoch, detail, counted_part);
+        // The windows of a cut may have been mended and read before this was resent.
+        if watch.attributed_peak(collector) != before && detector.has_heard(collector, epoch) != Some(true) {
+            self.read.range_mut(epoch..).for_each(|(_, read)| read.version = None);
         }
     }
 
@@ -292,7 +299,7 @@ impl Readings {
             Some(read) if read.awaited_siblings && !sources.awaits_siblings(window) => true,
             // The first reading allowed for what was missing, and windows that are being mended change all the time.
             Some(_) if window.is_pending() || sources.is_behind => false,
-            Some(read) => now - read.at >= READ_AGAIN && read.version != window.version,
+            Some(read) => now - read.at >= READ_AGAIN && read.version != Some(window.version),
         }
     }
 
@@ -308,7 +315,7 @@ impl Readings {
         for (epoch, window) in due.into_iter().take(SECONDS_PER_POLL).rev() {
             let was_bounded = self.read.get(epoch).is_some_and(|read| read.was_bounded);
             let awaited_siblings = sources.awaits_siblings(window);
-            let read = Read { version: window.version, awaited_siblings, was_bounded, at: sources.now };
+            let read = Read { version: Some(window.version), awaited_siblings, was_bounded, at: sources.now };
             let (first_time, targets) =
                 (self.read.insert(*epoch, read).is_none(), self.watches.keys().copied().collect());
             self.turns.push_back(Turn { epoch: *epoch, first_time, targets });
@@ -421,6 +428,7 @@ impl Sheet<'_> {
             self.sources.streams,
             [self.started_at, self.sources.now],
         );
+        watch.note_gaps(epoch, &self.lacks);
         self.losses.iter().for_each(|collector| watch.note_loss(*collector, epoch));
         let (allowance, missing) = self.allowance(watch);
         let (missing_part, detail) =
@@ -431,6 +439,7 @@ impl Sheet<'_> {
             seen,
             in_second,
             busiest,
+            with_unruled: self.sources.detector.with_unruled(target, epoch),
             usual: watch.usual.clone(),
             allowance,
             missing_part,
@@ -457,7 +466,7 @@ impl Sheet<'_> {
                     is_waiting |= worth != Some(Volume::ZERO);
                     worth
                 }
-                (_, Some(collector)) => watch.worth_of_collector(collector, epoch, sources.streams),
+                (_, Some(collector)) => watch.worth_of_loss(collector, epoch, sources.streams),
                 _ if sources.is_unconfirmed(lack) => None,
                 (Lack::Gap(collector, _), _) => {
                     if left.0.replace(*collector) != Some(*collector) {

@@ -41,6 +41,8 @@ pub(crate) struct RuledFlood {
     /// No sibling has sent its shares since the last of those seconds was read.
     awaits_shares: bool,
     shares: BTreeMap<CollectorId, CollectorShare>,
+    /// The most that one attribution from each collector has named.
+    attributed_peaks: BTreeMap<CollectorId, Volume>,
     /// It has no rule and too many exporters, so none is named and any may have carried it.
     is_diffuse: bool,
     pub(crate) absences: Absences,
@@ -126,6 +128,7 @@ impl RuledFlood {
             missed_until: BTreeMap::new(),
             awaits_shares: false,
             shares: BTreeMap::new(),
+            attributed_peaks: BTreeMap::new(),
             is_diffuse: false,
             absences: Absences::default(),
             is_spread: false,
@@ -167,6 +170,8 @@ impl RuledFlood {
         for (address, volume) in &attributed.exporters {
             raise(&mut share.exporters, *address, *volume);
         }
+        let peak = self.attributed_peaks.entry(collector).or_default();
+        *peak = max(*peak, attributed.exporters.iter().map(|(_, volume)| *volume).sum());
         // Most seconds are not described, and name only the exporters that have passed their peaks.
         if attributed.source_networks.is_empty() {
             return;
@@ -265,6 +270,13 @@ impl RuledFlood {
         }
     }
 
+    /// Notes for how long exporters whose shares may be unknown have been missing.
+    pub(crate) fn note_gaps(&mut self, epoch: Epoch, lacks: &[Lack]) {
+        if !self.witnessed {
+            self.absences.handle_gaps(epoch, lacks);
+        }
+    }
+
     /// Whether deltas that a second lacks can be valued by their collector's peak.
     pub(crate) fn has_seen_peak(&self, collector: CollectorId, epoch: Epoch) -> bool {
         let is_past = |until: &Epoch| *until < epoch && !self.awaits_shares;
@@ -305,26 +317,40 @@ impl RuledFlood {
                 let is_meant = |it: &&Awaited| it.exporter.zip(gap.exporter).is_none_or(|(a, b)| a == b);
                 let lag = streams.awaited(*collector).iter().filter(is_meant).map(|it| it.lag).max();
                 let is_whole = lag.is_some_and(|lag| self.late.may_hide_record(gap.reason, epoch, lag));
-                let worth = self
-                    .worth_of_gap(*collector, &Gap { part: if is_whole { 1.0 } else { gap.part }, ..*gap })?;
+                let worth = self.worth_of_gap(
+                    *collector,
+                    &Gap { part: if is_whole { 1.0 } else { gap.part }, ..*gap },
+                    epoch,
+                )?;
                 let is_awaited = is_whole && gap.reason == Reason::TooSlow;
                 Some(if is_awaited { self.brought.rest(*collector, gap.exporter, worth) } else { worth })
             }
             Lack::Unclosed(collector, Unclosed::Waiting) => self.worth_of_wait(*collector, epoch, streams),
             Lack::Alone => Some(Volume::ZERO),
-            Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening | Unclosed::Behind) => {
+            Lack::Unclosed(collector, Unclosed::Behind) => self.worth_of_loss(*collector, epoch, streams),
+            Lack::Unclosed(collector, Unclosed::Silent | Unclosed::NotListening) => {
                 self.worth_of_collector(*collector, epoch, streams)
             }
             Lack::Unclosed(_, Unclosed::Lost) | Lack::Short(_) | Lack::OtherPlan(_) => None,
         }
     }
 
-    pub(crate) fn worth_of_collector(
+    /// What a running collector whose alarms have not come could have carried. Its resent attributions may tell of a pulse
+    /// that no reading has seen.
+    pub(crate) fn worth_of_loss(
         &self,
         collector: CollectorId,
         epoch: Epoch,
         streams: &Streams,
     ) -> Option<Volume> {
+        Some(max(self.worth_of_collector(collector, epoch, streams)?, self.attributed_peak(collector)))
+    }
+
+    pub(crate) fn attributed_peak(&self, collector: CollectorId) -> Volume {
+        self.attributed_peaks.get(&collector).copied().unwrap_or_default()
+    }
+
+    fn worth_of_collector(&self, collector: CollectorId, epoch: Epoch, streams: &Streams) -> Option<Volume> {
         self.knows_peak(collector, epoch, streams).then(|| self.collector_peak(collector))
     }
 
@@ -400,10 +426,12 @@ impl RuledFlood {
         self.late.take_due(own.map(|(_, it)| it.from).min().unwrap_or(Epoch::MAX))
     }
 
-    fn worth_of_gap(&self, collector: CollectorId, gap: &Gap) -> Option<Volume> {
+    fn worth_of_gap(&self, collector: CollectorId, gap: &Gap, epoch: Epoch) -> Option<Volume> {
         let peak = self.exporter_peak(collector, gap.exporter);
-        // An exporter that has been silent since before this replica started may have carried anything.
-        if !self.witnessed && gap.part >= 1.0 && peak == Volume::ZERO {
+        // An exporter may have been silent since before this replica started. And until the flood is proved here, the peaks
+        // may be those of the target's usual traffic.
+        let is_unknown = !self.witnessed && (peak == Volume::ZERO || !self.absences.is_informed());
+        if is_unknown && gap.part >= 1.0 && !self.absences.has_outlasted_doubt(collector, gap, epoch) {
             return None;
         }
         let part = if gap.part.is_nan() { 1.0 } else { f64::from(gap.part.clamp(0.0, 1.0)) };

@@ -133,6 +133,7 @@ fn decide(rules: usize, packets: u64, lag: usize) {
                     seen,
                     busiest: Vec::new(),
                     in_second: Vec::new(),
+                    with_unruled: Vec::new(),
                     usual: Vec::new(),
                     allowance: Some(Volume::ZERO),
                     missing_part: 0.0,

@@ -355,11 +355,17 @@ impl Decider {
         is_due
     }
 
-    fn handle_reading(&mut self, source: &ReadingSource<'_>, reading: Reading, context: Context<'_>) {
+    fn handle_reading(&mut self, source: &ReadingSource<'_>, mut reading: Reading, context: Context<'_>) {
         let Some(rule) = context.ledger.rule(reading.target) else { return };
         let notes = context.ledger.notes(reading.target);
         let terms = Terms::new(rule, notes.own, context.plan, self.edges.by_name.len());
         let watch = self.watch(rule, context);
+        watch.exposure.handle_reading(source.epoch, &reading, rule);
+        watch.sizes.handle_reading(source.epoch, &reading, rule);
+        // A cover is held by the proofs of the floods inside it.
+        if rule.origin != Origin::Cover && !reading.with_unruled.is_empty() {
+            reading.seen = std::mem::take(&mut reading.with_unruled);
+        }
         watch.tally.handle_reading(
             source,
             &reading,
@@ -367,8 +373,6 @@ impl Decider {
             notes.peak(rule),
             context.ledger.rule_around(rule),
         );
-        watch.exposure.handle_reading(source.epoch, &reading, rule);
-        watch.sizes.handle_reading(source.epoch, &reading, rule);
         let packets =
             |detail: &Detail| detail.source_ports.iter().map(|(_, volume)| *volume).sum::<Volume>().packets;
         if watch.detail == Detail::default() || packets(&reading.detail) > packets(&watch.detail) {

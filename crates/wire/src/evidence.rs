@@ -29,6 +29,9 @@ pub struct Reading {
     pub in_second: Vec<(Class, Volume)>,
     /// The same for the busiest hosts and subnets inside it, by which a cover is judged.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
+    /// `seen` together with the floods inside it that its rule matches, and that have no rule of their own. They hold the
+    /// rule, but are no part of its attack. Empty if there are none.
+    pub with_unruled: Vec<(Class, Volume)>,
     /// Its traffic in a second just before the flood, if this replica knows of one.
     pub usual: Vec<(Class, Volume)>,
     /// What the missing records could have carried. `None` if this replica cannot tell.

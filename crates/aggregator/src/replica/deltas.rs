@@ -74,7 +74,7 @@ impl Replica {
         }
         for attribution in delta.attributions {
             let counted_part = |exporter| self.arbiter.counted_part(stream.0, exporter);
-            self.readings.handle_attribution(stream.0, attribution, counted_part);
+            self.readings.handle_attribution(stream.0, attribution, counted_part, &self.detector);
         }
     }
 

@@ -9,6 +9,7 @@ use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use super::aside::Aside;
 use super::series::{Amount, Piece, Series, Share, Slice, units};
 use super::track::Test;
 use super::{CollectorId, Detector};
@@ -37,8 +38,8 @@ impl Detector {
         let Some(row) = self.plan.customers.row_around(target) else {
             return Seen::default();
         };
-        let start = self.slice(Time::start_of(epoch));
-        let (second, range) = (start..start + SECOND, start - SECOND + 1..start + SECOND);
+        let second = self.slices_of(epoch);
+        let range = reach(&second);
         let (mut shares, mut past, mut collectors) = (Vec::new(), Vec::new(), Vec::<Amount>::new());
         let mut sources = BTreeMap::<_, Amount>::new();
         let recent = |piece: &Piece| {
@@ -55,21 +56,42 @@ impl Detector {
         self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
         shares.append(&mut past);
 
-        let mut busiest = (0.0, second.end);
-        for limit in Test::BuiltIn.limits(row, target) {
-            let counted = shares.iter().filter(|share| limit.classes.contains(share.tag.class()));
-            let series = Series::new(range.clone(), counted);
-            let loads = (second.start + 1..=second.end)
-                .map(|end| (series.span(end, SECOND).load(units(limit.limit)), end));
-            busiest = loads.fold(busiest, |busiest, next| if next.0 > busiest.0 { next } else { busiest });
-        }
+        let (load, span) = busiest_span(&shares, target, row, &second);
         Seen {
-            classes: by_class(shares.iter(), &(busiest.1 - SECOND..busiest.1)),
+            classes: by_class(shares.iter(), &span),
             in_second: by_class(shares.iter(), &second),
-            busiest: if busiest.0 < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
+            busiest: if load < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
             collectors: volumes((0..).zip(collectors)),
             sources: volumes(sources),
         }
+    }
+
+    /// [`Seen::classes`] together with what the target's rule matches of the floods inside it that no rule has answered.
+    /// A pause or a withdrawal can keep them so for good. Empty if there are none.
+    pub fn with_unruled(&self, target: IpNet, epoch: Epoch) -> Vec<(Class, Volume)> {
+        let has_any =
+            self.tree.tracks_inside(target).any(|(_, it)| it.proved[Test::Chosen as usize].is_some());
+        let Some(row) = self.plan.customers.row_around(target).filter(|_| has_any) else {
+            return Vec::new();
+        };
+        let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
+        let (case, second) = ((target, row, Test::Chosen), self.slices_of(epoch));
+        let part = |aside: Aside, is_matched: bool| {
+            let (mut recent, mut past, from) = (Vec::new(), Vec::new(), reach(&second).start);
+            self.tree.all_but(&aside, case, from, |it| recent.push(it.share), |_, it| past.push(*it));
+            recent
+                .into_iter()
+                .chain(past)
+                .filter(move |it| it.tag.needs().without(matched).is_empty() == is_matched)
+        };
+        let others = part(self.tree.aside(target, Test::Chosen), false);
+        let shares = part(self.tree.ruled_or_spared(target).collect(), true).chain(others).collect_vec();
+        by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
+    }
+
+    fn slices_of(&self, epoch: Epoch) -> Range<Slice> {
+        let start = self.slice(Time::start_of(epoch));
+        start..start + SECOND
     }
 
     /// Hosts and subnets that were too light to keep a past of their own are left out of older seconds.
@@ -118,6 +140,24 @@ impl Detector {
             Time::start_of(epoch)..Time::start_of(epoch + 1).plus_ms(TOTAL_SLICES * SLICE_MS),
         )
     }
+}
+
+/// The highest load of the spans that end in a second, and that span.
+fn busiest_span(shares: &[Share], target: IpNet, row: &Row, second: &Range<Slice>) -> (f64, Range<Slice>) {
+    let mut busiest = (0.0, second.end);
+    for limit in Test::BuiltIn.limits(row, target) {
+        let counted = shares.iter().filter(|share| limit.classes.contains(share.tag.class()));
+        let series = Series::new(reach(second), counted);
+        let loads = (second.start + 1..=second.end)
+            .map(|end| (series.span(end, SECOND).load(units(limit.limit)), end));
+        busiest = loads.fold(busiest, |busiest, next| if next.0 > busiest.0 { next } else { busiest });
+    }
+    (busiest.0, busiest.1 - SECOND..busiest.1)
+}
+
+/// The slices of all the spans that end in a second.
+fn reach(second: &Range<Slice>) -> Range<Slice> {
+    second.start - SECOND + 1..second.end
 }
 
 fn by_class<'a>(shares: impl Iterator<Item = &'a Share>, span: &Range<Slice>) -> Vec<(Class, Volume)> {

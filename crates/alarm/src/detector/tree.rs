@@ -174,17 +174,27 @@ impl Tree {
     }
 
     /// What is set aside inside a target: whatever a narrower rule matches or will, and the never-block ranges.
-    fn aside(&self, target: IpNet, test: Test) -> Aside {
+    pub(super) fn aside(&self, target: IpNet, test: Test) -> Aside {
         if target.prefix_len() == target.max_prefix_len() {
             return Aside::default();
         }
-        let narrower = self.promoted.range(target..).take_while(|prefix| target.contains(*prefix));
-        let proved = (narrower.filter(|prefix| **prefix != target))
-            .filter_map(|prefix| Some((*prefix, self.nodes[prefix].track.as_ref()?.explained(test))));
+        let proved = self.tracks_inside(target).map(|(prefix, track)| (prefix, track.explained(test)));
         match test {
             Test::Spared => proved.collect(),
-            _ => proved.chain(inside(&self.rules, target)).chain(inside(&self.spared, target)).collect(),
+            _ => proved.chain(self.ruled_or_spared(target)).collect(),
         }
+    }
+
+    /// The narrower targets that are tracked.
+    pub(super) fn tracks_inside(&self, target: IpNet) -> impl Iterator<Item = (IpNet, &Track)> {
+        let narrower = self.promoted.range(target..).take_while(move |prefix| target.contains(*prefix));
+        (narrower.filter(move |prefix| **prefix != target))
+            .filter_map(|prefix| Some((*prefix, self.nodes[prefix].track.as_ref()?)))
+    }
+
+    /// What the narrower rules in force match, and the never-block ranges.
+    pub(super) fn ruled_or_spared(&self, target: IpNet) -> impl Iterator<Item = (IpNet, ClassSet)> {
+        inside(&self.rules, target).chain(inside(&self.spared, target))
     }
 
     /// Visits a target's own traffic from `from` on: the pieces that are recent, and the shares of the past with what
@@ -193,10 +203,21 @@ impl Tree {
         &'a self,
         (target, row, test): (IpNet, &Row, Test),
         from: Slice,
+        recent: impl FnMut(&'a Piece),
+        past: impl FnMut(IpNet, &'a Share),
+    ) {
+        self.all_but(&self.aside(target, test), (target, row, test), from, recent, past);
+    }
+
+    /// The same, with the caller's choice of what is set aside.
+    pub(super) fn all_but<'a>(
+        &'a self,
+        aside: &Aside,
+        (target, row, test): (IpNet, &Row, Test),
+        from: Slice,
         mut recent: impl FnMut(&'a Piece),
         mut past: impl FnMut(IpNet, &'a Share),
     ) {
-        let aside = self.aside(target, test);
         let only = (test == Test::Spared).then(|| inside(&self.spared, target).collect::<Aside>());
         let dissolved: Vec<(Aside, _)> =
             self.dissolved.iter().map(|(rows, until)| (inside(rows, target).collect(), *until)).collect();

@@ -204,6 +204,19 @@ fn a_reading_shows_a_pulse_whole_and_leaves_out_a_narrower_flood() {
     assert_eq!(packets("10.1.2.0/24"), [(Tcp, 400)]);
 }
 
+#[test]
+fn a_flood_is_read_with_a_wider_rule_only_if_that_matches_it_and_it_has_none_of_its_own() {
+    for (class, commits, expected) in [(Udp, false, 300_000), (Icmp, false, 0), (Udp, true, 0)] {
+        let (mut shard, subnet) = (shard(), "10.1.2.0/24".parse().unwrap());
+        shard.set_rule(subnet, Some(class.into()));
+        shard.commits = commits;
+        shard.send(&victim(), Udp, 300, 0..5000);
+        shard.play_until(5000);
+        let seen = shard.detector.with_unruled(subnet, START.epoch() + 3);
+        assert_eq!(seen.iter().map(|(_, it)| it.packets).sum::<u64>(), expected, "{class:?}, {commits}");
+    }
+}
+
 /// Whether samples at these times must be blocked, as a span that ends with a crossing beats chance, and whether they
 /// may be, as there is a crossing and some span does.
 fn is_flood(times: impl Iterator<Item = i64>, limit: f64) -> [bool; 2] {

@@ -172,6 +172,7 @@ impl Cluster {
             seen,
             busiest: Vec::new(),
             in_second: Vec::new(),
+            with_unruled: Vec::new(),
             usual: Vec::new(),
             allowance: Some(Volume::ZERO),
             missing_part: 0.0,

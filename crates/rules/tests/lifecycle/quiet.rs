@@ -429,6 +429,16 @@ fn an_edge_that_returns_and_only_then_installs_the_filter_does_not_restart_the_c
 }
 
 #[test]
+fn a_flood_that_has_no_rule_of_its_own_holds_its_subnets_rule_while_that_is_over_its_limit() {
+    for (count, is_held) in [(100_000_000, true), (1000, false)] {
+        let mut rig = Rig::new();
+        rig.flood(&floodwall_model::subnet_of(net(VICTIM).addr()).to_string(), Class::Udp);
+        let second = Second { with_unruled: vec![(Class::Udp, packets(count))], ..Second::quiet() };
+        assert_eq!(rig.lasts(&second).is_none(), is_held, "{count}");
+    }
+}
+
+#[test]
 fn a_controller_that_has_heard_of_no_drops_values_a_dead_collector_by_the_proof_of_the_flood() {
     for (missing_part, is_held) in [(1.0, true), (0.1, false)] {
         let told = Some(Told { seen: vec![], allowance: 100, missing_part });

@@ -77,6 +77,8 @@ pub(crate) struct Second {
     pub(crate) hosts: u64,
     /// The target's traffic before the flood.
     pub(crate) usual: Vec<(Class, Volume)>,
+    /// What is seen together with the floods inside the target that have no rule.
+    pub(crate) with_unruled: Vec<(Class, Volume)>,
     /// A target that has another second of its own.
     pub(crate) apart: Option<(IpNet, Box<Second>)>,
 }
@@ -106,6 +108,7 @@ impl Second {
             counting: Default::default(),
             hosts: 1,
             usual: Vec::new(),
+            with_unruled: Vec::new(),
             apart: None,
         }
     }
@@ -390,6 +393,7 @@ impl Rig {
                 target: filter.target,
                 seen: part(&filter, 1),
                 in_second: part(&filter, 1),
+                with_unruled: second.with_unruled.clone(),
                 busiest: vec![(Level::Host, part(&filter, second.hosts)), (Level::Subnet, part(&filter, 1))],
                 usual: second.usual.clone(),
                 allowance: Some(packets(told.allowance)),
