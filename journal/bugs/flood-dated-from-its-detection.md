@@ -6,6 +6,6 @@
 
 **Cause.** All three went by the time of the rule, though the record has the flood's first second.
 
-**Fix.** The dashboard and the list go by that second. The search does not yet.
+**Fix.** They go by that second. Records are stored by the time of their rule, so a search reads ten minutes beyond `to`.
 
-**Test.** "a flood that was detected late is dated from its onset" in `crates/dashboard/tests/reports.test.js`, and `regressions/api/attacks_dates_flood_from_detection.py`.
+**Test.** "a flood that was detected late is dated from its onset" in `crates/dashboard/tests/reports.test.js`, `a_search_goes_by_the_floods_onset` in `crates/attacks/src/tests/late.rs`, and `regressions/api/attacks_dates_flood_from_detection.py`.

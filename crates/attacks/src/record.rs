@@ -244,6 +244,8 @@ impl Record {
 pub struct Search {
     /// Only those that had not ended by then.
     pub from: Option<Time>,
+    /// Only those whose [`Head::first_second`] is earlier.
+    pub to: Option<Epoch>,
     /// Only those whose [`Head::key`] is less.
     pub before: Option<(Time, RuleId)>,
     pub customer: Option<String>,
@@ -255,10 +257,17 @@ pub struct Search {
 }
 
 impl Search {
+    /// Every record that it finds has a lesser key.
+    pub(crate) fn end(&self) -> (i64, &str) {
+        let to = self.to.map_or(i64::MAX, |to| to.saturating_add(LATE_SECONDS).saturating_mul(1000));
+        self.before.iter().map(|(time, id)| (time.0, &**id)).fold((to, ""), Ord::min)
+    }
+
     pub(crate) fn matches(&self, head: &Head) -> bool {
         let never_began = head.is_inherited() && head.ended_at.is_some_and(|at| at < head.began_at);
         !never_began
             && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
+            && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && is_found_by(&self.text, &head.customer, head.target)

@@ -269,9 +269,8 @@ fn with_details(transaction: &ReadTransaction, head: Head) -> Result<Record, Err
 /// The matching records, without their curves.
 pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>, Error> {
     let transaction = database.begin_read()?;
-    let before = search.before.as_ref().map_or((i64::MAX, ""), |(time, id)| (time.0, id));
     let mut found = Vec::new();
-    for entry in transaction.open_table(HEADS)?.range(..before)?.rev() {
+    for entry in transaction.open_table(HEADS)?.range(..search.end())?.rev() {
         if found.len() == search.limit {
             break;
         }

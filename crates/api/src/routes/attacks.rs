@@ -187,10 +187,10 @@ pub(super) async fn search(
         key.ok_or_else(|| Error::Invalid("`before` takes the `next` of an earlier answer".into()))
     };
     let time = |epoch: Epoch| Time(epoch.saturating_mul(1000));
-    let bounds = [query.before.map(cursor).transpose()?, query.to.map(|to| (time(to), "".into()))];
     let search = Search {
         from: query.from.map(time),
-        before: bounds.into_iter().flatten().min(),
+        to: query.to,
+        before: query.before.map(cursor).transpose()?,
         customer: query.customer,
         within: query.within.as_deref().map(network).transpose()?,
         text: query.q.unwrap_or_default().trim().to_lowercase(),
@@ -213,6 +213,7 @@ pub(super) async fn search(
 pub(super) async fn overlapping(api: &Api, rule: &Rule) -> Result<Vec<Rule>, Error> {
     let search = Search {
         from: Some(rule.detected_at),
+        to: None,
         before: rule.ended_at.map(|at| (at, "".into())),
         customer: Some(rule.customer.clone()),
         within: Some(rule.target),

@@ -86,6 +86,15 @@ fn a_flood_is_followed_back_from_the_second_that_proved_it_to_its_onset_if_that_
 }
 
 #[test]
+fn a_search_goes_by_the_floods_onset() {
+    let (mut controller, onset) = (Controller::new(), START - 30);
+    controller.tell(&Attack { proved_at: Time::start_of(onset), ..attack("r1", START, None) }, START);
+    controller.run(START..START + 60, 30, &[(target(), onset..onset + 10, 5000)]);
+    let found = |to| controller.ids(Search { to: Some(to), ..Search::default() }).len();
+    assert_eq!([Epoch::MIN, onset, onset + 1, Epoch::MAX].map(found), [0, 0, 1, 1]);
+}
+
+#[test]
 fn a_subnets_alert_leaves_out_the_flood_on_one_of_its_hosts() {
     let (mut controller, subnet) = (Controller::new(), "198.18.0.0/24".parse().unwrap());
     let floods = [(target(), START..START + 50, 90_000), (subnet, START..START + 10, 2000)];
