@@ -20,7 +20,7 @@
 
 **What remains.** Most of the remaining blocks come a second after a first turn that counters had just preceded. Ignoring counters before a stream's first samples cut the two counts to 0 and 3. It was dropped because mix 31006978 then missed a burst of one second, behind a prompt agent that begins with the same bytes. The few blocks after a stall were not traced.
 
-Other timers showed false blocks that need no counters, and that are older than this fix. By reading, a turn takes no room in its span if it has under 50 samples or comes during a stall. A 750 ms timer then puts a second and a half into one span. Giving such turns room would take evidence from weak floods, and was not tried. Counters still split turns of under 200 ms. The `known_issue_` tests in the same file show them.
+Other timers showed false blocks that need no counters, and that are older than this fix. By reading, a turn takes no room in its span if it has under 50 samples or comes during a stall. A 750 ms timer then puts a second and a half into one span. Giving such turns room would take evidence from weak floods, and was not tried for small turns. Turns in a stall [now take room](sflow-swings-blocked-steady-hosts.md). Counters still split turns of under 200 ms. The `known_issue_` tests in the same file show them.
 
 **The mixes.** In 20,000 seeds of each of eleven tests, from 31,000,000, the same seeds fail with and without this fix and [the one for scans](scan-judged-before-its-end.md).
 

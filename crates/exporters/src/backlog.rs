@@ -2,6 +2,7 @@
 //!
 //! A pause that is longer than usual begins a [`Stall`]. One that only the arrivals show begins a [`Suspicion`].
 
+use crate::buffer::Buffer;
 use crate::clock::{EXACT, STEADY};
 use crate::pace::RecentMax;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -48,6 +49,7 @@ pub(crate) struct Judge<'a> {
 pub(crate) struct Backlog {
     last: Option<Turn>,
     pause: Usual,
+    buffer: Buffer,
     timer: Timer,
     /// It has sent a datagram with no samples, so its pauses may be shorter than its turns.
     sends_counters_alone: bool,
@@ -74,6 +76,7 @@ impl Backlog {
         Self {
             last: None,
             pause: Usual::new(now),
+            buffer: Buffer::new(now),
             timer: Timer::NONE,
             sends_counters_alone: false,
             possible_turn: None,
@@ -154,6 +157,7 @@ impl Backlog {
         self.follow_traffic(&turn);
         let mut pause = self.measure(&last, &turn);
         let is_evidence = self.suspect(&turn, pause);
+        self.buffer.observe(pause.placed.to, turn.records);
 
         // A short pause is harmless unless the stream then becomes thin, and a throttled agent falls further behind.
         let (usual, usual_pause) = self.habits();
@@ -166,10 +170,14 @@ impl Backlog {
         if self.stall.is_none() && (pause.is_silence || is_lull) {
             // If the agent is still behind from a silence that only the arrivals showed, this stall goes on from that one.
             pause.hidden += self.suspicion.as_ref().map_or(0, |suspicion| suspicion.silence);
-            self.stall = Some(Box::new(Stall::new(pause.placed.from, usual, usual_pause)));
+            self.stall =
+                Some(Box::new(Stall::new(pause.placed.from, usual, usual_pause, self.buffer.habit())));
         }
         let ended = self.stall.take_if(|stall| stall.wait(pause));
-        self.stall.iter_mut().for_each(|stall| stall.send(turn.records, pause));
+        if let Some(stall) = &mut self.stall {
+            stall.send(turn.records, pause);
+            stall.check_turn(&self.buffer, stamped.max(waited));
+        }
         let late = ended.as_ref().or(self.stall.as_ref()).and_then(|stall| stall.late());
         self.past = ended.filter(|stall| stall.is_long).or(self.past.take());
 

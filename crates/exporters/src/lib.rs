@@ -7,6 +7,7 @@
 mod agents;
 mod backlog;
 mod boot;
+mod buffer;
 mod clock;
 mod duplicates;
 mod exporter;

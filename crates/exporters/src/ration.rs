@@ -72,7 +72,7 @@ pub(crate) struct Ration {
     groups: [Group; GROUPS],
     /// The allowance that a group can save up, as a time.
     pause: f32,
-    /// The usual pause, if it is long enough to crowd a span.
+    /// The longest time that a turn which was not rationed stands for, if that can crowd a span.
     margin: Ms,
     silence: Option<Span>,
     /// Where the last sample that was spread had been stamped.
@@ -84,6 +84,11 @@ impl Ration {
         let (all, pause) = (Group::default(), (usual_pause + STEADY / 4) as f32);
         let margin = if usual_pause > STEADY { usual_pause } else { 0 };
         Self { all, groups: [all; GROUPS], pause, margin, silence: None, spread_until: LONG_AGO }
+    }
+
+    /// Takes the length of a turn that is evidence in full.
+    pub(crate) fn keep_clear_of(&mut self, turn: Ms) {
+        self.margin = self.margin.max(turn);
     }
 
     pub(crate) fn spread_over(&mut self, silence: Span) {

@@ -10,13 +10,16 @@
 //! - It is **dropped** when the agent shows that it has nothing left. It has kept to its usual pace for a second, or it
 //!   has made up what it owed and now sends far more slowly than it has shown that it can.
 //! - It is **no stall** if its pauses recur, or it stays thin, with no backlog. The traffic has fallen, or comes in that way.
+//! - It **limits no evidence** while no pause is over a second, and each turn keeps to the habit of the agent's [`Buffer`].
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use crate::clock::STEADY;
+use crate::buffer::{Buffer, Habit};
+use crate::clock::{EXACT, STEADY};
 use crate::ration::{Moment, Ration};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::turns::LONGEST_TURN;
 
 /// Fewer samples than this, on top of innocent traffic, do not beat chance.
 pub(crate) const LEAST: f32 = 50.0;
@@ -108,6 +111,8 @@ pub(crate) struct Stall {
     late: Option<Span>,
     /// Samples may be over [`SHORT`] late.
     pub(crate) is_long: bool,
+    /// The habit of the agent's [`Buffer`], while each turn may have been one that left on time.
+    buffer: Option<Habit>,
     /// Windows have waited for the last silence, so samples may be spread over it.
     may_spread: bool,
     /// How many pauses of at least a [`LULL`] there have been, the longest, and when the last one ended.
@@ -116,7 +121,7 @@ pub(crate) struct Stall {
 
 impl Stall {
     /// `usual` is the stream's rate, in samples a millisecond.
-    pub(crate) fn new(began: Ms, usual: f32, usual_pause: Ms) -> Self {
+    pub(crate) fn new(began: Ms, usual: f32, usual_pause: Ms, buffer: Option<Habit>) -> Self {
         Self {
             usual,
             usual_pause,
@@ -140,6 +145,7 @@ impl Stall {
             began,
             late: None,
             is_long: false,
+            buffer,
             may_spread: false,
             pauses: (0, 0, began),
         }
@@ -147,6 +153,11 @@ impl Stall {
 
     pub(crate) fn rations(&self) -> bool {
         self.ration.is_some()
+    }
+
+    /// Whether so much of one turn can be evidence that it needs room in its span.
+    pub(crate) fn admits_large_turns(&self) -> bool {
+        self.buffer.is_some() || self.usual_pause > STEADY
     }
 
     /// Whether a datagram with this place is one that it must judge.
@@ -160,7 +171,10 @@ impl Stall {
         let is_fast = newest.next().zip(newest.next()).is_none_or(|(last, before)| {
             last.sent - before.sent > FAST * (last.sending - before.sending) as f32
         });
-        self.ration.as_mut()?.admit(destination, &self.moment, self.may_spread && self.has_surplus && is_fast)
+        let may_spread = self.may_spread && self.has_surplus && is_fast;
+        // The ration follows every sample, since a later turn may yet show a backlog.
+        let rationed = self.ration.as_mut()?.admit(destination, &self.moment, may_spread);
+        if self.buffer.is_some() { Some(Span::at(self.moment.now)) } else { rationed }
     }
 
     /// The stream's rate and longest pause, if by `now` they have turned out to be its new habits.
@@ -244,6 +258,14 @@ impl Stall {
         if let Some(last) = self.looks.back_mut() {
             last.sent = self.sent;
             self.at_once += if last.sending < 20 { arrived } else { 0.0 };
+        }
+    }
+
+    /// Takes the present turn, and the pause before its last datagram by whichever clock makes that longer.
+    pub(crate) fn check_turn(&mut self, buffer: &Buffer, pause: Ms) {
+        self.buffer.take_if(|habit| !buffer.keeps_to(*habit) || pause > LONGEST_TURN + EXACT);
+        if let Some(ration) = self.ration.as_mut().filter(|_| self.buffer.is_some()) {
+            ration.keep_clear_of(pause);
         }
     }
 

@@ -118,7 +118,7 @@ impl Turn {
 }
 
 impl Turns {
-    /// Takes a datagram's stamp and place, and its samples unless they are a backlog. If its samples are evidence,
+    /// Takes a datagram's stamp and place, and its samples unless they are a prompt agent's backlog. If they are evidence,
     /// returns how much later they must be placed. A span that `is_shared` began before this process and may be full, so
     /// a first turn in it is evidence only for its first few samples.
     pub(crate) fn admit(
@@ -127,6 +127,7 @@ impl Turns {
         placed: Time,
         samples: Option<usize>,
         is_shared: bool,
+        may_be_late: bool,
     ) -> Option<Ms> {
         let (is_backlog, samples) = (samples.is_none(), samples.unwrap_or(0));
         let Some((newest, newest_placed)) = self.newest else {
@@ -194,12 +195,17 @@ impl Turns {
                 first.has_one_too_many(stamp) && self.recent.iter().all(|turn| turn.part > 0.0)
             });
         let later = crowded.map_or(0, |first| (slice(first.placed) + SLICES) * SLICE_MS - placed.0);
-        // Only a sample at the very end of a second may count in the next.
-        let keeps_window = placed.plus_ms(later).epoch() == placed.plus_ms(EXACT - 1).epoch();
+        // Only a sample at the very end of a second may count in the next. One that may be late stays, since the next
+        // window may be complete.
+        let slack = if may_be_late { 0 } else { EXACT - 1 };
+        let keeps_window = placed.plus_ms(later).epoch() == placed.plus_ms(slack).epoch();
         // A large turn that cannot be left behind takes its room.
         let far = if later < FURTHEST && keeps_window { later } else { 0 };
-        let later =
-            if later < EXACT { Some(later) } else { crowded.is_some_and(Turn::is_large).then_some(far) };
+        let later = if later < EXACT && (!may_be_late || keeps_window) {
+            Some(later)
+        } else {
+            crowded.is_some_and(Turn::is_large).then_some(far)
+        };
         let (placed, counted) = (placed.plus_ms(later.unwrap_or(0)), length.min(LONGEST_TURN) + held);
         let proved = later.map_or(0, |_| (ROOM - self.taken(placed)).clamp(0, counted));
         let part = proved as f32 / counted as f32;
@@ -249,13 +255,22 @@ mod tests {
     fn a_turn_that_a_short_pause_splits_takes_its_room() {
         let mut turns = Turns::default();
         for (at, samples) in [(0, 740), (1_000, 740), (2_000, 6), (2_025, 734)] {
-            turns.admit(Stamp(at), Time(at), Some(samples), false);
+            turns.admit(Stamp(at), Time(at), Some(samples), false, false);
         }
         assert_eq!(
-            turns.admit(Stamp(2_800), Time(2_800), Some(1_200), false),
+            turns.admit(Stamp(2_800), Time(2_800), Some(1_200), false, false),
             None,
             "a split turn left room"
         );
+    }
+
+    #[test]
+    fn a_turn_that_may_be_late_is_not_moved_into_the_next_window() {
+        let later = |may_be_late| {
+            let mut turns = Turns::default();
+            [0, 1_100, 1_980].map(|at| turns.admit(Stamp(at), Time(at), Some(740), false, may_be_late))[2]
+        };
+        assert_eq!([later(false), later(true)], [Some(120), None]);
     }
 
     #[test]
@@ -265,7 +280,7 @@ mod tests {
             let evidence = (0..16).map(|turn| turn * 250).filter_map(|stamp| {
                 let placed = stamp + phase - i64::from(stamp >= 2_000);
                 turns
-                    .admit(Stamp(stamp), Time(placed), Some(1), false)
+                    .admit(Stamp(stamp), Time(placed), Some(1), false, false)
                     .map(|later| (placed + later) / SLICE_MS)
             });
             let slices: Vec<_> = evidence.collect();

@@ -109,8 +109,13 @@ impl Stream {
                     later = self.turns.admit(
                         Stamp(reading),
                         Time(at + shift),
-                        judge.stall.is_none().then_some(records),
+                        judge
+                            .stall
+                            .as_ref()
+                            .is_none_or(|stall| stall.admits_large_turns())
+                            .then_some(records),
                         at - cx.outlet.windows.listening_since < SECOND,
+                        judge.stall.is_some(),
                     );
                     if let Some(held) = self.holdover.observe(at, &datagram.records[..records]) {
                         held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);

@@ -99,8 +99,7 @@ fn blocked_with_no_counters(timer: i64, each: i64, load: f64, missed: Option<i64
 }
 
 #[test]
-#[should_panic(expected = "blocked after the stall")]
-fn known_issue_a_stall_between_turns_blocks_nobody_on_a_timer_that_does_not_divide_a_second() {
+fn a_stall_between_turns_blocks_nobody_on_a_timer_that_does_not_divide_a_second() {
     assert_eq!(blocked_with_no_counters(750, 300, 0.75, None), None);
     assert_eq!(blocked_with_no_counters(750, 300, 0.75, Some(20)), None, "blocked after the stall");
 }
