@@ -292,7 +292,8 @@ impl<M: Machine> Consensus<M> {
         let floor = self.0.floor.borrow().map(|(floor, _)| floor).unwrap_or_default();
         let mark = self.0.owed.borrow().unwrap_or_default().join(floor).join(synced);
         self.0.owed.send_replace(Some(mark));
-        witness::attest(&self.0.link, &self.account().charter, &self.0.me, mark).await;
+        let charter = self.account().charter;
+        self.give_way_during(witness::attest(&self.0.link, &charter, &self.0.me, mark)).await;
     }
 
     pub(crate) async fn serve(&self, from: NodeName, request: Request) -> Response {
@@ -321,6 +322,10 @@ impl<M: Machine> Consensus<M> {
             (Request::Snapshot(vote, meta, snapshot), Some(seat)) => {
                 let installed = seat.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await;
                 installed.ok().map(|response| Response::Installed(response.vote))
+            }
+            (Request::CanWrite, Some(seat)) => Some(Response::Able(self.can_write(&seat.charter))),
+            (Request::CanSucceed, Some(seat)) => {
+                Some(Response::Able(self.can_succeed(&from, &seat.charter).await))
             }
             (Request::Confirm, Some(seat)) => Some(self.confirm(&seat).await),
             (Request::Propose(command), Some(_)) => {

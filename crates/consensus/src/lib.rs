@@ -18,6 +18,7 @@ mod network;
 mod outlook;
 mod rejoin;
 mod store;
+mod succession;
 mod types;
 mod witness;
 

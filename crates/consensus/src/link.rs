@@ -1,5 +1,6 @@
 //! What controllers ask of each other and of their witnesses.
 
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,10 @@ pub(crate) enum Request {
     Account,
     /// Witness this mark of mine.
     Note(Mark),
+    /// Say whether you could have a write synced and witnessed.
+    CanWrite,
+    /// From the leader: say whether you and a majority that leaves me out could.
+    CanSucceed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,12 +66,15 @@ pub(crate) enum Response {
     Refused,
     /// The request may or may not take effect.
     Interrupted,
+    Able(bool),
 }
 
 pub(crate) struct Link {
     pub(crate) net: Net,
     pub(crate) controllers: Calls<Response>,
     pub(crate) witnesses: Calls<Option<Mark>>,
+    /// Raft's requests are held back, so that another member is elected.
+    pub(crate) gives_way: AtomicBool,
 }
 
 impl Link {

@@ -105,6 +105,7 @@ impl<M: Machine> Consensus<M> {
             net: env.net.clone(),
             controllers: Calls::new(env.rng.random()),
             witnesses: Calls::new(env.rng.random()),
+            gives_way: AtomicBool::new(false),
         };
         let member = Self(Arc::new(Shared {
             me: env.me.name.clone(),

@@ -1,6 +1,7 @@
 //! openraft's network, over the [`Link`].
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -62,6 +63,9 @@ pub(crate) struct Client {
 
 impl Client {
     async fn call(&self, request: Request, timeout: Duration) -> Option<Response> {
+        if self.network.link.gives_way.load(Ordering::Relaxed) {
+            return None;
+        }
         self.network.link.call(&self.to, request, timeout).await
     }
 

@@ -28,7 +28,7 @@ pub(crate) async fn attest(link: &Link, charter: &Charter, me: &str, mark: Mark)
         |holders| charter.majorities(|witness| holders.contains(witness)).any(|most| most),
     );
     let by_the_controllers = async {
-        if charter.majorities(|witness| link.net.backlog(witness).is_some()).any(|most| most) {
+        if reaches_a_panel(link, charter) {
             sleep(HEAD_START).await;
         }
         until(
@@ -45,6 +45,15 @@ pub(crate) async fn attest(link: &Link, charter: &Charter, me: &str, mark: Mark)
         () = by_a_panel => {}
         () = by_the_controllers => {}
     }
+}
+
+/// Whether enough nodes are connected to witness a mark, however slow they may be.
+pub(crate) fn is_in_reach(link: &Link, charter: &Charter, me: &str) -> bool {
+    reaches_a_panel(link, charter) || charter.others(me).all(|other| link.net.backlog(other).is_some())
+}
+
+fn reaches_a_panel(link: &Link, charter: &Charter) -> bool {
+    charter.majorities(|witness| link.net.backlog(witness).is_some()).any(|most| most)
 }
 
 /// Tells each node until it holds the mark, and returns when those that do are `enough`.

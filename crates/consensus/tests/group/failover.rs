@@ -4,7 +4,7 @@ use floodwall_consensus::Unavailable;
 use floodwall_fakes::Conditions;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, WITNESSES};
 
 const BETWEEN_SITES: Conditions =
     Conditions { delay: Duration::from_millis(40), jitter: Duration::from_millis(10), loss: 0.001 };
@@ -113,6 +113,77 @@ async fn leader_that_is_heard_but_cannot_hear_is_replaced() {
     cluster.world.cut(second, deaf);
     sleep(Duration::from_secs(3)).await;
     cluster.push(first, 1).await.unwrap();
+}
+
+/// Cuts a member off from some controllers and from two of the three witnesses.
+fn cut_by_half(cluster: &Cluster, member: &str, controllers: &[&str]) {
+    for other in controllers.iter().chain(&WITNESSES[..2]) {
+        cluster.world.cut(member, other);
+        cluster.world.cut(other, member);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_witnesses_gives_way_once_to_a_majority_that_has_them() {
+    for (seed, size) in (0..20).zip([3, 5].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, size);
+        cluster.world.set_conditions(BETWEEN_SITES);
+        cluster.start_all().await;
+        // A member that has given way may lead in a later round.
+        for round in 1..=4 {
+            sleep(Duration::from_secs(10)).await;
+            let leader = cluster.leader().await;
+            let others: Vec<_> = cluster.controllers.iter().copied().filter(|name| *name != leader).collect();
+            cut_by_half(&cluster, leader, &others[..size / 2]);
+            assert!(cluster.push(leader, 0).await.is_err());
+            sleep(Duration::from_secs(3)).await;
+            assert_eq!(cluster.push(others[0], round).await, Ok(()), "seed {seed}");
+            let standings =
+                || Vec::from_iter(others.iter().map(|name| *cluster.members[name].standing().borrow()));
+            let settled = standings();
+            sleep(Duration::from_secs(20)).await;
+            cluster.world.heal();
+            let list = cluster.read_soon(leader).await;
+            assert!(list.into_iter().filter(|number| *number > 0).eq(1..=round), "seed {seed}");
+            assert_eq!(standings(), settled, "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_witnesses_stays_and_serves_reads_if_no_majority_has_them() {
+    for is_dead in [false, true] {
+        let mut cluster = Cluster::running(3).await;
+        let [leader, near, far] = cluster.roles().await;
+        cluster.push(far, 1).await.unwrap();
+        let standing = *cluster.members[leader].standing().borrow();
+        cut_by_half(&cluster, leader, &[far]);
+        match is_dead {
+            true => cluster.kill(far),
+            false => cut_by_half(&cluster, far, &[]),
+        }
+        assert_eq!(cluster.push(leader, 2).await, Err(Unavailable::Interrupted));
+        for _ in 0..30 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(cluster.read(near).await.unwrap(), [1]);
+        }
+        assert_eq!(*cluster.members[leader].standing().borrow(), standing);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_whose_only_witnesses_are_controllers_stays_and_commits_though_one_has_a_slow_disk() {
+    let cluster = Cluster::running(3).await;
+    let [leader, slow, _] = cluster.roles().await;
+    let standing = *cluster.members[leader].standing().borrow();
+    cut_by_half(&cluster, leader, &[]);
+    cluster.world.set_disk_latency(slow, Duration::from_secs(4));
+    for number in 0..5 {
+        assert_ne!(cluster.push(leader, number).await, Err(Unavailable::NoLeader));
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster.read(leader).await.unwrap(), Vec::from_iter(0..=number));
+    }
+    assert_eq!(*cluster.members[leader].standing().borrow(), standing);
 }
 
 #[tokio::test(start_paused = true)]
