@@ -12,3 +12,4 @@ against the first limit and those that cover all that the filter stops. The live
 limit, whose name is shown beside it.
 
 **Tests.** `a_record_has_the_seconds_that_are_over_another_limit` and `regressions/api/record_misses_second_vector.py`.
+The open part is `known_issue_the_live_load_shows_a_second_vector`.

@@ -9,10 +9,11 @@ a UDP flood had widened was reported, once it had narrowed again, as having filt
 
 **Fix.** The totals are lower bounds, with the upper figure beside them, once a reload or an operator has changed the rule.
 That also marks some rules that never had a rate limit. The report lists each widening, narrowing and reload with its time.
-By reading, the mark is still missed if a rate limit ends by escalation, or once 31 later steps have pushed the change out
+The mark is still missed if a rate limit ends by escalation, and by reading also once 31 later steps have pushed the change out
 of the timeline.
 
 **Tried.** A new kind of step in the ledger named the action that a rule left. It was exact, but it made the logs of the
 released versions lead to other states than they did, so it was taken out.
 
-**Test.** `regressions/api/report_goes_by_rules_last_state.py`.
+**Test.** `regressions/api/report_goes_by_rules_last_state.py`. The open part is
+`regressions/api/escalation_hides_an_earlier_rate_limit.py`.

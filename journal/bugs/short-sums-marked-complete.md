@@ -10,7 +10,7 @@ The soak's record was not kept. A unit test shows the same result for a late cha
 
 **Fix.** A controller records a second's drops as complete only while its sums hold every report. Once they do not, it asks for the others' sums until it has some, and then goes on from that second. The seconds in between are complete only if another controller had them whole.
 
-**Cost.** After an enforcer's outage, about three more seconds of a curve are lower bounds. A rule that begins before a new cluster's edge has reported is never complete. That made `records_of_ended_and_lasting_attacks` fail in most runs, so it now waits for a complete second before it begins, and asserts all that it did.
+**Cost.** After an enforcer's outage, about three more seconds of a curve are lower bounds. A rule that begins before a new cluster's edge has reported has totals that stay lower bounds, though its later seconds are complete. An enforcer does not report the second in which it starts, and a controller cannot tell that from a lost report. `records_of_ended_and_lasting_attacks` waited for a known total of zero, and so failed in most runs. It now waits for a complete second with no drops in each record.
 
 **Test.** `drops_that_each_controller_missed_a_part_of_are_whole_or_marked_though_they_never_confer` and `a_next_owners_record_is_not_complete_if_its_first_drops_went_to_the_earlier_owner`, which both failed before the fix.
 

@@ -142,12 +142,17 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Atta
     let (row, policy) = (plans.at(last).customers.row_around(target), &plans.at(last).policy);
     let changes = plans.iter().map(|plan| plan.from.min(last));
     let limits = changes.map(|from| (from, limits(rule, plans.at(from)))).collect();
+    let is_plan_kept = plans.at(first).from <= first;
+    // Without the plan of its time, only the kinds whose limit was crossed are known to be the flood's.
+    let proof = rule.evidence.as_ref().map(|Crossing { traffic, limit, .. }| {
+        traffic.iter().copied().filter(|(class, _)| is_plan_kept || limit.classes.contains(*class)).collect()
+    });
     Attack {
         id: rule.id().clone(),
         target,
         owner: owners.next().unwrap_or_else(|| Owner { customer: rule.customer.clone(), since: Time(0) }),
         later_owners: owners.collect(),
-        are_owners_known: plans.at(first).from <= first,
+        are_owners_known: is_plan_kept,
         row: row.map(|row| row.prefix),
         began_at: rule.detected_at,
         ended_at,
@@ -156,7 +161,7 @@ fn attack(rule: &Rule, ended_at: Option<Time>, plans: &Plans, now: Time) -> Atta
             || policy.never_block.iter().any(|range| range.contains(&target) || target.contains(range)),
         limits,
         proved_at,
-        proof: rule.evidence.as_ref().map(|crossing| crossing.traffic.clone()),
+        proof,
         story: serde_json::to_string(&Story::recorded(rule)).expect("a story has a JSON form"),
     }
 }

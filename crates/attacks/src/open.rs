@@ -40,6 +40,8 @@ pub(crate) struct Open {
     pub(crate) detected_in: Epoch,
     /// It is not saved or shown until the other controllers have said whose it is.
     pub(crate) awaits_peers: bool,
+    /// It was over, and its plans were forgotten, when the recorder heard of it. Any other copy knows better whose it is.
+    pub(crate) is_owner_guessed: bool,
     limits: BTreeMap<Epoch, TargetLimits>,
     pub(crate) row: Option<IpNet>,
     has_exempt_traffic: bool,
@@ -88,6 +90,7 @@ impl Open {
             has_filter,
             detected_in,
             awaits_peers: false,
+            is_owner_guessed: false,
             limits: BTreeMap::new(),
             row: None,
             has_exempt_traffic: false,
@@ -312,6 +315,9 @@ impl Open {
         let mut head = Head { updated_at: now, ..self.head.clone() };
         head.totals.dropped = self.edges.iter().map(|edge| edge.dropped).sum();
         head.totals.extend(&self.curve);
+        if self.is_owner_guessed {
+            head.mark_as_part();
+        }
         let edges = names
             .iter()
             .cloned()

@@ -157,8 +157,10 @@ impl Recorder {
                 && open.head.ended_at > attack.ended_at
         };
         on_target.iter_mut().filter(is_overtaken).for_each(|open| open.follow(attack));
+        // The others correct the time of a forgotten change of hands only in a record that is followed.
+        let first = Some(&attack.owner).filter(|_| attack.are_owners_known || on_target[index].is_followed);
         // What a customer got stays its own, so the target's next owner has a record of its own.
-        for Owner { customer, since } in [&attack.owner].into_iter().chain(&attack.later_owners) {
+        for Owner { customer, since } in first.into_iter().chain(&attack.later_owners) {
             let open = &mut on_target[index];
             let from = if open.is_inherited() { open.head.began_at } else { attack.proved_at };
             if *since > from && *customer != open.head.customer {
@@ -204,6 +206,7 @@ impl Recorder {
         }
         let mut open = Open::new(head, attack.has_filter, began_at.epoch(), edges, now);
         open.summed.take_if(|_| is_resumed);
+        open.is_owner_guessed = !(open.is_followed || is_resumed || attack.are_owners_known);
         if open.is_followed {
             open.awaits_peers = !attack.are_owners_known;
             self.needs_peers |= open.awaits_peers;

@@ -272,6 +272,24 @@ fn the_present_is_measured_against_the_limit_that_was_crossed_and_then_grows_old
 }
 
 #[test]
+#[should_panic(expected = "a flood is shown as under its limit")]
+fn known_issue_the_live_load_shows_a_second_vector() {
+    let mut recorder = Recorder::default();
+    let limits = [(0, limits(&[(Class::Ntp.into(), 100), (ClassSet::ALL, 1000)]))].into();
+    recorder.handle_attack(&Attack { limits, ..attack("r1", START, None) }, Time::start_of(START));
+    recorder.handle_reading(target(), START + 9, &[(Class::Syn, packets(4000))], true);
+    let load = recorder.present(target(), "r1", START + 10).load.unwrap();
+    assert!(load >= 1.0, "a flood is shown as under its limit");
+}
+
+#[test]
+fn a_record_without_a_report_of_its_first_second_is_incomplete_but_its_later_seconds_are_complete() {
+    let Record { head, curve, .. } = missing_in_turn([-1; 3], &[(3, 0, 1)]);
+    assert_eq!((head.totals.dropped, head.is_complete()), (packets(95_000), false));
+    assert!(curve.0[&(START + 10)].is_complete());
+}
+
+#[test]
 fn a_reading_that_names_nothing_missing_is_complete_only_once_its_window_is() {
     let mut controller = Controller::new();
     controller.restart(START);

@@ -418,6 +418,38 @@ fn a_controller_that_was_down_across_a_forgotten_change_of_hands_takes_up_the_ot
     assert_eq!(returning.ids(Search::default()), [&id, "r1"]);
 }
 
+/// An attack that has ended, as it is told once the plans in which Acme had its target are forgotten.
+fn ended_and_forgotten() -> Attack {
+    let ended = attack("r1", START, Some(START + 80));
+    Attack { owner: owner("Bolt", START + 50), are_owners_known: false, ..ended }
+}
+
+#[test]
+fn a_guessed_owner_yields_to_a_saved_one_in_either_order() {
+    let (mut restarted, mut empty) = (throughout(), Controller::new());
+    let saved = restarted.get(1);
+    for controller in [&mut restarted, &mut empty] {
+        controller.recorder = Recorder::default();
+        controller.tell(&ended_and_forgotten(), START + 900);
+        controller.save(START + 900);
+    }
+    store::merge(&empty.database, vec![saved.clone()]).unwrap();
+    assert_eq!([&restarted.get(1).head, &empty.get(1).head], [&saved.head; 2]);
+}
+
+#[test]
+fn a_controller_that_was_down_until_after_the_end_invents_no_change_of_hands() {
+    let mut controller = Controller::new();
+    controller.restart(START);
+    controller.hear(START..START + 20);
+    controller.recorder = Recorder::default();
+    controller.recorder.resume(store::open(&controller.database).unwrap());
+    controller.tell(&ended_and_forgotten(), START + 900);
+    controller.save(START + 900);
+    assert_eq!(controller.ids(Search::default()), ["r1"]);
+    assert_eq!(controller.get(1).head.customer, "Acme");
+}
+
 #[test]
 fn drops_from_before_a_late_commit_go_to_the_owner_of_their_second() {
     let mut controller = Controller::new();
