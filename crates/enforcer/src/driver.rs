@@ -245,9 +245,9 @@ impl Driver {
         if let Lacks::Only(targets) = &mut report.lacks {
             targets.extend(refused.keys());
         }
-        // An edge must know which filters to keep before a new plan leaves it short of routes.
+        // An edge must know which filters to keep before a new plan leaves it short of routes, and floods grow at any time.
         let may_run_short =
-            !installed.former.is_empty() || (report.free_routes.is_some() && !self.wanted.is_advised());
+            !installed.former.is_empty() || (report.free_routes.is_some() && !installed.entries.is_empty());
         report.wants_advice = self.wanted.authority() == Authority::Heard
             || report.room_for.is_some()
             || (is_new_second && may_run_short);

@@ -242,17 +242,16 @@ impl Keeper {
         let Some(order) = &self.order else { return Ok(()) };
         let (terms, held) = (Terms::of(order), self.handle.installed().filters());
         let has_pruned = self.applied == Some(Authority::Current);
-        let mut found = if has_pruned {
-            Filters::new()
-        } else {
-            edge.found(&self.filters, &self.handle.installed().fitted)
-        };
-        if found.is_empty() && !has_pruned {
-            found.clone_from(&self.handle.installed().fitted);
-        }
         let (filters, free) = {
             let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, terms);
             let room = Room { budget: order.budget, large: &self.large, routes };
+            let found = if has_pruned {
+                Filters::new()
+            } else {
+                let given = self.handle.installed().fitted.clone();
+                let found = edge.found(&self.filters, &given);
+                if found.is_empty() { given } else { room.widen_redirects(found, &self.filters, &given) }
+            };
             let standing = if found.is_empty() { &held } else { &found };
             (room.fit(&self.filters, standing), room.free(&self.filters, order.rules))
         };

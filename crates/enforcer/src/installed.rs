@@ -56,11 +56,13 @@ pub(crate) struct Former {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
     /// It was read and set at the last try. Otherwise it may be dropping whatever the present edge lacks.
     pub(crate) is_known: bool,
+    /// At the last try it could not be set, or had no session with a router.
+    pub(crate) has_failed: bool,
 }
 
 impl Former {
     pub(crate) fn new(settings: Settings) -> Self {
-        Self { settings, entries: BTreeMap::new(), is_known: false }
+        Self { settings, entries: BTreeMap::new(), is_known: false, has_failed: false }
     }
 
     pub(crate) fn handle_installed(&mut self, filters: Filters, now: Time) {
@@ -264,17 +266,15 @@ impl Installed {
         } else {
             Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())
         };
-        let counting = match counting(&self.settings) {
-            Counting::Exported if !self.former.is_empty() => Counting::Partial,
-            counting => counting,
-        };
-        let of_former = self.former.values().map(|edge| edge.settings.abilities());
+        // A step that only a failed edge could take would keep its rule from the present one, if that is the right one.
+        let in_use = self.former.values().filter(|edge| !edge.has_failed || self.doubt.is_some());
+        let of_former = in_use.map(|edge| edge.settings.abilities());
         EdgeReport {
             installed,
             lacks,
             free_routes: self.free_routes,
             drops,
-            counting,
+            counting: counting(&self.settings),
             room_for,
             abilities: of_former.fold(self.settings.abilities(), Abilities::union),
             ..EdgeReport::default()

@@ -95,8 +95,6 @@ pub(crate) struct Wanted {
     refused: BTreeMap<IpNet, Forbidden>,
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
-    /// The version of the set whose large floods and operators' rules a controller has named.
-    advised: Option<u64>,
     changed: bool,
     /// The last rules that a whole set took away, and the controllers that want to hear of them, each with whether it has.
     vanished: Vec<(IpNet, RuleId)>,
@@ -122,7 +120,6 @@ impl Wanted {
             changes: Vec::new(),
             refused: BTreeMap::new(),
             large: Vec::new(),
-            advised: None,
             changed: false,
             vanished: Vec::new(),
             askers: BTreeMap::new(),
@@ -212,12 +209,7 @@ impl Wanted {
             self.authority = Authority::Current;
         }
         self.large.extend(large);
-        self.advised = self.version.min(Some(version));
         self.changed = true;
-    }
-
-    pub(crate) fn is_advised(&self) -> bool {
-        self.advised == self.version
     }
 
     pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {

@@ -117,7 +117,7 @@ impl Bans {
 
     /// What the ledger should have for a call that has ended, unless it has been given up on.
     pub(crate) fn ending(&self, target: IpNet, record: Ban) -> Option<(IpNet, Option<Ban>)> {
-        let is_kept = record.is_on || record.stray.is_some_and(|(strays, _)| strays != Strays::Unbans);
+        let is_kept = record.is_on || record.stray.is_some();
         let ended = is_kept.then_some(Ban { has_ended: true, ..record });
         (self.running.get(&target) == Some(&record)).then_some((target, ended))
     }
@@ -144,8 +144,11 @@ impl Bans {
         let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
             .reduce(|new, old| (if new.0 == old.0 { new.0 } else { Strays::Both }, new.1.max(old.1)));
         let is_repeat_due = last.zip(stray).is_some_and(|(last, (strays, since))| {
-            strays != like(is_on)
-                && now.ms_since(last.called_at) >= last.called_at.ms_since(since).max(FIRST_REPEAT_MS)
+            if strays == like(is_on) {
+                // An unban's record is kept for a later ban's sake, and only a call's end takes it from the ledger.
+                return !is_on && now.ms_since(since) >= LONGEST_MS;
+            }
+            now.ms_since(last.called_at) >= last.called_at.ms_since(since).max(FIRST_REPEAT_MS)
         });
         let stray = stray.filter(|(_, since)| now.ms_since(*since) < LONGEST_MS);
         let packets = rule.map(|rule| rule.measured().packets).or(last.map(|last| last.packets)).unwrap_or(0);

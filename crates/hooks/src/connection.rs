@@ -62,6 +62,10 @@ impl Transport for Connection {
             }
         };
         self.buffers.input_appended(amount);
+        // Other input, such as a TLS session ticket, does not show that the request has arrived.
+        if self.buffers.input().starts_with(b"HTTP/") {
+            _ = SockRef::from(&self.stream).set_linger(None);
+        }
         Ok(amount > 0)
     }
 
@@ -90,13 +94,17 @@ mod tests {
 
     #[test]
     fn closing_resets_a_connection_only_while_a_request_is_unanswered() {
-        for is_answered in [false, true] {
+        for (input, is_reused, is_answered) in
+            [("", false, false), ("", true, true), ("ticket", false, false), ("HTTP/1.1 200 OK", false, true)]
+        {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             let mut receiver = listener.accept().unwrap().0;
             let mut connection = Connection { stream, buffers: LazyBuffers::new(64, 64) };
             connection.transmit_output(1, NextTimeout::default()).unwrap();
-            assert!(!is_answered || connection.is_open());
+            receiver.write_all(input.as_bytes()).unwrap();
+            assert!(input.is_empty() || connection.await_input(NextTimeout::default()).unwrap());
+            assert!(!is_reused || connection.is_open());
             drop(connection);
             let read = receiver.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
             assert_eq!(read, if is_answered { Ok(1) } else { Err(io::ErrorKind::ConnectionReset) });

@@ -111,12 +111,13 @@ impl Edges {
         let mut installed = handle.installed();
         let edge =
             installed.former.entry(device).or_insert_with(|| Former::new(settings_of(device, saved.clone())));
-        edge.is_known = false;
+        (edge.is_known, edge.has_failed) = (false, true);
         match reduced.unwrap_or(Err(EdgeError::Timeout))? {
             Some(mut filters) => {
                 // Without saved settings, it may hold filters of any kind.
                 filters.retain(|_, filter| saved.is_none() || holds(&edge.settings, filter));
                 edge.handle_installed(filters, handle.clock.now());
+                edge.has_failed = self.speakers.get(&device).is_some_and(|speaker| speaker.check().is_err());
             }
             None => drop(installed.former.remove(&device)),
         }
@@ -164,7 +165,8 @@ async fn follow(
     let Handover { filters, order, large } = kept;
     let filters = {
         let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, Terms::of(order));
-        Room { budget: order.budget, large, routes }.fit(filters, &edge.found(filters, given))
+        let room = Room { budget: order.budget, large, routes };
+        room.fit(filters, &room.widen_redirects(edge.found(filters, given), filters, given))
     };
     edge.apply(&filters, Terms::of(order)).await?;
     Ok(filters)

@@ -73,6 +73,21 @@ impl<R: Fn(&Filter, &Filters) -> usize> Room<'_, R> {
         chosen.filters
     }
 
+    /// A redirect's routes do not tell how many places it kept. Unless it is known to have been `given`, it gets those of
+    /// its whole rule if they are free, ahead of any filter that waits.
+    pub(super) fn widen_redirects(&self, found: Filters, wanted: &Filters, given: &Filters) -> Filters {
+        let diverts =
+            |among: &Filters, target| among.get(target).is_some_and(|it| it.step() == Mitigation::Divert);
+        let mut chosen = Chosen { filters: found.clone(), ..Chosen::default() };
+        self.count(&mut chosen, found.keys().copied().collect());
+        for (target, rule) in wanted {
+            if diverts(&found, target) && !diverts(given, target) {
+                self.admit(&mut chosen, rule.clone(), wanted, true);
+            }
+        }
+        chosen.filters
+    }
+
     /// How many more routes ordinary floods may take. If the filters take too many, the error says how many of so many
     /// `rules` there is room for at their mean size.
     pub(super) fn free(&self, wanted: &Filters, rules: usize) -> Result<u32, u32> {
@@ -268,6 +283,19 @@ mod tests {
         let held = filters(&[("10.0.0.0/24", ONE), ("10.0.0.7/32", ONE)]);
         let wanted = filters(&[("10.0.0.0/24", ONE)]);
         assert_eq!(fit_in(10, &wanted, &held), wanted);
+    }
+
+    #[test]
+    fn a_redirect_of_unknown_width_gets_its_rules_places_only_if_they_are_free() {
+        let with_redirect = |classes| {
+            let mut all = filters(&[("10.0.0.1/32", classes), ("10.0.0.2/32", ONE)]);
+            Arc::make_mut(all.values_mut().next().unwrap()).mitigation = Mitigation::Divert;
+            all
+        };
+        let (found, wanted, lost) = (with_redirect(ONE), with_redirect(TWO), Filters::new());
+        assert_eq!(room(2, 3, &NONE).widen_redirects(found.clone(), &wanted, &lost), wanted);
+        assert_eq!(room(2, 2, &NONE).widen_redirects(found.clone(), &wanted, &lost), found);
+        assert_eq!(room(2, 3, &NONE).widen_redirects(found.clone(), &wanted, &found), found);
     }
 
     #[test]

@@ -486,3 +486,23 @@ fn a_call_is_repeated_though_a_later_one_than_its_opposite_was_left_running_too(
         assert!(rig.calls(30_000, true).is_empty());
     }
 }
+
+#[test]
+fn a_stray_unban_is_remembered_for_a_later_ban_and_then_forgotten() {
+    for is_blocked_again in [false, true] {
+        let mut rig = Rig::new(false);
+        rig.block(HOST);
+        rig.expect(&[("ban", HOST)]);
+        rig.withdraw(HOST);
+        assert_eq!(rig.calls(1, false), [format!("unban {HOST}")]);
+        rig.fail_over();
+        rig.expect(&[("unban", HOST)]);
+        if is_blocked_again {
+            rig.block(HOST);
+            assert_eq!(rig.calls(60, true), [format!("ban {HOST}"), format!("ban {HOST}")]);
+        } else {
+            assert_eq!(rig.calls(13_000, true), [format!("unban {HOST}")]);
+            assert!(rig.ledger.hooks().bans["script"].is_empty());
+        }
+    }
+}
