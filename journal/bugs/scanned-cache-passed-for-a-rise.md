@@ -7,3 +7,5 @@ Found by an independent, model-run test of routers and detection, with real soft
 **Fix.** Lags with no gap of over a second between them are one run, which is known only as far back as its least lag reaches.
 
 **Tests.** `exports::the_many_lags_of_a_scanned_cache_are_no_rise_of_the_hosts_own_protocol` fails without it on a busy collector. On others, [the longer reach](long-flows-had-no-past.md) is enough too. The script is `scanned_cache_rule_takes_innocent_tcp`.
+
+**What the fix broke.** At first a run took in every router's lags, so a prompt router shortened the known past of one that is 700 ms late. The simulator's seed 12007192 then added a flood's UDP to its rule 50 ms past the deadline. Each router now has its own least lag in a run.

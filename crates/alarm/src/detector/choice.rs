@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{ClassSet, Level, Time, subnet_of};
+use floodwall_wire::dual::Source;
 use itertools::Itertools;
 
-use super::Detector;
 use super::classes::{self, Known, Suspects, Taken};
 use super::judge::{Finding, Width};
 use super::narrower::Traffic;
 use super::series::{Condensed, Piece, Share, Slice};
 use super::track::{Case, Choice};
 use super::turns::Turns;
+use super::{CollectorId, Detector};
 use crate::{LEAST_KEPT, SECOND, backfill_ms};
 
 /// A crossing waits this long at most while its choice is in doubt.
@@ -112,10 +113,12 @@ impl Detector {
 /// arrival, so for records like those it reaches that much further back.
 ///
 /// Behind a cache that is scanned, the same traffic has a whole run of lags, by its place between two scans. All of it is
-/// known only as far back as the least of them reaches.
+/// known only as far back as the least of them reaches. Another router's lesser lag says nothing of it.
 struct SteadyLags {
-    /// Each with the least of its run, in steps.
+    /// Each with the first of its run, in steps.
     steady: BTreeMap<Slice, Slice>,
+    /// Each router's least in each run.
+    least_in_run: BTreeMap<(CollectorId, Source, Slice), Slice>,
     /// The least that it gives for any of the pieces.
     least: Slice,
 }
@@ -128,9 +131,9 @@ impl SteadyLags {
     }
 
     fn of(pieces: &[&Piece]) -> Self {
-        let seen = pieces.iter().filter(|piece| !piece.share.tag.is_doubted());
+        let seen = || pieces.iter().filter(|piece| !piece.share.tag.is_doubted());
         let mut arrivals = BTreeMap::<Slice, (Slice, Slice)>::new();
-        for (step, arrived) in seen.map(|piece| (Self::step(piece), piece.arrived())) {
+        for (step, arrived) in seen().map(|piece| (Self::step(piece), piece.arrived())) {
             let (first, last) = arrivals.entry(step).or_insert((arrived, arrived));
             (*first, *last) = (arrived.min(*first), arrived.max(*last));
         }
@@ -144,11 +147,20 @@ impl SteadyLags {
         let steady: BTreeMap<Slice, Slice> =
             runs.flat_map(|run| run.iter().map(|step| (*step, run[0]))).collect();
         let least = steps.first().filter(|_| steady.len() == steps.len());
-        Self { least: least.map_or(0, |step| step * Self::STEP), steady }
+        let mut least_in_run = BTreeMap::new();
+        for (piece, step) in seen().map(|piece| (piece, Self::step(piece))) {
+            if let Some(run) = steady.get(&step) {
+                let least = least_in_run.entry((piece.collector, piece.source, *run)).or_insert(step);
+                *least = step.min(*least);
+            }
+        }
+        Self { least: least.map_or(0, |step| step * Self::STEP), steady, least_in_run }
     }
 
     /// The least lag of records like a piece if that is steady, and otherwise none.
     fn like(&self, piece: &Piece) -> Slice {
-        self.steady.get(&Self::step(piece)).map_or(0, |step| step * Self::STEP)
+        let least =
+            |run: &Slice| *self.least_in_run.get(&(piece.collector, piece.source, *run)).unwrap_or(run);
+        self.steady.get(&Self::step(piece)).map_or(0, |run| least(run) * Self::STEP)
     }
 }
