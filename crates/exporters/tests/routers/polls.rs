@@ -62,7 +62,7 @@ impl Agent {
 }
 
 fn check_steady(dice: &mut Dice) -> Result<(), String> {
-    Agent::draw(dice).check_innocent(dice, 0.85)
+    Agent::draw(dice).check_innocent(dice, 0.89)
 }
 
 #[test]
@@ -74,6 +74,20 @@ fn counters_between_a_steady_agents_turns_block_nobody() {
 #[should_panic(expected = "3 failed")]
 fn known_issue_counters_just_before_a_first_turn_block_nobody() {
     for_each_seed(BLOCKED_WHEN_STEADY.into_iter(), check_steady);
+}
+
+#[test]
+fn counters_between_turns_hide_no_flood() {
+    for_each_seed(0..200, |dice| {
+        let agent = Agent::draw(dice);
+        let (worth, others, from) =
+            (dice.pick(&[20, 100, 370]), dice.pick(&[0, 300]), dice.roll(14_000..15_000));
+        let rig = agent.run(dice, |at| (at - from).clamp(0, 2_000) * 2 * worth / 1_000, others);
+        match blocked_at(evidence(&rig), worth as f64) {
+            Some(at) if at <= from + agent.timer + agent.jitter + 3_000 => Ok(()),
+            at => Err(format!("blocked at {at:?}, worth {worth}: {agent:?}")),
+        }
+    });
 }
 
 fn check_stall(dice: &mut Dice) -> Result<(), String> {

@@ -182,3 +182,24 @@ fn known_issue_swings_hide_no_flood_when_traffic_falls_and_then_leaps() {
     let levels = [(2_500, 12_000), (500, 2_000), (6_000, 700), (500, END)];
     for_each_seed(0..20, |dice| check_floods(&Agent::pmacct(dice, levels.into()), dice));
 }
+
+#[test]
+#[should_panic(expected = "in a complete window")]
+fn known_issue_swings_leave_no_backlog_in_a_complete_window() {
+    for_each_seed(0..10, |dice| {
+        let agent = Agent::draw_stalling(dice);
+        let rig = agent.play(|_| VICTIM);
+        let late = rig.counted.iter().find(|it| {
+            let window = it.end.div_euclid(1_000);
+            rig.truth[it.number] < window * 1_000 - agent.timer - 300
+                && rig
+                    .verdicts
+                    .get(&window)
+                    .and_then(|all| all.last())
+                    .is_some_and(|(_, gaps)| gaps.is_empty())
+        });
+        late.map_or(Ok(()), |it| {
+            Err(format!("{} is in a complete window at {}: {agent:?}", rig.truth[it.number], it.end))
+        })
+    });
+}
