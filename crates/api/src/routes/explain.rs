@@ -26,7 +26,7 @@ const SETTLING_SECONDS: i64 = 4;
 pub struct Explanation {
     #[schema(value_type = String)]
     pub address: IpAddr,
-    /// Whether some edge is known to carry a rule for it.
+    /// Whether some edge is known to carry a rule for it, as that rule now is.
     pub blocked: bool,
     /// Why, in words.
     pub verdict: String,
@@ -105,6 +105,8 @@ pub(super) async fn explain(
         rule.target().contains(&address) && !rule.filter.except.iter().any(|range| range.contains(&address))
     };
     let holding = views.iter().filter(|view| takes(&view.rule) || is_own(&view.rule.target()));
+    let changed = holding.clone().filter(|view| view.rule.version > view.rule.first_version);
+    let changed = changed.map(|view| view.rule.target()).collect();
     let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
     let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet).take_while(is_own);
     let (alerts, lingering) = api.controller.peek(|ledger| {
@@ -116,7 +118,7 @@ pub(super) async fn explain(
     });
     rules.extend(show_alerts(&api, &alerts).await);
     let suppressed = suppressions.into_iter().find(|suppression| is_own(&suppression.target));
-    let facts = Facts { address, rules, suppressed, paused, doubt, now: api.controller.now() };
+    let facts = Facts { address, rules, changed, suppressed, paused, doubt, now: api.controller.now() };
     let (blocked, verdict) = match (facts.blocking(), lingering) {
         (Some((false, verdict)), Some(why)) => {
             (false, format!("{verdict}; an earlier rule has ended, but {why}"))
@@ -221,6 +223,8 @@ fn describe(rule: &Rule, live: &Live) -> String {
 struct Facts {
     address: IpAddr,
     rules: Vec<Rule>,
+    /// The targets of the rules that have changed. An edge that lacks such a rule may still have its earlier filter.
+    changed: Vec<IpNet>,
     suppressed: Option<Suppression>,
     paused: bool,
     doubt: Option<String>,
@@ -242,7 +246,9 @@ impl Facts {
             std::cmp::Reverse((live.edges_installed > 0, is_blackhole, rule.target.prefix_len()))
         });
         let (_, first) = rules.first()?;
+        let has_changed = rules.iter().any(|(rule, _)| self.changed.contains(&rule.target));
         let state = match (first.edges_installed, first.edges_unreachable) {
+            (0, 0) if has_changed => "perhaps blocked by an earlier filter, and not yet",
             (0, 0) => "not yet blocked",
             (0, _) => "perhaps blocked",
             _ => "blocked",
