@@ -5,6 +5,7 @@ Right: `blocked` stays true while the edge lists the rule's filter.
 With --control there is no TCP flood.
 """
 import time
+
 from edges_rig import CONTROL, Cluster, bgp_edge, broken, finish, need, own_network
 from load_rig import Traffic, record
 

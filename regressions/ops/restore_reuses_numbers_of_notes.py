@@ -30,7 +30,7 @@ def main():
         for n in (1, 2):
             write(csv, read(csv) + f"new{n},198.19.{n}.0/24,200k,\n")
             say(c.must("reload").strip())
-        code, answer = c.api("/reload", {"customers": stale["customers"], "based_on": stale["version"]})
+        code, _ = c.api("/reload", {"customers": stale["customers"], "based_on": stale["version"]})
         time.sleep(10)
         owner = c.api("/lookup/198.19.1.1")[0]
         return code == 409 and owner == 200, f"the post based on the abandoned plan {stale['version']} got {code}; looking up a new customer gives {owner}"
