@@ -20,7 +20,7 @@ use redb::Database;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::database::{self, Change, Contents};
-use crate::types::{Entry, LogId, Types, Vote};
+use crate::types::{ELECTION_MIN_MS, Entry, LogId, Types, Vote};
 
 /// One message to a follower takes no further entry once it holds this much.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -46,6 +46,7 @@ pub(crate) struct Store {
     /// Bounded by those who wait: Raft's own queues, and the requests being served.
     writes: mpsc::UnboundedSender<Write>,
     is_failing: Arc<AtomicBool>,
+    was_slow: Arc<AtomicBool>,
 }
 
 /// The two stages. Nothing becomes durable unless [`Writer::run`] is polled.
@@ -56,6 +57,7 @@ pub(crate) struct Writer {
     written: Contents,
     writes: mpsc::UnboundedReceiver<Write>,
     is_failing: Arc<AtomicBool>,
+    was_slow: Arc<AtomicBool>,
 }
 
 impl Store {
@@ -65,14 +67,24 @@ impl Store {
         let (database, contents) = disk.load(database::NAME, database::FORMAT, read).await?;
         let (sender, writes) = mpsc::unbounded_channel();
         let (written, is_failing) = (contents.clone(), Arc::<AtomicBool>::default());
-        let store =
-            Self { contents: Arc::new(Mutex::new(contents)), writes: sender, is_failing: is_failing.clone() };
-        Ok((store, Writer { disk, database: Some(database), written, writes, is_failing }))
+        let was_slow = Arc::<AtomicBool>::default();
+        let store = Self {
+            contents: Arc::new(Mutex::new(contents)),
+            writes: sender,
+            is_failing: is_failing.clone(),
+            was_slow: was_slow.clone(),
+        };
+        Ok((store, Writer { disk, database: Some(database), written, writes, is_failing, was_slow }))
     }
 
     /// Whether the disk has refused the write in hand.
     pub(crate) fn is_failing(&self) -> bool {
         self.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Whether the last sync took so long that a vote's would outlast its election.
+    pub(crate) fn was_slow(&self) -> bool {
+        self.was_slow.load(Ordering::Relaxed)
     }
 
     pub(crate) fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -140,6 +152,7 @@ impl Writer {
     /// alone would then leave a log with no beginning.
     async fn sync(&mut self, mut changes: Arc<[Change]>) {
         changes.iter().cloned().for_each(|change| self.written.apply(change));
+        let began = tokio::time::Instant::now();
         while let Err(error) = self.try_sync(changes).await {
             tracing::error!(?error, "cannot write the Raft log; trying again");
             self.is_failing.store(true, Ordering::Relaxed);
@@ -147,6 +160,7 @@ impl Writer {
             changes = self.written.as_changes().into();
         }
         self.is_failing.store(false, Ordering::Relaxed);
+        self.was_slow.store(began.elapsed().as_millis() >= ELECTION_MIN_MS.into(), Ordering::Relaxed);
     }
 
     async fn try_sync(&mut self, changes: Arc<[Change]>) -> Result<(), DiskError> {

@@ -42,7 +42,9 @@ impl<M: Machine> Consensus<M> {
     }
 
     pub(crate) fn can_write(&self, charter: &Charter) -> bool {
-        !self.0.store.is_failing() && witness::is_in_reach(&self.0.link, charter, &self.0.me)
+        !self.0.store.is_failing()
+            && !self.0.store.was_slow()
+            && witness::is_in_reach(&self.0.link, charter, &self.0.me)
     }
 
     pub(crate) async fn can_succeed(&self, leader: &NodeName, charter: &Charter) -> bool {

@@ -49,7 +49,7 @@ pub(crate) fn position(log_id: Option<&LogId>) -> Position {
 /// The least silence after which a follower campaigns: the lease, and then the shortest timeout.
 pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(ELECTION_MAX_MS + ELECTION_MIN_MS);
 
-const ELECTION_MIN_MS: u64 = 500;
+pub(crate) const ELECTION_MIN_MS: u64 = 500;
 const ELECTION_MAX_MS: u64 = 700;
 
 pub(crate) fn config() -> Config {

@@ -172,6 +172,21 @@ async fn leader_without_witnesses_stays_and_serves_reads_if_no_majority_has_them
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_without_witnesses_stays_and_serves_reads_if_a_disk_is_too_slow_for_an_election() {
+    let cluster = Cluster::running(3).await;
+    let [leader, near, far] = cluster.roles().await;
+    cluster.world.set_disk_latency(far, Duration::from_secs(1));
+    cluster.push(leader, 1).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let standing = *cluster.members[leader].standing().borrow();
+    cut_by_half(&cluster, leader, &[far]);
+    assert_eq!(cluster.push(leader, 2).await, Err(Unavailable::Interrupted));
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.read(near).await.unwrap(), [1]);
+    assert_eq!(*cluster.members[leader].standing().borrow(), standing);
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_whose_only_witnesses_are_controllers_stays_and_commits_though_one_has_a_slow_disk() {
     let cluster = Cluster::running(3).await;
     let [leader, slow, _] = cluster.roles().await;
