@@ -60,9 +60,11 @@ impl Buffer {
 
     /// Whether the present turn may so far be one buffer, which has filled no faster than those before.
     pub(crate) fn keeps_to(&self, habit: Habit) -> bool {
-        // Up to a quarter more cannot lift three quarters of a limit over it.
-        let is_faster = self.samples >= SMALLEST && self.pace() > habit.pace * 5 / 4;
-        self.is_burst() && (1..=habit.size * 6 / 5).contains(&self.samples) && !is_faster
+        // Up to a quarter more cannot lift three quarters of a limit over it. A turn after a short pause takes no room in
+        // its span, so only the ration can limit it.
+        let is_fast =
+            self.samples >= SMALLEST && (self.pace() > habit.pace * 5 / 4 || self.pause < 2 * SHORT);
+        self.is_burst() && (1..=habit.size * 6 / 5).contains(&self.samples) && !is_fast
     }
 
     /// The samples a second that the present turn stands for.

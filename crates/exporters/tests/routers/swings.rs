@@ -158,6 +158,26 @@ fn a_short_stall_that_drains_in_full_buffers_blocks_no_steady_host() {
     });
 }
 
+fn check_repeated_stalls(level: i64) {
+    for_each_seed(0..20, |dice| {
+        let stalls = [12_000, 18_000, 19_000].map(|from| from..from + dice.roll(600..800)).into();
+        let agent = Agent { buffer: 600, speed: 150, stalls, ..Agent::pmacct(dice, vec![(level, END)]) };
+        check_innocent(&agent, 0.75)
+    });
+}
+
+#[test]
+fn repeated_stalls_that_drain_in_quick_turns_block_no_steady_host() {
+    check_repeated_stalls(5_800);
+    check_repeated_stalls(9_000);
+}
+
+#[test]
+#[should_panic(expected = "blocked at")]
+fn known_issue_repeated_stalls_block_nobody_with_slower_turns() {
+    check_repeated_stalls(4_000);
+}
+
 #[test]
 #[should_panic(expected = "blocked at")]
 fn known_issue_swings_block_nobody_in_an_agents_first_turns() {
