@@ -1,18 +1,20 @@
 # What the fixes of 0.5.0 cost
 
-`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and 76f9c197 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no false, late or over-wide block.
+`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 0c804e1 and b84b36e0 in turn, three times each, on an otherwise idle machine of 32 cores. Every run blocked all 503 floods, with no false, late or over-wide block.
 
-| | 0c804e1 | 76f9c197 |
+| | 0c804e1 | b84b36e0 |
 | --- | --- | --- |
-| time to block, median | 511, 511, 509 ms | 517, 515, 516 ms |
-| time to block, 99th percentile | 617, 621, 611 ms | 656, 617, 625 ms |
-| time to block the one carpet | 536, 537, 531 ms | 711, 700, 698 ms |
-| cores, whole cluster | 6.80, 6.57, 6.57 | 8.48, 7.78, 8.09 |
-| cores, aggregators | 1.39, 1.36, 1.33 | 2.17, 1.94, 2.08 |
-| cores, collectors | 3.87, 3.72, 3.73 | 4.51, 4.15, 4.28 |
-| memory (PSS) | 3,289, 3,345, 3,286 MiB | 4,722, 4,686, 4,756 MiB |
+| time to block, median | 511, 512, 509 ms | 516, 516, 517 ms |
+| time to block, 99th percentile | 615, 602, 616 ms | 619, 758, 684 ms |
+| time to block the one carpet | 537, 531, 533 ms | 707, 952, 976 ms |
+| age of the dashboard's data, 99th percentile | 1,389, 1,384, 1,383 ms | 1,938, 2,043, 1,959 ms |
+| cores, whole cluster | 6.82, 6.42, 6.29 | 8.04, 7.73, 7.80 |
+| cores, aggregators | 1.40, 1.30, 1.29 | 2.16, 2.00, 2.05 |
+| cores, collectors | 3.86, 3.67, 3.59 | 4.22, 4.06, 4.05 |
+| memory (PSS) | 3,287, 3,308, 3,312 MiB | 4,717, 4,746, 4,762 MiB |
 
-By the medians, the fixes together cost 1% in time to block, 23% more processor time and 44% more memory. They were not timed one by one.
+By the medians of the runs, the fixes together cost 1% in the median time to block and 11% in its 99th percentile, 21% more processor time and 43% more memory. They were not timed one by one.
+On 76f9c197 the 99th percentile was 617 to 656 ms, and the carpet took about 700 ms. Which later fix raised them was not traced.
 
 Earlier runs gave 29% more processor time and 14% more memory on e7e7bf3, and 26% and 42% on 5963623. The memory between those two is probably that of the samples which collectors and replicas now keep for longer.
 
