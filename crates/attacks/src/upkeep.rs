@@ -100,7 +100,9 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
         if !is_new && (awaited.is_empty() || !copied_to.is_empty()) {
             return copied_to;
         }
-        if awaited.is_empty() && attacks.on_disk(|database| store::set_new(database, false)).await.is_some() {
+        // A majority records each attack, so a majority of the others has them all. `tidy` hears the rest later.
+        let has_all = awaited.is_empty() || copied_to.len() > attacks.controllers().len() / 2;
+        if has_all && attacks.on_disk(|database| store::set_new(database, false)).await.is_some() {
             return copied_to;
         }
         if Instant::now() >= next_reminder {
