@@ -13,7 +13,7 @@ delay that was taken for a step lost its flood, so every rule traded one kind of
 Evidence no longer waits for that guess. Any sign of trouble begins a *disturbance*. In it, a second takes at most 1.11 times
 what the stream carried in the second before the longest overlap that the flows' disorder allows. A step crowds only that
 overlap, so the earlier second is real traffic. A flood gets through once it has outlasted the overlap. The guess still decides
-when the offset rises and which windows are partial. The argument is at the top of `crates/exporters/src/clock/mod.rs`.
+when the offset rises and which windows are partial. The argument is at the top of `crates/collect/exporters/src/clock/mod.rs`.
 
 The false blocks at 0.9 times were arithmetic. A steady router may step back by 99 ms, which leaves 1.3% for slewing, and the
 slew was 5%. It is now 1.1%, or 0.5% for a coarse clock.

@@ -29,7 +29,7 @@ A table pays a miss for each record. A sort streams, and has nothing for a spray
 ## The receive path
 
 The socket is emptied at each tick by `recvmmsg`, 32 datagrams a call, and is not watched in between
-(`crates/collector/src/udp.rs`). Other ways lost ([receive-path.md](receive-path.md)). The kernel, sending included, is now 31% of a
+(`crates/collect/collector/src/udp.rs`). Other ways lost ([receive-path.md](receive-path.md)). The kernel, sending included, is now 31% of a
 collector's time with IPFIX and 44% with sFlow, in runs where the generator was starved.
 
 ## What changed

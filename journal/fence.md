@@ -46,7 +46,7 @@ where 20 is asked, so it can lose only a tenth of its samples. A delay must ther
 
 ## The design
 
-The argument is at the top of `crates/exporters/src/clock/mod.rs`. A fall of the offset is slewed or fenced. A step back is
+The argument is at the top of `crates/collect/exporters/src/clock/mod.rs`. A fall of the offset is slewed or fenced. A step back is
 fenced once the header, the front or a receding flow shows it. A delay does neither.
 
 An sFlow backlog no longer goes by each destination's habits, which had to be learned for every sample. A destination's

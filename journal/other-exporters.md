@@ -1,7 +1,7 @@
 # Exporters that others wrote
 
 The decoder passed 39 public captures and every simulated router. The question was whether live programs would
-get a flood blocked. `crates/floodwall/tests/other_exporters.rs` runs softflowd 1.1.0 and pmacct on real packets,
+get a flood blocked. `crates/front/floodwall/tests/other_exporters.rs` runs softflowd 1.1.0 and pmacct on real packets,
 and copies each datagram to a second collector.
 
 ## softflowd's direction
@@ -52,4 +52,4 @@ both plain UDP would drop all of a victim's UDP for any reflection large enough 
 ## Oracles
 
 Generated v5, v9, IPFIX and sFlow datagrams are also read by netflow_parser and sflow-parser, in
-`crates/flow/tests/decode/oracles.rs`. They have not disagreed.
+`crates/collect/flow/tests/decode/oracles.rs`. They have not disagreed.

@@ -45,7 +45,7 @@ is the witnesses'.
 
 ## How it was checked
 
-`crates/consensus/tests/group` runs the real members on simulated time. Random runs of 300 steps mix kills,
+`crates/control/consensus/tests/group` runs the real members on simulated time. Random runs of 300 steps mix kills,
 cuts, slow disks, wipes and old copies, with three and five members. Each read must hold every earlier
 acknowledged write. Seeds 1000 to 1199, 2000 to 2199 and so on to 6199 passed: 1,200 runs, with about 130
 writes committed in each. So did 400 more, from 7000 and 8000, after the last change.

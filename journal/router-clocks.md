@@ -10,7 +10,7 @@ A router's clock can be off by any amount, and arrival time turns every stall in
 is the least recent value of arrival minus header time. The work was in what that filter does while it is
 wrong: at the start, after a step, and during a stall.
 
-`crates/exporters/tests/routers` plays a steady router (200 packets and 50 datagrams a second) in simulated
+`crates/collect/exporters/tests/routers` plays a steady router (200 packets and 50 datagrams a second) in simulated
 time and reports the fullest one-second span as a multiple of the truth. Each option below was measured by
 switching one mechanism off and running `cargo test -p floodwall-exporters clocks::`. The tests stop at the
 first span over 1.11, so the figures are the first failure and not the worst.

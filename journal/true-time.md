@@ -73,7 +73,7 @@ beliefs, and handed out the result as certain. That went wrong in three ways:
 | **mark the guess in the pong** | All five pass. Nodes that have had true time run on, so their windows stay complete. The rest are in doubt. |
 
 A change of timing can redraw a seed's later faults, and did for 154. The firmer evidence is two tests in
-`crates/node/tests/cluster/time.rs`, which fail without the mark: one by 46 ms, and one by showing no doubt.
+`crates/base/node/tests/cluster/time.rs`, which fail without the mark: one by 46 ms, and one by showing no doubt.
 
 The price: after a cold start with one controller missing and the other two more than 25 ms apart, windows are
 partial until that changes. A controller's own time is still its guess, up to 185 ms off in seed 154.

@@ -6,6 +6,6 @@
 
 **Fix.** A flow that began before such leaps of the offset begins later by their sum, up to a twentieth of its length.
 
-**Test.** `a_caches_first_seconds_block_nobody` in `crates/exporters/tests/routers/rare.rs`, which was expected to fail.
+**Test.** `a_caches_first_seconds_block_nobody` in `crates/collect/exporters/tests/routers/rare.rs`, which was expected to fail.
 
 **What failed.** Undoing the quick slew for all flows crowded short ones, and blocked seed 20380, which is now a test too. Slewing more slowly left a router less exact than `bursts.rs` allows.

@@ -10,4 +10,4 @@
 
 **What stays.** If no node at all keeps its folder, nothing knows the abandoned numbers, and new plans get them again. A request with such a number then has the same bytes as a right one. A digest names the files themselves, and folders use that.
 
-**Test.** `the_number_of_an_abandoned_plan_is_no_base_though_the_restored_plan_only_moved_rows` in `crates/controller/tests/cluster/revisions.rs`, which failed before.
+**Test.** `the_number_of_an_abandoned_plan_is_no_base_though_the_restored_plan_only_moved_rows` in `crates/control/controller/tests/cluster/revisions.rs`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** That work now ends at its next wait once the client has gone. A forced reload overrides only the plan that was in force when it was read, and `go-live` names its base.
 
-**Test.** `work_whose_client_has_left_goes_no_further` in `crates/api/src/memory.rs` fails without it. `regressions/history/abandoned_reload_undoes_later_one.py` is right now.
+**Test.** `work_whose_client_has_left_goes_no_further` in `crates/front/api/src/memory.rs` fails without it. `regressions/history/abandoned_reload_undoes_later_one.py` is right now.

@@ -8,4 +8,4 @@
 
 **Fix:** That time says nothing of an edge that was added later.
 
-**Test:** `an_enforcer_that_is_added_restarts_no_count` in `crates/rules/tests/lifecycle/shares.rs`, and `regressions/rules/added_enforcer_restarts_quiet_count.py`.
+**Test:** `an_enforcer_that_is_added_restarts_no_count` in `crates/control/rules/tests/lifecycle/shares.rs`, and `regressions/rules/added_enforcer_restarts_quiet_count.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes the members from that plan too. The plan is not known to be in force, so it tells no enforcer that it is retired.
 
-**Test.** `after_a_power_cut_a_majority_admits_a_node_that_its_files_lack` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/rules/added_edge_after_power_cut.py` is right now.
+**Test.** `after_a_power_cut_a_majority_admits_a_node_that_its_files_lack` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/rules/added_edge_after_power_cut.py` is right now.

@@ -8,4 +8,4 @@
 
 **Fix.** Collectors send heartbeats to a shard as soon as they have a plan that adds it. It then stands as any shard does to which a row is moved. A new replica that is not up by then still cannot vouch for those seconds, and they still restart the count.
 
-**Test.** `an_added_shard_restarts_no_quiet_count` in `crates/simulator/src/staged.rs`, which was expected to fail before.
+**Test.** `an_added_shard_restarts_no_quiet_count` in `crates/testing/simulator/src/staged.rs`, which was expected to fail before.

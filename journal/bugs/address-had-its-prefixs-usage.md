@@ -8,4 +8,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Fix.** Those figures are dashes unless the series is of exactly the network in view.
 
-**Test.** "an address is not given the usage of its whole prefix" in `crates/dashboard/tests/history.test.js`.
+**Test.** "an address is not given the usage of its whole prefix" in `crates/front/dashboard/tests/history.test.js`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each second, a replica names the proved floods without a rule whose next long record is not due yet, or whose collectors are missing (`aggregator/src/unruled.rs`). That restarts the alert's count. A replica speaks even when it has none to name, and a shard of which none is heard holds its alerts too. It also keeps [an uncommitted filter](uncommitted-filter-leaves.md).
 
-**Tests.** `crates/rules/tests/lifecycle/unseen.rs`, `a_flood_without_a_rule_is_unseen_...` in `crates/aggregator/tests/shard/awaited.rs`, and `regressions/rules/alert_ends_in_mid_flood.py`.
+**Tests.** `crates/control/rules/tests/lifecycle/unseen.rs`, `a_flood_without_a_rule_is_unseen_...` in `crates/shard/aggregator/tests/shard/awaited.rs`, and `regressions/rules/alert_ends_in_mid_flood.py`.
 
 **The price.** Collectors name a flood's routers only once it has a rule, so an alert waited for the slowest router of its collectors, until [the alarms named them](routers-of-a-flood-without-a-rule.md). Reading every alert like a rule was rejected, since a storm can raise a hundred thousand.

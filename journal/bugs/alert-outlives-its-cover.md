@@ -8,4 +8,4 @@
 
 **Fix:** At each count the leader ends every alert whose flood a rule now matches.
 
-**Test:** `a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert` in `crates/rules/tests/lifecycle/account.rs`, and `regressions/rules/alert_outlives_its_cover.py`.
+**Test:** `a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert` in `crates/control/rules/tests/lifecycle/account.rs`, and `regressions/rules/alert_outlives_its_cover.py`.

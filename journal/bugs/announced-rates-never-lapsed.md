@@ -6,6 +6,6 @@
 
 **Fix.** An announcement lapses when it has missed three and a half of its own turns, while another has been repeated three times (`flow/src/heard.rs`). Rows of one table share their pace. One whose pace is unknown, and that has no such neighbour, is taken to come every half hour. A lapse counts as a change of rate, so the windows around it are partial.
 
-**Test.** `crates/flow/tests/decode/announcements.rs`.
+**Test.** `crates/collect/flow/tests/decode/announcements.rs`.
 
 **Left.** Until the lapse the old rate holds, since a lost datagram looks the same. That is 35 s with options every 10 s, and a denser rate can block innocent traffic meanwhile. Going by the count of other announcements alone would drop a slow table beside a fast one.

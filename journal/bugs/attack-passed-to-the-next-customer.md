@@ -8,4 +8,4 @@ An independent, model-run test of everyday upkeep found it. acme's /24 went to b
 
 Ending the rule was ruled out, since a rename looks the same and would open the edges in mid-flood. Merely closing the record would have lost the rest of such a flood.
 
-**Test.** `each_owner_of_a_target_keeps_what_it_got_through_a_restart` in crates/attacks/src/tests/late.rs. With the split taken out, it had one record of both floods. The script is regressions/upkeep/attack_passes_to_the_next_customer.py.
+**Test.** `each_owner_of_a_target_keeps_what_it_got_through_a_restart` in crates/control/attacks/src/tests/late.rs. With the split taken out, it had one record of both floods. The script is regressions/upkeep/attack_passes_to_the_next_customer.py.

@@ -10,4 +10,4 @@
 
 **Cost.** If all three controllers are that full, new attacks have no record. Before, old ones lost theirs.
 
-**Test.** `a_record_goes_by_the_age_of_its_end_alone` and `records_stop_growing_only_when_they_are_large_and_their_disk_is_nearly_full` in crates/attacks/src/tests.rs. They replace a test that was expected to fail, and that passed a small size to the deletion, which now takes none. No run has filled 2 GiB.
+**Test.** `a_record_goes_by_the_age_of_its_end_alone` and `records_stop_growing_only_when_they_are_large_and_their_disk_is_nearly_full` in crates/control/attacks/src/tests.rs. They replace a test that was expected to fail, and that passed a small size to the deletion, which now takes none. No run has filled 2 GiB.

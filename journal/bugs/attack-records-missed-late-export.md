@@ -8,8 +8,8 @@ An independent, model-run test of the API and the command line found two forms. 
 
 Windows hold trusted traffic too, which readings leave out. So the earlier seconds count only if an onset is in sight. To keep the stored format, and the marks of older records, the first second after the detection carries the verdict on those before it.
 
-**Tests.** crates/attacks/src/tests/late.rs has routers that are 2 to 60 s late. With the old two ages an alert had one second of 90. Without the way back a rule had 410,000 of 450,000 packets, as complete. The scripts are suggest_learns_flood_behind_cache.py and record_loses_flood_behind_cache.py in regressions/api/.
+**Tests.** crates/control/attacks/src/tests/late.rs has routers that are 2 to 60 s late. With the old two ages an alert had one second of 90. Without the way back a rule had 410,000 of 450,000 packets, as complete. The scripts are suggest_learns_flood_behind_cache.py and record_loses_flood_behind_cache.py in regressions/api/.
 
 **Cost.** While an attack stands, a controller reads up to seven windows a second and not two. Behind flow caches a record has `≥` until its last window is complete.
 
-**What failed.** The first version kept the ages of 3 and 7 s. A standing rule's record is judged up to the age of 6 s, so it was never complete where a window took longer than the first look, and crates/floodwall/tests/attack_records.rs failed. The second look is now at 5 s.
+**What failed.** The first version kept the ages of 3 and 7 s. A standing rule's record is judged up to the age of 6 s, so it was never complete where a window took longer than the first look, and crates/front/floodwall/tests/attack_records.rs failed. The second look is now at 5 s.

@@ -12,4 +12,4 @@
 
 **Cost.** Snapshots can be about 16 MiB larger. A program that fills the log within 30 days needs a new token.
 
-**Tests.** Those in `crates/controller/src/audit.rs`. The first replaces one that was expected to fail.
+**Tests.** Those in `crates/control/controller/src/audit.rs`. The first replaces one that was expected to fail.

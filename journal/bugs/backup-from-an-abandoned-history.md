@@ -10,4 +10,4 @@
 
 **Cost.** A controller that is a moment late for a start of the whole cluster may copy a state that it already had. Terms are now large numbers.
 
-**Test.** `a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_one` in `crates/consensus/tests/group/rejoining.rs`. The script is `regressions/ops/newer_backup_splits_restored_controllers.py`.
+**Test.** `a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_one` in `crates/control/consensus/tests/group/rejoining.rs`. The script is `regressions/ops/newer_backup_splits_restored_controllers.py`.

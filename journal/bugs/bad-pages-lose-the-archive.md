@@ -14,4 +14,4 @@ A fetch that goes unanswered is now asked of the other sibling, since the first 
 
 **Limits.** The disk needs room for both files. Only the last file that was set aside is kept.
 
-**Test.** `two_damaged_files_and_an_empty_disk_lose_no_minute_that_has_a_sound_copy` and `a_minute_stays_superseded_when_every_file_is_damaged` in crates/aggregator/tests/shard/damage.rs, and `regressions/counts/two_bad_pages_lose_the_archive.py`. `two_bad_pages_at_a_cold_start.py` beside it spoils the files while all three replicas are stopped, so that it can judge a debug build too.
+**Test.** `two_damaged_files_and_an_empty_disk_lose_no_minute_that_has_a_sound_copy` and `a_minute_stays_superseded_when_every_file_is_damaged` in crates/shard/aggregator/tests/shard/damage.rs, and `regressions/counts/two_bad_pages_lose_the_archive.py`. `two_bad_pages_at_a_cold_start.py` beside it spoils the files while all three replicas are stopped, so that it can judge a debug build too.

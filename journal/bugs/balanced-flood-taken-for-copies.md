@@ -21,5 +21,5 @@ Putting the number back into the print would have undone the earlier fix. Runs a
 **Two inputs that cannot be told apart.** Two exports with the same numbers each lose about half of a few reflectors' samples, or a
 balancer shares them out. They add up, to at most 1.15 times the truth, in partial windows.
 
-**Tests.** Three tests in `crates/collector/tests/streams/reflectors.rs` failed before, and a fourth guards lossy copies.
+**Tests.** Three tests in `crates/collect/collector/tests/streams/reflectors.rs` failed before, and a fourth guards lossy copies.
 `regressions/routers/balanced_flood_taken_for_copies.py` shows it on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** It reports them as lacking, with the reason, so the rule is `pending` and `status` says why. A blackhole-only edge beside a filtering one has routers of its own, so it keeps such rules `pending` too.
 
-**Test.** `blackhole_routes_go_around_other_customers_and_need_the_customers_leave` in `crates/enforcer/tests/edges/bgp.rs` had expected the confirmation, and now expects the lack. So does one test in `escalation.rs`. The script is `regressions/edges/blackhole_only_edge_says_blocked.py`.
+**Test.** `blackhole_routes_go_around_other_customers_and_need_the_customers_leave` in `crates/control/enforcer/tests/edges/bgp.rs` had expected the confirmation, and now expects the lack. So does one test in `escalation.rs`. The script is `regressions/edges/blackhole_only_edge_says_blocked.py`.

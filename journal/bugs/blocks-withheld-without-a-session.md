@@ -8,4 +8,4 @@
 
 **Fix.** That fix is undone. The misordering that it was for lasts only while GoBGP sends its table, and is a known issue again.
 
-**Test.** `without_a_session_gobgp_keeps_every_block_for_the_routers_return` in crates/enforcer/tests/edges, which failed before the fix and replaces the test of the opposite. `regressions/edges/session_returns_without_blocks.py` and `graceful_restart_drops_every_block.py` show it on real processes.
+**Test.** `without_a_session_gobgp_keeps_every_block_for_the_routers_return` in crates/control/enforcer/tests/edges, which failed before the fix and replaces the test of the opposite. `regressions/edges/session_returns_without_blocks.py` and `graceful_restart_drops_every_block.py` show it on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** That comparison is now part of the check of keys, which comes before every reload and every writing of bundles.
 
-**Test.** `a_folder_whose_own_replacement_lost_to_another_writes_no_bundles_with_its_certificate` in `crates/config`.
+**Test.** `a_folder_whose_own_replacement_lost_to_another_writes_no_bundles_with_its_certificate` in `crates/base/config`.

@@ -10,4 +10,4 @@
 
 **Cost.** A point takes one more byte between nodes. Nothing changes on disk.
 
-**Test.** `a_part_of_a_subnet_says_how_much` in `crates/archive/src/store/tests.rs`, `a_minute_that_may_be_the_neighbours_traffic` in `crates/api/src/routes/history.rs`, and `regressions/api/history_upper_bound_shown_as_lower.py`.
+**Test.** `a_part_of_a_subnet_says_how_much` in `crates/shard/archive/src/store/tests.rs`, `a_minute_that_may_be_the_neighbours_traffic` in `crates/front/api/src/routes/history.rs`, and `regressions/api/history_upper_bound_shown_as_lower.py`.

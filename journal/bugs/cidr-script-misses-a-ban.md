@@ -8,4 +8,4 @@
 
 **Fix.** The script is [kept in line with a record of its bans](unban-overtakes-ban.md).
 
-**Test.** `a_prefix_is_banned_just_while_it_spares_nothing` in `crates/hooks/src/bans/tests.rs`. The script is `regressions/edges/fastnetmon_cidr_misses_a_ban.py`.
+**Test.** `a_prefix_is_banned_just_while_it_spares_nothing` in `crates/control/hooks/src/bans/tests.rs`. The script is `regressions/edges/fastnetmon_cidr_misses_a_ban.py`.

@@ -10,4 +10,4 @@
 
 That was not enough when the wrong clocks passed a minute's end, so the minute in which such a step lands is not saved until the step has stood for 60 s. Clocks that stay ahead for longer still save the minutes that they pass, and those minutes' real traffic later only supersedes them. Nothing tells that from clocks that have been put right.
 
-**Test.** `a_minute_that_a_step_ahead_skips_is_not_saved` and `clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it` in crates/aggregator/tests/shard/keeping.rs, and `regressions/stress/clock_blip_saves_future_minutes_empty.py`.
+**Test.** `a_minute_that_a_step_ahead_skips_is_not_saved` and `clocks_that_run_ahead_for_seconds_past_a_minutes_end_do_not_save_it` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/stress/clock_blip_saves_future_minutes_empty.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A replica's start is never later than the present, for windows and for minutes.
 
-**Test.** `after_a_step_back_to_before_their_start_two_replicas_answer_and_save` in crates/aggregator/tests/shard/keeping.rs, and `regressions/stress/clocks_set_back_blank_the_dashboard.py`.
+**Test.** `after_a_step_back_to_before_their_start_two_replicas_answer_and_save` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/stress/clocks_set_back_blank_the_dashboard.py`.

@@ -10,6 +10,6 @@
 
 **Rejected.** A key from the replicated state would outlast a restore, and a breached replica could then replay a plan of the abandoned history. So each controller draws its own as it starts. If all of them restart while the collector is cut off, it needs two replicas as before. No block is promised to a collector without that majority.
 
-**Tests.** `a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan` in `crates/node/tests/cluster/relay.rs`, which was expected to fail before. `one_replicas_word_changes_no_plan` used an honest replica, whose plan is now signed, so it now has the replica forge one.
+**Tests.** `a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan` in `crates/base/node/tests/cluster/relay.rs`, which was expected to fail before. `one_replicas_word_changes_no_plan` used an honest replica, whose plan is now signed, so it now has the replica forge one.
 
 **What is still open** is shown by `known_issue_a_collector_that_reaches_one_replica_...`.

@@ -10,4 +10,4 @@
 
 **What remains.** Browsers and other clients would need a revocation list, which is a new feature. docs/security.md says so.
 
-**Test.** `the_command_line_does_not_trust_a_controller_whose_key_has_been_replaced` in `crates/floodwall/tests/folders/`.
+**Test.** `the_command_line_does_not_trust_a_controller_whose_key_has_been_replaced` in `crates/front/floodwall/tests/folders/`.

@@ -10,4 +10,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 To mark such minutes for good, a saved minute would have to list the routers that were given up. That was not tried.
 
-**Test.** "a complete second does not claim the routers that have been given up" in `crates/dashboard/tests/series.test.js` checks only the words.
+**Test.** "a complete second does not claim the routers that have been given up" in `crates/front/dashboard/tests/series.test.js` checks only the words.

@@ -10,4 +10,4 @@
 
 The sums are raised 0.3 s after they were read, since a report that the peer has counted and this controller has not would count twice. So they can be short by a report.
 
-**Test.** `records_of_ended_and_lasting_attacks_outlive_one_disk_after_another` in crates/floodwall/tests/attack_records.rs, and `regressions/ops/ready_before_attacks_copied.py`.
+**Test.** `records_of_ended_and_lasting_attacks_outlive_one_disk_after_another` in crates/front/floodwall/tests/attack_records.rs, and `regressions/ops/ready_before_attacks_copied.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** One question asks for dozens of records, and only records with drops are waited for. A copy goes on from the page at which it broke off, and starts again only if records were lost meanwhile. A head is saved as that of a part until the last piece of its curve is in.
 
-**Test.** `a_new_disk_is_filled_with_thousands_of_records_in_few_round_trips`, `a_copy_that_breaks_off_goes_on_from_where_it_was` and `a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it` in crates/attacks failed without their fixes. The peer that counted as copied from has no test.
+**Test.** `a_new_disk_is_filled_with_thousands_of_records_in_few_round_trips`, `a_copy_that_breaks_off_goes_on_from_where_it_was` and `a_long_curve_is_copied_whole_though_the_copy_breaks_off_inside_it` in crates/control/attacks failed without their fixes. The peer that counted as copied from has no test.
 
 **What failed on the way.** The first guess was that the recorder's thread was busy reading windows. A profile showed it idle nine tenths of the time.

@@ -20,4 +20,4 @@ carry half of it. Steady routers are believed, so these add up. So do copies tha
 tick's alarms, and a replica keeps up to 28 MiB of hashes. None of this was measured under load.
 
 **Tests.** `copies_from_another_address_or_domain_count_once` and `copies_in_another_format_count_once` in
-`crates/collector/tests/streams/copies.rs` failed before. `routers_in_one_flood_add_up_though_they_report_the_same_records` guards the other side.
+`crates/collect/collector/tests/streams/copies.rs` failed before. `routers_in_one_flood_add_up_though_they_report_the_same_records` guards the other side.

@@ -17,4 +17,4 @@ partial, and the sum blocks nothing. If the datagrams' numbers are equal too, th
 Two samplers on one interface, such as two pmacct plugins, share no record. They cannot be told from a balancer, and add up.
 
 **Tests.** `copies_with_their_own_numbers_and_packing_count_once` and `streams_of_one_packet_over_and_over_...` in
-`crates/collector/tests/streams/copies.rs` failed before. `regressions/routers/dual_export_own_sequence.py` is now right.
+`crates/collect/collector/tests/streams/copies.rs` failed before. `regressions/routers/dual_export_own_sequence.py` is now right.

@@ -6,9 +6,9 @@
 
 **Cause.** Pauses and turns were measured between any two datagrams. With a usual pause of 0.2 s, an ordinary turn passed for a backlog, and was spread over time that shares a span with the turn before. A turn just after counters also seemed to stand for a few milliseconds, so a span could take two.
 
-**Fix.** `crates/exporters/src/timer.rs` measures a turn from the samples before it, and a pause that ends when the next is due is usual. A datagram with no samples is no turn until the next is 100 ms overdue. A stream that never sends such a datagram is judged as before.
+**Fix.** `crates/collect/exporters/src/timer.rs` measures a turn from the samples before it, and a pause that ends when the next is due is usual. A datagram with no samples is no turn until the next is 100 ms overdue. A stream that never sends such a datagram is judged as before.
 
-**Tests.** The three `counters_between_` tests in `crates/exporters/tests/routers/polls.rs`, and `routers/counters_between_turns_block_innocent`.
+**Tests.** The three `counters_between_` tests in `crates/collect/exporters/tests/routers/polls.rs`, and `routers/counters_between_turns_block_innocent`.
 
 | failures in 2,000 seeds from 50,000 | before | after |
 | --- | --- | --- |

@@ -8,4 +8,4 @@
 
 **Fix.** Such a cover's shares count as unknown, as after a row's move. A missing collector holds it for up to ten minutes, and any awaited router until it has reported.
 
-**Test.** `a_dead_collector_may_have_carried_the_floods_that_a_cover_has_on_another_shard` in `crates/aggregator/tests/shard/awaited.rs`. It was not shown on real processes.
+**Test.** `a_dead_collector_may_have_carried_the_floods_that_a_cover_has_on_another_shard` in `crates/shard/aggregator/tests/shard/awaited.rs`. It was not shown on real processes.

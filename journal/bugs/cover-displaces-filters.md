@@ -8,4 +8,4 @@
 
 **Fix.** An edge reports its free routes, and the leader makes no cover that would take more. The new flood gets an alert. If a cover does not fit all the same, the edge keeps the filters that it was to replace, and displaces nothing.
 
-**Test.** `a_cover_that_does_not_fit_displaces_nothing_and_leaves_its_members_standing` in `crates/enforcer/src/edge/room.rs`, and `a_flood_waits_with_an_alert_if_the_only_cover_spares_more_than_an_edge_has_routes_for` in `crates/rules/tests/lifecycle/edges.rs`. `regressions/edges/cover_pushes_other_customers_blocks_off_the_routers.py` is right.
+**Test.** `a_cover_that_does_not_fit_displaces_nothing_and_leaves_its_members_standing` in `crates/control/enforcer/src/edge/room.rs`, and `a_flood_waits_with_an_alert_if_the_only_cover_spares_more_than_an_edge_has_routes_for` in `crates/control/rules/tests/lifecycle/edges.rs`. `regressions/edges/cover_pushes_other_customers_blocks_off_the_routers.py` is right.

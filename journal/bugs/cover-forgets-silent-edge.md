@@ -8,4 +8,4 @@
 
 **Fix:** The ledger hands a replaced rule's shares, peak and date to its cover.
 
-**Test:** `a_cover_is_held_by_the_silent_edge_that_held_a_rule_which_it_replaced` in `crates/rules/tests/lifecycle/shares.rs`, and `regressions/rules/cover_forgets_silent_edge.py`.
+**Test:** `a_cover_is_held_by_the_silent_edge_that_held_a_rule_which_it_replaced` in `crates/control/rules/tests/lifecycle/shares.rs`, and `regressions/rules/cover_forgets_silent_edge.py`.

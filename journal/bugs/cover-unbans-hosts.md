@@ -12,4 +12,4 @@ That was half of the bug, since a flood that goes straight into a new cover left
 
 **Still open.** A flood that begins inside a cover in force is never proved, because the cover already matches it. A subnet's rule names no address either: `known_issue_a_flood_that_only_a_subnets_rule_stands_for_is_banned`. Banning every address of a prefix would blackhole the innocent ones, so the first needs detection under a filter, which is a new feature, and the second needs `fastnetmon-cidr`.
 
-**Test.** `a_cover_takes_no_ban_away_until_it_has_its_own_or_has_ended` and `a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule` in `crates/hooks/src/bans/tests.rs`, and `regressions/edges/fastnetmon_unbans_for_a_cover.py`, which shows both halves.
+**Test.** `a_cover_takes_no_ban_away_until_it_has_its_own_or_has_ended` and `a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule` in `crates/control/hooks/src/bans/tests.rs`, and `regressions/edges/fastnetmon_unbans_for_a_cover.py`, which shows both halves.

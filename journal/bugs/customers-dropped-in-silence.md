@@ -8,4 +8,4 @@
 
 **Fix.** Every line that is skipped, or is inside a cell, is tried as a row of its own. If it has a network in the prefix column, the file is refused with that line. A `#` in a column of notes is refused as doubtful.
 
-**Test.** `a_line_that_could_be_a_customer_is_read_or_refused` and `a_row_that_starts_with_a_number_sign_is_not_dropped_for_a_comment` in `crates/config/src/customers` fail without it. The three scripts are right now.
+**Test.** `a_line_that_could_be_a_customer_is_read_or_refused` and `a_row_that_starts_with_a_number_sign_is_not_dropped_for_a_comment` in `crates/base/config/src/customers` fail without it. The three scripts are right now.

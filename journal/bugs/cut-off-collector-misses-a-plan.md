@@ -12,4 +12,4 @@
 
 **Cost.** Each replica encodes each plan once, away from its event loop, and keeps the compressed bytes. A collector that reaches only one replica needed [another fix](collector-with-one-replica.md).
 
-**Tests.** `relay.rs` in `crates/node/tests/cluster`. Its first version cut one direction only, and the collector then waited for the controller whose offer it had heard until that connection timed out. That case has its own test. The script is `regressions/history/cut_off_collector_misses_new_customer.py`.
+**Tests.** `relay.rs` in `crates/base/node/tests/cluster`. Its first version cut one direction only, and the collector then waited for the controller whose offer it had heard until that connection timed out. That case has its own test. The script is `regressions/history/cut_off_collector_misses_new_customer.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Another cluster's digest differs in about 60 of its 64 digits. So the folder is refused only if over half of the places hold another digit, and otherwise the file is written anew. The format is unchanged. A lightly damaged file of another cluster is still refused, even if it is no longer text, which used to let it pass. A file with nothing left in it counts as a missing one, as before.
 
-**Test.** `a_damaged_claim_is_mended_and_another_clusters_is_still_refused` in `crates/config/src/secrets.rs` failed before.
+**Test.** `a_damaged_claim_is_mended_and_another_clusters_is_still_refused` in `crates/base/config/src/secrets.rs` failed before.

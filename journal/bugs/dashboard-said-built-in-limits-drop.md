@@ -8,4 +8,4 @@
 
 **Fix.** It names the limits that only alert.
 
-**Test.** "a row's page does not say that limits which nobody chose drop a flood" in `crates/dashboard/tests/reports.test.js`.
+**Test.** "a row's page does not say that limits which nobody chose drop a flood" in `crates/front/dashboard/tests/reports.test.js`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only those in reach count. An edge that returns and has no room for a cover keeps the filters that it replaced.
 
-**Test.** `a_dead_edge_that_was_full_keeps_no_flood_from_a_rule` in crates/rules/tests/lifecycle, which failed before the fix.
+**Test.** `a_dead_edge_that_was_full_keeps_no_flood_from_a_rule` in crates/control/rules/tests/lifecycle, which failed before the fix.

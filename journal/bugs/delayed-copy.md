@@ -22,4 +22,4 @@ self, and was left out for that long. Now the two must have sent at the same tim
 as their clocks differ.
 
 **Tests.** `a_delayed_copy_counts_once_though_a_replica_restarts_or_the_other_copy_ends` in
-`crates/collector/tests/streams/copies.rs` failed before. `regressions/detect/delayed_copy_blocks.py` is now right.
+`crates/collect/collector/tests/streams/copies.rs` failed before. `regressions/detect/delayed_copy_blocks.py` is now right.

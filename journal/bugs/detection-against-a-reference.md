@@ -1,6 +1,6 @@
 # Holding detection to a plain reference
 
-The faults of width and protocol that an independent, model-run test of detection found were each shown by one script. `crates/alarm/tests/detection/reference.rs` draws networks of the same kinds: one to three shards,
+The faults of width and protocol that an independent, model-run test of detection found were each shown by one script. `crates/shard/alarm/tests/detection/reference.rs` draws networks of the same kinds: one to three shards,
 rates from 1 in 500 to 1 in 16,384, lags up to 8 s, ordinary traffic, an operator's rule or a never-block range with its own flood, and a paused collector. The reference sums every sample in true time, with no lane and no logs.
 
 | property | wrong of 150 seeds, on the detector of 0.4.0 | of 500, after the fixes |

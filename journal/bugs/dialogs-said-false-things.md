@@ -18,4 +18,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 | Health gave a silent router a lag, and called unheard nodes down. | They have a dash, and "not heard". |
 | A router with no sampling rate left the page green. | It now counts as hiding traffic, and Health says "not counted". |
 
-**Tests.** `crates/dashboard/tests/dialogs.test.js` has most, and each of its tests failed before the fix. The rest are in `live`, `reports`, `settings` and `unknown.test.js`.
+**Tests.** `crates/front/dashboard/tests/dialogs.test.js` has most, and each of its tests failed before the fix. The rest are in `live`, `reports`, `settings` and `unknown.test.js`.

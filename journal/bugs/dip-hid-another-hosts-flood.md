@@ -12,5 +12,5 @@
 
 **What remains.** Innocent traffic that begins in the very turn that is held over has no shortfall, so it is believed, as in 0.4.0. That was not tried.
 
-**Tests.** `a_flood_is_evidence_though_other_hosts_traffic_has_just_ended` in `crates/exporters/tests/routers/piles.rs` failed before. Its first draft sent so much that the agent left its timer, which tested something else.
+**Tests.** `a_flood_is_evidence_though_other_hosts_traffic_has_just_ended` in `crates/collect/exporters/tests/routers/piles.rs` failed before. Its first draft sent so much that the agent left its timer, which tested something else.
 The scripts in `regressions/routers/` are `dip_hides_burst`, `dip_hides_flood`, `flood_after_a_dip_is_missed` and `burst_after_a_small_dip_is_missed`.

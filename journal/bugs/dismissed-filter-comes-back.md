@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried. Letting only the leader adopt an orphan would end the disagreement, but a follower can also be the one that knows better, and a wrong dismissal lets a flood back in. The present error keeps a block for a minute too long.
 
-**Test.** `known_issue_a_filter_that_the_leader_dismisses_...` in `crates/simulator/src/staged.rs`, which needs three of the seed's faults.
+**Test.** `known_issue_a_filter_that_the_leader_dismisses_...` in `crates/testing/simulator/src/staged.rs`, which needs three of the seed's faults.

@@ -8,4 +8,4 @@
 
 **Fix.** A row has a say only if it owns some address of the prefix.
 
-**Test.** `only_a_row_that_owns_some_of_a_prefix_keeps_it_from_being_diverted` in crates/policy, which failed before the fix, and `regressions/edges/diversion_stops_at_a_row_that_owns_none_of_it.py`.
+**Test.** `only_a_row_that_owns_some_of_a_prefix_keeps_it_from_being_diverted` in crates/base/policy, which failed before the fix, and `regressions/edges/diversion_stops_at_a_row_that_owns_none_of_it.py`.

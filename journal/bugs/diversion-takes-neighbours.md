@@ -8,6 +8,6 @@
 
 **Fix.** The manual promised both the whole /24 and that no rule touches a never-block address. The safe side wins: a prefix is widened only as far as it takes nobody who must be left alone. The cost is that the Internet does not carry such a longer route, so there only the filter works.
 
-**Test.** `a_diversion_stops_short_of_never_block_addresses_and_of_customers_who_did_not_ask` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/diversion_takes_never_block_and_neighbours.py`.
+**Test.** `a_diversion_stops_short_of_never_block_addresses_and_of_customers_who_did_not_ask` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/diversion_takes_never_block_and_neighbours.py`.
 
 **Undone in part.** Sparing the customer's own inner row [left it unfiltered](upgrade-opens-an-inner-row.md), so a wide rule diverts that row again.

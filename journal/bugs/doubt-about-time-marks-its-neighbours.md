@@ -15,4 +15,4 @@
 
 **Why it is open.** No fix was tried. A collector that doubts its time does not know how far off it is, so its records may belong to a window on either side. A narrower mark needs a bound on that error. Without one it risks a wrong count in a complete window, to save a few partial ones.
 
-**Test.** `known_issue_a_moments_doubt_...` in `crates/exporters/tests/routers/lag.rs`.
+**Test.** `known_issue_a_moments_doubt_...` in `crates/collect/exporters/tests/routers/lag.rs`.

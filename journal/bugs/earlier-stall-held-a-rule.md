@@ -8,6 +8,6 @@
 
 **Fix.** The time for which a router may hold a flow leaves out the delays seen in disturbances. It keeps the declared timeout, the lags seen in calm and in the last second or two, the lengths of all flows, and what a restarted collector inherits. A router that stalls again is awaited from its last datagram, as before. Windows wait as long as they did.
 
-**Tests.** `an_earlier_stall_holds_no_rule` in `crates/simulator/src/staged.rs`, which was expected to fail before. `a_router_that_is_past_a_stall_...` in `crates/exporters/tests/routers/lag.rs` checks that a stalled router and one with long flows are still awaited.
+**Tests.** `an_earlier_stall_holds_no_rule` in `crates/testing/simulator/src/staged.rs`, which was expected to fail before. `a_router_that_is_past_a_stall_...` in `crates/collect/exporters/tests/routers/lag.rs` checks that a stalled router and one with long flows are still awaited.
 
 **Not chosen.** The existing `Lags::unsent` is nearly the same measure, but it forgets the inherited lag, and a restart would have ended rules early behind a cache that announces no timeout.

@@ -10,4 +10,4 @@
 
 **Limits.** The notes begin with the upgrade to this version, and keep the last 200,000 added and removed rows. Before that, an idle minute whose files are gone is still a gap, with a note that says so.
 
-**Test.** Those in crates/controller/src/tenure.rs test the new notes. `regressions/counts/edits_turn_saved_zeros_into_gaps.py` showed the bug.
+**Test.** Those in crates/control/controller/src/tenure.rs test the new notes. `regressions/counts/edits_turn_saved_zeros_into_gaps.py` showed the bug.

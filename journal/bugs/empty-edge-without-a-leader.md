@@ -10,6 +10,6 @@
 
 **Why it is open.** A safe fix needs the replicas to vouch for the newest plan and rule set before an empty edge takes a filter, which is a new protocol. Until then the doubt costs time, and causes no false block.
 
-**Tests.** `known_issue_an_edge_with_an_empty_disk_...` in `crates/simulator/src/staged.rs`. Its flood is blocked only when the third controller returns. The same faults with the enforcer's disk intact pass, in `a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restarted`. `an_edge_with_an_empty_disk_takes_no_filter_from_a_controller_that_missed_a_pause` in crates/controller fails with the dropped change.
+**Tests.** `known_issue_an_edge_with_an_empty_disk_...` in `crates/testing/simulator/src/staged.rs`. Its flood is blocked only when the third controller returns. The same faults with the enforcer's disk intact pass, in `a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restarted`. `an_edge_with_an_empty_disk_takes_no_filter_from_a_controller_that_missed_a_pause` in crates/control/controller fails with the dropped change.
 
 In seed 44000093, two floods were missed in the same way after an outage of all three controllers. With all its other faults kept and the enforcer's disk intact, it passes. It has a second pair of tests in the same file.

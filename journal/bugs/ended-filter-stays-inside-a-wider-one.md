@@ -8,4 +8,4 @@
 
 **Fix.** An ended filter is kept only while its cover is not among the chosen filters, and takes the cover's step.
 
-**Test.** `a_filter_whose_rule_has_ended_goes_though_a_wider_one_covers_it` in `crates/enforcer/src/edge/room.rs`. `withdrawn_rule_inside_a_wider_one_stays.py` and `ended_rules_use_up_the_budget.py` in `regressions/edges/` are right.
+**Test.** `a_filter_whose_rule_has_ended_goes_though_a_wider_one_covers_it` in `crates/control/enforcer/src/edge/room.rs`. `withdrawn_rule_inside_a_wider_one_stays.py` and `ended_rules_use_up_the_budget.py` in `regressions/edges/` are right.

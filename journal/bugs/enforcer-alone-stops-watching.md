@@ -8,6 +8,6 @@
 
 **Fix.** A saved set is kept up once the edge has been found empty, or holding that set. Otherwise nothing is changed, and only what the edge really has is listed.
 
-**Test.** `an_enforcer_that_restarts_alone_repairs_what_it_found` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/enforcer_restarted_alone_stops_watching.py`.
+**Test.** `an_enforcer_that_restarts_alone_repairs_what_it_found` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/enforcer_restarted_alone_stops_watching.py`.
 
 **What failed on the way.** The first fix listed only filters that were saved as installed, and a set can be saved before it is. A second test, `an_enforcer_that_restarts_alone_lists_only_what_its_edge_drops`, caught that.

@@ -8,4 +8,4 @@
 
 **Fix.** `blocked` needs an edge in reach that carries a rule. Otherwise the verdict is "not yet blocked", or "perhaps blocked" if an edge is out of reach. It names every rule, what that matches, and how many edges lack it.
 
-**Test.** `explain_names_every_rule` in `crates/floodwall/tests/answers.rs`, and `regressions/api/explain_says_blocked_with_no_edge.py`.
+**Test.** `explain_names_every_rule` in `crates/front/floodwall/tests/answers.rs`, and `regressions/api/explain_says_blocked_with_no_edge.py`.

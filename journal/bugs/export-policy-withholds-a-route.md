@@ -10,7 +10,7 @@
 
 **Cost.** One more small call a second, and under an export policy a second listing of the routes.
 
-**Test.** `a_route_is_installed_just_while_an_export_policy_lets_it_out` in crates/enforcer/tests/edges.
+**Test.** `a_route_is_installed_just_while_an_export_policy_lets_it_out` in crates/control/enforcer/tests/edges.
 
 **What failed on the way.** A neighbour's address was first read from the wrong field, from memory.
 

@@ -9,5 +9,5 @@ records took only 0.
 **Fix.** One function now says whether a protocol is unknown, and such a flood is blocked in all six. The same mistake was in two
 more places: templates that hold both address families, and a cut packet sample that is completed from the exporter's own fields.
 
-**Tests.** `an_ipv6_extension_header_is_no_protocol` in `crates/flow/tests/decode/fields.rs` failed before.
+**Tests.** `an_ipv6_extension_header_is_no_protocol` in `crates/collect/flow/tests/decode/fields.rs` failed before.
 `regressions/routers/ipv6_extension_header_as_protocol.py` shows it on real processes.

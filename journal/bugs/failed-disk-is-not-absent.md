@@ -8,4 +8,4 @@
 
 **Fix.** A replica greets only while it can write.
 
-**Test.** `a_replica_that_restarts_at_once_beside_a_failed_disk_helps_to_save_the_minute` in crates/aggregator/tests/shard/damage.rs, and `regressions/counts/failed_disk_and_restart_leave_minute_unsaved.py`.
+**Test.** `a_replica_that_restarts_at_once_beside_a_failed_disk_helps_to_save_the_minute` in crates/shard/aggregator/tests/shard/damage.rs, and `regressions/counts/failed_disk_and_restart_leave_minute_unsaved.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** The sure rate is the mean since the report before, or since the filter was installed, and the earlier pace is gone. A counter that has fallen has grown by nothing.
 
-**Test:** `a_first_report_that_is_late_is_marked_as_a_backlog_too` in `crates/enforcer/src/meter.rs`, the test in `edge/nftables.rs`, and the seed in `crates/simulator/tests/rule_ends.rs`. `regressions/history/late_first_drop_report_holds_rule.py` and `regressions/edges/reloaded_ruleset_inflates_the_peak.py`.
+**Test:** `a_first_report_that_is_late_is_marked_as_a_backlog_too` in `crates/control/enforcer/src/meter.rs`, the test in `edge/nftables.rs`, and the seed in `crates/testing/simulator/tests/rule_ends.rs`. `regressions/history/late_first_drop_report_holds_rule.py` and `regressions/edges/reloaded_ruleset_inflates_the_peak.py`.

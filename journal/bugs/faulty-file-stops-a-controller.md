@@ -8,4 +8,4 @@
 
 **Fix.** A controller that has run before logs the error and starts without customers of its own. Such files become no plan, and `status` lists them as not used. One with an empty disk still refuses to start, since it may have no plan to fall back on.
 
-**Test.** `a_controller_with_a_faulty_customer_file_starts_only_if_it_has_run_before` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/upgrade_mend_misses_bundles.py`, which needs version 0.4.0.
+**Test.** `a_controller_with_a_faulty_customer_file_starts_only_if_it_has_run_before` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/upgrade_mend_misses_bundles.py`, which needs version 0.4.0.

@@ -8,4 +8,4 @@
 
 **Why it stays.** No shorter time closes the gap, since a pause commits within milliseconds of a cut. Two other ways were thought through, and neither was built. A majority's answer before each filter would make every block wait for a round trip, and for a lost leader. Holding back the pause's answer for some seconds would leave the filter just as it is.
 
-**Tests.** `known_issue_a_controller_that_was_just_cut_off_...` in `crates/controller/tests/cluster/pausing.rs` shows it. Two tests beside it show that no filter is sent after five seconds, and that the filter gets no rule and goes when the cut heals.
+**Tests.** `known_issue_a_controller_that_was_just_cut_off_...` in `crates/control/controller/tests/cluster/pausing.rs` shows it. Two tests beside it show that no filter is sent after five seconds, and that the filter gets no rule and goes when the cut heals.

@@ -8,4 +8,4 @@
 
 **Fix.** A lookup runs to its end apart from any dial, and its answer is used until there is a newer one.
 
-**Test.** `a_slow_lookup_is_made_once_and_its_answer_outlasts_an_outage` in `crates/process/src/names.rs`. The script is `regressions/stress/first_name_server_down_nothing_reconnects.py`.
+**Test.** `a_slow_lookup_is_made_once_and_its_answer_outlasts_an_outage` in `crates/base/process/src/names.rs`. The script is `regressions/stress/first_name_server_down_nothing_reconnects.py`.

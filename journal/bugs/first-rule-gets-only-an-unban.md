@@ -8,4 +8,4 @@
 
 **Fix.** A rule whose start is still waiting for its call is not taken for one of those.
 
-**Test.** `a_scripts_first_rule_gets_its_ban_though_it_ends_just_after_its_start_is_read` in crates/hooks, which failed before the fix.
+**Test.** `a_scripts_first_rule_gets_its_ban_though_it_ends_just_after_its_start_is_read` in crates/control/hooks, which failed before the fix.

@@ -4,7 +4,7 @@
 
 **A new agent.** Behind a 250 ms timer, the rest of the first second was no evidence, so twice a limit of worth 20 was missed. Now, once the second turn has ended, the first stands for as long as its samples took at that turn's rate, and no less than that turn. pmacct's long first turn is still seen to be long, which the earlier guess of equal lengths missed. The second turn is still lost, so a burst of one second can be missed. If other traffic leaps in just that turn, the first is taken for too short, as in 0.4.0.
 
-**Test.** `a_flood_of_few_samples_is_blocked_in_an_agents_first_seconds` in `crates/exporters/tests/routers/piles.rs` failed before. The script is `routers/new_agents_first_second_hides_a_flood`.
+**Test.** `a_flood_of_few_samples_is_blocked_in_an_agents_first_seconds` in `crates/collect/exporters/tests/routers/piles.rs` failed before. The script is `routers/new_agents_first_second_hides_a_flood`.
 
 **A restarted collector, which is still open.** Turns of 200, 400 and 200 samples at a worth of 200 are missed if the collector restarts after the first: `routers/restart_between_turns_hides_a_flood`.
 

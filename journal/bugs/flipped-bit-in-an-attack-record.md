@@ -10,4 +10,4 @@
 
 **Limit.** What 0.3.0 and 0.4.0 wrote has no checksum, and is checked only at each start until it ages out. Unlike minutes, records are not salvaged from the file that was set aside.
 
-**Test.** `no_flipped_bit_changes_a_record_unnoticed` and `a_value_under_another_key_is_damaged` in crates/attacks/src/tests/damage.rs, `a_panic_in_the_use_of_a_database_is_taken_for_damage` in crates/node/tests/cluster/disk.rs, and `regressions/ops/flipped_bit_spreads_through_attack_records.py`.
+**Test.** `no_flipped_bit_changes_a_record_unnoticed` and `a_value_under_another_key_is_damaged` in crates/control/attacks/src/tests/damage.rs, `a_panic_in_the_use_of_a_database_is_taken_for_damage` in crates/base/node/tests/cluster/disk.rs, and `regressions/ops/flipped_bit_spreads_through_attack_records.py`.

@@ -10,4 +10,4 @@
 
 The indexes of 0.3.0 and 0.4.0 cannot be checked so. They are treated as damaged ones are, sixteen minutes at a time, and the code that read them is gone.
 
-**Test.** `no_flipped_bit_in_a_pages_key_changes_a_series` in crates/archive/src/store/tests.rs fails with the chain's check taken out. The kept folders of both releases are asked for a series and peaks. `regressions/counts/flipped_index_key_gives_zeros.py` shows the bug itself.
+**Test.** `no_flipped_bit_in_a_pages_key_changes_a_series` in crates/shard/archive/src/store/tests.rs fails with the chain's check taken out. The kept folders of both releases are asked for a series and peaks. `regressions/counts/flipped_index_key_gives_zeros.py` shows the bug itself.

@@ -8,4 +8,4 @@
 
 **Fix.** They go by that second. Records are stored by the time of their rule, so a search reads ten minutes beyond `to`.
 
-**Test.** "a flood that was detected late is dated from its onset" in `crates/dashboard/tests/reports.test.js`, `a_search_goes_by_the_floods_onset` in `crates/attacks/src/tests/late.rs`, and `regressions/api/attacks_dates_flood_from_detection.py`.
+**Test.** "a flood that was detected late is dated from its onset" in `crates/front/dashboard/tests/reports.test.js`, `a_search_goes_by_the_floods_onset` in `crates/control/attacks/src/tests/late.rs`, and `regressions/api/attacks_dates_flood_from_detection.py`.

@@ -9,7 +9,7 @@
 **Fix.** For a second that is loud for neither rule, the drops that the export has not shown are added, and held to the inner target's limits that both can count towards. If they are over, both counts restart (`rules/src/quiet/nested.rs`).
 A second that is loud for one by itself does not hold the other. What that lets through is under the limit, and the rule that stays sees it.
 
-**Tests.** The last two in `crates/rules/tests/lifecycle/covers.rs`, and `regressions/rules/rule_inside_a_cover_splits_a_flood.py`.
+**Tests.** The last two in `crates/control/rules/tests/lifecycle/covers.rs`, and `regressions/rules/rule_inside_a_cover_splits_a_flood.py`.
 
 **The price.** The cover's hidden drops may be its other hosts'. If they and the host's own innocent drops are over the limit together, both stay until the cover is lifted to look. A widened cover was held just so.
 

@@ -8,6 +8,6 @@
 
 **Fix:** The allowance is the most that has ever come late for the flood, starting from its proof, and covers inherit it (`aggregator/src/lateness.rs`). For one wait after the flood's last known second, a gap is worth as much.
 
-**Test:** `a_flood_that_came_in_a_long_record_is_allowed_for_after_its_collector_restarts_and_under_a_cover` and its neighbours in `crates/aggregator/tests/shard/evidence.rs`, and the scripts in `regressions/rules/` that use `cache_rig.py`.
+**Test:** `a_flood_that_came_in_a_long_record_is_allowed_for_after_its_collector_restarts_and_under_a_cover` and its neighbours in `crates/shard/aggregator/tests/shard/evidence.rs`, and the scripts in `regressions/rules/` that use `cache_rig.py`.
 
 Two promises conflict here. The sixtieth quiet second is known only a timeout later, and by then more than 65 have passed. Holding is the safe side, so such a rule goes a timeout late. This undoes the quicker end in [quiet-counting.md](../quiet-counting.md), and the simulator's deadline for floods in long records grew by their length.

@@ -12,7 +12,7 @@ The new model found three more false blocks, which are fixed too:
 - A cache with a timeout of 1 s that is scanned every second sends flows of 2.01 s. They were cut to 1 s. The cut now begins at 3 s for that timeout.
 - A flow that a step ahead had lengthened was cut to the bare timeout.
 
-**Tests.** `crates/exporters/tests/routers/caches.rs`, on caches with five pairs of timeouts, three orders of export, closing flows, traffic that swells, jitter and doubled datagrams. All five failed before the fix (66 of 150 seeds in one).
+**Tests.** `crates/collect/exporters/tests/routers/caches.rs`, on caches with five pairs of timeouts, three orders of export, closing flows, traffic that swells, jitter and doubled datagrams. All five failed before the fix (66 of 150 seeds in one).
 
 **What failed.** Asking only whether old flows had aged missed steps behind a one-second timer, where every burst spans a second. Measuring the front's gain for each datagram took an ordinary burst for a cache, and let 0.75 times be blocked. Both are now judged over a whole burst.
 

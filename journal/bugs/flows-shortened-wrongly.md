@@ -6,6 +6,6 @@
 
 **Fix.** The key has those fields. The earlier record is looked up first, with lengths that wrap. A flow is cut only if it is also over three seconds longer than its timeout.
 
-**Test.** Three in `crates/exporters/tests/routers/stamps.rs`.
+**Test.** Three in `crates/collect/exporters/tests/routers/stamps.rs`.
 
 **Left.** The first record that a collector sees of a NetFlow flow of 25 to 50 days still reads as reversed, and makes its window partial.

@@ -8,4 +8,4 @@
 
 **Fix.** `/plans` lists the former nodes, and `add` gives such a name a key dated now, as `replace` does. Taking the drawn one would have made the revoked keys valid again. If no leader answers `add`, the reload is still refused, and its message names `replace` as the way out.
 
-**Test.** `a_folder_that_never_knew_a_former_node_can_give_its_name_out_again` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/node_cannot_be_added_again_after_restore.py`.
+**Test.** `a_folder_that_never_knew_a_former_node_can_give_its_name_out_again` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/node_cannot_be_added_again_after_restore.py`.

@@ -10,4 +10,4 @@
 
 **Limit.** With no free block at all, deleting even one minute failed in each of three files that were tried, and 64 blocks were enough for the one that was given them. The runbook therefore says to free some space as well.
 
-**Test.** `a_little_room_on_a_full_disk_goes_to_deletion_before_the_minutes_that_wait` in crates/archive/src/tests/full.rs.
+**Test.** `a_little_room_on_a_full_disk_goes_to_deletion_before_the_minutes_that_wait` in crates/shard/archive/src/tests/full.rs.

@@ -10,4 +10,4 @@
 
 redb's own read-only mode would not do, since it refuses a file that needs recovery.
 
-**Test.** `saved_minutes_are_read_from_a_disk_that_is_full` in crates/aggregator/tests/shard/keeping.rs, and `regressions/counts/full_disks_hide_saved_minutes.py`.
+**Test.** `saved_minutes_are_read_from_a_disk_that_is_full` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/counts/full_disks_hide_saved_minutes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A stale folder is compared with the plan that it is based on. It goes live only if it is known to have no edits.
 
-**Test.** `a_stale_folder_goes_live_only_if_it_has_no_edits` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/api/go_live_under_old_limits.py` is right now.
+**Test.** `a_stale_folder_goes_live_only_if_it_has_no_edits` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/api/go_live_under_old_limits.py` is right now.

@@ -10,4 +10,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 Bisection takes plans between two that agree to agree too. So an idle row that was removed and put back between two such plans read as zero, until the fix in edits-turn-zeros-into-gaps.md.
 
-**Tests.** "the time before a prefix was added" in `crates/dashboard/tests/history.test.js`, "an address that nobody owns" in `dialogs.test.js`, and those in `crates/api/src/routes/plans/owned.rs`.
+**Tests.** "the time before a prefix was added" in `crates/front/dashboard/tests/history.test.js`, "an address that nobody owns" in `dialogs.test.js`, and those in `crates/front/api/src/routes/plans/owned.rs`.

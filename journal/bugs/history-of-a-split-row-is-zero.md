@@ -10,4 +10,4 @@
 
 Minutes from before a split are read whole, so a long range of them on a large cluster can time out as a 503.
 
-**Test.** `a_network_inside_a_wider_row_has_its_own_history` in crates/aggregator/tests/shard/keeping.rs, and `regressions/counts/history_of_a_split_row_is_zero.py`.
+**Test.** `a_network_inside_a_wider_row_has_its_own_history` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/counts/history_of_a_split_row_is_zero.py`.

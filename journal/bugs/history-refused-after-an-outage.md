@@ -8,7 +8,7 @@
 
 **What was considered.** Noting on each disk when its siblings were last heard shows most old copies, but not one that was taken as all three stopped, which is how backups are often made. The controllers know when they ran, but replicas save without them. Neither is a proof, so neither was built.
 
-**A later attempt** let two replicas whose disks are not new speak for the time in which both were away. In the second case above they then denied a minute that had been saved, so it was dropped. `two_replicas_that_were_both_away_do_not_deny_a_minute_of_that_time` in crates/aggregator/tests/shard/keeping.rs stages that case, and fails with that change.
+**A later attempt** let two replicas whose disks are not new speak for the time in which both were away. In the second case above they then denied a minute that had been saved, so it was dropped. `two_replicas_that_were_both_away_do_not_deny_a_minute_of_that_time` in crates/shard/aggregator/tests/shard/keeping.rs stages that case, and fails with that change.
 
 **The way out.** Ask for the ranges on either side of the outage, or start the third replica, if need be on an empty disk.
 

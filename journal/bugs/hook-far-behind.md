@@ -14,4 +14,4 @@ A hook's real position can be ahead of its committed one. So the thinning leaves
 
 **Cost.** While a hook is dead, the ledger can hold an event for each of 100,000 alerts.
 
-**Test.** `hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short` in crates/hooks, which failed before the fix.
+**Test.** `hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short` in crates/control/hooks, which failed before the fix.

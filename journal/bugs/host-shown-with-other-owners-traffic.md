@@ -6,4 +6,4 @@ An independent, model-run test of the counts found it. In the minute in which a 
 
 **Fix.** A search for one customer sees only that customer's cells, in both rounds.
 
-**Test.** `a_customer_is_shown_only_what_it_got_while_it_was_the_owner` in crates/query/tests/truth.rs failed without it. The script is regressions/counts/host_shown_with_other_owners_traffic.py.
+**Test.** `a_customer_is_shown_only_what_it_got_while_it_was_the_owner` in crates/shard/query/tests/truth.rs failed without it. The script is regressions/counts/host_shown_with_other_owners_traffic.py.

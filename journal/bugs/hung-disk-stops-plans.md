@@ -8,4 +8,4 @@
 
 **Fix.** Work that needs no disk has a pool of its own. The cache has one write under way at a time, and keeps only the plans that are still wanted for the next.
 
-**Test.** `a_hung_disk_holds_up_no_plan` in `crates/node/tests/cluster/plans.rs`. The script is `regressions/stress/hung_disk_stops_new_plans.py`.
+**Test.** `a_hung_disk_holds_up_no_plan` in `crates/base/node/tests/cluster/plans.rs`. The script is `regressions/stress/hung_disk_stops_new_plans.py`.

@@ -12,4 +12,4 @@
 
 **Still open.** At a fuller edge, or with `single_protocols`, such a flood passes: the two tests that begin `known_issue_icmp_routes`. Three other ways were weighed, and not tried. Nokia SR OS refuses one route with both numbers. Charging every `icmp` rule two routes would take working filters off a full edge at the upgrade. Counting those packets as `other` would miss the ordinary ICMP of any exporter that gives the wrong number.
 
-**Test.** `each_protocol_has_a_route_of_its_own_so_that_widening_replaces_none` in crates/enforcer/tests/edges, `the_other_familys_icmp_takes_only_a_place_that_is_free`, and `with_single_protocols_icmp_has_only_its_own_familys_route`, which failed before the route was left out.
+**Test.** `each_protocol_has_a_route_of_its_own_so_that_widening_replaces_none` in crates/control/enforcer/tests/edges, `the_other_familys_icmp_takes_only_a_place_that_is_free`, and `with_single_protocols_icmp_has_only_its_own_familys_route`, which failed before the route was left out.

@@ -8,4 +8,4 @@
 
 **Fix.** The oldest connection that has not had an answer from the API makes room, once it has had half a second to prove itself.
 
-**Test.** `idle_connections_keep_no_operator_out` in `crates/node/src/http.rs`, and the test in `net/lobby.rs`.
+**Test.** `idle_connections_keep_no_operator_out` in `crates/base/node/src/http.rs`, and the test in `net/lobby.rs`.

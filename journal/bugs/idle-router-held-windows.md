@@ -6,4 +6,4 @@
 
 **Fix.** It waits seven seconds at most beyond the router's lag. A router that has never sent a flow, and is not overdue, is then not missed. For one that has, the window is partial until its next datagram.
 
-**Test.** `a_router_that_sends_only_templates_and_seldom_keeps_no_window_open` in `crates/exporters/tests/routers/oddities.rs`.
+**Test.** `a_router_that_sends_only_templates_and_seldom_keeps_no_window_open` in `crates/collect/exporters/tests/routers/oddities.rs`.

@@ -12,4 +12,4 @@ excused. Operators still see `sequence gap`. Any other stream has been heard by 
 Remembering streams for longer would not have helped a replica that has restarted.
 
 **Test.** `a_gap_in_a_stream_that_has_shown_no_record_since_is_none_that_another_copy_can_excuse` in
-`crates/exporters/tests/routers/loss.rs` failed before. It was not shown on real processes.
+`crates/collect/exporters/tests/routers/loss.rs` failed before. It was not shown on real processes.

@@ -8,4 +8,4 @@
 
 **Why it is open.** Leaving out the inherited lag would end rules early behind a flow cache that announces no timeout. The roster needs a second lag for each router, which changes what is stored and sent. That was not built.
 
-**Test.** `known_issue_a_stall_before_a_collectors_restart_...` in `crates/exporters/tests/routers/lag.rs`. It shows a prompt router awaited with a lag of 5 s. That this is what held the seed's rule comes from its log and from reading the code, since the seed passes when its faults are written out.
+**Test.** `known_issue_a_stall_before_a_collectors_restart_...` in `crates/collect/exporters/tests/routers/lag.rs`. It shows a prompt router awaited with a lag of 5 s. That this is what held the seed's rule comes from its log and from reading the code, since the seed passes when its faults are written out.

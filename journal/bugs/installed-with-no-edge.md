@@ -8,4 +8,4 @@
 
 **Fix.** A rule needs at least one edge to be installed, and a cluster with no enforcer is listed as a problem.
 
-**Test.** `with_no_edge_no_rule_is_installed` in `crates/rules/tests/lifecycle/edges.rs`. The script is `regressions/ops/no_enforcer_says_installed.py`.
+**Test.** `with_no_edge_no_rule_is_installed` in `crates/control/rules/tests/lifecycle/edges.rs`. The script is `regressions/ops/no_enforcer_says_installed.py`.

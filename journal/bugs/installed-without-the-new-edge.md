@@ -8,4 +8,4 @@
 
 **Fix.** A new plan clears that note, and it only ever speaks for edges that a controller has not heard itself.
 
-**Test.** `a_rule_is_pending_again_until_an_added_edge_has_it` in `crates/rules/tests/lifecycle/edges.rs`. `regressions/rules/installed_without_the_new_edge.py` is right.
+**Test.** `a_rule_is_pending_again_until_an_added_edge_has_it` in `crates/control/rules/tests/lifecycle/edges.rs`. `regressions/rules/installed_without_the_new_edge.py` is right.

@@ -8,4 +8,4 @@
 
 **Fix.** A rule on `other` also matches later fragments by their own next header.
 
-**Test.** `later_fragments_of_an_extension_header_are_other_traffic` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/ipv6_ah_fragments_pass_nftables.py`.
+**Test.** `later_fragments_of_an_extension_header_are_other_traffic` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/ipv6_ah_fragments_pass_nftables.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** Every answer in a collector's first minute is applied.
 
-**Test.** `a_routers_lag_is_taken_from_a_replica_that_answers_after_one_that_knows_nothing` in `crates/exporters/tests/routers/oddities.rs`.
+**Test.** `a_routers_lag_is_taken_from_a_replica_that_answers_after_one_that_knows_nothing` in `crates/collect/exporters/tests/routers/oddities.rs`.
 
 **Left.** Windows that close between the empty answer and a later one do not wait for that lag.

@@ -6,4 +6,4 @@
 
 **Fix.** A turn has not piled up if twice its samples follow within 200 ms, unless its agent has sent another large turn in the last three seconds. That exception keeps the guard for a timer that quickens in a flood.
 
-**Test.** `a_large_burst_after_an_agents_usual_pause_is_blocked` in `crates/exporters/tests/routers/agents.rs` missed the burst in 7 of 60 seeds.
+**Test.** `a_large_burst_after_an_agents_usual_pause_is_blocked` in `crates/collect/exporters/tests/routers/agents.rs` missed the burst in 7 of 60 seeds.

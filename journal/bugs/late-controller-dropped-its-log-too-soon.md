@@ -12,4 +12,4 @@
 
 **Cost.** If those others cannot reach each other, the late member does not stand in for one of them.
 
-**Tests.** `member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alone_has_the_new_era` and `two_disks_from_an_earlier_era_do_not_wait_for_each_other` in `crates/consensus/tests/group/rejoining.rs`.
+**Tests.** `member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alone_has_the_new_era` and `two_disks_from_an_earlier_era_do_not_wait_for_each_other` in `crates/control/consensus/tests/group/rejoining.rs`.

@@ -12,6 +12,6 @@
 
 **Cost.** Each PagerDuty `trigger` takes one more majority's read.
 
-**Test.** `an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again` in crates/floodwall/tests/hooks.rs, which failed before the fix. Its receiver holds the first message back.
+**Test.** `an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again` in crates/front/floodwall/tests/hooks.rs, which failed before the fix. Its receiver holds the first message back.
 
 **What is still open** is shown by `known_issue_an_incident_...`.

@@ -8,4 +8,4 @@
 
 **Fix.** A minute notes when it was added up, and any record that was read later supersedes it. A series shows a superseded minute as partial.
 
-**Test.** `a_late_record_supersedes_its_minute_however_late_its_delta_and_after_a_restart` in crates/aggregator/tests/shard/keeping.rs, and `regressions/counts/late_record_marks_nothing.py`.
+**Test.** `a_late_record_supersedes_its_minute_however_late_its_delta_and_after_a_restart` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/counts/late_record_marks_nothing.py`.

@@ -12,6 +12,6 @@ A second mistake showed in reading the code. A shard remembered only the last st
 
 **Cost.** For as long as flow caches hold records from before a plan, each watched one costs a lookup in the earlier plans. Those of moved rows are sent twice. This was not measured.
 
-**Tests.** Both tests in `crates/alarm/tests/detection/moves.rs`, and `a_shard_reads_no_second_that_a_target_spent_elsewhere_however_often_it_moves`, failed before. The script is `rules/moved_rule_misses_late_part_of_a_pulse`.
+**Tests.** Both tests in `crates/shard/alarm/tests/detection/moves.rs`, and `a_shard_reads_no_second_that_a_target_spent_elsewhere_however_often_it_moves`, failed before. The script is `rules/moved_rule_misses_late_part_of_a_pulse`.
 
 **Not chosen.** A longer overlap would send the former shard all of a moved row's signs and sums for minutes, and a restarted collector would forget it.

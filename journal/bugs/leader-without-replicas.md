@@ -8,6 +8,6 @@
 
 **Fix:** Each controller names the replicas that it does not hear, and the others pass it their evidence (`controller/src/relay.rs`).
 
-**Test:** `crates/controller/tests/cluster/relaying.rs`, and `regressions/rules/leader_without_replicas.py`.
+**Test:** `crates/control/controller/tests/cluster/relaying.rs`, and `regressions/rules/leader_without_replicas.py`.
 
 Stepping down was the other choice. It fails when each controller lacks another shard.

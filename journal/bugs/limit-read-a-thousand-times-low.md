@@ -8,6 +8,6 @@
 
 **Fix.** Three decimals before a power of ten are refused unless commas separate the cells. A short bare number is refused if the next cell could be the rest of it.
 
-**Test.** `a_limit_that_could_be_a_thousand_times_higher_is_refused` in `crates/config/src/customers` fails without it. `regressions/ops/ambiguous_limit_read_1000_times_low.py` is right now.
+**Test.** `a_limit_that_could_be_a_thousand_times_higher_is_refused` in `crates/base/config/src/customers` fails without it. `regressions/ops/ambiguous_limit_read_1000_times_low.py` is right now.
 
 **What failed, or is left.** `500,5M` under two limits is still read as two, since working files look so.

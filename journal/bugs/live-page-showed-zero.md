@@ -8,4 +8,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Fix.** The figures are those of the newest settled second, with its age, and the header says Delayed once that is over 4.5 s. An open second is used only if it already holds a quarter more, so that a flood shows early behind flow caches. It always has `≥` and "still growing". On every tick the server follows the next second to settle.
 
-**Tests.** The first two of `crates/dashboard/tests/live.test.js` failed before the fix. `series.test.js` had a test that demanded the fall back to an open second, and it now demands the opposite.
+**Tests.** The first two of `crates/front/dashboard/tests/live.test.js` failed before the fix. `series.test.js` had a test that demanded the fall back to an open second, and it now demands the opposite.

@@ -10,4 +10,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 The first try read the level's whole limit, and showed 0.6× of a built-in limit on bits that nobody had chosen. It now uses only the chosen units, unless a built-in limit was the one crossed.
 
-**Test.** "after a limit is raised" in `crates/dashboard/tests/reports.test.js` failed before the fix.
+**Test.** "after a limit is raised" in `crates/front/dashboard/tests/reports.test.js` failed before the fix.

@@ -8,4 +8,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Fix.** Where steps are narrower than two pixels, each is drawn as the highest of its group. The tip under the pointer still gives the one step.
 
-**Test.** "a spike of one step is drawn wherever it falls" in `crates/dashboard/tests/live.test.js` reads the canvas at ten positions, and failed before the fix.
+**Test.** "a spike of one step is drawn wherever it falls" in `crates/front/dashboard/tests/live.test.js` reads the canvas at ten positions, and failed before the fix.

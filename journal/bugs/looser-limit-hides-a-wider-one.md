@@ -8,4 +8,4 @@
 
 **Fix.** Any wider filter that lets less through is repeated. Among the filters that are repeated at one destination, each now leaves to the stricter ones what those match, since a limit on one port would otherwise hide a drop of all UDP.
 
-**Test.** `a_rate_limit_hides_no_wider_one_that_is_stricter` in crates/enforcer, which failed before the fix, and `regressions/edges/looser_limit_hides_a_wider_one.py`.
+**Test.** `a_rate_limit_hides_no_wider_one_that_is_stricter` in crates/control/enforcer, which failed before the fix, and `regressions/edges/looser_limit_hides_a_wider_one.py`.

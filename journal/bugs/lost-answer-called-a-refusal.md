@@ -8,4 +8,4 @@
 
 **Fix.** After a lost answer, a 404 or 409 exits 3 and says that the change may have been made.
 
-**Test.** `a_change_whose_answer_is_lost_is_not_reported_as_refused` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/lost_answer_reported_as_refusal.py` is right now.
+**Test.** `a_change_whose_answer_is_lost_is_not_reported_as_refused` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/lost_answer_reported_as_refusal.py` is right now.

@@ -10,4 +10,4 @@
 
 **Fix.** The check now counts from the last second that a lost datagram can have hidden (`hidden_until`). The interface says: "The allowance is what the missing records could have carried, going by their exporters' peak share of this flood." So a loss counts only if it is from one of the flood's own flow caches, their shares reach the limit, and the second lies within one timeout of the flood's end. Excusing every seed with steady loss would have stopped checking that such loss does not hold a rule for ever.
 
-**Test.** The six seeds are in `crates/simulator/tests/failed-seeds.txt`. Seed 33023278 has no long flows, and [still fails the check](inherited-stall-holds-a-rule.md).
+**Test.** The six seeds are in `crates/testing/simulator/tests/failed-seeds.txt`. Seed 33023278 has no long flows, and [still fails the check](inherited-stall-holds-a-rule.md).

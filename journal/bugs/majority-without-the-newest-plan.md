@@ -12,6 +12,6 @@
 
 **What stays refused.** An edge that has restarted, or that hears of several such changes in one set, cannot tell them from a pause. It waits for a leader, as it does when the controller has missed a rule's end.
 
-**Tests.** `a_majority_of_controllers_that_lacks_the_newest_plan_blocks` in `crates/simulator/src/staged.rs`, which was expected to fail before, and `missed_plans.rs` in `crates/controller/tests/cluster`.
+**Tests.** `a_majority_of_controllers_that_lacks_the_newest_plan_blocks` in `crates/testing/simulator/src/staged.rs`, which was expected to fail before, and `missed_plans.rs` in `crates/control/controller/tests/cluster`.
 
 **What is still open** is shown by `known_issue_an_edge_that_has_restarted_...`.

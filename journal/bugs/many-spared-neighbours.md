@@ -8,4 +8,4 @@
 
 **Fix.** Neighbouring ranges share a route. The same rule now takes six. A rule whose spared ranges still need more than the budget stays `pending`, and `status` says why.
 
-**Test.** `neighbouring_spared_ranges_share_a_route` in `crates/enforcer/tests/edges/truth.rs`. `regressions/edges/many_inner_customers_no_block.py` is right.
+**Test.** `neighbouring_spared_ranges_share_a_route` in `crates/control/enforcer/tests/edges/truth.rs`. `regressions/edges/many_inner_customers_no_block.py` is right.

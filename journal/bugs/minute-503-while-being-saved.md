@@ -8,4 +8,4 @@
 
 **Fix.** It waits up to 5 s. The two votes are also synced at the same time now, and each voter learns the outcome by itself.
 
-**Test.** `a_question_waits_for_a_minute_that_is_being_saved` in crates/query, and `regressions/history/minute_503_while_being_saved.py`.
+**Test.** `a_question_waits_for_a_minute_that_is_being_saved` in crates/shard/query, and `regressions/history/minute_503_while_being_saved.py`.

@@ -10,4 +10,4 @@
 
 Saving an empty minute for every gap was rejected. It would have filled an outage of the whole cluster with zeros, and stood in the way of a later restore.
 
-**Test.** Two tests of lost windows and of an outage in crates/aggregator/tests/shard/keeping.rs, and `a_minute_that_one_shard_has_lost_for_good_is_saved_as_partial` in crates/query. Scripts: `counts/minute_never_saved_after_a_shards_restart` and `history/minutes_lost_in_a_shard_outage`.
+**Test.** Two tests of lost windows and of an outage in crates/shard/aggregator/tests/shard/keeping.rs, and `a_minute_that_one_shard_has_lost_for_good_is_saved_as_partial` in crates/shard/query. Scripts: `counts/minute_never_saved_after_a_shards_restart` and `history/minutes_lost_in_a_shard_outage`.

@@ -14,4 +14,4 @@ At first a sibling that returned had no say for the rest of the ten seconds. In 
 
 **A later attempt** let a restarted replica vouch for itself unless its disk is new. The known issue's test then passed, and `a_pledge_never_lets_a_minute_be_saved_twice` failed with a minute saved twice, so it was dropped. The controllers could witness each life in place of the sibling, but then two replicas could not save without them. The minute is late and not lost: `a_minute_that_waits_for_a_dead_replica_is_on_two_disks_and_is_saved_whole_when_that_returns` keeps it through restarts and the loss of a's disk.
 
-**Test.** `a_replica_that_restarts_at_once_beside_a_dead_one_helps_to_save_the_minute` and `a_pledge_never_lets_a_minute_be_saved_twice` in crates/aggregator/tests/shard/keeping.rs, with a `known_issue_` test beside them, and `regressions/history/minute_unsaved_with_a_majority.py`.
+**Test.** `a_replica_that_restarts_at_once_beside_a_dead_one_helps_to_save_the_minute` and `a_pledge_never_lets_a_minute_be_saved_twice` in crates/shard/aggregator/tests/shard/keeping.rs, with a `known_issue_` test beside them, and `regressions/history/minute_unsaved_with_a_majority.py`.

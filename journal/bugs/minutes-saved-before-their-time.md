@@ -12,4 +12,4 @@
 
 **Still open,** for clocks that stay ahead for over 60 s. No fix is possible. Until they step back, they send the same bytes as clocks that were slow and have been put right, whose minutes must be saved. A longer wait only moves that line, and delays every real correction as long. Afterwards the minute is saved, and so can never change.
 
-**Test.** `a_minute_that_clocks_leave_early_and_come_back_to_is_saved_with_the_rest_of_its_traffic` and `a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little` in crates/aggregator/tests/shard/keeping.rs, both seen to fail first. A third bounds the delay.
+**Test.** `a_minute_that_clocks_leave_early_and_come_back_to_is_saved_with_the_rest_of_its_traffic` and `a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little` in crates/shard/aggregator/tests/shard/keeping.rs, both seen to fail first. A third bounds the delay.

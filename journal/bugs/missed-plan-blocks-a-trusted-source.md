@@ -12,4 +12,4 @@
 
 **Rejected.** Doubting every older version would hide floods after any reload. Comparing digests alone would make a replica that is behind doubt collectors that are right.
 
-**Tests.** `missed_plans.rs` in `crates/alarm/tests/detection`, and `proof_from_a_replica_that_has_missed_a_plan` in `crates/rules`. The scripts are `cut_off_collector_blocks_trusted_source.py` and `returning_collector_blocks_trusted_source.py` in `regressions/history/`.
+**Tests.** `missed_plans.rs` in `crates/shard/alarm/tests/detection`, and `proof_from_a_replica_that_has_missed_a_plan` in `crates/control/rules`. The scripts are `cut_off_collector_blocks_trusted_source.py` and `returning_collector_blocks_trusted_source.py` in `regressions/history/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the start has that margin. A turn stands for the time before it, and the turns after a backlog are rationed already.
 
-**Tests.** `a_short_flood_is_blocked_though_one_of_its_turns_is_missed` in `crates/exporters/tests/routers/piles.rs` failed on all 100 seeds before. `routers/flood_in_a_missed_turn_is_missed` shows it on real processes.
+**Tests.** `a_short_flood_is_blocked_though_one_of_its_turns_is_missed` in `crates/collect/exporters/tests/routers/piles.rs` failed on all 100 seeds before. `routers/flood_in_a_missed_turn_is_missed` shows it on real processes.

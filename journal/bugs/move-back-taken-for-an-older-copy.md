@@ -8,4 +8,4 @@
 
 **Fix.** It forgets the pulled changes to where those nodes are. A real older copy is still known by their keys' generation.
 
-**Test.** `a_move_back_to_a_machine_that_a_pull_left_is_no_older_copy` in `crates/config/src/tests.rs`. The script is `regressions/ops/replace_back_refused_as_older_copy.py`.
+**Test.** `a_move_back_to_a_machine_that_a_pull_left_is_no_older_copy` in `crates/base/config/src/tests.rs`. The script is `regressions/ops/replace_back_refused_as_older_copy.py`.

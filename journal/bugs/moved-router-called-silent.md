@@ -19,5 +19,5 @@ were complete and empty. `no_window_is_complete_while_a_slower_copy_has_yet_to_t
 
 Excusing the silence at the replica was the first idea. It would have needed the same again for `status` and for rules' ends.
 
-**Tests.** `a_router_that_moves_or_drops_a_destination_...` in `crates/collector/tests/streams/moves.rs` fails without the fix, and
+**Tests.** `a_router_that_moves_or_drops_a_destination_...` in `crates/collect/collector/tests/streams/moves.rs` fails without the fix, and
 two tests beside it guard the other side. `regressions/routers/router_moved.py` shows it on real processes.

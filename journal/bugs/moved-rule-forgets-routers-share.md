@@ -8,4 +8,4 @@
 
 **Fix.** Until a shard has proved the flood, or learned of it from a sibling, no router's share is known. A second that wholly lacks any router then has no bound, as with a collector. So more moved rules are [held for ten minutes](moved-rule-held-by-unrelated-router.md).
 
-**Test.** `usual_traffic_is_not_taken_for_a_routers_share` in `crates/aggregator/tests/shard/evidence.rs`. `regressions/rules/moved_rule_forgets_routers_share.py` is right.
+**Test.** `usual_traffic_is_not_taken_for_a_routers_share` in `crates/shard/aggregator/tests/shard/evidence.rs`. `regressions/rules/moved_rule_forgets_routers_share.py` is right.

@@ -10,4 +10,4 @@
 
 **Still open.** The rule should end after 60 s. That needs the shares to pass between shards and to outlast the replicas, which was not tried. By the code, a router that brought the target's usual traffic to the new shard is still valued at that part of the flood after the ten minutes, which can hold the rule until the router is mended.
 
-**Test.** `a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes` in `crates/aggregator/tests/shard/evidence.rs`. `regressions/rules/moved_rule_held_by_unrelated_router.py` is right with `WAIT=700`, and a known issue without.
+**Test.** `a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes` in `crates/shard/aggregator/tests/shard/evidence.rs`. `regressions/rules/moved_rule_held_by_unrelated_router.py` is right with `WAIT=700`, and a known issue without.

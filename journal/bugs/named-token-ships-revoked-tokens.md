@@ -8,4 +8,4 @@
 
 **Fix.** They compare the folder's tokens with the revoked ones that the cluster lists, and fail before they change anything. A renewal still works in such a folder.
 
-**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/named_token_ships_revoked_tokens.py`.
+**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/named_token_ships_revoked_tokens.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It begins at the newest event.
 
-**Test.** `a_hook_that_is_added_begins_at_the_present_however_far_behind_another_is` in `crates/hooks/src/bans/tests.rs`. The script is `regressions/edges/new_hook_is_told_of_old_attacks.py`.
+**Test.** `a_hook_that_is_added_begins_at_the_present_however_far_behind_another_is` in `crates/control/hooks/src/bans/tests.rs`. The script is `regressions/edges/new_hook_is_told_of_old_attacks.py`.

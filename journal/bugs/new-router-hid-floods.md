@@ -10,4 +10,4 @@
 
 **What remains.** The shared flood is late. Until the hold ends it looks like a second export on a quicker path, and undoing the hold would block that. `detect/new_router_hides_floods` is therefore still wrong.
 
-**Test.** `a_burst_that_needs_a_new_routers_share_is_blocked_once_that_has_proved_no_copy` in `crates/collector/tests/streams/newcomers.rs` gets no block without the second judgement. Only the script shows the choice of side.
+**Test.** `a_burst_that_needs_a_new_routers_share_is_blocked_once_that_has_proved_no_copy` in `crates/collect/collector/tests/streams/newcomers.rs` gets no block without the second judgement. Only the script shows the choice of side.

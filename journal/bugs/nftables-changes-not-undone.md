@@ -8,4 +8,4 @@
 
 **Fix.** A table that holds anything of a form that no enforcer makes is replaced whole, in one batch.
 
-**Test.** `whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone` in `crates/enforcer/tests/edges/nftables.rs` has those three changes and a map. `regressions/edges/nftables_changes_that_are_not_undone.py` is right.
+**Test.** `whatever_is_done_to_the_table_is_undone_and_other_tables_are_left_alone` in `crates/control/enforcer/tests/edges/nftables.rs` has those three changes and a map. `regressions/edges/nftables_changes_that_are_not_undone.py` is right.

@@ -8,4 +8,4 @@
 
 **Fix.** The rules compare the numbers one by one.
 
-**Test.** `regressions/edges/nftables_slow_with_many_icmp_rules.py` now gives 1.5 s and 0.12 s. `many_rules_need_no_sets` in `crates/enforcer/src/edge/nftables.rs` checks the text.
+**Test.** `regressions/edges/nftables_slow_with_many_icmp_rules.py` now gives 1.5 s and 0.12 s. `many_rules_need_no_sets` in `crates/control/enforcer/src/edge/nftables.rs` checks the text.

@@ -6,4 +6,4 @@
 
 **Fix.** If a stream has given no port for ten seconds, and its TCP has none either, its UDP is plain UDP (`exporters/src/ports.rs`).
 
-**Test.** `udp_with_no_ports_is_a_fragment_unless_its_router_gives_tcp_none_either` in `crates/exporters/tests/routers/oddities.rs`.
+**Test.** `udp_with_no_ports_is_a_fragment_unless_its_router_gives_tcp_none_either` in `crates/collect/exporters/tests/routers/oddities.rs`.

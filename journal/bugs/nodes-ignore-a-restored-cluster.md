@@ -18,7 +18,7 @@ that node's floor, so the plan is renumbered and no node ever sees two plans und
 A history id in the log was the first idea. Nothing tells a controller that its folder was restored, so it could not know when to
 make a new one.
 
-**Tests.** `crates/controller/tests/cluster/restoring.rs`. All three failed before the fix. The third confirmed two cases that had
+**Tests.** `crates/control/controller/tests/cluster/restoring.rs`. All three failed before the fix. The third confirmed two cases that had
 only been read from the code: a node that is out of reach until the new history has come to the same number, for rules and for plans.
 
 **What else changed.** Controllers that lose every disk make their files plan 1 again, and that is now renumbered even if the

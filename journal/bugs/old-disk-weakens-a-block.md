@@ -8,4 +8,4 @@
 
 **Fix.** A BGP edge never counts as holding the saved set, so that set only fills an empty one, as in 0.4.0. The enforcer still watches the edge, and lists only the targets that it has. The cost is that a single route which someone withdraws meanwhile is not put back until a controller answers.
 
-**Test.** `an_enforcer_alone_on_an_old_disk_changes_no_routes_action` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/old_disk_weakens_a_block.py`.
+**Test.** `an_enforcer_alone_on_an_old_disk_changes_no_routes_action` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/old_disk_weakens_a_block.py`.

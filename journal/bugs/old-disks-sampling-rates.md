@@ -17,5 +17,5 @@ Never believing the disk would have left every restarted collector blind until i
 **What remains.** If every replica has restarted too, nothing shows that the disk is old. That is the same input as a rate that was
 changed while the collector was down, and lasts until the router announces it.
 
-**Test.** `rates_that_were_replaced_since_a_disk_was_copied_are_never_applied` in `crates/collector/tests/running/rates.rs` fails
+**Test.** `rates_that_were_replaced_since_a_disk_was_copied_are_never_applied` in `crates/collect/collector/tests/running/rates.rs` fails
 without the fix. `regressions/routers/collectors_old_disk_blocks_innocent.py` shows it on real processes.

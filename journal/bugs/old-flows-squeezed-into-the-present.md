@@ -6,6 +6,6 @@
 
 **Fix.** If the same clock has lately stamped other flows believably and has not stepped, an end up to a day old is believed. Its windows are gone, so it is left out.
 
-**Test.** `flows_that_ended_long_ago_are_not_squeezed_into_the_present` in `crates/exporters/tests/routers/stamps.rs`.
+**Test.** `flows_that_ended_long_ago_are_not_squeezed_into_the_present` in `crates/collect/exporters/tests/routers/stamps.rs`.
 
 **Left.** A router none of whose flows is under ten minutes old still has them put at their arrival, since that is also what a wrong boot time looks like.

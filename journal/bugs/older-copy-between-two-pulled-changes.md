@@ -12,4 +12,4 @@
 
 **Cost.** A pull fetches up to twenty more plans' files. It tells the latest ten apart, and takes earlier ones together.
 
-**Test.** `an_older_copy_is_known_whatever_a_pull_brings_at_once_and_whatever_it_puts_back` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/older_copy_passes_between_two_changes.py`.
+**Test.** `an_older_copy_is_known_whatever_a_pull_brings_at_once_and_whatever_it_puts_back` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/older_copy_passes_between_two_changes.py`.

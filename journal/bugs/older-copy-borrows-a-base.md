@@ -12,4 +12,4 @@
 
 **What cannot be told.** If the change was itself an edit of this folder's file, an older copy has the same bytes as that operator's taking the edit back. It counts as an edit, and the manual says so.
 
-**Test.** `an_older_copy_of_a_file_does_not_borrow_the_base_of_the_folder_that_it_is_saved_in` in `crates/floodwall/tests/folders/`, and those in `crates/config/src/pulled.rs`. The script is `regressions/ops/older_customer_file_undoes_change.py`.
+**Test.** `an_older_copy_of_a_file_does_not_borrow_the_base_of_the_folder_that_it_is_saved_in` in `crates/front/floodwall/tests/folders/`, and those in `crates/base/config/src/pulled.rs`. The script is `regressions/ops/older_customer_file_undoes_change.py`.

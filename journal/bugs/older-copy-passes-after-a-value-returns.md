@@ -8,4 +8,4 @@
 
 **Fix.** A pull that returns a cell to its value from before an earlier pull no longer ends the check. That first left out a value that the folder's own edit had changed. A pull now also reads the plans since the last one, and notes those edits for this purpose alone, so they can still be taken back by editing.
 
-**Test.** `a_value_that_was_put_back_does_not_vouch_for_an_older_copy` in `crates/config/src/pulled.rs`, and `an_older_copy_is_known_after_the_folders_own_edit_is_put_back` beside it, which was expected to fail before. The script is `regressions/ops/older_copy_passes_after_a_change_is_put_back.py`.
+**Test.** `a_value_that_was_put_back_does_not_vouch_for_an_older_copy` in `crates/base/config/src/pulled.rs`, and `an_older_copy_is_known_after_the_folders_own_edit_is_put_back` beside it, which was expected to fail before. The script is `regressions/ops/older_copy_passes_after_a_change_is_put_back.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A revocation counts as made whenever applying it would change nothing: the member's generation is above it, or the name is retired at or above it.
 
-**Test.** `a_retired_key_is_not_revoked_over_and_over_once_its_name_is_given_out_again` in `crates/controller/tests/cluster/restoring.rs`. The script is `regressions/ops/readded_name_commits_for_ever.py`.
+**Test.** `a_retired_key_is_not_revoked_over_and_over_once_its_name_is_given_out_again` in `crates/control/controller/tests/cluster/restoring.rs`. The script is `regressions/ops/readded_name_commits_for_ever.py`.

@@ -11,4 +11,4 @@
 **Why that is safe.** Within one history no clock matters, since a new era is always above every ballot that any controller holds, and raising a term is always safe in Raft. Across a restore, the new era must be above the abandoned one. Both are true time if most controllers have the right time, which the guarantees assume anyway. Aggregators that ran on raise it further by the ballots that they hold.
 No choice of term can do without some such assumption: if every node restarts, the restored controllers see the same bytes whatever the abandoned history did. Beyond the assumption, the later backup could still be recognised as it rejoins, by a log whose era no running controller has reached. That was not built, since it would have a member lower its vote.
 
-**Test.** `one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored_one` in `crates/consensus/tests/group/rejoining.rs`, which failed before.
+**Test.** `one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored_one` in `crates/control/consensus/tests/group/rejoining.rs`, which failed before.

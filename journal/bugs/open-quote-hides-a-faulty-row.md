@@ -8,4 +8,4 @@
 
 **Fix.** A line with a name and a cell that looks like a prefix is refused, in any column and with any separator. A quote that is never closed is refused if it takes in any further line.
 
-**Test.** `a_faulty_row_is_not_lost_inside_a_quote_or_above_the_header` and `a_quote_that_is_never_closed_hides_no_line` in `crates/config/src/customers/tests.rs`. Another there shows that notes may still name addresses. The script is `regressions/api/open_quote_hides_faulty_row.py`.
+**Test.** `a_faulty_row_is_not_lost_inside_a_quote_or_above_the_header` and `a_quote_that_is_never_closed_hides_no_line` in `crates/base/config/src/customers/tests.rs`. Another there shows that notes may still name addresses. The script is `regressions/api/open_quote_hides_faulty_row.py`.

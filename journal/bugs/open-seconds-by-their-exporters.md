@@ -8,7 +8,7 @@
 
 **Fix.** Twice a second, a collector names the exporters that it waits for, from which second, and their lags. A second is worth those exporters' peak shares, as any missing record is, and is read again once the flood's own exporters have passed it. The guess is gone. A timeout beyond the windows' wait holds a rule for that timeout, once. A share that no replica remembers is not zero.
 
-**Tests.** `crates/aggregator/tests/shard/awaited.rs`. The three scripts are now right: the filter stays, and the other two rules end after 63 s and 213 s.
+**Tests.** `crates/shard/aggregator/tests/shard/awaited.rs`. The three scripts are now right: the filter stays, and the other two rules end after 63 s and 213 s.
 
 **Where two promises contradict each other.** A rule goes 60 to 65 s after its flood, and never before 60 quiet seconds. Take a router that may hold a flow for T seconds, and a flood through it that stops at 0. In one world it is over. In the other it returns at 59 as one long flow, and its record leaves the router at 59 + T. The export is the same until then, so a rule that goes by 65 in the first world goes in mid-flood in the second, once T is over 6.
 That holds whether or not the earlier records were long, and only for routers that carried the flood. So that much is kept: a rule ends one timeout of its own routers later. The simulator's deadline grew by the timeout for floods in long records. It now does for any flood that crosses a router with a timeout (seeds 43 and 151 were over it by 1 and 6 s), and a run lasts that much longer (seed 57).

@@ -8,4 +8,4 @@
 
 **Fix.** They are taken out of both sides of that comparison.
 
-**Test.** `a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_rules_own_protocol` in `crates/rules/tests/lifecycle/account.rs`. The script is `regressions/rules/operators_rule_narrows_in_mid_flood.py`.
+**Test.** `a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_rules_own_protocol` in `crates/control/rules/tests/lifecycle/account.rs`. The script is `regressions/rules/operators_rule_narrows_in_mid_flood.py`.

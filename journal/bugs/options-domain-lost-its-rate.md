@@ -6,4 +6,4 @@
 
 **Fix.** An unread set is held against a domain only until that template turns out to be options. A domain on the same socket lends whatever its boot time, as it already did for IPFIX, unless two routers are known to share that socket.
 
-**Test.** The last two in `crates/flow/tests/decode/announcements.rs`.
+**Test.** The last two in `crates/collect/flow/tests/decode/announcements.rs`.

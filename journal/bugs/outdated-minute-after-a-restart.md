@@ -12,6 +12,6 @@
 
 **Limits.** Minutes of 0.3.0 and 0.4.0 have no such note, and are left alone. A missed plan that the controllers have forgotten again, after two later reloads in the same cut, marks minutes only from the oldest plan that they still have.
 
-**Test.** `minutes_under_a_replaced_plan_are_marked_though_their_replicas_have_restarted_since` in crates/aggregator/tests/shard/routing.rs, seen to fail first, with the opposite case beside it. The script is `regressions/counts/restart_keeps_outdated_minute_complete.py`.
+**Test.** `minutes_under_a_replaced_plan_are_marked_though_their_replicas_have_restarted_since` in crates/shard/aggregator/tests/shard/routing.rs, seen to fail first, with the opposite case beside it. The script is `regressions/counts/restart_keeps_outdated_minute_complete.py`.
 
 **What is still open** is shown by `known_issue_minutes_under_a_missed_plan_...`.

@@ -10,4 +10,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 Pairing the hello with its arrival would have been simpler, but would call data young behind a slow link. A clock that is put forward still raises the stale flag for about a second, because until the controller answers it cannot be told from sleep.
 
-**Tests.** "a controller that is slow to say hello" and "a browser whose clock is put forward" in `crates/dashboard/tests/live.test.js` failed before the fix.
+**Tests.** "a controller that is slow to say hello" and "a browser whose clock is put forward" in `crates/front/dashboard/tests/live.test.js` failed before the fix.

@@ -6,6 +6,6 @@ An independent, model-run test of the counts found it. A /26 with no traffic was
 
 **Fix.** The reader refuses any answer with a row whose doubt is over 0.1% of the total, and a series has a gap where its sum is in such doubt. The rows of a breakdown within one host are capped as the host's own count is, so they are never refused. `by=host` within the /26 still works.
 
-**Test.** `a_network_in_a_window_keeps_the_bound_or_is_refused` in crates/query/tests/truth.rs failed without it. The script is regressions/counts/within_breaks_the_bound.py.
+**Test.** `a_network_in_a_window_keeps_the_bound_or_is_refused` in crates/shard/query/tests/truth.rs failed without it. The script is regressions/counts/within_breaks_the_bound.py.
 
 **Cost.** Such a question is now a 503 where it had a loose upper bound.

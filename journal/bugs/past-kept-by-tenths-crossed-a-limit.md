@@ -8,4 +8,4 @@
 
 **Fix.** Where a second reaches into that past, its load leaves out the tenths that it holds only in part. The seconds that begin on a tenth are exact, so a burst whose halves arrive seconds apart still adds up. The test of chance is unchanged.
 
-**Test.** `turns_a_second_apart_do_not_add_up_once_the_earlier_is_kept_by_tenths` in `crates/alarm/tests/detection/routers.rs` failed before. Two earlier drafts passed without the fix, since nothing in them had the past judged again. `routers/uneven_turns_block_steady_host` shows it on real processes.
+**Test.** `turns_a_second_apart_do_not_add_up_once_the_earlier_is_kept_by_tenths` in `crates/shard/alarm/tests/detection/routers.rs` failed before. Two earlier drafts passed without the fix, since nothing in them had the past judged again. `routers/uneven_turns_block_steady_host` shows it on real processes.

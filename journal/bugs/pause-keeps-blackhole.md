@@ -8,4 +8,4 @@
 
 **Fix:** Steps down have a command of their own, which no pause holds. The old command keeps its meaning, since logs on disk hold it.
 
-**Test:** `a_pause_holds_a_step_up_and_no_step_down` in `crates/rules/tests/lifecycle/account.rs`, and `regressions/edges/pause_keeps_a_customer_blackholed.py`.
+**Test:** `a_pause_holds_a_step_up_and_no_step_down` in `crates/control/rules/tests/lifecycle/account.rs`, and `regressions/edges/pause_keeps_a_customer_blackholed.py`.

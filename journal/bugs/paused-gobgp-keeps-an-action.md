@@ -8,4 +8,4 @@
 
 **Fix.** A route's attributes are forgotten before an update is sent, so after a failure it is announced again.
 
-**Test.** `regressions/edges/paused_gobgp_keeps_the_wrong_action.py` is right, and so is `a_route_whose_update_timed_out_is_announced_again` in `crates/enforcer/tests/edges/truth.rs`.
+**Test.** `regressions/edges/paused_gobgp_keeps_the_wrong_action.py` is right, and so is `a_route_whose_update_timed_out_is_announced_again` in `crates/control/enforcer/tests/edges/truth.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It checks again, by a read that needs a majority, just before it sends. A pause between that check and the send can still do the same, and no sender can rule that out. A JSON receiver knows such a repeat by its `id`.
 
-**Test.** `a_leader_that_is_paused_as_it_waits_for_the_edges_does_not_reopen_a_resolved_incident` in crates/floodwall/tests/hooks.rs, which failed before the fix.
+**Test.** `a_leader_that_is_paused_as_it_waits_for_the_edges_does_not_reopen_a_resolved_incident` in crates/front/floodwall/tests/hooks.rs, which failed before the fix.

@@ -10,4 +10,4 @@
 
 That was still an upper end, until [pieces were added second by second](pieces-peak-in-different-seconds.md).
 
-**Test.** `a_minute_comes_from_whichever_replica_has_it_and_pieces_add_up_only_under_one_plan` in crates/query, and `regressions/counts/peak_too_high_after_a_move.py`.
+**Test.** `a_minute_comes_from_whichever_replica_has_it_and_pieces_add_up_only_under_one_plan` in crates/shard/query, and `regressions/counts/peak_too_high_after_a_move.py`.

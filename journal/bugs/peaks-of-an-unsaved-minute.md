@@ -10,4 +10,4 @@
 
 **Cost.** One more question for each day of a range, and so for each slice of `suggest` and `preview`. It was not measured.
 
-**Tests.** `peaks_are_of_the_same_minutes_as_a_series` and `peaks_leave_out_a_minute_of_a_shard_that_a_restore_has_undone` in `crates/query`. Both failed before. The tester left no script.
+**Tests.** `peaks_are_of_the_same_minutes_as_a_series` and `peaks_leave_out_a_minute_of_a_shard_that_a_restore_has_undone` in `crates/shard/query`. Both failed before. The tester left no script.

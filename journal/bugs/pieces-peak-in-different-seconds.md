@@ -10,6 +10,6 @@
 
 **Cost.** By reckoning, about 500 bytes a minute for each cut row on each of its shards, stored twice, and up to 25 more questions for a day. Minutes that earlier releases saved have no seconds, and keep their upper end.
 
-**Test.** `pieces_add_up_second_by_second_however_long_the_range` in crates/query/src/history/tests.rs takes the place of the test that was expected to fail. `only_a_row_that_is_cut_keeps_each_of_its_seconds` is in crates/archive/src/sums.rs.
+**Test.** `pieces_add_up_second_by_second_however_long_the_range` in crates/shard/query/src/history/tests.rs takes the place of the test that was expected to fail. `only_a_row_that_is_cut_keeps_each_of_its_seconds` is in crates/shard/archive/src/sums.rs.
 
 **What is still open** is shown by `known_issue_pieces_that_an_earlier_release_...`.

@@ -8,4 +8,4 @@
 
 **Fix.** When files come into force, each pulled change that they lack is forgotten.
 
-**Test.** `a_change_that_the_plan_in_force_lacks_too_is_not_missed` in `crates/config/src/pulled.rs`. The script is `regressions/ops/plain_edit_refused_as_older_copy.py`.
+**Test.** `a_change_that_the_plan_in_force_lacks_too_is_not_missed` in `crates/base/config/src/pulled.rs`. The script is `regressions/ops/plain_edit_refused_as_older_copy.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A pledge also ends when its holder's next life is heard, since no other life can use it. Nine of the slowest stagings had taken 7.5 to 12.5 s, and now take 1 to 6.75 s.
 
-**Test.** `a_pledge_to_a_replica_that_has_since_restarted_does_not_keep_a_new_disk_waiting` in crates/aggregator/tests/shard/keeping.rs, seen to fail without the fix. The seed itself was not replayed on its old commit.
+**Test.** `a_pledge_to_a_replica_that_has_since_restarted_does_not_keep_a_new_disk_waiting` in crates/shard/aggregator/tests/shard/keeping.rs, seen to fail without the fix. The seed itself was not replayed on its old commit.

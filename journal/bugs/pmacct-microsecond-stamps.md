@@ -6,4 +6,4 @@
 
 **Fix.** That form is read, in NetFlow v9 and IPFIX.
 
-**Test.** `pmaccts_microsecond_times_are_seconds_and_microseconds` in `crates/flow/tests/decode/fields.rs` read no times before.
+**Test.** `pmaccts_microsecond_times_are_seconds_and_microseconds` in `crates/collect/flow/tests/decode/fields.rs` read no times before.

@@ -6,4 +6,4 @@
 
 **Fix.** A flow cache has no ports until it has given one. Real fragments come with first fragments, which have them. An sFlow sample says for itself whether it is a fragment, and is no longer corrected.
 
-**Test.** `udp_is_no_fragment_from_a_flow_cache_that_has_never_given_a_port` in `crates/exporters/tests/routers/oddities.rs`, which failed before.
+**Test.** `udp_is_no_fragment_from_a_flow_cache_that_has_never_given_a_port` in `crates/collect/exporters/tests/routers/oddities.rs`, which failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** The collectors that the latest window awaits are examined too. One that has missed two heartbeats is listed as not heard from. One that started after the latest window began is listed as not having closed the window, until it has reported on a whole second. Only the `missing` of open windows changes.
 
-**Tests.** `the_present_window_names_a_collector_that_has_missed_two_heartbeats` and `the_present_window_names_a_restarted_collector_until_it_has_spoken_of_a_second`, in `crates/aggregator/tests/shard/windows.rs`. Both failed before the fix, and both seeds pass with it.
+**Tests.** `the_present_window_names_a_collector_that_has_missed_two_heartbeats` and `the_present_window_names_a_restarted_collector_until_it_has_spoken_of_a_second`, in `crates/shard/aggregator/tests/shard/windows.rs`. Both failed before the fix, and both seeds pass with it.

@@ -10,4 +10,4 @@
 
 **Still open.** Trusted traffic and the saved period need more in sketches and saved minutes. Listing every level that was over its limit would name a false block of a subnet for each large flood on a host.
 
-**Test.** `a_subnet_is_judged_without_the_rows` in `crates/api/src/routes/limits/preview.rs`. `regressions/api/preview_differs_from_detection.py` shows what is open.
+**Test.** `a_subnet_is_judged_without_the_rows` in `crates/front/api/src/routes/limits/preview.rs`. `regressions/api/preview_differs_from_detection.py` shows what is open.

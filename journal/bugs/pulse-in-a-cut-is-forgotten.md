@@ -10,4 +10,4 @@
 
 **Still open.** An enforcer sends each second's drops once, whether or not a controller hears them. A pulse that only its counters show is still forgotten. Sending them again was not tried.
 
-**Test.** `a_pulse_that_a_collector_reports_after_a_cut_is_allowed_for` in `crates/aggregator/tests/shard/evidence.rs`. `regressions/history/pulse_in_a_cut.py` is right, with `--both` too. `hidden_pulse_in_a_cut.py` beside it is a known issue.
+**Test.** `a_pulse_that_a_collector_reports_after_a_cut_is_allowed_for` in `crates/shard/aggregator/tests/shard/evidence.rs`. `regressions/history/pulse_in_a_cut.py` is right, with `--both` too. `hidden_pulse_in_a_cut.py` beside it is a known issue.

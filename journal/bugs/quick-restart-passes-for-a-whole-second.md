@@ -10,4 +10,4 @@
 
 **Cost.** Every start of an enforcer leaves one more second unknown.
 
-**Test.** `a_second_in_which_the_enforcer_restarted_is_not_reported` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/history/quick_enforcer_restart_ends_rule_early.py`.
+**Test.** `a_second_in_which_the_enforcer_restarted_is_not_reported` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/history/quick_enforcer_restart_ends_rule_early.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Once any call has waited a second, all that are due begin.
 
-**Test.** `no_ban_waits_much_over_a_second_for_others` in `crates/hooks/src/bans/tests.rs`. The script is `regressions/upkeep/quick_fastnetmon_script_bans_late.py`.
+**Test.** `no_ban_waits_much_over_a_second_for_others` in `crates/control/hooks/src/bans/tests.rs`. The script is `regressions/upkeep/quick_fastnetmon_script_bans_late.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The lower counter is believed if it has no more numbers left, before it meets the higher one's, than the stream uses in 100 ms. If it is a copy after all, only that much counts twice before it reuses a number and is told apart. This does not hold in a stream's first five seconds, when its pace is unknown.
 
-**Tests.** `datagrams_that_are_overtaken_when_a_path_gets_quicker_are_no_second_router` in `crates/exporters/tests/routers/senders.rs` failed before. The script is `routers/quicker_path_makes_windows_partial`.
+**Tests.** `datagrams_that_are_overtaken_when_a_path_gets_quicker_are_no_second_router` in `crates/collect/exporters/tests/routers/senders.rs` failed before. The script is `routers/quicker_path_makes_windows_partial`.
 
 The test of two routers in one socket had been left with no check of their first five seconds. It has one again, which passed with no change to the code: after 0.5 s no record has too high a rate, and one with too low a rate is in a partial window.

@@ -18,5 +18,5 @@ hold would break the deadline for ordinary floods. `known_issue_a_copy_that_is_o
 
 **Cost.** A flood that is over its limit only with a new router's share waits for that router's lead, and half a second more.
 
-**Tests.** `a_second_export_on_a_quicker_path_counts_once` in `crates/collector/tests/streams/newcomers.rs` failed before, and two
+**Tests.** `a_second_export_on_a_quicker_path_counts_once` in `crates/collect/collector/tests/streams/newcomers.rs` failed before, and two
 tests beside it guard the other side. `regressions/routers/quicker_second_copy_blocks.py` shows it on real processes.

@@ -6,4 +6,4 @@
 
 **Fix.** Two routers interrupt one another. If both of the last two rates had been announced three times in a row, the changes are an operator's.
 
-**Test.** `a_rate_that_is_changed_and_changed_back_and_changed_again_is_believed` in `crates/exporters/tests/routers/oddities.rs`.
+**Test.** `a_rate_that_is_changed_and_changed_back_and_changed_again_is_believed` in `crates/collect/exporters/tests/routers/oddities.rs`.

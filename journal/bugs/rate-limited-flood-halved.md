@@ -10,4 +10,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 The live load is still only the lower bound, `≥ 1.5×` in this case.
 
-**Test.** "behind a rate limit" in `crates/dashboard/tests/reports.test.js` failed before the fix.
+**Test.** "behind a rate limit" in `crates/front/dashboard/tests/reports.test.js` failed before the fix.

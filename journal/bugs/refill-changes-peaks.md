@@ -8,4 +8,4 @@
 
 **Fix.** Peaks are kept by row and name, so their order does not matter. The hours that earlier releases wrote are made again from their minutes.
 
-**Test.** `an_hours_peaks_keep_each_name_of_a_row_in_whatever_order_its_minutes_came` in crates/archive, and `regressions/counts/refill_changes_peaks.py`.
+**Test.** `an_hours_peaks_keep_each_name_of_a_row_in_whatever_order_its_minutes_came` in crates/shard/archive, and `regressions/counts/refill_changes_peaks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A refused token fails the command. The cost is that a folder which has renewed its tokens needs the controllers restarted, or another admin token, before it can write bundles again.
 
-**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/stale_folder_ships_after_a_401.py`.
+**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/stale_folder_ships_after_a_401.py`.

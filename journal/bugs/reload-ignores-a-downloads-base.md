@@ -8,4 +8,4 @@
 
 **Fix.** `reload` refuses such a file once other files are in force. Otherwise it removes the line, which would not hold for the next edit.
 
-**Test.** `a_downloaded_file_is_reloaded_only_while_its_plan_is_in_force` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/downloaded_file_undoes_change.py`.
+**Test.** `a_downloaded_file_is_reloaded_only_while_its_plan_is_in_force` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/downloaded_file_undoes_change.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The rule of [the restart's bug](restart-doubles-the-budget.md) mends this too.
 
-**Test.** `routes_inside_one_wide_rule_are_exchanged_within_the_budget` in `crates/enforcer/src/edge/bgp/changes.rs`. `regressions/edges/reload_under_a_wide_rule_passes_the_budget.py` now sees 100 routes at most.
+**Test.** `routes_inside_one_wide_rule_are_exchanged_within_the_budget` in `crates/control/enforcer/src/edge/bgp/changes.rs`. `regressions/edges/reload_under_a_wide_rule_passes_the_budget.py` now sees 100 routes at most.

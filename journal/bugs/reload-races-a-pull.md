@@ -8,4 +8,4 @@
 
 **Fix.** Loading a folder reads the base first, and a pull writes it last, so a base is never newer than its files. Commands that write the folder lock it. A starting controller takes no lock, so a hung command cannot hold it up.
 
-**Test.** `a_pull_waits_for_the_command_that_has_the_folder` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/reload_races_customer_set.py` is right now.
+**Test.** `a_pull_waits_for_the_command_that_has_the_folder` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/reload_races_customer_set.py` is right now.

@@ -8,4 +8,4 @@
 
 **Fix.** The command compares the answer's plan with the one that was in force when it began.
 
-**Test.** `a_reload_whose_answer_was_lost_does_not_say_that_nothing_changed` in `crates/floodwall/tests/folders/`.
+**Test.** `a_reload_whose_answer_was_lost_does_not_say_that_nothing_changed` in `crates/front/floodwall/tests/folders/`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each role reads only the file that its own bundle renews. Reading on showed that any stale bundle would bring an old token back too. So a renewal lists the digests that it revokes, and each node keeps that list with its data.
 
-**Test.** `a_controller_takes_renewed_tokens_whatever_an_enforcer_has_left_on_its_host` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/renewed_token_not_taken.py` is right now. `a_stale_copy_of_the_secrets_does_not_bring_a_revoked_token_back` fails there too.
+**Test.** `a_controller_takes_renewed_tokens_whatever_an_enforcer_has_left_on_its_host` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/renewed_token_not_taken.py` is right now. `a_stale_copy_of_the_secrets_does_not_bring_a_revoked_token_back` fails there too.

@@ -6,7 +6,7 @@
 
 **Fix.** A large turn after a pause of under 200 ms makes the stall ration its evidence. The script then blocks no host behind turns of 600.
 
-**Test.** `repeated_stalls_that_drain_in_quick_turns_block_no_steady_host` in `crates/exporters/tests/routers/swings.rs` failed before in 33 of its 40 cases.
+**Test.** `repeated_stalls_that_drain_in_quick_turns_block_no_steady_host` in `crates/collect/exporters/tests/routers/swings.rs` failed before in 33 of its 40 cases.
 
 **Measured.** Of 600 seeded agents with five short stalls, 0.75 times a limit crossed it for 61 before and 2 after. That has a cost: of their 3,000 short floods, 346 were missed before and 485 after. Of 2,000 agents with random swings, the same 116 cross the limit, and the missed floods rise from 455 to 488 of 10,000. Among agents with no fault they rise from 65 to 96 of 6,805. The only run of `routers/sfprobe_swings_hide_floods` with this fix missed 6 of 40 floods, on an overloaded machine. Whether the fix or the load caused that is not known.
 

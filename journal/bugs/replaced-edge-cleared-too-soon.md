@@ -8,4 +8,4 @@
 
 **Fix.** It is told only while the new one's last report says that its edge lacks no filter. The cost is that the old edge keeps its filters, ended ones too, for as long as the new one fails or lacks any.
 
-**Test.** `a_replaced_enforcer_keeps_its_filters_while_its_successors_edge_fails` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/replaced_edge_cleared_before_successor_carries.py`.
+**Test.** `a_replaced_enforcer_keeps_its_filters_while_its_successors_edge_fails` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/replaced_edge_cleared_before_successor_carries.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is told too, while another process is connected with the key in force and [carries every filter](replaced-edge-cleared-too-soon.md). Until then it may be all that guards its edge, as it is between a rotation of its key and its restart.
 
-**Test.** `a_replaced_enforcer_clears_its_edge_once_its_successor_runs` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/replaced_machine_blocks_for_good.py`.
+**Test.** `a_replaced_enforcer_clears_its_edge_once_its_successor_runs` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/replaced_machine_blocks_for_good.py`.

@@ -10,4 +10,4 @@
 
 Being ready early, while both siblings had the rest, was safe in itself and had a test. It went too, because one rule is easier to rely on. The cost is that a new disk is ready only after the whole copy.
 
-**Test.** The three tests of readiness in crates/aggregator/tests/shard/keeping.rs. Scripts in regressions/counts: `slow_refill_loses_saved_minutes`, `stalled_sibling_makes_replica_healthy` and `healthy_without_its_minutes`.
+**Test.** The three tests of readiness in crates/shard/aggregator/tests/shard/keeping.rs. Scripts in regressions/counts: `slow_refill_loses_saved_minutes`, `stalled_sibling_makes_replica_healthy` and `healthy_without_its_minutes`.

@@ -8,4 +8,4 @@ Independent, model-run tests of the API and of the screens found these.
 
 **Fix.** Only a rule that every edge confirmed is said to have worked. Otherwise the report and Past say whether any edge reported drops. A report leaves out the source networks that overlap another customer's row in the plan in force.
 
-**Tests.** "a rule that reached no edge" and "a report names no other customer's range" in `crates/dashboard/tests/reports.test.js` failed before the fix.
+**Tests.** "a rule that reached no edge" and "a report names no other customer's range" in `crates/front/dashboard/tests/reports.test.js` failed before the fix.

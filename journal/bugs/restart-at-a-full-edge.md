@@ -8,7 +8,7 @@
 
 **Fix.** After a start, what is held is read from GoBGP's routes. That needs no disk, so it also holds after a wipe or a kill.
 
-**Test.** `a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/restart_at_a_full_edge_drops_a_filter.py`.
+**Test.** `a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/restart_at_a_full_edge_drops_a_filter.py`.
 
 **What failed on the way.** Saving the held filters was the first idea. It would have left the same fault after a lost disk.
 

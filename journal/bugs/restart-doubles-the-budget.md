@@ -8,4 +8,4 @@
 
 **Fix.** The listing now gives each route's destination and whether it spares. One rule orders every change: when the next new route would pass the budget, the next withdrawal comes first, and if nothing may be withdrawn, the route waits. At an edge that is quite full, a rule that a cover replaces can so go one update before its cover comes. That is the price of the budget.
 
-**Test.** `a_router_that_closes_its_session_past_the_budget_keeps_it_through_a_restart_and_a_reload` in `crates/enforcer/tests/edges/truth.rs`, with a real BIRD, and the tests in `edge/bgp/changes.rs`. `regressions/edges/restarted_enforcer_doubles_the_budget.py` now sees 90 routes.
+**Test.** `a_router_that_closes_its_session_past_the_budget_keeps_it_through_a_restart_and_a_reload` in `crates/control/enforcer/tests/edges/truth.rs`, with a real BIRD, and the tests in `edge/bgp/changes.rs`. `regressions/edges/restarted_enforcer_doubles_the_budget.py` now sees 90 routes.

@@ -8,6 +8,6 @@
 
 **Fix:** The ledger keeps each rule's 16 largest shares, a bound on the rest, and the edges that have shown none. A widening makes that list void. An unknown share may be of any size, so raising the limit no longer frees the rule. Valuing it at the flood's peak was not enough, since a quick block hides that too.
 
-**Test:** `an_edges_share_outlives_a_restart_in_a_lull` and its neighbours in `crates/rules/tests/lifecycle/shares.rs`. `regressions/history/restart_in_a_lull_forgets_edges_share.py` and `regressions/rules/pending_rule_ends_in_mid_flood.py`.
+**Test:** `an_edges_share_outlives_a_restart_in_a_lull` and its neighbours in `crates/control/rules/tests/lifecycle/shares.rs`. `regressions/history/restart_in_a_lull_forgets_edges_share.py` and `regressions/rules/pending_rule_ends_in_mid_flood.py`.
 
 Every share of every rule would be 400,000 entries at the carrier's load. The notes follow the seal key under a third tag, so ledgers of 0.4.0 open unchanged, and `released.rs` opens two. Replayed entries can leave notes that an old snapshot lacks, so no transition reads them.

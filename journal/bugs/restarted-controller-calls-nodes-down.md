@@ -8,4 +8,4 @@
 
 **Fix.** In a controller's first 1.5 s, `/status` waits until every member has connected or that time is up.
 
-**Test.** `a_controller_that_has_just_started_waits_for_the_nodes_before_it_calls_any_down` in `crates/controller/tests/cluster/restoring.rs`.
+**Test.** `a_controller_that_has_just_started_waits_for_the_nodes_before_it_calls_any_down` in `crates/control/controller/tests/cluster/restoring.rs`.

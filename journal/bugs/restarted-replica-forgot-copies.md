@@ -13,5 +13,5 @@ replica links the feeds of one group when it first hears them. It reads the grou
 
 Asking the siblings was considered. It would come after the first alarms, and would fail when all three restart.
 
-**Test.** `replicas_that_restart_learn_from_the_collectors_...` in `crates/collector/tests/streams/newcomers.rs` failed before.
+**Test.** `replicas_that_restart_learn_from_the_collectors_...` in `crates/collect/collector/tests/streams/newcomers.rs` failed before.
 `regressions/routers/restarted_replica_doubles_slow_copy.py` shows it on real processes.

@@ -10,4 +10,4 @@
 
 **What failed.** The first fix compared the plan in force with those that the minute was counted under. It passed its unit test and not the script. A shard that counted nothing in a minute names no plan, which is the likely reason.
 
-**Test.** `a_minute_of_a_shard_that_a_restore_has_undone_is_a_gap_and_one_of_a_shard_yet_to_be_learned_is_not` in crates/query/src/history/tests.rs, and `regressions/ops/restore_before_shard_refuses_history.py`.
+**Test.** `a_minute_of_a_shard_that_a_restore_has_undone_is_a_gap_and_one_of_a_shard_yet_to_be_learned_is_not` in crates/shard/query/src/history/tests.rs, and `regressions/ops/restore_before_shard_refuses_history.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** To keep the restored, shorter retention on purpose, an operator raises it and lowers it again.
 
-**Test.** `a_restored_plan_deletes_no_minute_and_an_operators_change_does` in crates/archive/src/tests/retention.rs, and `regressions/ops/restore_deletes_minutes_by_old_retention.py`.
+**Test.** `a_restored_plan_deletes_no_minute_and_an_operators_change_does` in crates/shard/archive/src/tests/retention.rs, and `regressions/ops/restore_deletes_minutes_by_old_retention.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The minute says how many shards it had, and the controller asks those that its newest plan knows.
 
-**Test.** `a_saved_minute_says_how_many_shards_it_had_whatever_a_restored_plan_does` in crates/query, and `regressions/ops/restore_hides_saved_minutes.py`.
+**Test.** `a_saved_minute_says_how_many_shards_it_had_whatever_a_restored_plan_does` in crates/shard/query, and `regressions/ops/restore_hides_saved_minutes.py`.

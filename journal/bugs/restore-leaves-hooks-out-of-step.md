@@ -14,4 +14,4 @@
 
 **Considered and left out.** Other hooks could be sent an end for each rule that an enforcer names. But an enforcer has only the filter, so the event's origin, evidence and times would be made up. New ids alone would do harm: today a hook that hears the same id start twice is put in step by its one end.
 
-**Tests.** `regressions/upkeep/restored_rule_is_not_banned.py` and `restore_leaves_a_newer_rules_ban.py` were wrong before the fix. The parts are tested by `a_restored_rule_is_banned_again_once_a_node_shows_the_restore` and the three `a_lost_...` tests in crates/hooks, and by `an_edge_names_the_rules_that_a_restore_has_lost` in crates/controller. `restore_leaves_a_script_out_of_step.py` and `restore_leaves_a_json_hook_without_an_end.py` are expected to fail.
+**Tests.** `regressions/upkeep/restored_rule_is_not_banned.py` and `restore_leaves_a_newer_rules_ban.py` were wrong before the fix. The parts are tested by `a_restored_rule_is_banned_again_once_a_node_shows_the_restore` and the three `a_lost_...` tests in crates/control/hooks, and by `an_edge_names_the_rules_that_a_restore_has_lost` in crates/control/controller. `restore_leaves_a_script_out_of_step.py` and `restore_leaves_a_json_hook_without_an_end.py` are expected to fail.

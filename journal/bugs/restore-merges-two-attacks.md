@@ -15,4 +15,4 @@ An abandoned record that was unfinished would now have gone on for ever. A contr
 
 **A wrong turn.** The decider first added the command itself, which broke a test that counts its commands. It belongs with the leader's other housekeeping.
 
-**Tests.** The three in `crates/attacks/src/tests/restoring.rs`, and `an_alert_after_a_restore_has_an_id_that_the_abandoned_history_did_not_use` in the controller's. All failed before. The script is `regressions/ops/later_backup_merges_two_customers_attacks.py`.
+**Tests.** The three in `crates/control/attacks/src/tests/restoring.rs`, and `an_alert_after_a_restore_has_an_id_that_the_abandoned_history_did_not_use` in the controller's. All failed before. The script is `regressions/ops/later_backup_merges_two_customers_attacks.py`.

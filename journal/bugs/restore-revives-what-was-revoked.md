@@ -12,4 +12,4 @@
 
 **Rejected.** Each node could have refused the peers that it saw leave. But a node that a restore drops, and that is then added again, looks the same.
 
-**Test.** `the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked` and `a_nodes_own_word_revokes_nothing` in `crates/controller/tests/cluster/restoring.rs`, and `a_restore_does_not_bring_back_a_named_token_that_was_revoked_since_the_backup` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/restore_revives_retired_key.py`.
+**Test.** `the_key_of_a_node_that_was_retired_since_the_backup_stays_revoked` and `a_nodes_own_word_revokes_nothing` in `crates/control/controller/tests/cluster/restoring.rs`, and `a_restore_does_not_bring_back_a_named_token_that_was_revoked_since_the_backup` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/restore_revives_retired_key.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** When an enforcer that is no member calls, the controller confirms with a majority that the plan in force lacks it, and says so. The enforcer then clears its edge, whatever plan it holds, unless another controller has admitted it.
 
-**Test.** `an_edge_that_was_added_since_the_backup_is_cleared_until_it_is_added_again` in `crates/controller/tests/cluster/restoring.rs`. Another there shows that a controller which is cut off clears nothing. The script is `regressions/ops/restore_strands_newer_edge.py`.
+**Test.** `an_edge_that_was_added_since_the_backup_is_cleared_until_it_is_added_again` in `crates/control/controller/tests/cluster/restoring.rs`. Another there shows that a controller which is cut off clears nothing. The script is `regressions/ops/restore_strands_newer_edge.py`.

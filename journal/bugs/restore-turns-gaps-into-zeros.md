@@ -14,4 +14,4 @@ Controllers that began with no backup also note the minute of their first plan, 
 
 **What was rejected.** Marking the time since the backup as unknown needs a controller to know that it was restored, which it cannot.
 
-**Test.** `a_restored_state_vouches_for_the_rows_of_its_own_plans_and_not_for_those_of_later_ones` in crates/controller/src/tenure.rs, and `regressions/ops/restore_turns_gaps_into_complete_zeros.py`.
+**Test.** `a_restored_state_vouches_for_the_rows_of_its_own_plans_and_not_for_those_of_later_ones` in crates/control/controller/src/tenure.rs, and `regressions/ops/restore_turns_gaps_into_complete_zeros.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each controller commits the names of its hooks, and a hook that none has loses its position.
 
-**Test.** `a_hook_loses_its_place_once_no_controller_has_it` in `crates/hooks/src/bans/tests.rs`. The script is `regressions/edges/restored_hook_replays_old_attacks.py`.
+**Test.** `a_hook_loses_its_place_once_no_controller_has_it` in `crates/control/hooks/src/bans/tests.rs`. The script is `regressions/edges/restored_hook_replays_old_attacks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `retire` removes the node's changes from the folder's record of pulls.
 
-**Test.** `retiring_a_node_that_a_pull_brought_makes_no_older_copy` in `crates/config/src/tests.rs`. The script is `regressions/ops/retire_refused_as_older_copy.py`.
+**Test.** `retiring_a_node_that_a_pull_brought_makes_no_older_copy` in `crates/base/config/src/tests.rs`. The script is `regressions/ops/retire_refused_as_older_copy.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It did keep earlier plans' files. A controller reads those when it starts, and revokes the keys of the nodes that the plan in force lacks. Version 0.3.0 kept neither, so nothing can be done for the nodes that it retired, and docs/security.md says so.
 
-**Test.** `a_node_that_only_earlier_files_have_is_revoked` in `crates/floodwall/src/retired.rs`. The script is `regressions/ops/upgrade_forgets_retired_node.py`, which needs version 0.4.0.
+**Test.** `a_node_that_only_earlier_files_have_is_revoked` in `crates/front/floodwall/src/retired.rs`. The script is `regressions/ops/upgrade_forgets_retired_node.py`, which needs version 0.4.0.

@@ -8,4 +8,4 @@
 
 **Fix.** A controller that refuses an enforcer for being no member tells it the version of its plan. If that is newer than the enforcer's own, the enforcer clears its edge and its saved set. An enforcer whose key was replaced is still a member, is told nothing, and keeps its filters. Admitting retired enforcers until they confirm would have left their keys valid.
 
-**Test.** `an_enforcer_that_was_away_while_it_was_retired_clears_its_edge_for_good` in `crates/enforcer/tests/edges/simulated.rs`. The script is `regressions/edges/retired_during_a_blip_blocks_for_ever.py`.
+**Test.** `an_enforcer_that_was_away_while_it_was_retired_clears_its_edge_for_good` in `crates/control/enforcer/tests/edges/simulated.rs`. The script is `regressions/edges/retired_during_a_blip_blocks_for_ever.py`.

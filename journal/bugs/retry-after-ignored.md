@@ -8,4 +8,4 @@
 
 **Fix.** A wait given in seconds is kept to, up to an hour.
 
-**Test.** `a_receiver_is_left_alone_for_as_long_as_it_asks_and_every_controller_lists_it_meanwhile` in `crates/floodwall/tests/hooks.rs`. The script is `regressions/edges/slack_retry_after_is_ignored.py`.
+**Test.** `a_receiver_is_left_alone_for_as_long_as_it_asks_and_every_controller_lists_it_meanwhile` in `crates/front/floodwall/tests/hooks.rs`. The script is `regressions/edges/slack_retry_after_is_ignored.py`.

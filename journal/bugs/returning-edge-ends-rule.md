@@ -8,4 +8,4 @@
 
 **Fix:** Any connection or report is a contact, and controllers tell one another of theirs. An edge that was met after the flood began may have the filter.
 
-**Test:** `an_edge_that_returns_and_dies_before_its_first_drops_may_have_the_filter` in `crates/rules/tests/lifecycle/shares.rs`, and `regressions/history/returning_edge_ends_rule_early.py`.
+**Test:** `an_edge_that_returns_and_dies_before_its_first_drops_may_have_the_filter` in `crates/control/rules/tests/lifecycle/shares.rs`, and `regressions/history/returning_edge_ends_rule_early.py`.

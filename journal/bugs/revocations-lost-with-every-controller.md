@@ -10,6 +10,6 @@
 
 **Rejected.** Unsealed copies would let any node revoke any key. The folder's tokens and the controllers' own keys are no use, since either may have been renewed after the backup.
 
-**Test.** `a_retired_key_stays_revoked_when_every_controller_has_lost_its_disk` in `crates/controller/tests/cluster/restoring.rs`. The script is `regressions/ops/revocations_lost_with_no_controller_backup.py`.
+**Test.** `a_retired_key_stays_revoked_when_every_controller_has_lost_its_disk` in `crates/control/controller/tests/cluster/restoring.rs`. The script is `regressions/ops/revocations_lost_with_no_controller_backup.py`.
 
 **What is still open** is shown by `known_issue_a_retired_key_...`.

@@ -8,4 +8,4 @@
 
 **Fix:** A filter that the edge was given keeps its meter, whether or not all of it is in effect. An edge in trouble also counts as one that matched traffic may pass.
 
-**Test:** `a_filter_that_has_lost_one_route_to_a_rival_still_has_its_drops_counted` in `crates/enforcer/tests/edges/counters.rs`, and `regressions/edges/rival_route_ends_a_rule_in_mid_flood.py`.
+**Test:** `a_filter_that_has_lost_one_route_to_a_rival_still_has_its_drops_counted` in `crates/control/enforcer/tests/edges/counters.rs`, and `regressions/edges/rival_route_ends_a_rule_in_mid_flood.py`.

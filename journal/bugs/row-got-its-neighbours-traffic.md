@@ -8,6 +8,6 @@ An independent, model-run test of the counts found it. A /25 with 60,000 packets
 
 Keeping each plan's cells apart would have been simpler, but a script that reloads every second would make a minute sixty times as large.
 
-**Test.** `a_network_in_a_minute_with_reloads_keeps_the_bound_or_is_refused` in crates/query/tests/truth.rs failed without it. It allows no refusal for a row that lasted. The script is regressions/counts/row_gets_neighbours_traffic_in_a_minute.py.
+**Test.** `a_network_in_a_minute_with_reloads_keeps_the_bound_or_is_refused` in crates/shard/query/tests/truth.rs failed without it. It allows no refusal for a row that lasted. The script is regressions/counts/row_gets_neighbours_traffic_in_a_minute.py.
 
 **Cost.** A summary with such a list has format 3. All others keep their bytes.

@@ -8,6 +8,6 @@
 
 **Fix:** Each second is read by the shard that had the target in it, and the old shard keeps reading for ten seconds.
 
-**Test:** `a_shard_reads_every_second_until_a_targets_row_leaves_it_and_every_one_from_its_return` in `crates/aggregator/tests/shard/evidence.rs`, and `regressions/history/new_row_restarts_quiet_count.py`.
+**Test:** `a_shard_reads_every_second_until_a_targets_row_leaves_it_and_every_one_from_its_return` in `crates/shard/aggregator/tests/shard/evidence.rs`, and `regressions/history/new_row_restarts_quiet_count.py`.
 
 The test first passed without the fix, because its window settled just before the swap. It now has a collector that closes later.

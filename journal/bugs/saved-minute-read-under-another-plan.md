@@ -10,4 +10,4 @@
 
 Naming the plan by a digest was the first idea. The answer would still have changed once that plan was forgotten.
 
-**Test.** `a_saved_minute_means_the_same_under_another_plan_with_its_plans_number` in crates/aggregator/tests/shard/keeping.rs, and `regressions/counts/saved_minute_loses_hosts_after_restore.py`.
+**Test.** `a_saved_minute_means_the_same_under_another_plan_with_its_plans_number` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/counts/saved_minute_loses_hosts_after_restore.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A controller that starts with renewed tokens commits the old ones' digests, and every controller refuses those. A pull or a reload tells a folder that its own tokens are among them, and it then writes no bundles. The old tokens now end with the first controller's restart, so the command line tries the next controller after a 401.
 
-**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/floodwall/tests/folders/`. The script is `regressions/ops/second_folder_revives_renewed_token.py`.
+**Test.** `a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_refuses_it` in `crates/front/floodwall/tests/folders/`. The script is `regressions/ops/second_folder_revives_renewed_token.py`.

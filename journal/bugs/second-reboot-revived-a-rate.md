@@ -6,4 +6,4 @@
 
 **Fix.** A new stream starts with nothing if the same socket and domain have had another in this run.
 
-**Test.** `a_second_reboot_does_not_revive_the_rate_from_before_the_first` in `crates/exporters/tests/routers/oddities.rs`.
+**Test.** `a_second_reboot_does_not_revive_the_rate_from_before_the_first` in `crates/collect/exporters/tests/routers/oddities.rs`.

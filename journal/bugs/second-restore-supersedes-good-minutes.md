@@ -12,4 +12,4 @@
 
 **Considered and not built.** Giving the restored plan the restore's time as its first second would be simpler. But retention takes that second for the time of an operator's choice, so an old backup's retention could [delete minutes](restore-deletes-minutes.md) again.
 
-**Tests.** `a_newer_backups_plan_marks_no_minute_from_before_its_restore` and `known_issue_a_newer_backups_plan` in `crates/aggregator/tests/shard/routing.rs`, and `regressions/ops/second_restore_supersedes_good_minutes.py`.
+**Tests.** `a_newer_backups_plan_marks_no_minute_from_before_its_restore` and `known_issue_a_newer_backups_plan` in `crates/shard/aggregator/tests/shard/routing.rs`, and `regressions/ops/second_restore_supersedes_good_minutes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both now go through one piece of code, as do `export`, `suggest` and `preview`. The replicas first account for every minute of the range, by the rule for a single minute. Then only an answer that has all the saved ones is taken.
 
-**Test.** The first two tests in crates/query/src/history/tests.rs, which test the new messages and so could not be run on the old code. Scripts: `counts/peaks_silently_low` and `ops/export_denies_saved_minutes`.
+**Test.** The first two tests in crates/shard/query/src/history/tests.rs, which test the new messages and so could not be run on the old code. Scripts: `counts/peaks_silently_low` and `ops/export_denies_saved_minutes`.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried. The window is not called complete, so only its settling is late.
 
-**Test.** `known_issue_a_window_that_has_settled_...` in `crates/aggregator/tests/shard/catching_up.rs`.
+**Test.** `known_issue_a_window_that_has_settled_...` in `crates/shard/aggregator/tests/shard/catching_up.rs`.

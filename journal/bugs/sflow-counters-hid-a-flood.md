@@ -8,7 +8,7 @@
 
 **Fix.** A datagram with no samples is no turn until the next turn is due, to within 50 ms. Then it still is one, since an agent that holds a whole turn over may send its counters on time.
 
-**Tests.** `a_datagram_of_counters_between_two_turns_hides_no_flood` in `crates/exporters/tests/routers/piles.rs` failed before. `a_turn_with_only_counters_may_have_been_held_over` guards the other side. The script is `routers/counter_datagram_hides_a_flood`.
+**Tests.** `a_datagram_of_counters_between_two_turns_hides_no_flood` in `crates/collect/exporters/tests/routers/piles.rs` failed before. `a_turn_with_only_counters_may_have_been_held_over` guards the other side. The script is `routers/counter_datagram_hides_a_flood`.
 
 **What failed.** Passing over empty datagrams after an empty turn too made a steady agent's first samples no evidence in one seed.
 

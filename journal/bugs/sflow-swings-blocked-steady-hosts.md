@@ -6,7 +6,7 @@
 
 **Fix.** A turn in a stall takes its room too, if its agent usually pauses for over 100 ms. Such a turn is never moved into the next window, which may be complete.
 
-**Tests.** `traffic_that_swings_across_a_full_buffer_blocks_no_steady_host` and `random_swings_block_no_steady_host` in `crates/exporters/tests/routers/swings.rs` failed before. The script is `routers/sfprobe_swings_block_steady_hosts`.
+**Tests.** `traffic_that_swings_across_a_full_buffer_blocks_no_steady_host` and `random_swings_block_no_steady_host` in `crates/collect/exporters/tests/routers/swings.rs` failed before. The script is `routers/sfprobe_swings_block_steady_hosts`.
 
 **Measured** together with [the fix for hidden floods](sflow-swings-hid-floods.md), on 20,000 new agents drawn by that file. Each is played with a steady host, and again with five floods. Each cell is before and after.
 

@@ -6,7 +6,7 @@
 
 **Fix.** An agent with a backlog must send larger turns than before, or send them faster. For an agent whose turns have 500 samples or more, a stall limits no evidence until it does so, or pauses for over a second. Its windows are partial as before.
 
-**Test.** `pauses_that_grow_as_traffic_falls_hide_no_flood` in `crates/exporters/tests/routers/swings.rs` failed before. The script is `routers/sfprobe_swings_hide_floods`. The counts are with [the fix for false blocks](sflow-swings-blocked-steady-hosts.md).
+**Test.** `pauses_that_grow_as_traffic_falls_hide_no_flood` in `crates/collect/exporters/tests/routers/swings.rs` failed before. The script is `routers/sfprobe_swings_hide_floods`. The counts are with [the fix for false blocks](sflow-swings-blocked-steady-hosts.md).
 
 **What failed.** Judging only a turn's size believed a short stall that drains in full buffers. Ending the belief at any surplus over the mean rate brought most misses back. Learning the buffer's size during the stall ended the belief at random, and spread samples into the span of a whole turn.
 

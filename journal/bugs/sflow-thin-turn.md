@@ -8,6 +8,6 @@
 
 **Cost.** A dip with a flood just after it sends the same bytes, so that flood can be blocked two turns later.
 
-**Test.** `samples_that_are_held_over_to_a_later_turn_block_nobody_and_their_windows_are_partial` in `crates/exporters/tests/routers/piles.rs`, which failed before.
+**Test.** `samples_that_are_held_over_to_a_later_turn_block_nobody_and_their_windows_are_partial` in `crates/collect/exporters/tests/routers/piles.rs`, which failed before.
 
 **What failed.** Taking any pause for the end of a turn made the windows of rising traffic partial. Both turns must now be bursts.

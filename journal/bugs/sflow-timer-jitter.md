@@ -8,6 +8,6 @@
 
 Leaving out every crowded turn would have been simpler, but behind a one-second timer that is half of a two-second flood.
 
-**Test.** `a_timers_jitter_does_not_get_even_traffic_blocked` in `crates/exporters/tests/routers/agents.rs` failed in 68 of 100 seeds. Its neighbour checks that floods are still blocked.
+**Test.** `a_timers_jitter_does_not_get_even_traffic_blocked` in `crates/collect/exporters/tests/routers/agents.rs` failed in 68 of 100 seeds. Its neighbour checks that floods are still blocked.
 
 **What failed.** At first an overtaken datagram made the next one seem to end a long turn, and moved it.

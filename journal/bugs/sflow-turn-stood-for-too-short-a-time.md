@@ -10,7 +10,7 @@
 
 **Considered, and not built.** Spreading each turn's evidence over its time would replace the whole guard. But by the test of chance, twice a limit of worth 20, in turns of 20, 40 and 20 samples, then reaches 12 of the 20 that it needs. So the guard and the record of shortfalls by host both stay.
 
-**Tests.** In `crates/exporters/tests/routers/piles.rs`, `a_first_turn_may_have_been_a_long_one`, `a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process`, `a_turn_that_is_held_over_does_not_block_a_host_that_has_just_begun` and `a_turn_that_leaves_slowly_gets_no_more_room_than_one_that_leaves_at_once` failed before, as did the split turn's test in `turns.rs`. The scripts are `routers/first_turns_block_innocent` and `routers/held_turn_blocks_a_host_that_just_began`.
+**Tests.** In `crates/collect/exporters/tests/routers/piles.rs`, `a_first_turn_may_have_been_a_long_one`, `a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process`, `a_turn_that_is_held_over_does_not_block_a_host_that_has_just_begun` and `a_turn_that_leaves_slowly_gets_no_more_room_than_one_that_leaves_at_once` failed before, as did the split turn's test in `turns.rs`. The scripts are `routers/first_turns_block_innocent` and `routers/held_turn_blocks_a_host_that_just_began`.
 
 This fix hid floods, and parts of it were narrowed: see [the first turn](first-sflow-turn-hid-a-flood.md) and [the quiet agent](quiet-sflow-agent-hid-a-burst.md).
 

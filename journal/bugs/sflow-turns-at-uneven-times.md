@@ -6,7 +6,7 @@
 
 **Fix.** One sum replaces that guard. A span with a large turn in it takes 1.05 s of the agent's time as evidence, and a turn that does not fit is evidence in part. Counts stay at their datagrams, and windows are partial where two large turns differ in length by over 0.3 s. Before, such a window was complete with up to 1.9 times its traffic. A stream's first turn, whose length is unknown, is taken to be as long as its second. The new tests found that it too could block.
 
-**Test.** `turns_that_a_small_flood_brings_forward_do_not_get_its_neighbour_blocked` in `crates/exporters/tests/routers/piles.rs` failed in 10 of 100 seeds. A test beside it checks that floods of two seconds are still blocked.
+**Test.** `turns_that_a_small_flood_brings_forward_do_not_get_its_neighbour_blocked` in `crates/collect/exporters/tests/routers/piles.rs` failed in 10 of 100 seeds. A test beside it checks that floods of two seconds are still blocked.
 
 **What failed.** Leaving out a whole turn that could not be moved missed 2 floods in 200. A turn that had been moved to after the next one was forgotten.
 

@@ -12,6 +12,6 @@ The soak's record was not kept, so the link to it is inferred. The seed's plan s
 
 **Cost.** After a flood that stops within about two seconds of its block, any enforcer's outage restarts the count, and one that stays dead holds the rule for ten minutes. The ledger lists up to 64 such edges beside each such rule.
 
-**Test.** `an_edge_shows_no_share_of_a_flood_that_ended_as_its_filter_went_in` in crates/rules/tests/lifecycle/shares.rs, which failed before the fix, and `regressions/history/dead_edge_ends_a_short_floods_rule.py`. The two tests after it were written with the fix.
+**Test.** `an_edge_shows_no_share_of_a_flood_that_ended_as_its_filter_went_in` in crates/control/rules/tests/lifecycle/shares.rs, which failed before the fix, and `regressions/history/dead_edge_ends_a_short_floods_rule.py`. The two tests after it were written with the fix.
 
 **Wrong guesses.** A report is not spread over an outage: a new process reports only seconds that it has run through, and the others stay silent. The seed restarts the enforcer on its own disk, so a lost disk played no part.

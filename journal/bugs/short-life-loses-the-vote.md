@@ -8,6 +8,6 @@
 
 **Fix.** A member prefers its witnesses, whose word makes its own disk its floor, and waits up to 600 ms for them. A start with no witness that can vouch takes that much longer. Having only the disk's mark witnessed would be unsafe, since a disk that really forgot could then be vouched for.
 
-**Test.** `member_that_dies_before_it_has_caught_up_is_still_vouched_for` in `crates/consensus/tests/group/rejoining.rs`. The script is `regressions/rules/short_life_loses_vote.py`.
+**Test.** `member_that_dies_before_it_has_caught_up_is_still_vouched_for` in `crates/control/consensus/tests/group/rejoining.rs`. The script is `regressions/rules/short_life_loses_vote.py`.
 
 **What failed on the way.** The first version of the test passed without the fix, because its witnesses answered first and its disk took no time.

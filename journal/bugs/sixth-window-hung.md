@@ -12,4 +12,4 @@ A shared worker would need the content security policy loosened, and web locks n
 
 **Cost.** A glancing window is sent its two minutes of chart again about once a second.
 
-**Test.** "eight windows of one browser" in `crates/dashboard/tests/live.test.js` failed before the fix.
+**Test.** "eight windows of one browser" in `crates/front/dashboard/tests/live.test.js` failed before the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** A flow that is half as long again as the step is evidence beyond the part that could lie over an earlier record. Its rate is lowered by as much as the step could have raised it over 1.3 times.
 
-**Test.** `a_short_flood_is_blocked_though_the_scan_of_its_cache_has_just_slipped` in `crates/exporters/tests/routers/caches.rs` has the captured scans, and missed the flood before.
+**Test.** `a_short_flood_is_blocked_though_the_scan_of_its_cache_has_just_slipped` in `crates/collect/exporters/tests/routers/caches.rs` has the captured scans, and missed the flood before.
 
 **What failed.** The first two versions of the test passed without the fix. The doubt needs a scan whose flows are out of order.

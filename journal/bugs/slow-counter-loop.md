@@ -8,6 +8,6 @@
 
 **Fix:** A report is spread back to the one before it. Between slow reports the last pace stands, or two edges that report in turn would never add up. Only the part that surely belongs to a second proves a size.
 
-**Test:** `reports_that_are_over_a_second_apart_give_the_true_rate_in_every_second` in `crates/enforcer/src/meter.rs`, `drops_that_may_belong_to_earlier_seconds_prove_no_size` in `crates/rules/tests/lifecycle/account.rs`, and `regressions/edges/slow_counter_loop_blackholes_a_smaller_flood.py`.
+**Test:** `reports_that_are_over_a_second_apart_give_the_true_rate_in_every_second` in `crates/control/enforcer/src/meter.rs`, `drops_that_may_belong_to_earlier_seconds_prove_no_size` in `crates/control/rules/tests/lifecycle/account.rs`, and `regressions/edges/slow_counter_loop_blackholes_a_smaller_flood.py`.
 
 A report after two silent seconds or more is still as loud as a pulse, since a simulated edge that reports nothing dropped nothing.

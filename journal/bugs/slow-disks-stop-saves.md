@@ -10,4 +10,4 @@
 
 Doubling the timeout was rejected, since it would have delayed the first save after a long outage.
 
-**Test.** `slow_disks_delay_a_minute_and_do_not_stop_it` and `a_minute_that_waits_to_be_saved_raises_the_alert_until_it_is` in crates/aggregator/tests/shard/keeping.rs. `regressions/history/minutes_never_saved_on_slow_disks.py` now sees the minute saved 13 s after its end.
+**Test.** `slow_disks_delay_a_minute_and_do_not_stop_it` and `a_minute_that_waits_to_be_saved_raises_the_alert_until_it_is` in crates/shard/aggregator/tests/shard/keeping.rs. `regressions/history/minutes_never_saved_on_slow_disks.py` now sees the minute saved 13 s after its end.

@@ -8,4 +8,4 @@
 
 **Why it is open.** Looking again for all eight seconds should add the protocol. But it would also take a host's own protocol that doubles in those seconds, though all that the rule leaves is seen to be under the limit. That trades a missed part of a flood for a false block, so it was not built.
 
-**Tests.** `known_issue_a_protocol_whose_rise_...` in `crates/simulator/src/staged.rs` has the dead collector as its only fault. The same flood is stopped without it, in `a_flood_of_five_protocols_that_every_collector_hears_is_stopped`. The few [mixed floods](../mixed-floods.md) that are late with no fault now have `known_issue_any_mixed_flood_of_low_worth_is_stopped_in_time_when_sampled_at_random`.
+**Tests.** `known_issue_a_protocol_whose_rise_...` in `crates/testing/simulator/src/staged.rs` has the dead collector as its only fault. The same flood is stopped without it, in `a_flood_of_five_protocols_that_every_collector_hears_is_stopped`. The few [mixed floods](../mixed-floods.md) that are late with no fault now have `known_issue_any_mixed_flood_of_low_worth_is_stopped_in_time_when_sampled_at_random`.

@@ -19,4 +19,4 @@ before its interfaces' never had an unrepeated interface questioned. Each table 
 **Cost.** An interface whose denser rate is withdrawn before a collector has heard it twice counts too low for up to 105 minutes.
 
 **Tests.** `a_sampler_that_is_announced_far_less_often_...` and `a_rate_that_may_be_slow_or_withdrawn_...` in
-`crates/flow/tests/decode/announcements.rs` failed before.
+`crates/collect/flow/tests/decode/announcements.rs` failed before.

@@ -14,5 +14,5 @@ the next turn measures one. So a sampler that returns after an hour still lapses
 **What remains.** The slower rate still lapses once, between the first two announcements that a collector hears. Until
 then it looks the same as a sampler that was replaced.
 
-**Tests.** `a_slower_rate_stays_once_it_has_been_repeated` in `crates/flow/src/heard.rs`, and
+**Tests.** `a_slower_rate_stays_once_it_has_been_repeated` in `crates/collect/flow/src/heard.rs`, and
 `regressions/routers/slower_sampler_lapses_for_ever.py`.

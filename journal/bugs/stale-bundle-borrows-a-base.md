@@ -8,6 +8,6 @@
 
 **Fix.** `init` writes a `based-on`, and every controller's bundle has one, which says `first` if need be. A copy therefore always brings its own base.
 
-**Test.** `a_stale_bundle_does_not_borrow_the_base_of_the_one_that_it_overwrites` in `crates/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/stale_bundle_replaces_plan.py` is right now.
+**Test.** `a_stale_bundle_does_not_borrow_the_base_of_the_one_that_it_overwrites` in `crates/front/floodwall/tests/folders/` fails on 0.4.0. `regressions/ops/stale_bundle_replaces_plan.py` is right now.
 
 **What failed, or is left.** I did not put the base inside the files. People generate them, and the manual's way back to an earlier file is to copy it in. So old files that are copied into a current folder with no `based-on` of their own count as an edit.

@@ -12,4 +12,4 @@
 
 **Cost.** A move completes only once the controllers have a leader.
 
-**Tests.** `an_enforcer_on_stale_files_says_so_and_calls_no_rule_installed` in `crates/floodwall/tests/enforcer.rs`, and `a_former_edge_follows_every_rule_until_the_move_is_upheld` in `crates/enforcer/tests/edges/stale.rs`. `regressions/ops/stale_bundle_clears_the_edge.py` showed it only now and then, since it could restart the enforcer before that had noted its edge on disk. It now waits for that.
+**Tests.** `an_enforcer_on_stale_files_says_so_and_calls_no_rule_installed` in `crates/front/floodwall/tests/enforcer.rs`, and `a_former_edge_follows_every_rule_until_the_move_is_upheld` in `crates/control/enforcer/tests/edges/stale.rs`. `regressions/ops/stale_bundle_clears_the_edge.py` showed it only now and then, since it could restart the enforcer before that had noted its edge on disk. It now waits for that.

@@ -10,4 +10,4 @@
 
 A bundle that is copied from a stale folder by hand has [its own fix](stale-bundle-clears-the-edge.md).
 
-**Test.** `a_stale_folder_writes_no_bundles_while_the_cluster_can_tell` in `crates/floodwall/tests/folders/`. The scripts are `token_renewal_clears_the_edge.py` and `renewal_ships_revoked_keys.py` in `regressions/ops/`.
+**Test.** `a_stale_folder_writes_no_bundles_while_the_cluster_can_tell` in `crates/front/floodwall/tests/folders/`. The scripts are `token_renewal_clears_the_edge.py` and `renewal_ships_revoked_keys.py` in `regressions/ops/`.

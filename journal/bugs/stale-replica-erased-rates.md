@@ -10,4 +10,4 @@
 
 Letting the first confirmation stand would have mended the script, but not the case in which the stale replica answers first.
 
-**Tests.** `a_replica_that_missed_a_change_of_rate_does_not_erase_a_current_disks` in `crates/collector/tests/running/rates.rs` failed before. `routers/stale_replica_erases_rates` shows it on real processes.
+**Tests.** `a_replica_that_missed_a_change_of_rate_does_not_erase_a_current_disks` in `crates/collect/collector/tests/running/rates.rs` failed before. `routers/stale_replica_erases_rates` shows it on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** It refuses only while a collector says that it still waits for an exporter in that minute. Otherwise it promises with no candidate.
 
-**Test.** `a_replica_that_keeps_stalling_does_not_hold_back_a_partial_minute` in crates/aggregator/tests/shard/keeping.rs, and `regressions/counts/one_stalling_replica_stops_saves.py`.
+**Test.** `a_replica_that_keeps_stalling_does_not_hold_back_a_partial_minute` in crates/shard/aggregator/tests/shard/keeping.rs, and `regressions/counts/one_stalling_replica_stops_saves.py`.

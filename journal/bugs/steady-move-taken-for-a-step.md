@@ -6,4 +6,4 @@
 
 **Fix.** The tolerance includes that pause, up to 20 ms. A fall of that size is slewed, so it crowds no second.
 
-**Test.** The two `steady_windows_are_complete` seeds in `crates/exporters/tests/routers/rare.rs`, which were expected to fail. Of 3,000 other seeds one failed before, and none does now.
+**Test.** The two `steady_windows_are_complete` seeds in `crates/collect/exporters/tests/routers/rare.rs`, which were expected to fail. Of 3,000 other seeds one failed before, and none does now.

@@ -8,4 +8,4 @@
 
 **What remains.** Three or more uneven turns in each second are still marked. So is a dip of a quarter that comes back, since samples that were held over send the same bytes. `routers/varying_sflow_windows_are_partial` showed that, until a later fix.
 
-**Tests.** `windows_are_complete_when_every_second_has_the_same_two_uneven_turns` in `crates/exporters/tests/routers/piles.rs` failed before. `routers/steady_sfprobe_is_never_complete` shows it with real pmacct.
+**Tests.** `windows_are_complete_when_every_second_has_the_same_two_uneven_turns` in `crates/collect/exporters/tests/routers/piles.rs` failed before. `routers/steady_sfprobe_is_never_complete` shows it with real pmacct.

@@ -8,4 +8,4 @@
 
 **Fix.** It notes the present minute too, so any traffic in the second count supersedes it.
 
-**Tests.** `a_saved_minute_that_clocks_step_back_into_is_superseded_by_its_later_traffic_however_little` in `crates/aggregator/tests/shard/keeping.rs`, and `regressions/ops/step_back_into_a_saved_minute.py`.
+**Tests.** `a_saved_minute_that_clocks_step_back_into_is_superseded_by_its_later_traffic_however_little` in `crates/shard/aggregator/tests/shard/keeping.rs`, and `regressions/ops/step_back_into_a_saved_minute.py`.

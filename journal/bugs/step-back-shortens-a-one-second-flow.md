@@ -10,4 +10,4 @@ All four have IPFIX, an active timeout of one second, traffic in one flow, and a
 
 **Not tried.** Holding every such record until the next tick would tell the two apart. It would add up to a second to each block behind an IPFIX cache, against the promise to detect within one.
 
-**Test.** `known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody` in `crates/exporters/tests/routers/rare.rs`.
+**Test.** `known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody` in `crates/collect/exporters/tests/routers/rare.rs`.

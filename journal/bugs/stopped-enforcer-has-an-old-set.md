@@ -8,4 +8,4 @@
 
 **Fix.** A set of any size is saved every second, and once more at a stop. That costs more writes in a storm of rules.
 
-**Test.** `an_enforcer_that_is_stopped_comes_back_with_the_set_that_it_had_a_moment_before` in `crates/enforcer/tests/edges/simulated.rs`. The script is `regressions/rules/stopped_enforcer_loses_filter.py`.
+**Test.** `an_enforcer_that_is_stopped_comes_back_with_the_set_that_it_had_a_moment_before` in `crates/control/enforcer/tests/edges/simulated.rs`. The script is `regressions/rules/stopped_enforcer_loses_filter.py`.

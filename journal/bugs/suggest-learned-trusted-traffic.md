@@ -10,4 +10,4 @@
 
 **Cost.** With one trusted source, the limits of every busy row of that address family must be chosen by hand. To learn them, sketches and saved minutes would have to keep trusted traffic apart.
 
-**Test.** `traffic_that_may_count_towards_no_limit` in `crates/api/src/routes/limits/suggest.rs`, and `regressions/api/suggest_learns_trusted_traffic.py`.
+**Test.** `traffic_that_may_count_towards_no_limit` in `crates/front/api/src/routes/limits/suggest.rs`, and `regressions/api/suggest_learns_trusted_traffic.py`.

@@ -17,4 +17,4 @@ Where no controller has noted any time, the whole life of the log counts as watc
 
 **Cost.** A slice in which every controller was down for over a minute is left out too.
 
-**Tests.** `only_the_time_since_the_backup_is_unwatched_whichever_disks_are_replaced_later` in `crates/attacks`, and `a_flood_at_a_time_that_the_record_of_attacks_lacks_is_not_learned` in `crates/api`. Both use what the fix added, and the second shows the wrong limit when given no times. The script is `regressions/ops/suggest_learns_a_blocked_flood_after_restore.py`.
+**Tests.** `only_the_time_since_the_backup_is_unwatched_whichever_disks_are_replaced_later` in `crates/control/attacks`, and `a_flood_at_a_time_that_the_record_of_attacks_lacks_is_not_learned` in `crates/front/api`. Both use what the fix added, and the second shows the wrong limit when given no times. The script is `regressions/ops/suggest_learns_a_blocked_flood_after_restore.py`.

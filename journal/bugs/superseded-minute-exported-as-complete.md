@@ -8,4 +8,4 @@
 
 **Fix.** Both show a superseded minute as partial.
 
-**Test.** `a_superseded_minute_is_partial` in crates/api/src/traffic/report.rs, "a minute that later data has superseded" in crates/dashboard/tests/live.test.js, and `regressions/ops/export_calls_superseded_minute_complete.py`.
+**Test.** `a_superseded_minute_is_partial` in crates/front/api/src/traffic/report.rs, "a minute that later data has superseded" in crates/front/dashboard/tests/live.test.js, and `regressions/ops/export_calls_superseded_minute_complete.py`.

@@ -8,4 +8,4 @@ An independent, model-run test of the screens found it, in Chromium against rout
 
 **Fix.** A record holds only the classes of the crossed limit and of the rule. A second in which the target is over its limit on all traffic is recorded whole, so that a second flood of another kind is not hidden. Records that were made earlier stay as they are.
 
-**Test.** "a SYN flood's figures" in `crates/dashboard/tests/reports.test.js` failed before the fix.
+**Test.** "a SYN flood's figures" in `crates/front/dashboard/tests/reports.test.js` failed before the fix.

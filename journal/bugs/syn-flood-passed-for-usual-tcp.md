@@ -8,7 +8,7 @@
 
 **Fix.** Only the export can show that drops are of another class. Readings no longer carry a target's earlier traffic.
 
-**Test.** `hidden_drops_beyond_the_usual_traffic_weigh_on_a_limit_that_no_crossing_named` in `crates/rules/tests/lifecycle/account.rs` had asserted the early end. `regressions/rules/hidden_syn_flood_passes_for_usual_tcp.py` is now right.
+**Test.** `hidden_drops_beyond_the_usual_traffic_weigh_on_a_limit_that_no_crossing_named` in `crates/control/rules/tests/lifecycle/account.rs` had asserted the early end. `regressions/rules/hidden_syn_flood_passes_for_usual_tcp.py` is now right.
 
 **The price.** Hidden ordinary TCP over `syn_pps` and a hidden SYN flood of that size send the same reports, so one of the two must be judged wrongly. Holding is the safe side: the rule says why it stays, and is lifted to look after 30 minutes. This reverses the choice in [drops-and-class-limits.md](drops-and-class-limits.md).
 

@@ -6,7 +6,7 @@
 
 **Fix.** A stall needs a backlog. If its pauses recur, or the stream stays thin, and no backlog has come, the stall is dropped and what it saw becomes the stream's habit. A sparser sampling rate scales the usual pace at once. Samples are spread over a silence only if windows have waited for it. A pause counts only the samples that were due beyond the usual pause.
 
-**Tests.** `crates/exporters/tests/routers/agents.rs`. Before the fix 46 of 100, 43 of 60 and 50 of 60 seeds failed in the three tests.
+**Tests.** `crates/collect/exporters/tests/routers/agents.rs`. Before the fix 46 of 100, 43 of 60 and 50 of 60 seeds failed in the three tests.
 
 **What failed.** Calling a stream thin after 400 ms blocked 0.75 times a limit, where other traffic pauses for 300 ms during a real drain. It is 800 ms. Measuring that time by where samples are placed let a step ahead pass for a thin stream. It goes by the agent's own time.
 

@@ -6,4 +6,4 @@ An independent, model-run test of everyday upkeep found it. `attacks --from 00:0
 
 **Fix.** A length of time may not hold a colon, so this is wrong usage, like a date with no zone.
 
-**Test.** `a_time_needs_its_zone_and_a_span_counts_back_from_now` in crates/floodwall/src/units.rs failed without it.
+**Test.** `a_time_needs_its_zone_and_a_span_counts_back_from_now` in crates/front/floodwall/src/units.rs failed without it.

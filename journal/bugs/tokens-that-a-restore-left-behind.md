@@ -10,4 +10,4 @@
 
 **What stays.** The middle tokens are refused, but not revoked. Copying a bundle from before the restore to a machine makes them valid on it, until the next renewal that sees them in force. Revoking them unseen would need every node to keep which tokens were in force and in what order. That was not built, since a wrong order in a renewal that is under way would revoke the new tokens.
 
-**Test.** `a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_ends_those_in_force` in `crates/floodwall/tests/folders/`. Beside it, `known_issue_tokens_made_since_the_backup` shows what stays.
+**Test.** `a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_ends_those_in_force` in `crates/front/floodwall/tests/folders/`. Beside it, `known_issue_tokens_made_since_the_backup` shows what stays.

@@ -6,4 +6,4 @@ An independent, model-run test of the counts found it. With two shards or more, 
 
 **Fix.** The one function that cuts a shard's rows, `shortened`, now cuts only rows that no other shard can hold. The reader's own exception for customers is gone.
 
-**Test.** `the_shards_rows_are_added_before_they_are_cut` in crates/query/tests/truth.rs, which puts seeded random questions to three shards and compares each answer with the true counts. Without the fix it failed at its first seed. The script is regressions/counts/top_protocols_too_low.py.
+**Test.** `the_shards_rows_are_added_before_they_are_cut` in crates/shard/query/tests/truth.rs, which puts seeded random questions to three shards and compares each answer with the true counts. Without the fix it failed at its first seed. The script is regressions/counts/top_protocols_too_low.py.

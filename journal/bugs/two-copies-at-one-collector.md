@@ -17,5 +17,5 @@ identical packets ends, it goes on dropping the other. It was not built.
 that repeats another in all but its number is now dropped there. If the packing differs too, or the counters are within a few
 datagrams of each other, both still count. The fix belongs where streams are told apart, and a test that is expected to fail shows it.
 
-**Tests.** `copies_at_one_collector_count_once` and `copies_from_one_socket_...` in `crates/collector/tests/streams/copies.rs`
+**Tests.** `copies_at_one_collector_count_once` and `copies_from_one_socket_...` in `crates/collect/collector/tests/streams/copies.rs`
 failed before. `regressions/detect/both_copies_at_one_collector_block.py` is now right.

@@ -7,7 +7,7 @@ to 4 s, or for good. Traffic at 0.75 times a limit was blocked. Two routers behi
 
 **Cause.** A number within 4,096 datagrams of a stream's passed for reordering, until it had been out of turn for 2 s.
 
-**Fix.** Each stream follows its two latest unbroken runs of numbers (`crates/exporters/src/twins.rs`). Once they have taken over from
+**Fix.** Each stream follows its two latest unbroken runs of numbers (`crates/collect/exporters/src/twins.rs`). Once they have taken over from
 each other six times, the lower gets a stream of its own as soon as it repeats a number of the other, or is sent after a higher one.
 The replicas then decide whether the two are copies.
 
@@ -17,4 +17,4 @@ path has just become quicker. Meanwhile the lower counter's records are counted 
 **What remains.** Three or more near counters in one socket are not parted by this.
 
 **Tests.** `copies_from_one_socket_count_once_though_their_numbers_are_near_...` and `two_routers_behind_one_socket_add_up_...` in
-`crates/collector/tests/streams/copies.rs`. The first was expected to fail before.
+`crates/collect/collector/tests/streams/copies.rs`. The first was expected to fail before.

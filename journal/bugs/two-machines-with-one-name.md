@@ -10,4 +10,4 @@
 
 **Rejected.** The time as a generation: two commands can run in one second, and the later key would win even if its reload is refused.
 
-**Test.** `a_node_that_another_folder_added_under_the_same_name_is_refused` in `crates/floodwall/tests/folders/`, and the one in `crates/keys/src/generation.rs`. The script is `regressions/ops/two_operators_add_a_collector.py`.
+**Test.** `a_node_that_another_folder_added_under_the_same_name_is_refused` in `crates/front/floodwall/tests/folders/`, and the one in `crates/base/keys/src/generation.rs`. The script is `regressions/ops/two_operators_add_a_collector.py`.

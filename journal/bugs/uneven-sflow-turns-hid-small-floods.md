@@ -8,7 +8,7 @@
 
 **Cost.** A moved turn's samples are placed up to 250 ms late inside their second, and so may the following turns be.
 
-**Tests.** `a_small_flood_is_evidence_though_a_turn_comes_sooner_than_a_second_before` in `crates/exporters/tests/routers/piles.rs` failed before. The test after it checks innocent traffic and windows. `routers/sfprobe_misses_two_second_floods` missed 5 of 80 before, and none in five runs after.
+**Tests.** `a_small_flood_is_evidence_though_a_turn_comes_sooner_than_a_second_before` in `crates/collect/exporters/tests/routers/piles.rs` failed before. The test after it checks innocent traffic and windows. `routers/sfprobe_misses_two_second_floods` missed 5 of 80 before, and none in five runs after.
 
 **What failed.** Moving by up to 150 ms still missed 1 or 2 of 80. Letting 25 samples a second of each host and subnet pass without room mended the script, but took 0.899 times a limit over it, and would not guard a row whose traffic is spread over many subnets.
 

@@ -8,4 +8,4 @@
 
 **Fix:** Only rules from version 0.3.0, which blocked by limits that nobody chose, keep that fallback. A cover's limit rises with the row's tightest of the same kind.
 
-**Test:** `a_limit_that_is_turned_off_or_raised_holds_neither_a_rule_nor_a_cover` in `crates/rules/tests/lifecycle/account.rs`, and `regressions/rules/unlimited_never_ends_rule.py`.
+**Test:** `a_limit_that_is_turned_off_or_raised_holds_neither_a_rule_nor_a_cover` in `crates/control/rules/tests/lifecycle/account.rs`, and `regressions/rules/unlimited_never_ends_rule.py`.

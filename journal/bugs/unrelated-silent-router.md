@@ -8,7 +8,7 @@
 
 **Fix:** A router that was silent throughout the proof is charged only with what it has been named for.
 
-**Test:** `a_router_that_was_silent_throughout_the_proof_did_not_carry_what_no_router_is_named_for` in `crates/aggregator/tests/shard/evidence.rs`, and `regressions/history/unrelated_silent_router_holds_rule.py`.
+**Test:** `a_router_that_was_silent_throughout_the_proof_did_not_carry_what_no_router_is_named_for` in `crates/shard/aggregator/tests/shard/evidence.rs`, and `regressions/history/unrelated_silent_router_holds_rule.py`.
 
 A router that falls silent after such a flood still holds it, since nothing shows that it carried none.
 

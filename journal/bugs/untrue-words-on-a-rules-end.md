@@ -8,6 +8,6 @@
 
 **Fix.** The text is "its traffic stayed under the limit". An alert shows the plan's limit. Its `crossed` stays the limit that was crossed.
 
-**Tests.** The last two in `crates/rules/tests/lifecycle/account.rs`.
+**Tests.** The last two in `crates/control/rules/tests/lifecycle/account.rs`.
 
 `Lifting::was_lifted` was looked at too. Nothing reads it, but the stored rules of both released versions have it, so it stays.

@@ -8,4 +8,4 @@
 
 **Fix.** That part is undone, since an unfiltered flood is worse than a detour through the customer's own scrubber. The detour was [mended later](wide-diversion-takes-an-inner-row.md).
 
-**Test.** `a_filter_protects_its_customers_inner_row_that_is_never_diverted` in crates/policy, which failed before the fix, `regressions/edges/upgrade_opens_an_inner_row.py` and `upgrade_ends_an_operators_rule.py`. It replaces a test that demanded the hole.
+**Test.** `a_filter_protects_its_customers_inner_row_that_is_never_diverted` in crates/base/policy, which failed before the fix, `regressions/edges/upgrade_opens_an_inner_row.py` and `upgrade_ends_an_operators_rule.py`. It replaces a test that demanded the hole.

@@ -8,6 +8,6 @@
 
 **Fix.** A filter is charged the larger of the routes that it sends and those that it would send as a filter.
 
-**Test.** `a_redirect_takes_the_places_of_its_filter_and_no_more` in crates/enforcer, which failed before the fix, and `regressions/edges/upgrade_takes_redirects_off_the_routers.py`.
+**Test.** `a_redirect_takes_the_places_of_its_filter_and_no_more` in crates/control/enforcer, which failed before the fix, and `regressions/edges/upgrade_takes_redirects_off_the_routers.py`.
 
 A redirect that GoBGP does not advertise was still counted short, and was [mended later](withheld-redirect-takes-a-place.md).

@@ -10,4 +10,4 @@
 
 **What cannot be known.** At a reload, 0.3.0 forgot the plans that had ended over five minutes before, and its minutes do not list idle rows. Idle minutes from before the oldest plan that it kept stay gaps, and the changelog says so.
 
-**Test.** `the_plans_that_an_old_snapshot_holds` in `crates/controller/src/tenure.rs`, and `regressions/ops/upgrade_from_030_turns_saved_zeros_into_gaps.py`.
+**Test.** `the_plans_that_an_old_snapshot_holds` in `crates/control/controller/src/tenure.rs`, and `regressions/ops/upgrade_from_030_turns_saved_zeros_into_gaps.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A download names its plan in a first comment line, and is refused once that plan is gone. A file with no such line needs "Replace anyway". The dialog lists 1,000 differences, where it listed ten.
 
-**Test.** "a downloaded file does not undo a change that was made since" in `crates/dashboard/tests/settings.test.js` fails on 0.4.0.
+**Test.** "a downloaded file does not undo a change that was made since" in `crates/front/dashboard/tests/settings.test.js` fails on 0.4.0.

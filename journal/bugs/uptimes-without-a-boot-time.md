@@ -6,6 +6,6 @@
 
 **Fix.** The boot is kept in the collector's own time (`exporters/src/boot.rs`). An announced one is believed until a step moves it. Otherwise the flows bound it, since none arrives before it ends. A large correction fences off what was filled and makes those windows partial. Health says when flows are placed so.
 
-**Test.** The three on uptimes in `crates/exporters/tests/routers/stamps.rs`.
+**Test.** The three on uptimes in `crates/collect/exporters/tests/routers/stamps.rs`.
 
 **Left.** If every flow waits for the idle timeout, all lie late by that much, in their right order. An uptime that steps back by a few seconds with no reboot is not noticed; a first version of the test asked for that, and it was dropped.

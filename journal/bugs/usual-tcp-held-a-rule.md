@@ -14,7 +14,7 @@
 
 It is credited once, not one and a half times. Any other drops hold the rule as before.
 
-**Tests.** `hidden_drops_beyond_the_usual_traffic_...` has its assertion back, and the two tests after it in `crates/rules/tests/lifecycle/account.rs` try the opposite inputs. The scripts are `usual_tcp_holds_rule_with_syn_limit.py` and `hidden_syn_flood_passes_for_usual_tcp.py` in `regressions/rules/`.
+**Tests.** `hidden_drops_beyond_the_usual_traffic_...` has its assertion back, and the two tests after it in `crates/control/rules/tests/lifecycle/account.rs` try the opposite inputs. The scripts are `usual_tcp_holds_rule_with_syn_limit.py` and `hidden_syn_flood_passes_for_usual_tcp.py` in `regressions/rules/`.
 
 **What cannot be told.** A SYN flood that begins under the filter, and has the packets and bytes of the usual traffic that it replaced, sends the same reports as that traffic. Its rule ends, and it is blocked anew (`known_issue_a_hidden_syn_flood_that_mimics_...`). Usual traffic that changes by over a third still holds the rule.
 

@@ -8,6 +8,6 @@
 
 **Fix.** What a router has already brought of a second is taken off its peak (`aggregator/src/brought.rs`). That is known from every eighth second, which collectors describe in full, and is never taken to be more than the second's own traffic. So the seen and the awaited together are never under the router's peak.
 
-**Test.** `what_a_flow_cache_has_already_brought_...` in `crates/aggregator/tests/shard/awaited.rs`. `regressions/rules/usual_traffic_through_a_cache_holds_rule.py` now ends after 64 s.
+**Test.** `what_a_flow_cache_has_already_brought_...` in `crates/shard/aggregator/tests/shard/awaited.rs`. `regressions/rules/usual_traffic_through_a_cache_holds_rule.py` now ends after 64 s.
 
 **Not chosen.** Taking off the router's traffic from before the flood. A flood that comes in long records, or is slow to prove, is in those seconds already, and its share would have been zero.

@@ -10,5 +10,5 @@
 
 **What remains.** A real change in that time is believed too, as every change was in 0.4.0, so flows that were already in the cache count at the new rate.
 
-**Tests.** `a_v5_router_with_several_rates_has_its_flows_believed` in `crates/exporters/tests/routers/rates.rs` failed before.
+**Tests.** `a_v5_router_with_several_rates_has_its_flows_believed` in `crates/collect/exporters/tests/routers/rates.rs` failed before.
 `routers/v5_samplers_hide_a_flood` and `routers/v5_two_samplers_hide_a_flood` show it on real processes.

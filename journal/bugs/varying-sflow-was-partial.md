@@ -10,4 +10,4 @@
 
 **What remains.** A deeper dip that overshoots sends the bytes of a held turn, and is marked. So are three uneven turns a second.
 
-**Tests.** `windows_are_complete_when_traffic_varies_from_turn_to_turn` in `crates/exporters/tests/routers/piles.rs` failed before. The script is `routers/varying_sflow_windows_are_partial`.
+**Tests.** `windows_are_complete_when_traffic_varies_from_turn_to_turn` in `crates/collect/exporters/tests/routers/piles.rs` failed before. The script is `routers/varying_sflow_windows_are_partial`.

@@ -12,4 +12,4 @@
 
 **A later attempt** had the tests' scripted collectors resend all that they had ever sent. Half a second after the restart, that saved the minute whole. Eight seconds after a restart at the minute's end, it had been saved with 380 of its 24,000 packets, and was only superseded. So the replicas would also have to hold the minute for resends that they cannot know are coming. A real collector at 200,000 records a second would keep 39 to 56 MB for those 70 s, where its outbox holds 24 MiB. And it saves nothing when the collectors restart too, as with `floodwall up` or a power cut. That needs a synced log of every delta on the replicas. Both are large new mechanisms on the path where a mistake counts traffic twice, so neither was built.
 
-**Test.** `minutes_that_wait_for_the_siblings_outlast_a_restart_of_all_three` in crates/aggregator/tests/shard/damage.rs, with a `known_issue_` test beside it.
+**Test.** `minutes_that_wait_for_the_siblings_outlast_a_restart_of_all_three` in crates/shard/aggregator/tests/shard/damage.rs, with a `known_issue_` test beside it.

@@ -8,4 +8,4 @@
 
 **Fix.** The choice starts from what is held, and makes each change only if the whole set still fits. Routes are counted beside the chosen filters.
 
-**Test.** `a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing` in crates/enforcer/tests/edges, which failed before the fix, and `regressions/edges/waiting_wide_rule_displaces_filters.py`.
+**Test.** `a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing` in crates/control/enforcer/tests/edges, which failed before the fix, and `regressions/edges/waiting_wide_rule_displaces_filters.py`.

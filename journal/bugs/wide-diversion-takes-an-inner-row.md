@@ -10,4 +10,4 @@
 
 **Cost.** Under a redirect, each such row takes one route more than the filter does. An edge with no `flowspec` does nothing for such a row.
 
-**Test.** `a_wide_diversion_only_filters_an_inner_row_that_has_not_opted_in` in crates/enforcer, and `a_target_that_undiverted_rows_fill_is_only_filtered` in crates/policy. They replace a test that was expected to fail, which asked for a change to the filter itself.
+**Test.** `a_wide_diversion_only_filters_an_inner_row_that_has_not_opted_in` in crates/control/enforcer, and `a_target_that_undiverted_rows_fill_is_only_filtered` in crates/base/policy. They replace a test that was expected to fail, which asked for a change to the filter itself.

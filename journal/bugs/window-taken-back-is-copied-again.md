@@ -6,4 +6,4 @@
 
 **Fix.** A replica refuses a complete copy that was closed under a replaced plan which counts otherwise, unless it says `revised`. A window that was taken back takes no word on its being replicated until it is complete again. The siblings' lists say which windows are revised, so one that was refused is asked for again once it is.
 
-**Test.** `a_window_that_was_taken_back_is_not_made_complete_again_by_a_sibling_that_gets_the_plan_later` in crates/aggregator/tests/shard/routing.rs, seen to fail with either of the first two parts taken out.
+**Test.** `a_window_that_was_taken_back_is_not_made_complete_again_by_a_sibling_that_gets_the_plan_later` in crates/shard/aggregator/tests/shard/routing.rs, seen to fail with either of the first two parts taken out.

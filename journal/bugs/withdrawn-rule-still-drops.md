@@ -8,4 +8,4 @@
 
 **Fix.** One controller that is in touch with a majority now vouches for the set when the edge asks. Until then, a filter that may not be removed stays listed.
 
-**Test.** `a_filter_that_may_not_be_removed_yet_stays_listed_until_one_current_controller_vouches` in `crates/enforcer/tests/edges/truth.rs`. `regressions/edges/withdrawn_rule_still_drops_unseen.py` is right.
+**Test.** `a_filter_that_may_not_be_removed_yet_stays_listed_until_one_current_controller_vouches` in `crates/control/enforcer/tests/edges/truth.rs`. `regressions/edges/withdrawn_rule_still_drops_unseen.py` is right.

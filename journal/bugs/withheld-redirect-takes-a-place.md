@@ -10,4 +10,4 @@
 
 **Cost.** A redirect that a policy rejected is not tried again while the edge is full.
 
-**Test.** `a_redirect_that_is_not_advertised_takes_only_a_place_that_is_free` in crates/enforcer, which replaces the test that was expected to fail.
+**Test.** `a_redirect_that_is_not_advertised_takes_only_a_place_that_is_free` in crates/control/enforcer, which replaces the test that was expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** A starting member raises its ballot to the highest that its witnesses hold, so the next leader's entries cover the old marks.
 
-**Test.** `witnesses_that_ran_through_a_restore_vouch_for_the_restored_members` in `crates/consensus/tests/group/rejoining.rs`. The script is `regressions/ops/restored_controller_cannot_vote_again.py`.
+**Test.** `witnesses_that_ran_through_a_restore_vouch_for_the_restored_members` in `crates/control/consensus/tests/group/rejoining.rs`. The script is `regressions/ops/restored_controller_cannot_vote_again.py`.

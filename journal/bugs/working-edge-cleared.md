@@ -8,4 +8,4 @@
 
 **Fix.** The former edge keeps exactly the filters that the new one does not carry. Keeping all until every one was carried would have left withdrawn rules dropping for as long as one filter was stuck.
 
-**Test.** `a_former_edge_keeps_just_the_filters_that_the_new_one_cannot_carry` in `crates/enforcer/tests/edges/truth.rs`. `regressions/edges/working_edge_cleared_for_one_that_blocks_nothing.py` is right.
+**Test.** `a_former_edge_keeps_just_the_filters_that_the_new_one_cannot_carry` in `crates/control/enforcer/tests/edges/truth.rs`. `regressions/edges/working_edge_cleared_for_one_that_blocks_nothing.py` is right.

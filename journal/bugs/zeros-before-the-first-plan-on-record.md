@@ -10,4 +10,4 @@
 
 **Cost.** True zeros from before the last reload under 0.3.0 are gaps too, since nothing tells the two apart.
 
-**Test.** `the_first_plan_on_record_says_nothing_of_earlier_minutes` in `crates/api/src/routes/plans/owned.rs`. The script is `regressions/ops/upgrade_shows_zeros_before_a_customer_was_added.py`.
+**Test.** `the_first_plan_on_record_says_nothing_of_earlier_minutes` in `crates/front/api/src/routes/plans/owned.rs`. The script is `regressions/ops/upgrade_shows_zeros_before_a_customer_was_added.py`.

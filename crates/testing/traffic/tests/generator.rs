@@ -1,0 +1,341 @@
+//! Plays scenarios in simulated time, decodes every datagram, and compares the records with the truth.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use floodwall_flow::{Datagram, Decoder, FlowTimes, Record};
+use floodwall_model::{Class, ClassSet, Count, Customers, Level, Time, Volume};
+use floodwall_traffic::{Block, Generator, Scenario, Shape, Truth, World};
+use ipnet::IpNet;
+
+/// The start of an audited window.
+const START: Time = Time(1_800_000_000_000);
+const TICK_MS: i64 = 4;
+
+fn world(text: &str) -> Arc<World> {
+    Arc::new(World::new(Scenario::parse(text).unwrap()).unwrap())
+}
+
+struct Received {
+    at: Time,
+    record: Record,
+    count: Count,
+}
+
+#[derive(Default)]
+struct Played {
+    datagrams: Vec<(u32, Time, Vec<u8>)>,
+    truth: Truth,
+    drops: BTreeMap<IpNet, Volume>,
+}
+
+fn play(world: &Arc<World>, routers: impl IntoIterator<Item = u32>, blocks: Vec<Block>) -> Played {
+    let mut generator = Generator::new(world.clone(), START, routers);
+    generator.set_blocks(Arc::new(blocks.into_iter().collect()));
+    let (mut datagrams, mut now) = (Vec::new(), START);
+    while !generator.is_finished() {
+        generator.tick(now, |datagram| datagrams.push((datagram.router, now, datagram.bytes.to_vec())));
+        now = now.plus_ms(TICK_MS);
+    }
+    Played { datagrams, truth: generator.take_truth(), drops: generator.take_drops() }
+}
+
+fn play_all(world: &Arc<World>) -> Played {
+    play(world, 0..world.scenario().routers.count, Vec::new())
+}
+
+/// Decodes datagrams, which must be whole, in sequence and fit an ordinary packet.
+fn receive(world: &World, played: &Played) -> Vec<Received> {
+    let (mut decoder, mut datagram, mut received) = (Decoder::default(), Datagram::default(), Vec::new());
+    let mut expected_sequence = BTreeMap::new();
+    for (router, at, bytes) in &played.datagrams {
+        assert!(bytes.len() <= 1472);
+        decoder.decode(SocketAddr::from((world.router_address(*router), 1)), bytes, &mut datagram).unwrap();
+        assert!(datagram.skips.iter().all(|(_, count)| count == 0), "{:?}", datagram.skips);
+        let sequence = datagram.header.sequence;
+        let expected = expected_sequence.insert(router, sequence + datagram.sequence_step().unwrap());
+        assert!(expected.is_none_or(|expected| expected == sequence));
+        received.extend(datagram.records.iter().map(|record| {
+            let rate = u64::from(record.sampling_rate.unwrap().get());
+            let count = Count { records: 1, packets: record.packets * rate, bytes: record.bytes * rate };
+            Received { at: *at, record: *record, count }
+        }));
+    }
+    received
+}
+
+fn to(received: &[Received], target: IpNet) -> impl Iterator<Item = &Received> {
+    received.iter().filter(move |received| target.contains(&received.record.dst))
+}
+
+fn flow_end(received: &Received) -> Time {
+    match received.record.times {
+        FlowTimes::Unix { end_ms, .. } => Time(end_ms),
+        _ => received.at,
+    }
+}
+
+/// The highest load that any target of any row has in a whole second.
+fn highest_load(customers: &Customers, received: &[Received]) -> f64 {
+    let mut seconds = BTreeMap::<_, Volume>::new();
+    for received in received {
+        let (dst, epoch) = (received.record.dst, flow_end(received).epoch());
+        let row = customers.owner(dst).expect("all traffic is a customer's");
+        for level in [Level::Host, Level::Subnet, Level::Prefix] {
+            *seconds.entry((epoch, row, level, customers.row(row).target(level, dst))).or_default() +=
+                received.count.volume();
+        }
+    }
+    let loads = seconds
+        .into_iter()
+        .map(|((_, row, _, target), volume)| customers.row(row).limit(target).load(volume));
+    loads.fold(0.0, f64::max)
+}
+
+#[test]
+fn every_format_decodes_to_exactly_what_the_truth_holds() {
+    let world = world(
+        "seconds = 3\n[routers]\nsampling = [100, 1000, 4096]\n[[flood]]\nstart = 1\ncount = 9\npacing = 'even'",
+    );
+    let played = play_all(&world);
+    let received = receive(&world, &played);
+    assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
+    let ipv6_share =
+        received.iter().filter(|got| got.record.dst.is_ipv6()).count() as f64 / received.len() as f64;
+    assert!((0.09..0.11).contains(&ipv6_share), "{ipv6_share}");
+    assert!(received.len().abs_diff(300_000 + 9 * 400) < 300, "{}", received.len());
+}
+
+#[test]
+fn an_audited_windows_truth_is_exact_for_every_host() {
+    let world = world("seconds = 7\n[routers]\nformats = ['ipfix', 'sflow']\nrecords_per_second = 20_000");
+    let (played, epoch) = (play_all(&world), START.epoch() + 5);
+    let mut hosts = BTreeMap::<IpAddr, Count>::new();
+    for received in receive(&world, &played).iter().filter(|received| flow_end(received).epoch() == epoch) {
+        *hosts.entry(received.record.dst).or_default() += received.count;
+    }
+    let tally = played.truth.tally(&world, epoch, None);
+    assert!(tally.hosts.values().all(|truth| truth.low == truth.high));
+    assert_eq!(tally.hosts.iter().map(|(host, truth)| (*host, truth.low)).collect::<BTreeMap<_, _>>(), hosts);
+    assert_eq!(played.truth.totals(&world)[&epoch].low, hosts.values().copied().sum());
+}
+
+#[test]
+fn the_background_stays_under_every_limit_whatever_its_skew() {
+    for zipf in [0.0, 1.0, 1.4] {
+        let world =
+            world(&format!("seconds = 3\n[network]\nzipf = {zipf:?}\n[routers]\nformats = ['ipfix']"));
+        let load = highest_load(world.customers(), &receive(&world, &play_all(&world)));
+        assert!((0.1..0.9).contains(&load), "zipf {zipf}: {load}");
+    }
+}
+
+#[test]
+fn over_given_customers_the_background_is_lowered_until_it_is_innocent() {
+    let customers = world("[routers]\nrecords_per_second = 0").customers().clone();
+    let scenario = Scenario::parse("seconds = 3\n[routers]\nformats = ['ipfix']").unwrap();
+    let world = Arc::new(World::with_customers(scenario, customers).unwrap());
+    let load = highest_load(world.customers(), &receive(&world, &play_all(&world)));
+    assert!((0.1..0.9).contains(&load), "{load}");
+}
+
+#[test]
+fn a_flood_at_twice_the_limit_crosses_it_half_a_second_after_onset() {
+    let world = world("seconds = 4\n[[flood]]\nstart = 1\nstart_within = 1\ncount = 20\npacing = 'even'");
+    let played = play_all(&world);
+    let received = receive(&world, &played);
+    for (number, flood) in world.floods().iter().enumerate() {
+        let course = played.truth.course(number).unwrap();
+        let onset = course.onset();
+        assert_eq!(to(&received, flood.target).next().unwrap().at, onset);
+        let crossed = course.exceeded(flood.limit_pps).unwrap();
+        assert_eq!(to(&received, flood.target).nth(100).unwrap().at, crossed);
+        assert!((crossed.ms_since(onset) - 500).abs() <= TICK_MS);
+        assert_eq!(course.exceeded(flood.limit_pps * 21 / 10), None);
+    }
+}
+
+#[test]
+fn routers_played_apart_send_the_same_datagrams_and_their_truths_add_up() {
+    let world = world("seconds = 2\n[[flood]]\nstart = 0.5\npacing = 'random'\nshape = 'spray'");
+    let mut whole = play_all(&world);
+    let (mut parts, rest) = (play(&world, 0..5, Vec::new()), play(&world, 5..16, Vec::new()));
+    parts.datagrams.extend(rest.datagrams);
+    parts.truth.join(rest.truth);
+    parts.datagrams.sort();
+    whole.datagrams.sort();
+    assert!(parts.datagrams == whole.datagrams);
+    assert_eq!(parts.truth.totals(&world), whole.truth.totals(&world));
+    let limit = world.floods()[0].limit_pps;
+    let proved = |played: &Played| played.truth.course(0).unwrap().proved(limit).unwrap();
+    assert_eq!(proved(&parts), proved(&whole));
+}
+
+#[test]
+fn a_block_drops_only_what_it_matches_and_the_truth_leaves_that_out() {
+    let world = world(
+        "seconds = 6\n[[flood]]\nshape = 'subnet'\nstart = 1\nseconds = 4\npacing = 'even'\nvectors = ['ntp', 'syn']",
+    );
+    let target = world.floods()[0].target;
+    let spared = target.subnets(25).unwrap().next().unwrap();
+    let classes: ClassSet = [Class::Ntp].into_iter().collect();
+    let block = Block { target, classes, except: vec![spared], installed_at: START.plus_ms(2000) };
+    let played = play(&world, 0..16, vec![block]);
+    let received = receive(&world, &played);
+    // The flood is 1,000 records a second. Half of its second second is matched and not spared.
+    let (passed, dropped) = (to(&received, target).count() as u64, played.drops[&target].packets / 1000);
+    assert_eq!(passed + dropped, 4000);
+    assert!(dropped.abs_diff(500) < 10, "{dropped}");
+    assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
+    let tally = played.truth.tally(&world, START.epoch() + 2, None);
+    let surely: u64 = tally
+        .hosts
+        .iter()
+        .filter(|(host, _)| spared.contains(*host))
+        .map(|(_, truth)| truth.low.records)
+        .sum();
+    assert!(surely.abs_diff(450) < 10, "{surely}");
+}
+
+#[test]
+fn a_carpet_visits_every_address_of_its_prefix() {
+    let world = world(
+        "seconds = 7\n[routers]\nrecords_per_second = 0\n[[flood]]\nshape = 'carpet'\nstart = 0\nseconds = 7\npacing = 'even'",
+    );
+    let received = receive(&world, &play_all(&world));
+    assert_eq!(received.iter().map(|received| received.record.dst).collect::<BTreeSet<_>>().len(), 65_536);
+}
+
+#[test]
+fn late_and_stalled_routers_with_wrong_clocks_lose_nothing() {
+    let routers = "[routers]\nformats = ['ipfix']\nrecords_per_second = 16_000\nclock_error_ms = 300\nexport_lag_ms = 700";
+    let world = world(&format!(
+        "seconds = 5\naudit_every = 1000000007\n{routers}\n[[stall]]\nstart = 1\nseconds = 3\nrouters = 16"
+    ));
+    let received = receive(&world, &play_all(&world));
+    assert!(received.len().abs_diff(80_000) <= 16);
+    assert!(received.iter().all(|received| !(1000..4000).contains(&received.at.ms_since(START))));
+    let lags: BTreeSet<i64> =
+        received.iter().map(|received| received.at.ms_since(flow_end(received))).collect();
+    assert!(
+        (400..420).contains(lags.first().unwrap()) && (4000..4020).contains(lags.last().unwrap()),
+        "{lags:?}"
+    );
+}
+
+#[test]
+fn lost_and_repeated_datagrams_come_in_their_shares_and_leave_the_truth_alone() {
+    let rough = play_all(&world("seconds = 2\n[routers]\nloss_share = 0.1\nduplicate_share = 0.5"));
+    let world = world("seconds = 2");
+    let clean = play_all(&world);
+    let share = |datagrams: usize| datagrams as f64 / clean.datagrams.len() as f64;
+    assert!((share(rough.datagrams.iter().collect::<BTreeSet<_>>().len()) - 0.9).abs() < 0.02);
+    assert!((share(rough.datagrams.len()) - 1.35).abs() < 0.03);
+    assert_eq!(rough.truth.totals(&world), clean.truth.totals(&world));
+}
+
+#[test]
+fn a_long_flows_truth_is_spread_over_its_seconds() {
+    let world = world(
+        "seconds = 12\n[routers]\nrecords_per_second = 0\nformats = ['v9']\n[[flood]]\nstart = 0.5\nseconds = 10\nflow_seconds = 10",
+    );
+    let totals = play_all(&world).truth.totals(&world);
+    let (middle, last) = (totals[&(START.epoch() + 4)], totals[&(START.epoch() + 10)]);
+    assert!(middle.low.packets > 179_000 && middle.high.packets < 221_000 && middle.high.records == 0);
+    assert_eq!(last.low.records, 16);
+}
+
+#[test]
+fn a_randomly_sampled_flood_has_its_rate_on_the_wire_and_the_variance_of_chance() {
+    let world = world(
+        "seconds = 400
+        routers = { count = 2, records_per_second = 0, formats = ['ipfix'], sampling = [500, 4000] }
+        network.host_pps = [200_000]
+        flood = [{ start = 0, seconds = 400, times_limit = 0.75 }]",
+    );
+    let mut seconds = [0.0; 400];
+    for received in receive(&world, &play_all(&world)) {
+        seconds[flow_end(&received).ms_since(START) as usize / 1000] += received.count.packets as f64;
+    }
+    let mean = seconds.iter().sum::<f64>() / 400.0;
+    let variance = seconds.iter().map(|packets| (packets - mean).powi(2)).sum::<f64>() / 400.0;
+    assert!((mean / 150_000.0 - 1.0).abs() < 0.02, "{mean}");
+    assert!((variance / (75_000.0 * 4500.0) - 1.0).abs() < 0.2, "{variance}");
+    assert_eq!(world.floods()[0].worth.round(), 89.0);
+}
+
+#[test]
+fn a_flood_in_long_flows_has_its_full_rate_from_its_start_and_no_more() {
+    let world = world(
+        "seconds = 12
+        routers = { records_per_second = 0, formats = ['ipfix'], flow_ms = 5000, long_share = 1 }
+        flood = [{ start = 2, seconds = 10, times_limit = 200 }]",
+    );
+    let totals = play_all(&world).truth.totals(&world);
+    let middle =
+        |second| totals.get(&(START.epoch() + second)).map_or(0, |it| (it.low.packets + it.high.packets) / 2);
+    assert_eq!(middle(0), 0);
+    assert!((2..6).all(|second| middle(second).abs_diff(20_000_000) < 1_000_000), "{totals:?}");
+}
+
+#[test]
+fn the_carrier_has_its_rate_its_hot_victim_and_its_broadband_share() {
+    let mut scenario = Scenario::parse(include_str!("../../../../scenarios/carrier.toml")).unwrap();
+    scenario.scale(0.02);
+    (scenario.seconds, scenario.network.broadband_share) = (12, 0.33);
+    scenario
+        .floods
+        .iter_mut()
+        .for_each(|flood| (flood.start, flood.start_within) = (flood.start.min(6.0), 0.0));
+    scenario.floods.retain(|flood| flood.shape != Shape::DenseCarpet);
+    let world = Arc::new(World::new(scenario).unwrap());
+    let played = play_all(&world);
+    let received = receive(&world, &played);
+    assert_eq!(received.iter().map(|received| received.count).sum::<Count>(), played.truth.exported());
+
+    let epoch = START.epoch() + 10;
+    let (tally, total) = (played.truth.tally(&world, epoch, None), played.truth.totals(&world)[&epoch]);
+    let share = |target: IpNet| {
+        let inside = tally.hosts.iter().filter(|(host, _)| target.contains(*host));
+        inside.map(|(_, truth)| truth.low.records + truth.high.records).sum::<u64>() as f64 / 480_000.0
+    };
+    let victim = world.floods().iter().find(|flood| flood.times_limit > 2.0).unwrap().target;
+    let shares = [share(victim), share("80.0.0.0/11".parse().unwrap())];
+    assert!((shares[0] - 0.4).abs() < 0.02 && (shares[1] - 0.33).abs() < 0.02, "{shares:?}");
+    assert_eq!(tally.hosts.values().map(|truth| truth.low.records).sum::<u64>(), total.low.records);
+    assert!((total.low.records + total.high.records).abs_diff(480_000) < 10_000, "{total:?}");
+}
+
+#[test]
+fn records_that_a_filter_drops_at_random_are_left_out_of_the_replay() {
+    let world = world("seconds = 4\n[[flood]]\nstart = 1\nown_most = 0.5");
+    let (target, classes) = (world.floods()[0].target, ClassSet::from(Class::Udp));
+    let played = play(&world, 0..16, vec![Block { target, classes, except: vec![], installed_at: START }]);
+    let tally = played.truth.tally(&world, START.epoch() + 2, None);
+    assert!(played.drops[&target].packets > 500_000 && tally.hosts[&target.addr()].high.records < 60);
+    assert!(played.truth.course(0).is_none());
+}
+
+#[test]
+fn a_bad_scenario_is_refused_with_its_cause() {
+    for (text, cause) in [
+        ("secnds = 3", "unknown field `secnds`"),
+        ("[routers]\nloss_share = nan", "loss_share"),
+        ("[routers]\nsources = '127.0.0.0/30'", "fewer addresses"),
+        ("[[flood]]\ncount = 201", "more host floods"),
+        ("[[flood]]\ntarget = '192.0.2.0/24'", "no customer's"),
+        ("[routers]\nformats = ['v5']\n[[flood]]\nshape = 'spray'", "v5 cannot carry IPv6"),
+    ] {
+        let error = Scenario::parse(text).and_then(World::new).err().expect(text).to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn every_shipped_scenario_makes_a_world() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios")).unwrap();
+    let scenarios = files.map(|file| file.unwrap().path()).filter(|path| !path.ends_with("README.md"));
+    let floods = scenarios.map(|path| world(&std::fs::read_to_string(path).unwrap()).floods().len());
+    assert!(floods.min().unwrap() > 0);
+}
