@@ -1,5 +1,6 @@
 //! The vocabulary that every role shares. Nothing here does I/O.
 
+mod bounds;
 pub mod chance;
 mod class;
 mod count;
@@ -7,6 +8,8 @@ mod customers;
 mod escalation;
 mod exporter;
 mod limits;
+mod lineage;
+mod matches;
 mod missing;
 mod place;
 mod plan;
@@ -18,12 +21,15 @@ mod rule;
 mod sieve;
 mod time;
 
+pub use bounds::Bounds;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
 pub use escalation::{Abilities, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
 pub use limits::{BuiltIn, ClassLimit, Level, Limit, Limits, Unit};
+pub use lineage::Lineage;
+pub use matches::{Match, Selector, TcpFlags};
 pub use missing::{Missing, MissingKind};
 pub use place::Place;
 pub use plan::{Member, NodeName, Plan, Plans, Policy, Role, ShardId};

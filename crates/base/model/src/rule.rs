@@ -3,7 +3,7 @@
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, ClassLimit, ClassSet, Level, Mitigation, Time, Volume};
+use crate::{Class, ClassLimit, ClassSet, Level, Match, Mitigation, Selector, Time, Volume};
 
 /// A rule's name for life.
 pub type RuleId = std::sync::Arc<str>;
@@ -115,6 +115,11 @@ pub struct Filter {
 }
 
 impl Filter {
+    /// The whole filter, part by part.
+    pub fn matches(&self) -> impl Iterator<Item = Match> {
+        Selector::for_classes(self.classes).map(|selector| Match { selector, action: self.action })
+    }
+
     /// The step that it stands for. A blackhole drops everything, so it cannot stand for a rate limit.
     pub fn step(&self) -> Mitigation {
         match (self.mitigation, self.action) {

@@ -1,0 +1,82 @@
+//! The parts of a filter: which packets each one hits, and what it does to them.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Class, ClassSet, Protocol};
+
+/// A packet is hit if it meets every field that is set. Ranges include both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Selector {
+    pub protocol: Protocol,
+    pub src: Option<IpNet>,
+    pub src_port: Option<(u16, u16)>,
+    pub dst_port: Option<(u16, u16)>,
+    /// It includes the IP header.
+    pub length: Option<(u16, u16)>,
+    pub tcp_flags: Option<TcpFlags>,
+    /// Only fragments after the first, which ports and flags never match.
+    pub fragment: bool,
+}
+
+/// Masks of the flags byte of a TCP header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TcpFlags {
+    pub set: u8,
+    pub clear: u8,
+}
+
+impl TcpFlags {
+    /// SYN without ACK.
+    pub const SYN: Self = Self { set: 0x02, clear: 0x10 };
+}
+
+/// One part of a filter. Where matches overlap, the stricter action wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Match {
+    pub selector: Selector,
+    pub action: Action,
+}
+
+impl Selector {
+    pub const fn whole(protocol: Protocol) -> Self {
+        Self {
+            protocol,
+            src: None,
+            src_port: None,
+            dst_port: None,
+            length: None,
+            tcp_flags: None,
+            fragment: false,
+        }
+    }
+
+    /// The selectors, with no packet in common, that hit what an edge drops for these classes.
+    pub fn for_classes(classes: ClassSet) -> impl Iterator<Item = Self> {
+        let signatures = classes.signatures().flat_map(|class| {
+            let whole = Self::whole(class.protocol());
+            let by_port = class.matched_port().map(|port| Self { src_port: Some((port, port)), ..whole });
+            let by_header = match class {
+                Class::Syn => Some(Self { tcp_flags: Some(TcpFlags::SYN), ..whole }),
+                Class::Fragment => Some(Self { fragment: true, ..whole }),
+                _ => None,
+            };
+            by_header.into_iter().chain(by_port)
+        });
+        classes.whole_protocols().map(Self::whole).chain(signatures)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_protocol_stands_for_its_signatures_and_fragments_take_two_selectors() {
+        let classes = ClassSet::from_iter([Class::Tcp, Class::Syn, Class::Fragment]);
+        let udp = Selector::whole(Protocol::Udp);
+        let fragments = [Selector { fragment: true, ..udp }, Selector { src_port: Some((0, 0)), ..udp }];
+        let expected: Vec<_> = [Selector::whole(Protocol::Tcp)].into_iter().chain(fragments).collect();
+        assert_eq!(Selector::for_classes(classes).collect::<Vec<_>>(), expected);
+    }
+}
