@@ -103,8 +103,8 @@ pub enum FlowTimes {
 pub enum Direction {
     /// The record does not say.
     Unknown,
-    /// Field 61 is 0, or an sFlow sample's data source is its input interface.
+    /// Field 61 is 0, or an sFlow sample's data source is its input interface, or its packet went to the device itself.
     Ingress,
-    /// Field 61 is 1, or an sFlow sample's data source is its output interface and not its input.
+    /// Field 61 is 1, or an sFlow sample's data source is only its output interface, or its packet came from the device itself.
     Egress,
 }

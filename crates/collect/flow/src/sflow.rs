@@ -16,6 +16,9 @@ const SAMPLED_ETHERNET: u32 = 2;
 const SAMPLED_IPV4: u32 = 3;
 const SAMPLED_IPV6: u32 = 4;
 
+/// In place of an interface.
+const DEVICE_ITSELF: u32 = 0x3fff_ffff;
+
 #[inline]
 pub(crate) fn header(source: SocketAddr, payload: &[u8]) -> Option<Header> {
     let mut cursor = Cursor(payload);
@@ -83,12 +86,11 @@ fn typed(cursor: &mut Cursor, expanded: bool, value_bits: u32) -> Option<(u32, u
     Some(if expanded { (word, cursor.u32()?) } else { (word >> value_bits, word & ((1 << value_bits) - 1)) })
 }
 
-/// An interface's index, or zero for a discard, several interfaces or the device itself.
+/// An interface's index, [`DEVICE_ITSELF`], or zero for a discard or several interfaces.
 #[inline]
 fn interface(cursor: &mut Cursor, expanded: bool) -> Option<u32> {
-    const DEVICE_ITSELF: u32 = 0x3fff_ffff;
     let (format, value) = typed(cursor, expanded, 30)?;
-    Some(if format == 0 && value != DEVICE_ITSELF { value } else { 0 })
+    Some(if format == 0 { value } else { 0 })
 }
 
 #[inline]
@@ -109,8 +111,15 @@ fn flow_sample(
     record.direction = match (source_is(input), source_is(output)) {
         (true, _) => Direction::Ingress,
         (false, true) => Direction::Egress,
-        (false, false) => Direction::Unknown,
+        // A Linux router sees a packet once as it comes in to the device, and once as it leaves.
+        (false, false) => match (input, output) {
+            (0 | DEVICE_ITSELF, 0 | DEVICE_ITSELF) => Direction::Unknown,
+            (_, DEVICE_ITSELF) => Direction::Ingress,
+            (DEVICE_ITSELF, _) => Direction::Egress,
+            _ => Direction::Unknown,
+        },
     };
+    let [input, output] = [input, output].map(|index| if index == DEVICE_ITSELF { 0 } else { index });
     (record.sampling_rate, record.input, record.output) = (NonZeroU32::new(rate), input, output);
     (record.packets, record.times) = (1, FlowTimes::AtExport);
     sampled_packet(cursor, record)

@@ -39,6 +39,18 @@ fn the_data_source_tells_the_direction() {
 }
 
 #[test]
+fn the_device_itself_tells_the_direction_where_the_data_source_is_the_parent_of_vlans() {
+    const DEVICE: u32 = 0x3fff_ffff;
+    let read = |ports| {
+        let record = decode(&sflow(&[flow_sample(ports, &[header()])])).unwrap().records[0];
+        (record.direction, record.input, record.output)
+    };
+    assert_eq!(read([2, 8, DEVICE]), (Direction::Ingress, 8, 0));
+    assert_eq!(read([2, DEVICE, 9]), (Direction::Egress, 0, 9));
+    assert_eq!([[2, DEVICE, DEVICE], [2, DEVICE, 0]].map(read), [(Direction::Unknown, 0, 0); 2]);
+}
+
+#[test]
 fn a_packet_described_several_times_counts_once_by_its_frame_length() {
     let datagram =
         decode(&sflow(&[flow_sample([1, 1, 2], &[sampled_ipv4(), header(), sampled_ipv4()])])).unwrap();
