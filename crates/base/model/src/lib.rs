@@ -19,6 +19,7 @@ pub mod routers;
 mod rows_print;
 mod rule;
 mod sieve;
+mod slack;
 mod time;
 
 pub use bounds::Bounds;
@@ -38,4 +39,5 @@ pub use ranges::Ranges;
 pub use rows_print::RowsPrint;
 pub use rule::{Action, Crossing, Filter, RuleId};
 pub use sieve::Sieve;
+pub use slack::Slack;
 pub use time::{Epoch, FURTHEST_AHEAD_MS, Instant, Time};

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Class, Count, Time};
+use floodwall_model::{Class, Count, Slack, Time};
 
 /// What a sample may do beside being counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub struct Sample {
     /// However long ago. The shares of windows that are no longer kept are left out.
     pub start: Time,
     pub end: Time,
+    /// Of each of its packets, when they are spread evenly from `start` to `end`.
+    pub slack: Slack,
     /// As exported, before scaling.
     pub packets: u64,
     /// As exported, before scaling.

@@ -144,7 +144,7 @@ impl Sums {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, ShardId, Time};
+    use floodwall_model::{Action, Class, Limits, Plans, Policy, Row, ShardId, Slack, Time};
     use floodwall_sketch::{Sample, Sketcher, Treatment};
 
     use super::*;
@@ -171,6 +171,7 @@ mod tests {
             treatment: Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            slack: Slack::NONE,
             start: Time(0),
             end: Time(0),
             packets,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::{LimitTable, SourceFile, parse_customers};
-use floodwall_model::{Class, Count, Epoch, Member, Plan, Plans, Policy, Protocol, Role, Time, subnet_of};
+use floodwall_model::{
+    Class, Count, Epoch, Member, Plan, Plans, Policy, Protocol, Role, Slack, Time, subnet_of,
+};
 use floodwall_query::{Aggregators, Period, Reader};
 use floodwall_sketch::{
     Breakdown, By, Findings, Key, Question, Sample, Scope, Sketch, Sketcher, Snapshot, Summary, Treatment,
@@ -145,6 +147,7 @@ fn cluster(rng: &mut StdRng) -> (Shards, Vec<Truth>) {
                 treatment: Treatment::Evidence,
                 protocol_unknown: false,
                 is_rest: false,
+                slack: Slack::NONE,
                 start: at,
                 end: at,
                 packets,

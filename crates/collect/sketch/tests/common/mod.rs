@@ -1,7 +1,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Action, Class, Limit, Limits, Plan, Policy, Row, Time};
+use floodwall_model::{Action, Class, Limit, Limits, Plan, Policy, Row, Slack, Time};
 use floodwall_sketch::{Sample, Treatment};
 
 /// Each prefix is a customer of that name.
@@ -33,6 +33,7 @@ pub(crate) fn sample(dst: IpAddr, start: Time, end: Time, packets: u64, bytes: u
         treatment,
         protocol_unknown: false,
         is_rest: false,
+        slack: Slack::NONE,
         start,
         end,
         packets,

@@ -5,7 +5,7 @@ use std::net::Ipv6Addr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Action, Class, Limit, Limits, Plan, Plans, Policy, Row};
+use floodwall_model::{Action, Class, Limit, Limits, Plan, Plans, Policy, Row, Slack};
 use floodwall_sketch::{Sample, Sketch, Sketcher, Treatment};
 use floodwall_wire::dual::PRINTS;
 use proptest::prelude::*;
@@ -99,6 +99,7 @@ fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
             treatment: Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            slack: Slack::NONE,
             start: Time(*time),
             end: Time(*time),
             packets: 1,

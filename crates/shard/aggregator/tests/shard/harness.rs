@@ -9,7 +9,7 @@ use floodwall_alarm::Forwarder;
 use floodwall_fakes::{World, member};
 use floodwall_model::{
     Action, Class, ClassSet, Count, Crossing, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row,
-    Time, Volume,
+    Slack, Time, Volume,
 };
 use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketcher};
@@ -149,6 +149,7 @@ impl Collector {
                 treatment: floodwall_sketch::Treatment::Evidence,
                 protocol_unknown: false,
                 is_rest: false,
+                slack: Slack::NONE,
                 start: at,
                 end: at,
                 packets: 1,
@@ -168,6 +169,7 @@ impl Collector {
             treatment: floodwall_sketch::Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            slack: Slack::NONE,
             start,
             end,
             packets,

@@ -1,7 +1,7 @@
 //! One replica's core, which is told when it is short of time.
 
 use floodwall_aggregator::{Metrics, Now, Output, Replica};
-use floodwall_model::{Class, Count, Epoch, Instant, Plans, Time};
+use floodwall_model::{Class, Count, Epoch, Instant, Plans, Slack, Time};
 use floodwall_sketch::{Sample, Sketch, Sketcher, Treatment};
 use floodwall_wire::delta::{Ack, Close, Delta};
 use floodwall_wire::query::{Reply, Standing, Status};
@@ -71,6 +71,7 @@ impl Rig {
             treatment: Treatment::Evidence,
             protocol_unknown: false,
             is_rest: false,
+            slack: Slack::NONE,
             start: time,
             end: time,
             packets: 1,

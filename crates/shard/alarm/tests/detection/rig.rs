@@ -32,6 +32,7 @@ pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
         treatment,
         protocol_unknown,
         is_rest,
+        slack: Slack::NONE,
         start: at,
         end: at,
         packets: 1,
