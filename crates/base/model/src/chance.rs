@@ -34,6 +34,13 @@ pub fn spans_ms() -> impl Iterator<Item = i64> {
     std::iter::successors(Some(SPANS_MS[0]), next)
 }
 
+/// The same and more, for samples with slack, since a span that is a little too short loses a whole turn of them. There is
+/// one for every 50 ms up to 5 s, and one for a second that does not start with a slice.
+pub fn close_spans_ms() -> impl Iterator<Item = i64> {
+    let close = (SPANS_MS[0]..=1000).step_by(50).chain([1025]).chain((1050..=5000).step_by(50));
+    close.chain(spans_ms().filter(|ms| *ms > 5000))
+}
+
 /// Some samples in one unit, packets or bytes, scaled to the wire.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Samples {

@@ -3,13 +3,14 @@
 //! Each draw is a minute of traffic and two seconds more, slice by slice. In it one span that ends with the minute is
 //! sampled at a rate that just passes. The draw's weight is its true likelihood over that under the mixture of all such
 //! tilts, shared among the slices within two seconds in which some span passes too. No crossing is asked for, and a lucky
-//! stretch of over four seconds counts more than once, so the result is an upper bound.
+//! stretch of over four seconds counts more than once, so the result is an upper bound. It holds at any slack too,
+//! since it tries all the spans that slack adds and takes no sample out of any.
 //!
 //! ```sh
 //! cargo run --release -p floodwall-alarm --example false_blocks
 //! ```
 
-use floodwall_model::chance::{Samples, THRESHOLD, spans_ms};
+use floodwall_model::chance::{Samples, THRESHOLD, close_spans_ms};
 use floodwall_wire::alarm::SLICE_MS;
 use rand::prelude::*;
 use rand_distr::Poisson;
@@ -56,8 +57,10 @@ fn tilt(streams: &[Stream], limit: f64, seconds: f64) -> f64 {
 
 /// The false blocks in a year, and the standard error of that.
 fn blocks_a_year(streams: &[Stream], limit: f64, random: &mut StdRng) -> (f64, f64) {
-    let spans: Vec<_> =
-        spans_ms().map(|ms| ms as f64 / 1000.0).map(|span| (span, tilt(streams, limit, span))).collect();
+    let spans: Vec<_> = close_spans_ms()
+        .map(|ms| ms as f64 / 1000.0)
+        .map(|span| (span, tilt(streams, limit, span)))
+        .collect();
     let excess =
         |tilt: f64| streams.iter().map(|it| it.per_second * (tilt * it.one.sum).exp_m1()).sum::<f64>();
     let excesses: Vec<f64> = spans.iter().map(|(_, tilt)| excess(*tilt)).collect();

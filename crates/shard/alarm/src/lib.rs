@@ -46,6 +46,15 @@ const KEPT_BYTES: usize = 48 << 20;
 /// They can be counted on for this many seconds.
 const LEAST_KEPT: u8 = 11;
 
+/// Where traffic with some slack is taken to lie wherever a rate is wanted, and no proof: in the middle of its interval, over
+/// the longer of its own `length` and its slack. An agent's turns then follow each other with no gap, and so do a flow's records.
+/// Returns how many slices later that ends than the traffic's own place, and how many it has before its last.
+#[inline]
+fn likely_place(length: u16, [early, late]: [u16; 2]) -> (i32, u16) {
+    let slack = early.saturating_add(late);
+    (i32::from(late) - i32::from(length.min(slack) / 2), length.max(slack))
+}
+
 /// Whether a prefix is wider than a subnet.
 fn is_wide(prefix: IpNet) -> bool {
     prefix.prefix_len() < subnet_of(prefix.addr()).prefix_len()

@@ -235,7 +235,7 @@ impl Detector {
             ..Finding::default()
         };
         let mut found = try_on(self.shares(case, from), from);
-        if found.verdict.crossing.is_some() && from > case.floor {
+        if (found.verdict.crossing.is_some() || found.verdict.is_unsure) && from > case.floor {
             let whole = try_on(self.shares(case, case.floor), case.floor);
             let verdict = Verdict { highest: found.verdict.highest, ..whole.verdict };
             found = Finding { verdict, work: found.work + whole.work, ..whole };

@@ -1,6 +1,7 @@
 //! The exact sums that have come for one prefix: as they came for a few seconds, and then ever more coarsely.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
@@ -8,7 +9,7 @@ use itertools::Itertools;
 use prefetch_index::prefetch_index;
 
 use super::copies::Copies;
-use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, second_of, slices_of};
+use super::series::{Age, Amount, Grade, Piece, Series, Share, Slice, extent, second_of, slices_of};
 pub(super) use crate::HORIZON;
 use crate::SECOND;
 use crate::combiner::Combiner;
@@ -21,8 +22,8 @@ pub(super) const TENTH: Slice = SECOND / 10;
 const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
-/// Traffic by what it went to, its first slice, the one after its last, and its kind.
-pub(super) type Folded = Combiner<(IpNet, Slice, Slice, (Tag, Grade)), Amount>;
+/// Traffic by what it went to, its first slice, the one after its last, its slack and margin, and its kind.
+pub(super) type Folded = Combiner<(IpNet, Slice, Slice, [u16; 2], (Tag, Grade)), Amount>;
 
 /// The past of a log's prefix, or of a narrower one that may have to be set aside.
 struct Past {
@@ -113,18 +114,20 @@ impl Log {
         }
         let (due, tenth) = (self.marks[0], |slice: Slice| slice.div_euclid(TENTH) * TENTH);
         for piece @ Piece { share, .. } in self.recent.drain(..due) {
-            let (start, end) = (tenth(share.first()), tenth(share.last) + TENTH);
-            *sums.entry((part_of(&piece), start, end, share.kind())) += share.amount();
+            let (start, end) = match share.slack {
+                0 => (tenth(share.first()), tenth(share.last) + TENTH),
+                _ => (share.first(), share.last + 1),
+            };
+            *sums.entry((part_of(&piece), start, end, [share.slack, share.margin], share.kind())) +=
+                share.amount();
         }
-        for ((to, start, end, kind), amount) in sums.entries().iter().copied() {
+        for ((to, start, end, [slack, margin], kind), amount) in sums.entries().iter().copied() {
             let place = self.past.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
                 self.past.reserve_exact(1);
                 self.past.insert(place, Past { to, shares: Vec::new(), end });
                 place
             });
-            let past = &mut self.past[place];
-            past.shares.push(Share::new(start..end, kind, Age::Past, amount));
-            past.end = past.end.max(end);
+            self.past[place].push(Share { slack, margin, ..Share::new(start..end, kind, Age::Past, amount) });
         }
         sums.clear();
         self.marks = [self.marks[1] - due, self.recent.len()];
@@ -145,25 +148,54 @@ impl Past {
         let oldest = slices_of(second_of(now - HORIZON)).start;
         self.shares.retain(|share| share.last >= oldest);
         let is_due = |share: &Share| share.age == Age::Past && share.first() < now - FINE;
+        let loose = self.shares.extract_if(.., |share| is_due(share) && share.slack > 0).collect_vec();
+        self.coarsen_loose(&loose, oldest);
         let Some(from) = self.shares.iter().filter(|share| is_due(share)).map(Share::first).min() else {
             return;
         };
         let from = slices_of(second_of(from.max(oldest))).start;
         let mut due: Vec<Share> = self
             .shares
-            .extract_if(.., |share| is_due(share) || (share.age == Age::Second && share.last >= from))
+            .extract_if(.., |share| {
+                is_due(share) || (share.age == Age::Second && share.slack == 0 && share.last >= from)
+            })
             .collect();
         due.sort_by_key(|share| share.kind());
         for (kind, shares) in &due.iter().chunk_by(|share| share.kind()) {
-            let shares: Vec<_> = shares.collect();
-            let seconds =
-                second_of(from)..=second_of(shares.iter().map(|share| share.last).fold(from, Slice::max));
-            let series = Series::new(from..slices_of(*seconds.end()).end, shares.into_iter());
-            self.end = self.end.max(series.range.end);
-            let sums = seconds.map(slices_of).map(|slices| (series.span(slices.end, SECOND), slices));
-            let sums = sums.filter(|(amount, _)| amount.volume() != Default::default());
-            self.shares.extend(sums.map(|(amount, slices)| Share::new(slices, kind, Age::Second, amount)));
+            for (slices, amount) in by_second(&shares.copied().collect_vec(), from) {
+                self.push(Share::new(slices, kind, Age::Second, amount));
+            }
         }
         self.shares.shrink_to(2 * self.shares.len());
     }
+
+    /// Adds up samples with slack by the second in which their intervals close, and by their slack in whole seconds.
+    fn coarsen_loose(&mut self, shares: &[Share], oldest: Slice) {
+        let mut closed = BTreeMap::<_, Vec<Share>>::new();
+        for share in shares {
+            let alike =
+                closed.entry((share.kind(), share.slack.next_multiple_of(SECOND as u16))).or_default();
+            alike.extend(share.opened_and_closed(oldest).map(|(_, closed)| closed));
+        }
+        for ((kind, slack), shares) in closed {
+            for (slices, amount) in by_second(&shares, extent(&shares, oldest).start) {
+                let share =
+                    Share::new(slices.start - Slice::from(slack)..slices.end, kind, Age::Second, amount);
+                self.push(Share { slack: share.length, ..share });
+            }
+        }
+    }
+
+    fn push(&mut self, share: Share) {
+        self.end = self.end.max(share.last + 1);
+        self.shares.push(share);
+    }
+}
+
+/// What some shares have in each second from that of `from` on, unless that is nothing.
+fn by_second(shares: &[Share], from: Slice) -> impl Iterator<Item = (Range<Slice>, Amount)> + use<> {
+    let seconds = second_of(from)..=second_of(shares.iter().map(|share| share.last).fold(from, Slice::max));
+    let series = Series::new(slices_of(*seconds.start()).start..slices_of(*seconds.end()).end, shares.iter());
+    let sums = seconds.map(slices_of).map(move |slices| (slices.clone(), series.span(slices.end, SECOND)));
+    sums.filter(|(_, amount)| amount.volume() != Default::default())
 }

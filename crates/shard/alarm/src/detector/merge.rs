@@ -13,7 +13,7 @@ use super::track::{TRIAL_MS, Test, Track};
 use super::tree::{Tree, wider};
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
-use crate::{BACKFILL_MS, QUARTER, backfill_ms, slice_of};
+use crate::{BACKFILL_MS, QUARTER, backfill_ms, likely_place, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
@@ -126,6 +126,7 @@ impl Detector {
     ) {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
+        let slack = run.slack.map(|slices| slices.min(HORIZON as u16));
         for Sum { host, tag, age, lag, length, packets, bytes } in sums.iter().copied() {
             // A collector that has missed a plan may count a trusted source, or scale by a rate that has been corrected.
             let is_outdated = run.sieve.is_outdated_by(self.sieves.at(self.time(read - Slice::from(age))));
@@ -136,15 +137,14 @@ impl Detector {
                 Samples::of_packets(packets as f64, rate),
                 Samples::of_bytes(bytes as f64, packets as f64, rate),
             ]);
-            let share = self.share(
-                present,
-                (read - Slice::from(age) - Slice::from(lag), length),
-                (tag, Grade::of(run.rate, packets, bytes)),
-                amount,
-            );
-            pieces.extend(share.map(|share| {
-                (Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill)
-            }));
+            let (last, kind) =
+                (read - Slice::from(age) - Slice::from(lag), (tag, Grade::of(run.rate, packets, bytes)));
+            let Some(mut share) = self.share(present, (last, length), kind, amount) else { continue };
+            let (later, length) = likely_place(share.length, slack);
+            (share.slack, share.margin) = (slack[0] + slack[1], share.length.min(slack[0] + slack[1]));
+            (share.last, share.length) = (last + later, length);
+            let lag = lag.saturating_sub(later as i16);
+            pieces.push((Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill));
         }
     }
 

@@ -18,6 +18,7 @@ mod proof;
 mod reading;
 mod repeat;
 mod series;
+mod sure;
 mod track;
 mod tree;
 mod turns;

@@ -1,8 +1,12 @@
 //! Finds the proof of a flood in a target's traffic: a second over a limit, and a span that beats chance.
+//!
+//! Both count only the samples that surely lie inside a span. Where samples have slack, no one second may hold enough of
+//! them. A second is then over the limit if it is so with every sample in its likely place, and lies in a longer span that
+//! surely holds more than the limit allows in that time.
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::LazyLock;
 
 use floodwall_model::{ClassLimit, ClassSet, chance};
@@ -11,6 +15,7 @@ use itertools::Itertools;
 
 use super::log::TENTH;
 use super::series::{Age, Amount, Grade, Series, Share, Slice, extent, units};
+use super::sure::Sure;
 use crate::SECOND;
 
 /// Sums of floats may pass a whole number by a hair.
@@ -21,6 +26,9 @@ const TESTED_ENDS: usize = 2 * SECOND as usize;
 /// The lengths of the spans that are tested against chance.
 pub(super) static LENGTHS: LazyLock<Vec<Slice>> =
     LazyLock::new(|| chance::spans_ms().map(|ms| (ms / SLICE_MS) as Slice).collect());
+/// The same where samples have slack.
+static CLOSE_LENGTHS: LazyLock<Vec<Slice>> =
+    LazyLock::new(|| chance::close_spans_ms().map(|ms| (ms / SLICE_MS) as Slice).collect());
 
 #[derive(Clone, Debug)]
 pub(super) struct Proof {
@@ -35,8 +43,10 @@ pub(super) struct Proof {
 
 #[derive(Default)]
 pub(super) struct Verdict {
-    /// The load of the busiest second.
+    /// The load of the busiest second, with every sample in its likely place.
     pub(super) highest: f64,
+    /// That is over the limit, and has slack. A span that starts sooner may make it sure.
+    pub(super) is_unsure: bool,
     /// About the least load, beyond an innocent rate, that must still come before the newest spans beat chance.
     pub(super) shortfall: f64,
     /// Where the first second starts that has lately been taken over a limit.
@@ -65,7 +75,8 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
     for limit in limits {
         let left = shares.iter().filter(|share| is_left(share, limit, matched));
         let trial = Trial::new(range.clone(), left.collect(), limit);
-        let highest = trial.all.series.ends().map(|end| trial.load(end)).fold(0.0, f64::max);
+        let highest = trial.likely().ends().map(|end| trial.load(end)).fold(0.0, f64::max);
+        verdict.is_unsure |= highest > OVER && trial.likely.is_some();
         let newest = if highest > OVER { trial.strongest(range.end) } else { trial.all.strongest(range.end) };
         verdict.highest = verdict.highest.max(highest);
         verdict.shortfall = verdict.shortfall.min(chance::shortfall(newest.0, trial.all.worth));
@@ -77,13 +88,17 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
         let Some(mut end) = busiest(&ends[..ends.len().min(SECOND as usize)]) else { continue };
         let (latest, earlier) = ends.split_at(ends.len().min(TESTED_ENDS));
         let is_plain = newest.0 >= chance::THRESHOLD && ends[0] == range.end;
-        let tested = latest.iter().filter(|_| !is_plain).map(|end| trial.strongest(*end));
+        let tested = latest.iter().copied().chain(trial.closings_after(ends[0]));
+        let tested = tested.take_while(|_| !is_plain).map(|end| trial.strongest(end));
         let (mut evidence, mut flood) = tested.fold(newest, stronger);
         if evidence < chance::THRESHOLD {
             // A slow router's burst may lie seconds behind a prompt one's chance crossings.
-            let tested = trial.busiest(earlier).map(|end| trial.strongest(end));
+            let busiest = trial.busiest(earlier).collect_vec();
+            let closings = busiest.iter().max().into_iter().flat_map(|end| trial.closings_after(*end));
+            let tested = busiest.iter().copied().chain(closings).map(|end| trial.strongest(end));
             if let Some(found) = tested.reduce(stronger).filter(|found| found.0 >= chance::THRESHOLD) {
-                (end, (evidence, flood)) = (found.1.end, found);
+                end = busiest.into_iter().filter(|end| *end <= found.1.end).max().unwrap_or(end);
+                (evidence, flood) = found;
             }
         }
         let proof = Proof { limit: *limit, second: end - SECOND..end, load: trial.load(end), flood };
@@ -125,7 +140,7 @@ fn stronger(best: Strength, next: Strength) -> Strength {
 
 /// Samples that are tested together.
 struct Pool {
-    series: Series,
+    series: Sure,
     units: [f64; 2],
     usual: [f64; 2],
     worth: f64,
@@ -133,22 +148,25 @@ struct Pool {
 
 impl Pool {
     fn new<'a>(range: Range<Slice>, shares: impl Iterator<Item = &'a Share>, units: [f64; 2]) -> Self {
-        let (series, length) = (Series::new(range.clone(), shares), range.len() as Slice);
+        let (series, length) = (Sure::new(range.clone(), shares), range.len() as Slice);
         let whole = series.span(range.end, length);
         let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], seconds(length)));
         let worth = [0, 1].map(|unit| whole.0[unit].worth(units[unit])).into_iter().fold(f64::MAX, f64::min);
         Self { series, units, usual, worth }
     }
 
+    /// The lengths to test of the spans that end at `end`, up to the first that holds all before it.
+    fn lengths(&self, end: Slice) -> impl Iterator<Item = Slice> {
+        let all = if self.series.slack() > 0 { &CLOSE_LENGTHS } else { &LENGTHS };
+        all.iter().copied().take_while_inclusive(move |length| end - length > self.series.exact.range.start)
+    }
+
     /// The span with the most evidence of those that end at `end`.
     fn strongest(&self, end: Slice) -> Strength {
         let mut best = (0.0, end - SECOND..end);
-        for length in LENGTHS.iter().copied() {
+        for length in self.lengths(end) {
             let evidence = evidence(self.series.span(end, length), self.usual, self.units, seconds(length));
             best = stronger(best, (evidence, end - length..end));
-            if end - length <= self.series.range.start {
-                break;
-            }
         }
         best
     }
@@ -162,6 +180,10 @@ impl Pool {
 struct Trial<'a> {
     shares: Vec<&'a Share>,
     all: Pool,
+    /// The traffic in its likely places, if any has slack.
+    likely: Option<Series>,
+    /// In that case, the ends of the seconds that lie in a span which is surely over the limit. They are in order.
+    surely_over: OnceCell<Vec<RangeInclusive<Slice>>>,
     /// Before this, some of it is known only by the tenth of a second.
     coarse_until: Slice,
     lighter: OnceCell<Vec<Pool>>,
@@ -169,18 +191,66 @@ struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     fn new(range: Range<Slice>, shares: Vec<&'a Share>, limit: &ClassLimit) -> Self {
-        let all = Pool::new(range, shares.iter().copied(), units(limit.limit));
-        let past = shares.iter().filter(|share| share.age == Age::Past);
+        let all = Pool::new(range.clone(), shares.iter().copied(), units(limit.limit));
+        let past = shares.iter().filter(|share| share.age == Age::Past && share.slack == 0);
         let coarse_until = past.map(|share| share.last + 1).max().unwrap_or(Slice::MIN);
-        Self { shares, all, coarse_until, lighter: OnceCell::new() }
+        let likely = (all.series.slack() > 0).then(|| Series::new(range, shares.iter().copied()));
+        Self { shares, all, likely, surely_over: OnceCell::new(), coarse_until, lighter: OnceCell::new() }
     }
 
-    /// The least of the second which ends at `end`. All of a tenth's traffic may lie in the part that a second leaves out.
+    fn likely(&self) -> &Series {
+        self.likely.as_ref().unwrap_or(&self.all.series.exact)
+    }
+
+    /// The end and the length of a span, less the tenths that it has only a part of. All their traffic may lie outside it.
+    fn trimmed(&self, end: Slice, length: Slice) -> (Slice, Slice) {
+        let (start, first) = (end - length, self.likely().range.start);
+        let start = if start < self.coarse_until { start + (-start).rem_euclid(TENTH) } else { start };
+        let end = if end < self.coarse_until { (end - end.rem_euclid(TENTH)).max(first) } else { end };
+        (end, end - start)
+    }
+
+    /// That of the second which ends at `end`, with every sample in its likely place.
     fn load(&self, end: Slice) -> f64 {
-        let (start, part) = (end - SECOND, end.rem_euclid(TENTH));
-        let start = if start < self.coarse_until { start + (TENTH - part) % TENTH } else { start };
-        let end = if end < self.coarse_until { (end - part).max(self.all.series.range.start) } else { end };
-        self.all.series.span(end, end - start).load(self.all.units)
+        let (end, length) = self.trimmed(end, SECOND);
+        self.likely().span(end, length).load(self.all.units)
+    }
+
+    /// Whether the second which ends at `end` has crossed the limit.
+    fn is_over(&self, end: Slice) -> bool {
+        let is_sure =
+            || self.surely_over.get_or_init(|| self.find_surely_over()).iter().any(|it| it.contains(&end));
+        self.load(end) > OVER && (self.likely.is_none() || is_sure())
+    }
+
+    fn find_surely_over(&self) -> Vec<RangeInclusive<Slice>> {
+        let (mut found, mut tested_until) = (Vec::<RangeInclusive<Slice>>::new(), Slice::MIN);
+        for end in self.likely().ends() {
+            if self.load(end) > OVER {
+                tested_until = end + self.all.series.slack();
+            } else if end > tested_until || !self.all.series.closes_at(end) {
+                continue;
+            }
+            let is_over = |length: &Slice| {
+                let (end, inner) = self.trimmed(end, *length);
+                self.all.series.span(end, inner).load(self.all.units) > OVER * seconds(*length)
+            };
+            let longer = self.all.lengths(end).filter(|length| *length > SECOND);
+            if let Some(length) = [SECOND].into_iter().chain(longer).find(is_over) {
+                let mut first = end - length + SECOND;
+                while let Some(joined) = found.pop_if(|last| first <= last.end() + 1) {
+                    first = first.min(*joined.start());
+                }
+                found.push(first..=end);
+            }
+        }
+        found
+    }
+
+    /// The ends after `end` of the spans that hold more of the samples which are likely to lie before it.
+    fn closings_after(&self, end: Slice) -> impl Iterator<Item = Slice> {
+        let last = (end + self.all.series.slack()).min(self.likely().range.end);
+        (end + 1..=last).filter(|end| self.all.series.closes_at(*end))
     }
 
     fn by_load(&self, one: Slice, other: Slice) -> Ordering {
@@ -196,7 +266,7 @@ impl<'a> Trial<'a> {
             let grades = self.shares.iter().map(|share| share.grade).sorted_unstable().dedup().collect_vec();
             let up_to = |grade: &Grade| {
                 let shares = self.shares.iter().copied().filter(|share| share.grade <= *grade);
-                Pool::new(self.all.series.range.clone(), shares, self.all.units)
+                Pool::new(self.likely().range.clone(), shares, self.all.units)
             };
             grades.iter().rev().skip(1).map(up_to).collect()
         });
@@ -205,14 +275,16 @@ impl<'a> Trial<'a> {
 
     /// The ends after `from` of the seconds that are over the limit, in runs with no gap of a second.
     fn runs(&self, from: Slice) -> Vec<Vec<Slice>> {
-        let ends = self.all.series.ends().filter(|end| *end > from && self.load(*end) > OVER).collect_vec();
+        let ends = self.likely().ends().filter(|end| *end > from && self.is_over(*end)).collect_vec();
         ends.chunk_by(|one, next| next - one <= SECOND).map(<[Slice]>::to_vec).collect()
     }
 
     /// Whether a run of crossings beats chance, at its end or where it is busiest.
     fn is_flood(&self, run: &[Slice]) -> bool {
         let tested = run.iter().rev().step_by(4).take(10).copied().chain(self.busiest(run).take(10));
-        tested.into_iter().any(|end| self.strongest(end).0 >= chance::THRESHOLD)
+        tested
+            .chain(self.closings_after(run[run.len() - 1]))
+            .any(|end| self.strongest(end).0 >= chance::THRESHOLD)
     }
 
     /// The ends of the seconds that are over the limit with traffic that has lately arrived, the newest first.
@@ -220,7 +292,7 @@ impl<'a> Trial<'a> {
     /// An innocent long flow must not revive an old flood or its ends. So near a flood that the past proves by itself, the
     /// recent traffic must cross by itself too.
     fn new_crossings(&self, limit: &ClassLimit) -> Vec<Slice> {
-        let range = &self.all.series.range;
+        let range = &self.likely().range;
         let (recent, past): (Vec<&Share>, Vec<_>) = self.shares.iter().partition(|it| it.age == Age::Recent);
         let Some(first) = recent.iter().map(|share| share.first().max(range.start)).min() else {
             return Vec::new();
@@ -234,7 +306,7 @@ impl<'a> Trial<'a> {
             let least = if floods.iter().any(|flood| flood.contains(&end)) { OVER } else { OVER - 1.0 };
             recent.span(end, SECOND).load(self.all.units) > least
         };
-        recent.ends().rev().filter(|end| self.load(*end) > OVER && is_new(*end)).collect()
+        recent.ends().rev().filter(|end| self.is_over(*end) && is_new(*end)).collect()
     }
 }
 

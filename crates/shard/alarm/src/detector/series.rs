@@ -105,17 +105,21 @@ impl Grade {
     }
 }
 
-/// Some traffic of one kind, spread evenly over `first()..=last`.
+/// Some traffic of one kind, spread evenly over `first()..=last`. If it has slack, that is only its likely place.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Share {
     pub(super) last: Slice,
     pub(super) length: u16,
+    /// By how many slices each packet's latest place lies after its earliest.
+    pub(super) slack: u16,
+    /// How many slices its interval has beside `first()..=last`, half of them on each side.
+    pub(super) margin: u16,
     pub(super) tag: Tag,
     pub(super) grade: Grade,
     pub(super) age: Age,
     /// Packets and bytes.
     pub(super) sums: [f32; 2],
-    squares: [f32; 2],
+    pub(super) squares: [f32; 2],
 }
 
 impl Share {
@@ -127,6 +131,8 @@ impl Share {
         Self {
             last: slices.end - 1,
             length: (slices.end - 1 - slices.start) as u16,
+            slack: 0,
+            margin: 0,
             tag,
             grade,
             age,
@@ -151,6 +157,27 @@ impl Share {
         Amount([of(0), of(1)])
     }
 
+    /// The same traffic, in another amount.
+    pub(super) fn with(&self, amount: Amount) -> Self {
+        let plain = Self::new(self.first()..self.last + 1, self.kind(), self.age, amount);
+        Self { slack: self.slack, margin: self.margin, ..plain }
+    }
+
+    /// All the slices in which any of it may have passed.
+    #[inline]
+    pub(super) fn interval(&self) -> Range<Slice> {
+        self.first() - Slice::from(self.margin.div_ceil(2))..self.last + 1 + Slice::from(self.margin / 2)
+    }
+
+    /// Its packets at their earliest places and at their latest, less those that may have passed before `from`.
+    pub(super) fn opened_and_closed(&self, from: Slice) -> Option<(Self, Self)> {
+        let (Range { start, end }, slack) = (self.interval(), Slice::from(self.slack));
+        let (first, end) = (start.max(from), end - slack);
+        let amount = self.amount() * (f64::from(end - first) / f64::from(end - start));
+        let at = |later: Slice| Self::new(first + later..end + later, self.kind(), Age::Past, amount);
+        (first < end).then(|| (at(0), at(slack)))
+    }
+
     /// The most of it that any one second holds, as a part of all.
     #[inline]
     pub(super) fn part_in_a_second(&self) -> f32 {
@@ -170,7 +197,7 @@ impl Share {
 /// Adds up the shares that differ only in their amounts and have the same key. A carpet's million become a few thousand.
 #[derive(Default)]
 pub(super) struct Condensed<K> {
-    sums: IndexMap<(u64, Grade, K), (Share, Amount), FixedState>,
+    sums: IndexMap<(u64, u64, K), (Share, Amount), FixedState>,
     /// How many shares have been added.
     pub(super) count: usize,
 }
@@ -180,14 +207,13 @@ impl<K: Hash + Eq> Condensed<K> {
     pub(super) fn add(&mut self, key: K, share: &Share) {
         let kind = u32::from(share.length) << 16 | u32::from(share.tag.0) << 8 | share.age as u32;
         let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
-        self.sums.entry((kind, share.grade, key)).or_insert((*share, Amount::default())).1 += share.amount();
+        let rest = u64::from(share.slack) << 32 | u64::from(share.margin) << 16 | u64::from(share.grade.0);
+        self.sums.entry((kind, rest, key)).or_insert((*share, Amount::default())).1 += share.amount();
         self.count += 1;
     }
 
     pub(super) fn into_shares(self) -> impl Iterator<Item = (K, Share)> {
-        let sum =
-            |like: Share, amount| Share::new(like.first()..like.last + 1, like.kind(), like.age, amount);
-        self.sums.into_iter().map(move |((_, _, key), (like, amount))| (key, sum(like, amount)))
+        self.sums.into_iter().map(move |((_, _, key), (like, amount))| (key, like.with(amount)))
     }
 }
 
@@ -206,7 +232,7 @@ impl Series {
         let (mut before, mut seconds) = (vec![Amount::default(); range.len() + 2], Vec::new());
         let place = |slice: Slice| (slice - range.start) as usize;
         for share in shares.filter(|share| share.last >= range.start && share.first() < range.end) {
-            if share.age == Age::Second {
+            if share.age == Age::Second && share.slack == 0 {
                 seconds.resize(range.len() / SECOND as usize + 3, Amount::default());
                 seconds[(second_of(share.last) - second_of(range.start)) as usize + 1] += share.amount();
                 continue;
@@ -231,7 +257,13 @@ impl Series {
         Self { range, before, seconds }
     }
 
-    /// The least that the span holds. It must end inside the range.
+    /// What lies before a slice, which must not be past the range's end. Whole seconds are left out.
+    #[inline]
+    pub(super) fn before(&self, slice: Slice) -> Amount {
+        self.before[(slice - self.range.start).max(0) as usize]
+    }
+
+    /// What a span holds, of traffic in its likely places. It must end inside the range.
     #[inline]
     pub(super) fn span(&self, end: Slice, length: Slice) -> Amount {
         let (start, origin) = ((end - length).max(self.range.start), self.range.start);
@@ -261,8 +293,8 @@ pub(super) fn slices_of(second: i32) -> Range<Slice> {
 
 /// The slices from the first to the last of some shares, less those before `from`.
 pub(super) fn extent(shares: &[Share], from: Slice) -> Range<Slice> {
-    let start = shares.iter().map(Share::first).min().unwrap_or(0).max(from);
-    start..shares.iter().map(|share| share.last + 1).max().unwrap_or(0).max(start)
+    let start = shares.iter().map(|share| share.interval().start).min().unwrap_or(0).max(from);
+    start..shares.iter().map(|share| share.interval().end).max().unwrap_or(0).max(start)
 }
 
 /// An exact sum, with where it came from.

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName, Plans, ShardId, Time, chance};
+use floodwall_model::{Instant, NodeName, Plans, ShardId, Slack, Time, chance};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::{Alarm, SLICE_MS, Tag, Watch};
 use floodwall_wire::dual::Source;
@@ -122,7 +122,7 @@ impl Forwarder {
     pub fn begin(&mut self, source: Source, sent: Time, arrived: Time) {
         let (sieve, arrived) = (self.sieves.at(arrived), slice_of(arrived));
         let delay = ((arrived - slice_of(sent)) / DELAY_STEP * DELAY_STEP).clamp(0, u16::MAX.into()) as u16;
-        let origin = DatagramOrigin { source, rate: self.origin.rate, sieve, arrived, delay };
+        let origin = DatagramOrigin { source, sieve, arrived, delay, ..self.origin };
         if origin != self.origin {
             self.origin = DatagramOrigin { rate: 0, ..origin };
         }
@@ -146,15 +146,15 @@ impl Forwarder {
         if sample.treatment == Treatment::Trusted || sample.rate == 0 {
             return;
         }
-        if sample.rate != self.origin.rate {
-            let origin = DatagramOrigin { rate: sample.rate, ..self.origin };
+        let (start, end) = (sample.start.0.min(sample.end.0), sample.end.0);
+        let (first, last) = slices(start, end);
+        let slack =
+            if sample.slack == Slack::NONE { [0; 2] } else { slack_in_slices(start, end, sample.slack) };
+        if sample.rate != self.origin.rate || slack != self.origin.slack {
+            let origin = DatagramOrigin { rate: sample.rate, slack, ..self.origin };
             let Ok(number) = self.out.run(origin, false).try_into() else { return };
             (self.origin, self.origin_number) = (origin, number);
         }
-        // A flow's end is not part of it, or flows that follow each other would share a slice.
-        let slice_of = |ms: i64| (ms.max(0) as u64 / SLICE_MS as u64) as i64;
-        let first = slice_of(sample.start.0.min(sample.end.0));
-        let last = slice_of(sample.end.0.saturating_sub(1)).max(first);
         let Ok(lag) = (self.origin.arrived - last).try_into() else { return };
         let mut amounts = [sample.packets.min(MOST) as i64, sample.bytes.min(MOST) as i64];
         let length = (last - first).try_into().unwrap_or_else(|_| {
@@ -251,4 +251,20 @@ impl Forwarder {
             self.v6.refilter(&self.watched);
         }
     }
+}
+
+/// The first and the last slice of a flow. Its end is not part of it, or flows that follow each other would share a slice.
+#[inline(always)]
+fn slices(start_ms: i64, end_ms: i64) -> (i64, i64) {
+    let slice_of = |ms: i64| (ms.max(0) as u64 / SLICE_MS as u64) as i64;
+    (slice_of(start_ms), slice_of(end_ms.saturating_sub(1)).max(slice_of(start_ms)))
+}
+
+/// By how many slices a flow can lie before its own, and after them.
+fn slack_in_slices(start_ms: i64, end_ms: i64, slack: Slack) -> [u16; 2] {
+    let (first, last) = slices(start_ms, end_ms);
+    [-i64::from(slack.early_ms), slack.late_ms.into()].map(|ms| {
+        let moved = slices(start_ms.saturating_add(ms), end_ms.saturating_add(ms));
+        first.abs_diff(moved.0).max(last.abs_diff(moved.1)) as u16
+    })
 }

@@ -14,6 +14,8 @@ pub(super) struct DatagramOrigin {
     pub(super) arrived: i64,
     /// How many slices before that they were sent, roughly.
     pub(super) delay: u16,
+    /// By how many slices their packets may have passed before the places that they are given, and after.
+    pub(super) slack: [u16; 2],
 }
 
 /// A sample, less its [`DatagramOrigin`].

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::address::Address;
 use super::record::{DatagramOrigin, Record};
-use crate::slice_of;
+use crate::{likely_place, slice_of};
 
 /// Whose total a record went to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,8 +71,9 @@ impl<A: Address> Totals<A> {
         if !record.tag.needs().without(*classes).is_empty() {
             return None;
         }
-        let end = origin.arrived - i64::from(record.lag) + 1;
-        let start = end - 1 - i64::from(record.length);
+        let (later, length) = likely_place(record.length, origin.slack);
+        let end = origin.arrived - i64::from(record.lag) + i64::from(later) + 1;
+        let start = end - 1 - i64::from(length);
         let half = |slice: i64| slice.div_euclid(TOTAL_SLICES);
         self.is_overdue |= half(end - 1) < self.sent_in - 1;
         // A flow fills only a part of its first half second and of its last, so those are added up by themselves.

@@ -17,4 +17,5 @@ mod reference;
 mod reloads;
 mod rig;
 mod routers;
+mod slack;
 mod width;

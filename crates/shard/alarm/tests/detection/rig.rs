@@ -15,6 +15,8 @@ use rand::prelude::*;
 pub(crate) const START: Time = Time(1_800_000_000_000);
 pub(crate) const RATE: u32 = 1000;
 const TICK_MS: i64 = 20;
+/// Routers' timers go off inside a slice, which costs a span the most.
+const PHASE_MS: i64 = 12;
 
 /// Limits are in samples a second.
 pub(crate) fn row(prefix: &str, [host, subnet, whole]: [u64; 3]) -> Row {
@@ -184,6 +186,27 @@ impl Shard {
             let (at, dst) = (START.plus_ms(ms as i64), *hosts.choose(&mut self.random).unwrap());
             self.samples.push((at, Sample { dst, start: at, end: at, ..like }));
         }
+    }
+
+    /// Holds every sample until its agent's next turn. It may have passed at any time since the turn before.
+    pub(crate) fn send_in_turns(&mut self, every_ms: i64) {
+        for (arrival, sample) in &mut self.samples {
+            *arrival = arrival.plus_ms((PHASE_MS - arrival.ms_since(START)).rem_euclid(every_ms));
+            (sample.start, sample.end, sample.slack.early_ms) = (*arrival, *arrival, every_ms as u16);
+        }
+    }
+
+    /// Gives every sample the time of a clock that ticks only so often.
+    pub(crate) fn cut_times(&mut self, every_ms: i64) {
+        for (_, sample) in &mut self.samples {
+            let at = sample.start.plus_ms(-(sample.start.ms_since(START) - PHASE_MS).rem_euclid(every_ms));
+            (sample.start, sample.end, sample.slack.late_ms) = (at, at, every_ms as u16);
+        }
+    }
+
+    /// Lets every sample have passed up to so long before its time.
+    pub(crate) fn doubt_times(&mut self, ms: i64) {
+        self.samples.iter_mut().for_each(|(_, sample)| sample.slack.early_ms = ms as u16);
     }
 
     pub(crate) fn set_rule(&mut self, target: IpNet, classes: Option<ClassSet>) {
