@@ -4,6 +4,7 @@
 //! Certificates do not expire, because a node must be able to connect with a clock that is wrong by any amount.
 //! One is revoked by retiring its node, or by giving that a key of a later generation.
 
+mod declaration;
 pub mod generation;
 pub mod signing;
 
@@ -19,6 +20,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+pub use declaration::Declaration;
+
 /// The server name in every node's certificate. The dialler checks the node's own name after the handshake.
 pub const SERVER_NAME: &str = "node.floodwall.internal";
 
@@ -32,6 +35,10 @@ pub enum CertError {
     Tls(#[from] rustls::Error),
     #[error("the authority's certificate cannot be used: {0}")]
     Authority(#[from] VerifierBuilderError),
+    #[error(
+        "the lines that `floodwall restore` wrote above the authority's certificate are damaged; copy the file again"
+    )]
+    Declaration,
 }
 
 /// The cluster's certificate authority.
@@ -45,6 +52,12 @@ impl Authority {
         let key = new_key()?;
         let cert_pem = Self::params().self_signed(&key)?.pem();
         Ok(Self { cert_pem, issuer: Issuer::new(Self::params(), key) })
+    }
+
+    /// The authority of the lineage that a restore begins.
+    pub fn declaring(declaration: &Declaration) -> Result<Self, CertError> {
+        let Self { cert_pem, issuer } = Self::generate()?;
+        Ok(Self { cert_pem: format!("{declaration}{cert_pem}"), issuer })
     }
 
     /// An authority that was saved with [`Self::cert_pem`] and [`Self::key_pem`].

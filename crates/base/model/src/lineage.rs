@@ -1,5 +1,7 @@
 //! One history of a cluster, from `init` or from a restore.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// A restore takes counters back, so a plan's or a rule set's number means something only within its lineage.
@@ -11,4 +13,10 @@ pub struct Lineage(pub u64);
 impl Lineage {
     /// That of a cluster which has never been restored.
     pub const FIRST: Self = Self(0);
+}
+
+impl fmt::Display for Lineage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
 }

@@ -15,10 +15,11 @@ mod plans;
 mod reporter;
 mod rules;
 mod scratch;
+pub mod stamp;
 mod time;
 mod uplink;
 
-use floodwall_model::Member;
+use floodwall_model::{Lineage, Member, NodeName};
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
@@ -40,6 +41,10 @@ pub mod seam {
 /// Everything that a role may touch outside itself.
 pub struct Env {
     pub me: Member,
+    /// From the node's bundle. Every node that it can connect to has the same.
+    pub lineage: Lineage,
+    /// The controller whose data the lineage goes on from, if a restore named one.
+    pub restored_from: Option<NodeName>,
     /// The controllers that the configuration names. Plans have the last word.
     pub controllers: Vec<Member>,
     pub net: Net,

@@ -8,28 +8,34 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use floodwall_model::{Member, Role};
+use floodwall_model::{Lineage, Member, Role};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use floodwall_node::seam::Admitted;
-
-const FILE: &str = "peers.json";
 
 #[derive(Serialize, Deserialize)]
 enum Stored {
     V1(Admitted),
 }
 
+/// Each lineage has an authority of its own, so what one has revoked says nothing of another's keys.
+pub(crate) fn path(data_dir: &Path, lineage: Lineage) -> PathBuf {
+    data_dir.join(if lineage == Lineage::FIRST {
+        "peers.json".into()
+    } else {
+        format!("peers-{lineage}.json")
+    })
+}
+
 /// Takes from the configured members what the last plan did not allow. Controllers are never retired.
-pub(crate) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member> {
-    let path = data_dir.join(FILE);
-    match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+pub(crate) fn restrict(mut members: Vec<Member>, path: &Path) -> Vec<Member> {
+    match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Ok(Stored::V1(admitted)) => members.retain_mut(|member| {
             let generation = admitted.get(&member.name);
             if generation.is_some_and(|generation| *generation > member.key_generation) {
                 tracing::warn!(
-                    "floodwall.toml is from before {} last got a key; if it is from a backup, make new keys with `floodwall replace`",
+                    "floodwall.toml is from before {} last got a key; copy the newest bundle, or if the folder is from a backup, run `floodwall restore`",
                     member.name
                 );
             }
@@ -43,19 +49,19 @@ pub(crate) fn restrict(mut members: Vec<Member>, data_dir: &Path) -> Vec<Member>
 }
 
 /// Writes down each change.
-pub(crate) async fn keep(mut admitted: watch::Receiver<Option<Admitted>>, data_dir: PathBuf) {
+pub(crate) async fn keep(mut admitted: watch::Receiver<Option<Admitted>>, path: PathBuf) {
     while admitted.changed().await.is_ok() {
         let Some(admitted) = admitted.borrow_and_update().clone() else { continue };
-        let data_dir = data_dir.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write(admitted, &data_dir)).await {
+        let path = path.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write(admitted, &path)).await {
             tracing::warn!(%error, "after a restart this node will go by an older list of members until a plan comes");
         }
     }
 }
 
-fn write(admitted: Admitted, data_dir: &Path) -> io::Result<()> {
-    let (path, bytes) = (data_dir.join(FILE), serde_json::to_vec(&Stored::V1(admitted))?);
-    if fs::read(&path).is_ok_and(|stored| stored == bytes) {
+fn write(admitted: Admitted, path: &Path) -> io::Result<()> {
+    let bytes = serde_json::to_vec(&Stored::V1(admitted))?;
+    if fs::read(path).is_ok_and(|stored| stored == bytes) {
         return Ok(());
     }
     let draft = path.with_added_extension("new");
@@ -63,5 +69,5 @@ fn write(admitted: Admitted, data_dir: &Path) -> io::Result<()> {
     file.write_all(&bytes)?;
     file.sync_all()?;
     fs::rename(draft, path)?;
-    File::open(data_dir)?.sync_all()
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

@@ -22,7 +22,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use floodwall_keys::{CertError, Credentials};
+use floodwall_keys::{CertError, Credentials, Declaration};
 use floodwall_node::seam::Mesh;
 use floodwall_node::{Clock, Disk, Env, Monitor};
 
@@ -75,8 +75,10 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
         }
         Some(_) => {}
     }
+    let Declaration { lineage, restored_from, .. } = Declaration::of(&credentials.authority_pem)?;
     let disk = Disk::new(Arc::new(folder::Folder::lock(data_dir.clone()).await?));
-    let members = admitted::restrict(members, &data_dir);
+    let admitted = admitted::path(&data_dir, lineage);
+    let members = admitted::restrict(members, &admitted);
     let (dialler, acceptor) = (tls::Dialler::new(&credentials)?, tls::acceptor(&credentials)?);
     let listen = |address| tls::listen(address).map_err(|source| StartError::Listen { address, source });
     let listener = peer_listen.map(listen).transpose()?;
@@ -86,11 +88,22 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
     usage::register(&monitor);
     let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
     let (mesh, net, inbox) = Mesh::start(me.clone(), members, Box::new(dialler), &monitor);
-    tokio::spawn(admitted::keep(mesh.admitted.subscribe(), data_dir));
+    tokio::spawn(admitted::keep(mesh.admitted.subscribe(), admitted));
     if let Some(listener) = listener {
         tokio::spawn(tls::accept(listener, acceptor, mesh));
     }
-    Ok(Env { me, controllers, net, inbox, clock, disk, rng: StdRng::from_os_rng(), monitor })
+    Ok(Env {
+        me,
+        lineage,
+        restored_from,
+        controllers,
+        net,
+        inbox,
+        clock,
+        disk,
+        rng: StdRng::from_os_rng(),
+        monitor,
+    })
 }
 
 /// Runs a node until it fails, or until SIGTERM or SIGINT, which drop it and close its databases.

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_model::{Member, NodeName, Role, ShardId, Time};
+use floodwall_model::{Lineage, Member, NodeName, Role, ShardId, Time};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::io::BufReader;
@@ -62,6 +62,8 @@ struct Shared {
     origin: Instant,
     medium: Arc<Mutex<Medium>>,
     machines: Mutex<BTreeMap<NodeName, Machine>>,
+    /// What the newest bundles say.
+    declared: Mutex<(Lineage, Option<NodeName>)>,
 }
 
 struct Machine {
@@ -70,6 +72,8 @@ struct Machine {
     drive: Arc<Mutex<Drive>>,
     processor: Processor,
     running: Option<Arc<Mesh>>,
+    /// That of the bundle with which it last started.
+    lineage: Lineage,
 }
 
 impl World {
@@ -84,6 +88,7 @@ impl World {
             origin: Instant::now(),
             medium: Arc::new(medium.into()),
             machines: Mutex::default(),
+            declared: Mutex::default(),
         }));
         members.into_iter().for_each(|member| world.add(member));
         world
@@ -93,7 +98,7 @@ impl World {
     pub fn add(&self, member: Member) {
         let quartz = Arc::new(Quartz { origin: self.0.origin, errors: Mutex::default() });
         let (drive, processor) = Default::default();
-        let machine = Machine { member, quartz, drive, processor, running: None };
+        let machine = Machine { member, quartz, drive, processor, running: None, lineage: Lineage::FIRST };
         self.0.machines.lock().unwrap().insert(machine.member.name.clone(), machine);
     }
 
@@ -112,7 +117,9 @@ impl World {
             self.0.machines.lock().unwrap().values().map(|machine| machine.member.clone()).collect();
         let controllers = members.iter().filter(|member| member.role == Role::Controller).cloned().collect();
         let rng = StdRng::from_rng(&mut self.0.medium.lock().unwrap().rng);
+        let (lineage, restored_from) = self.0.declared.lock().unwrap().clone();
         self.machine(name, |machine| {
+            machine.lineage = lineage;
             let me = machine.member.clone();
             let clock = Clock::new(machine.quartz.clone());
             let monitor = Monitor::new(&clock);
@@ -121,7 +128,18 @@ impl World {
             let dial = Box::new(Dialler { world: self.clone(), me: Peer::from(&me), processor });
             let (mesh, net, inbox) = Mesh::start(me.clone(), members, dial, &monitor);
             machine.running = Some(mesh);
-            Env { me, controllers, net, inbox, clock, disk: Disk::new(Arc::new(mount)), rng, monitor }
+            Env {
+                me,
+                lineage,
+                restored_from,
+                controllers,
+                net,
+                inbox,
+                clock,
+                disk: Disk::new(Arc::new(mount)),
+                rng,
+                monitor,
+            }
         })
     }
 
@@ -174,6 +192,12 @@ impl World {
     /// A copy of what a machine's disk has synced.
     pub fn disk_image(&self, name: &str) -> DiskImage {
         self.drive(name, |drive| drive.synced.clone())
+    }
+
+    /// As `floodwall restore`: nodes that start from now on are of a new lineage, and connect to none of an earlier one.
+    pub fn declare_restore(&self, from: Option<&str>) {
+        let lineage = Lineage(rand::Rng::random_range(&mut self.0.medium.lock().unwrap().rng, 1..=u64::MAX));
+        *self.0.declared.lock().unwrap() = (lineage, from.map(NodeName::from));
     }
 
     /// Crashes a node and replaces its disk's content. The default image wipes it.
@@ -241,6 +265,9 @@ impl Dial for Dialler {
             tokio::time::sleep(handshake).await;
             let running = world.machines.lock().unwrap().get(to).and_then(|machine| machine.running.clone());
             let mesh = running.ok_or(io::ErrorKind::ConnectionRefused)?;
+            if self.world.machine(from, |it| it.lineage) != self.world.machine(to, |it| it.lineage) {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "another authority signed its key"));
+            }
             let (here, there) = Pipe::pair(&world.medium, from, to);
             // Machines here have no keys, so none is out of date.
             let verified =
