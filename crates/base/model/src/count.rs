@@ -84,6 +84,22 @@ impl Volume {
         self.packets <= bound.packets && self.bytes <= bound.bytes
     }
 
+    /// What is left without `part`, which may be the larger.
+    #[inline]
+    pub fn less(self, part: Self) -> Self {
+        self.zip(part, u64::saturating_sub)
+    }
+
+    /// The larger of the two in each unit.
+    #[inline]
+    pub fn larger(self, other: Self) -> Self {
+        self.zip(other, u64::max)
+    }
+
+    pub fn times(self, factor: f64) -> Self {
+        self.zip(self, |amount, _| (amount as f64 * factor).round() as u64)
+    }
+
     /// Combines two volumes unit by unit.
     #[inline]
     pub fn zip(self, other: Self, f: impl Fn(u64, u64) -> u64) -> Self {

@@ -1,6 +1,7 @@
 //! The vocabulary that every role shares. Nothing here does I/O.
 
 mod bounds;
+mod by_class;
 pub mod chance;
 mod class;
 mod count;
@@ -23,6 +24,7 @@ mod slack;
 mod time;
 
 pub use bounds::Bounds;
+pub use by_class::ByClass;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};

@@ -3,6 +3,7 @@
 pub mod alarm;
 pub mod consensus;
 pub mod delta;
+pub mod drops;
 pub mod dual;
 pub mod edge;
 pub mod evidence;
@@ -10,6 +11,7 @@ pub mod gap;
 pub mod link;
 pub mod minutes;
 pub mod query;
+pub mod reading;
 pub mod replica;
 pub mod routing;
 pub mod rules;

@@ -1,0 +1,97 @@
+//! What an edge has dropped, second by second.
+//!
+//! A controller takes each second of each edge once, and asks for those that it lacks, so a report that is lost, late or
+//! repeated changes no sum. Every amount is a plain sum over edges, so whatever stands between many edges and a controller
+//! can add their reports up and report as one.
+
+use floodwall_model::{ClassSet, Epoch, Volume};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::edge::Counting;
+
+/// For how many seconds both sides keep a second. A window waits up to 150 s for flow records, and is then read.
+pub const KEPT_SECONDS: Epoch = 170;
+
+/// One edge's second. Both lists are sorted by target, and a filter in neither dropped nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drops {
+    pub epoch: Epoch,
+    /// The counters were read throughout the second. Otherwise the edge may have dropped more.
+    pub is_whole: bool,
+    /// The versions of the rule set that the edge held as the second began and as it ended.
+    pub versions: [u64; 2],
+    /// Every filter of those was in effect.
+    pub has_every_filter: bool,
+    pub counting: Counting,
+    pub can_blackhole: bool,
+    pub filters: Vec<Dropped>,
+    /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.
+    pub uncounted: Vec<IpNet>,
+}
+
+impl Drops {
+    /// The part that bears on filters which no commit has followed yet.
+    pub fn provisional(&self) -> Self {
+        let filters = self.filters.iter().filter(|dropped| dropped.is_provisional).cloned().collect();
+        Self { filters, uncounted: self.uncounted.clone(), ..*self }
+    }
+}
+
+/// One filter's second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub target: IpNet,
+    pub is_provisional: bool,
+    pub total: Total,
+    pub counters: SmallVec<[Counter; 1]>,
+}
+
+impl Dropped {
+    /// The most that it can have dropped in a one-second span.
+    pub fn rate(&self) -> Volume {
+        self.counters.iter().map(|counter| counter.rate).sum()
+    }
+}
+
+/// All that a filter has dropped since its counters began. It is right even if some seconds never arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Total {
+    /// The [`rule_mark`] of the filter's rule.
+    pub rule: u16,
+    /// The second in which the counters began. They begin again with each life of the enforcer.
+    pub since: Epoch,
+    pub volume: Volume,
+}
+
+/// Tells apart the rules that follow one another on a target.
+pub fn rule_mark(id: &str) -> u16 {
+    xxhash_rust::xxh3::xxh3_64(id.as_bytes()) as u16
+}
+
+/// The packets that a counter can hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Scope {
+    pub classes: ClassSet,
+    /// A prefix in the filter's target, less the narrower filters and rows inside it. `None` if the counter covers the whole
+    /// target.
+    pub cell: Option<IpNet>,
+}
+
+impl Scope {
+    /// That of a counter which is posted for a target.
+    pub const WHOLE: Self = Self { classes: ClassSet::ALL, cell: None };
+}
+
+/// One counter's second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counter {
+    pub scope: Scope,
+    /// By how much it rose.
+    pub added: Volume,
+    /// The most that can have been dropped in a one-second span that ended in this second.
+    pub rate: Volume,
+    /// The part of `rate` that may belong to earlier seconds, in which the counter was not read.
+    pub backlog: Volume,
+}

@@ -1,0 +1,110 @@
+//! What the routers exported of each attack's traffic, second by second.
+
+use std::net::IpAddr;
+
+use floodwall_model::{ByClass, Epoch, Level, Missing, Volume};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::delta::Detail;
+
+/// Some of a shard's attacks in one second. Each is read about two seconds after the second ends, and again if more arrives.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Readings {
+    pub epoch: Epoch,
+    /// Whatever could carry a flood was heard in this second. Alerts that are too many to be read end by this.
+    pub is_all_heard: bool,
+    /// What the readings lack. It is named once for all, or it would be most of the message.
+    pub missing: Vec<Missing>,
+    pub readings: Vec<Reading>,
+}
+
+/// One attack's target in one second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub target: IpNet,
+    pub export: Export,
+    /// What could hide some of the flood, as places in the message's `missing`.
+    pub missing: Vec<u16>,
+    pub detail: Option<Box<Detail>>,
+    pub carriers: CarrierNews,
+}
+
+/// What the export shows of one target's second. Trusted sources and never-block ranges are no part of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Export {
+    /// The traffic that counts for this attack and no other.
+    pub own: ByClass,
+    /// How much more of that there can have been. `None` if any records are missing.
+    pub more: Option<Volume>,
+    /// How many narrower attacks the replica knew of, and left out of `own`.
+    pub inner_attacks: u32,
+    /// The traffic that the target's limits apply to, in the busiest span that ends in the second, so that a pulse across two
+    /// seconds shows whole.
+    pub judged: ByClass,
+    /// The part of the flood that missing records could have carried. `None` if they stand for all of it.
+    pub lacking: Option<f32>,
+    /// The hosts and subnets inside it that are nearest to their limits, by which a cover is judged.
+    pub busiest: Vec<(Level, ByClass)>,
+    /// What went to the same customer's rows inside it. Its filter hits them, and its limits do not apply to them.
+    pub inner_rows: ByClass,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum CarrierNews {
+    #[default]
+    Unchanged,
+    /// The replica has not seen the flood, and asks the controllers.
+    Wanted,
+    Known(Box<Carriers>),
+}
+
+/// Stands for a collector or a router. Two may share one, which can only hold a rule longer.
+pub type Mark = u16;
+
+pub fn collector_mark(name: &str) -> Mark {
+    xxh3_64(name.as_bytes()) as Mark
+}
+
+pub fn exporter_mark(address: IpAddr) -> Mark {
+    match address {
+        IpAddr::V4(address) => xxh3_64(&address.octets()) as Mark,
+        IpAddr::V6(address) => xxh3_64(&address.octets()) as Mark,
+    }
+}
+
+/// A collector, and one of its routers or else any.
+pub type Sender = (Mark, Option<Mark>);
+
+/// The collectors and routers whose silence could hide a flood. Replicas learn them, and controllers keep them for
+/// replicas that restart or take a target over. Every list is sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carriers {
+    pub collectors: Vec<Mark>,
+    pub exporters: Vec<Mark>,
+    /// Those that have been heard in none of the flood's seconds.
+    pub unshown: Vec<Sender>,
+    /// The most packets of the flood that one router has brought in a second, and the most that all have.
+    pub peaks: [u64; 2],
+    /// The last second in which the flood was exported.
+    pub flooded_through: Epoch,
+}
+
+impl Carriers {
+    /// Adds what another replica knows. Whoever has seen the flood last knows best who has yet to show.
+    pub fn join(&mut self, other: Self) {
+        for (own, theirs) in
+            [(&mut self.collectors, other.collectors), (&mut self.exporters, other.exporters)]
+        {
+            own.extend(theirs);
+            own.sort_unstable();
+            own.dedup();
+            own.shrink_to_fit();
+        }
+        self.peaks = [0, 1].map(|place| self.peaks[place].max(other.peaks[place]));
+        if other.flooded_through >= self.flooded_through {
+            (self.unshown, self.flooded_through) = (other.unshown, other.flooded_through);
+        }
+    }
+}

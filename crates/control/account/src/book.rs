@@ -1,0 +1,235 @@
+//! All that the account has on one target.
+
+use fixedbitset::FixedBitSet;
+use floodwall_model::{Action, ClassSet, Epoch, Missing, Mitigation, Volume};
+use floodwall_wire::delta::Detail;
+use floodwall_wire::drops::{Dropped, Total};
+use floodwall_wire::reading::Carriers;
+use ipnet::IpNet;
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+use crate::changes::Changed;
+use crate::edges::{Edges, Roll, SLACK};
+use crate::entry::{Entries, Place};
+use crate::{Reader, Second};
+
+/// What a target's rule does from one version of the rule set on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub version: u64,
+    /// When the first flood that the rule stands for was detected.
+    pub began: Epoch,
+    /// What its filter takes from the target. A lifted one takes nothing.
+    pub stopped: ClassSet,
+    pub action: Action,
+    pub step: Mitigation,
+}
+
+/// The versions of the rule set, up to the next period's, in which a target's filter did the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Period {
+    pub(crate) version: u64,
+    /// When this controller learned of it.
+    noted_in: Epoch,
+    pub(crate) stopped: ClassSet,
+    pub(crate) rate_limit: Option<u64>,
+    pub(crate) step: Mitigation,
+}
+
+/// What one edge has dropped for one rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AtEdge {
+    pub dropped: Volume,
+    /// The most in a second.
+    pub peak: Volume,
+}
+
+#[derive(Debug)]
+struct EdgeTotal {
+    /// The rule's mark, the edge's number, and when its counters began.
+    key: (u16, u32, Epoch),
+    at_edge: AtEdge,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Book {
+    pub(crate) entries: Entries,
+    /// By [`Reader`].
+    pub(crate) changed: [Changed; Reader::COUNT],
+    /// The oldest first. The last is in force.
+    periods: SmallVec<[Period; 1]>,
+    /// From when an edge may have had the filter of its present rule, or of its last.
+    pub(crate) began: Option<Epoch>,
+    /// The same for the first of the rules whose periods are kept.
+    first_began: Option<Epoch>,
+    is_ruled: bool,
+    /// The mark of the last rule that has ended.
+    ended: Option<u16>,
+    /// The outermost rows inside it that its filter hits, in order.
+    pub(crate) inner_rows: Box<[IpNet]>,
+    /// The edges that have dropped some of it out of sight, or may have.
+    pub(crate) dropping: FixedBitSet,
+    /// Those that have had its filter, and were heard, while the flood was going on.
+    shown: FixedBitSet,
+    /// The version in which the filter last came to hide more.
+    widened_in: u64,
+    /// In the order of their keys.
+    totals: Vec<EdgeTotal>,
+    pub(crate) carriers: Option<Box<Carriers>>,
+    /// What the latest reading that lacked something lacked: a list, and its places in that.
+    pub(crate) missing: Option<(Arc<[Missing]>, Vec<u16>)>,
+    /// That of the heaviest second since it was last taken.
+    pub(crate) detail: Option<Box<Detail>>,
+}
+
+impl Book {
+    /// Returns whether that is news.
+    pub(crate) fn follow(&mut self, answer: Answer, now: Epoch) -> bool {
+        let Answer { version, began, stopped, action, step } = answer;
+        let rate_limit = if let Action::RateLimit { bps } = action { Some(bps) } else { None };
+        let was = self.period();
+        self.is_ruled = true;
+        (self.began, self.first_began) =
+            (Some(began), Some(self.first_began.map_or(began, |first| first.min(began))));
+        if !stopped.without(was.stopped).is_empty() || (step == Mitigation::Divert && was.step != step) {
+            self.shown.clear();
+            self.widened_in = version;
+        }
+        let is_news = (was.stopped, was.rate_limit, was.step) != (stopped, rate_limit, step);
+        if is_news {
+            self.periods.push(Period { version, noted_in: now, stopped, rate_limit, step });
+        }
+        is_news
+    }
+
+    /// The totals of the rule before this one go. Those of the next may be here already.
+    pub(crate) fn end(&mut self, rule: u16, version: u64, now: Epoch) {
+        let earlier = self.ended.replace(rule).filter(|earlier| *earlier != rule);
+        self.totals.retain(|total| Some(total.key.0) != earlier);
+        (self.is_ruled, self.carriers, self.detail) = (false, None, None);
+        self.dropping.clear();
+        self.periods.push(Period { version, noted_in: now, ..Period::default() });
+    }
+
+    pub(crate) fn is_ruled(&self) -> bool {
+        self.is_ruled
+    }
+
+    pub(crate) fn period(&self) -> Period {
+        self.periods.last().copied().unwrap_or_default()
+    }
+
+    /// The periods of which some edge may have held a version in a second. There is at least one.
+    pub(crate) fn periods_in(&self, roll: &Roll) -> impl Iterator<Item = Period> + Clone {
+        let (oldest, newest) = roll.versions.map_or((0, u64::MAX), |((oldest, _), newest)| (oldest, newest));
+        let begun = |version| self.periods.iter().take_while(|period| period.version <= version).count();
+        let before =
+            |count: usize| count.checked_sub(1).map_or_else(Period::default, |last| self.periods[last]);
+        (begun(oldest)..=begun(newest.max(oldest))).map(before)
+    }
+
+    pub(crate) fn second(&self, epoch: Epoch, edges: &Edges) -> Second {
+        let (entry, roll) = (self.entries.get(epoch), edges.roll(epoch));
+        let mut periods = self.periods_in(roll);
+        let first = periods.next().unwrap_or_default();
+        let is_steady = periods.clone().next().is_none();
+        let may_have_dropped =
+            self.first_began.is_some_and(|began| began <= epoch) || !entry.counted.is_empty();
+        Second {
+            entry,
+            stopped: periods.fold(first.stopped, |all, period| all | period.stopped),
+            rate_limit: first.rate_limit.filter(|_| is_steady),
+            edges: edges.count(),
+            is_closed: is_steady && roll.open_edge(&first).is_none(),
+            is_reported: roll.silent.is_clear() || !may_have_dropped,
+        }
+    }
+
+    /// The edges that have not reported a second, and may have been dropping the flood in it.
+    pub(crate) fn silent_carriers<'a>(
+        &'a self,
+        epoch: Epoch,
+        edges: &'a Edges,
+    ) -> impl Iterator<Item = usize> + 'a {
+        edges.roll(epoch).silent.ones().filter(move |edge| {
+            // One that connects and reports at once has hardly had the filter before that report.
+            let is_returning = (1..=SLACK).any(|later| !edges.roll(epoch + later).silent.contains(*edge));
+            let until = if is_returning { epoch - SLACK } else { epoch };
+            let may_have_filter =
+                || self.began.is_some_and(|began| edges.may_have_filter(*edge, began, until));
+            (self.dropping.contains(*edge) || (!self.shown.contains(*edge) && may_have_filter()))
+                && !edges.is_given_up(*edge, epoch)
+        })
+    }
+
+    /// An edge that had the filter in a second of the flood has shown by the next whether it carries any.
+    pub(crate) fn note_flood(&mut self, epoch: Epoch, edges: &Edges) {
+        for having in edges.roll(epoch).having(self.widened_in) {
+            let mut heard = having.clone();
+            heard.difference_with(&edges.roll(epoch + 1).silent);
+            self.shown.union_with(&heard);
+        }
+    }
+
+    pub(crate) fn place_of(&self, cell: Option<IpNet>) -> Place {
+        let Some(cell) = cell else { return Place::Anywhere };
+        let before = &self.inner_rows[..self.inner_rows.partition_point(|row| *row <= cell)];
+        if before.last().is_some_and(|row| row.contains(&cell)) { Place::InnerRow } else { Place::OwnRow }
+    }
+
+    /// Totals only rise, so they can be taken in any order.
+    pub(crate) fn raise_total(&mut self, edge: usize, dropped: &Dropped, has_room: bool) {
+        let Total { rule, since, volume } = dropped.total;
+        let (key, peak) =
+            ((rule, edge as u32, since), dropped.counters.iter().map(|it| it.rate.less(it.backlog)).sum());
+        match self.totals.binary_search_by_key(&key, |total| total.key) {
+            Ok(place) => {
+                let known = &mut self.totals[place].at_edge;
+                *known = AtEdge { dropped: known.dropped.larger(volume), peak: known.peak.larger(peak) };
+            }
+            Err(place) if has_room => {
+                if self.totals.len() == self.totals.capacity() {
+                    self.totals.reserve_exact(1 + self.totals.len() / 4);
+                }
+                self.totals.insert(place, EdgeTotal { key, at_edge: AtEdge { dropped: volume, peak } })
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub(crate) fn total_count(&self) -> usize {
+        self.totals.len()
+    }
+
+    /// By edge, over all of its enforcer's lives.
+    pub(crate) fn totals(&self, rule: u16) -> impl Iterator<Item = (usize, AtEdge)> {
+        let by_edge = self.totals.chunk_by(|a, b| (a.key.0, a.key.1) == (b.key.0, b.key.1));
+        by_edge.filter(move |lives| lives[0].key.0 == rule).map(|lives| {
+            let dropped = lives.iter().map(|life| life.at_edge.dropped).sum();
+            let peak = lives.iter().map(|life| life.at_edge.peak).fold(Volume::ZERO, Volume::larger);
+            (lives[0].key.1 as usize, AtEdge { dropped, peak })
+        })
+    }
+
+    /// Returns whether anything is left.
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) -> bool {
+        self.entries.forget_before(epoch);
+        while self.periods.get(1).is_some_and(|next| next.noted_in < epoch) {
+            self.periods.remove(0);
+        }
+        let is_long_unruled = !self.is_ruled && self.period().noted_in < epoch;
+        if is_long_unruled && self.began.is_some() {
+            (self.began, self.first_began, self.dropping) = Default::default();
+        }
+        !is_long_unruled || !self.entries.epochs().is_empty()
+    }
+
+    pub(crate) fn start_over(&mut self, now: Epoch) {
+        (self.entries, self.changed) = Default::default();
+        for began in [&mut self.began, &mut self.first_began].into_iter().flatten() {
+            *began = now.min(*began);
+        }
+        self.periods.iter_mut().for_each(|period| period.noted_in = now);
+    }
+}

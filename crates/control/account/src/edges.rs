@@ -1,0 +1,204 @@
+//! Which edges have reported each second, and which of the others could hide a flood.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use floodwall_model::{Epoch, Mitigation, NodeName, Plan, Role};
+use floodwall_wire::drops::{Drops, KEPT_SECONDS};
+use floodwall_wire::edge::Counting;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use rangemap::RangeSet;
+
+use crate::DOUBTED_SECONDS;
+use crate::book::Period;
+
+/// The seconds that a filter may take to reach an edge, and the news of a lost connection to reach a controller.
+pub(crate) const SLACK: Epoch = 2;
+
+#[derive(Debug, Default)]
+struct Edge {
+    /// The second from which it is in the plan, if this controller has known a plan without it.
+    added_in: Option<Epoch>,
+    /// The recent seconds that have been added to the account.
+    taken: RangeSet<Epoch>,
+    /// The recent seconds in which some controller was in touch with it, and the last one before those.
+    met: RangeSet<Epoch>,
+    asked_in: Epoch,
+}
+
+/// The edges that have reported all of one second, by their numbers.
+#[derive(Debug, Default)]
+pub(crate) struct Roll {
+    /// The members that have not.
+    pub(crate) silent: FixedBitSet,
+    /// Those that had every filter, by the version with which they began the second.
+    complete: BTreeMap<u64, FixedBitSet>,
+    /// The lowest version that any held, with that edge, and the highest.
+    pub(crate) versions: Option<((u64, usize), u64)>,
+    /// An edge of each kind that can export matched traffic without counting it.
+    passes_any: Option<usize>,
+    has_many_routers: Option<usize>,
+    cannot_blackhole: Option<usize>,
+}
+
+impl Roll {
+    fn add(&mut self, edge: usize, drops: &Drops) {
+        let [first, last] = drops.versions;
+        self.silent.grow(edge + 1);
+        self.silent.remove(edge);
+        if drops.has_every_filter {
+            self.complete.entry(first).or_default().grow_and_insert(edge);
+        }
+        let (oldest, newest) = self.versions.unwrap_or(((first, edge), last));
+        self.versions = Some((oldest.min((first, edge)), newest.max(last)));
+        let counts_all =
+            drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);
+        for (kind, applies) in [
+            (&mut self.passes_any, !counts_all),
+            (&mut self.has_many_routers, drops.counting == Counting::Routers),
+            (&mut self.cannot_blackhole, !drops.can_blackhole),
+        ] {
+            *kind = kind.or(applies.then_some(edge));
+        }
+    }
+
+    /// An edge at which a filter's traffic could be exported and not counted.
+    pub(crate) fn open_edge(&self, period: &Period) -> Option<usize> {
+        let lets_some_through = period.rate_limit.is_some() || period.step == Mitigation::Divert;
+        let behind = self.versions.map(|(oldest, _)| oldest).filter(|(version, _)| *version < period.version);
+        (self.passes_any)
+            .or(self.has_many_routers.filter(|_| lets_some_through))
+            .or(self.cannot_blackhole.filter(|_| period.step == Mitigation::Blackhole))
+            .or(behind.map(|(_, edge)| edge))
+            .or(self.silent.minimum())
+    }
+
+    /// The edges that had the filters of this version throughout.
+    pub(crate) fn having(&self, version: u64) -> impl Iterator<Item = &FixedBitSet> {
+        self.complete.range(version..).map(|(_, edges)| edges)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Edges {
+    plan: Option<u64>,
+    /// An edge's place is its number, which no other ever gets.
+    by_name: IndexMap<NodeName, Edge, FixedState>,
+    /// The roll of a second that no edge has reported, so it lists every member.
+    blank: Roll,
+    rolls: BTreeMap<Epoch, Roll>,
+    /// The controllers that are out of touch, and since when. They may have met any edge.
+    lost: BTreeMap<NodeName, Epoch>,
+    /// The first second that this controller listened to.
+    since: Epoch,
+}
+
+impl Edges {
+    /// Returns whether an edge has been retired.
+    pub(crate) fn follow(&mut self, plan: &Plan) -> bool {
+        let added_in = self.plan.map(|_| plan.from);
+        if self.plan.replace(plan.version) == Some(plan.version) {
+            return false;
+        }
+        let before = std::mem::take(&mut self.blank.silent);
+        for member in plan.with_role(Role::Enforcer) {
+            let entry = self.by_name.entry(member.name.clone());
+            self.blank.silent.grow_and_insert(entry.index());
+            entry.or_insert_with(|| Edge { added_in, ..Edge::default() });
+        }
+        self.rolls.values_mut().for_each(|roll| roll.silent.intersect_with(&self.blank.silent));
+        !before.is_subset(&self.blank.silent)
+    }
+
+    pub(crate) fn start_over(&mut self, now: Epoch) {
+        (self.since, self.rolls) = (now, BTreeMap::new());
+        self.by_name.values_mut().for_each(|edge| *edge = Edge::default());
+        self.lost.values_mut().for_each(|since| *since = now);
+    }
+
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        self.rolls = self.rolls.split_off(&epoch);
+        for edge in self.by_name.values_mut() {
+            edge.taken.remove(Epoch::MIN..epoch);
+            if let Some(last) = last_until(&edge.met, epoch) {
+                edge.met.remove(Epoch::MIN..last);
+            }
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.blank.silent.count_ones(..)
+    }
+
+    pub(crate) fn name(&self, edge: usize) -> &NodeName {
+        self.by_name.get_index(edge).expect("no edge is forgotten").0
+    }
+
+    pub(crate) fn roll(&self, epoch: Epoch) -> &Roll {
+        self.rolls.get(&epoch).unwrap_or(&self.blank)
+    }
+
+    /// Returns the edge's number, if it is a member and this second of it is new.
+    pub(crate) fn take(&mut self, name: &NodeName, drops: &Drops) -> Option<usize> {
+        let (number, _, edge) = self.by_name.get_full_mut(name)?;
+        if !self.blank.silent.contains(number) || edge.taken.contains(&drops.epoch) {
+            return None;
+        }
+        edge.taken.insert(drops.epoch..drops.epoch + 1);
+        if drops.is_whole {
+            let new = || Roll { silent: self.blank.silent.clone(), ..Roll::default() };
+            self.rolls.entry(drops.epoch).or_insert_with(new).add(number, drops);
+        }
+        Some(number)
+    }
+
+    pub(crate) fn poll_wanted(&mut self, name: &NodeName, now: Epoch) -> Option<RangeSet<Epoch>> {
+        let edge = self.by_name.get_mut(name).filter(|edge| edge.asked_in != now)?;
+        let seconds = self.since.max(now - KEPT_SECONDS).max(edge.added_in.unwrap_or(Epoch::MIN))
+            ..edge.taken.last()?.end;
+        let wanted: RangeSet<_> =
+            Some(&seconds).filter(|it| !it.is_empty()).map(|it| edge.taken.gaps(it))?.collect();
+        edge.asked_in = now;
+        (!wanted.is_empty()).then_some(wanted)
+    }
+
+    pub(crate) fn handle_contact(&mut self, name: &NodeName, epoch: Epoch) {
+        self.by_name.get_mut(name).into_iter().for_each(|edge| edge.met.insert(epoch..epoch + 1));
+    }
+
+    /// Returns since when it had been lost, if it is back.
+    pub(crate) fn handle_controller(&mut self, name: &NodeName, lost_in: Option<Epoch>) -> Option<Epoch> {
+        let Some(epoch) = lost_in else { return self.lost.remove(name) };
+        self.lost.entry(name.clone()).or_insert(epoch);
+        None
+    }
+
+    /// The edges that have reported neither this second nor the next, each with the last second in which it was met.
+    pub(crate) fn silent(&self, epoch: Epoch) -> Vec<(NodeName, Option<Epoch>)> {
+        let silent = self.roll(epoch).silent.intersection(&self.roll(epoch + 1).silent);
+        silent.map(|edge| (self.name(edge).clone(), last_until(&self.by_name[edge].met, epoch))).collect()
+    }
+
+    /// Whether an edge has been missing for so long by `epoch` that it no longer counts.
+    pub(crate) fn is_given_up(&self, edge: usize, epoch: Epoch) -> bool {
+        let edge = &self.by_name[edge];
+        let missing_since = last_until(&edge.met, epoch).or(edge.added_in).unwrap_or(self.since);
+        epoch - missing_since >= DOUBTED_SECONDS
+    }
+
+    /// Whether any controller can have given an edge, by `epoch`, a filter that was first sent in `began`. What passes an edge
+    /// without the filter is exported, so such an edge hides nothing.
+    pub(crate) fn may_have_filter(&self, edge: usize, began: Epoch, epoch: Epoch) -> bool {
+        let (edge, from) = (&self.by_name[edge], began - SLACK);
+        let is_unwatched = self.lost.values().any(|since| (from..=epoch + SLACK).contains(since));
+        // Controllers tell one another of every edge that they have met, but all of them may have restarted.
+        let may_have_been_met = edge.added_in.is_none() && self.since > from;
+        is_unwatched || last_until(&edge.met, epoch).map_or(may_have_been_met, |met| met >= from)
+    }
+}
+
+/// The last of some seconds that is not after `epoch`.
+fn last_until(seconds: &RangeSet<Epoch>, epoch: Epoch) -> Option<Epoch> {
+    seconds.overlapping(Epoch::MIN..epoch + 1).next_back().map(|run| epoch.min(run.end - 1))
+}

@@ -1,0 +1,210 @@
+//! What has been reported of one target's second, and how a run of those is stored.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use floodwall_model::{Bounds, ClassSet, Epoch, Volume};
+use floodwall_wire::drops::Counter;
+use floodwall_wire::reading::Export;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Where a counter's packets were going, as seen from one target.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Place {
+    /// To any address that its filter hits.
+    #[default]
+    Anywhere,
+    /// To addresses of its own row.
+    OwnRow,
+    /// To a row inside it.
+    InnerRow,
+    /// To this target, where a wider rule's filter dropped them.
+    UnderWider,
+}
+
+/// The sum of all edges' counters that cover the same packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Counted {
+    pub(crate) classes: ClassSet,
+    pub(crate) place: Place,
+    pub(crate) added: Volume,
+    pub(crate) rate: Volume,
+    pub(crate) backlog: Volume,
+    /// The part of `rate` that is known to be in the export too.
+    pub(crate) exported: Volume,
+    /// How many of them dropped something.
+    pub(crate) counters: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// All replicas' readings together.
+    pub(crate) export: Option<Box<Export>>,
+    pub(crate) counted: SmallVec<[Counted; 1]>,
+    /// An edge that could not count.
+    pub(crate) uncounted: Option<u32>,
+}
+
+impl Entry {
+    pub(crate) fn count(&mut self, counter: &Counter, place: Place, is_exported: bool) {
+        let classes = counter.scope.classes;
+        let at = self.counted.iter().position(|it| (it.classes, it.place) == (classes, place));
+        let at = at.unwrap_or_else(|| {
+            self.counted.push(Counted { classes, place, ..Counted::default() });
+            self.counted.len() - 1
+        });
+        let sum = &mut self.counted[at];
+        sum.added += counter.added;
+        sum.rate += counter.rate;
+        sum.backlog += counter.backlog;
+        sum.counters += 1;
+        if is_exported {
+            sum.exported += counter.rate;
+        }
+    }
+
+    /// Traffic that any replica has seen is a fact, and each one's bound on the rest holds by itself. So readings can come in
+    /// any order, and any number of times.
+    pub(crate) fn read(&mut self, new: Export) {
+        let Some(old) = &mut self.export else { return self.export = Some(Box::new(new)) };
+        let bounds = |export: &Export| {
+            let least = export.own.sum(ClassSet::ALL);
+            Bounds { least, most: export.more.map(|more| least + more) }
+        };
+        // A replica that has yet to learn of a narrower attack takes its traffic for this one's.
+        if new.inner_attacks > old.inner_attacks {
+            (old.own, old.more, old.inner_attacks) = (new.own, new.more, new.inner_attacks);
+        } else if new.inner_attacks == old.inner_attacks {
+            let most = bounds(old).narrowed(bounds(&new)).most;
+            old.own.raise(&new.own);
+            old.more = most.map(|most| most.less(old.own.sum(ClassSet::ALL)));
+        }
+        old.judged.raise(&new.judged);
+        old.inner_rows.raise(&new.inner_rows);
+        old.lacking = old.lacking.into_iter().chain(new.lacking).reduce(f32::min);
+        for member in new.busiest {
+            let is_within = |(level, traffic): &(_, floodwall_model::ByClass),
+                             (other, bound): &(_, floodwall_model::ByClass)| {
+                level == other && traffic.iter().all(|(class, volume)| volume.within(bound.sum(class.into())))
+            };
+            if !old.busiest.iter().any(|known| is_within(&member, known)) {
+                old.busiest.retain(|known| !is_within(known, &member));
+                old.busiest.push(member);
+            }
+        }
+    }
+}
+
+/// One target's entries. A storm has 100,000 targets with 170 each, so those that are not being written are packed into
+/// a few bytes.
+#[derive(Debug, Default)]
+pub(crate) struct Entries {
+    open: Vec<(Epoch, Entry)>,
+    first: Epoch,
+    /// How many of `packed`'s bytes each second from `first` on takes. One with no entry takes none.
+    lengths: VecDeque<u16>,
+    packed: Vec<u8>,
+}
+
+impl Entries {
+    pub(crate) fn epochs(&self) -> Range<Epoch> {
+        let packed =
+            (!self.lengths.is_empty()).then_some([self.first, self.first + self.lengths.len() as Epoch - 1]);
+        let all = || packed.into_iter().flatten().chain(self.open.iter().map(|(epoch, _)| *epoch));
+        all().min().zip(all().max()).map_or(0..0, |(first, last)| first..last + 1)
+    }
+
+    /// It is counted from the end, since the newest are asked for most.
+    fn bytes_of(&self, place: usize) -> Range<usize> {
+        let start =
+            self.packed.len() - self.lengths.range(place..).map(|length| usize::from(*length)).sum::<usize>();
+        start..start + self.lengths.get(place).map_or(0, |length| usize::from(*length))
+    }
+
+    pub(crate) fn get(&self, epoch: Epoch) -> Entry {
+        if let Some((_, entry)) = self.open.iter().find(|(open, _)| *open == epoch) {
+            return entry.clone();
+        }
+        let place = usize::try_from(epoch - self.first).ok().filter(|it| self.lengths.get(*it) > Some(&0));
+        let unpack =
+            |place| postcard::from_bytes(&self.packed[self.bytes_of(place)]).expect("it was packed here");
+        place.map_or_else(Entry::default, unpack)
+    }
+
+    pub(crate) fn open(&mut self, epoch: Epoch) -> &mut Entry {
+        let place = self.open.iter().rposition(|(open, _)| *open == epoch).unwrap_or_else(|| {
+            self.open.reserve_exact(1);
+            self.open.push((epoch, self.get(epoch)));
+            self.open.len() - 1
+        });
+        &mut self.open[place].1
+    }
+
+    pub(crate) fn pack_before(&mut self, epoch: Epoch) {
+        while let Some(place) = self.open.iter().position(|(open, _)| *open < epoch) {
+            let (epoch, entry) = self.open.swap_remove(place);
+            self.pack(epoch, &entry);
+        }
+        self.open.shrink_to_fit();
+    }
+
+    fn pack(&mut self, epoch: Epoch, entry: &Entry) {
+        if self.lengths.is_empty() {
+            self.first = epoch;
+        }
+        while epoch < self.first {
+            self.lengths.push_front(0);
+            self.first -= 1;
+        }
+        let place = (epoch - self.first) as usize;
+        self.lengths.resize(self.lengths.len().max(place + 1), 0);
+        let mut bytes = postcard::to_stdvec(entry).expect("an entry is plain data");
+        // No honest report comes near that size, and a second with no entry is unknown.
+        let length = u16::try_from(bytes.len()).unwrap_or(0);
+        bytes.truncate(length.into());
+        if self.packed.capacity() - self.packed.len() < bytes.len() {
+            self.packed.reserve_exact(bytes.len() + self.packed.len() / 8);
+        }
+        self.packed.splice(self.bytes_of(place), bytes);
+        self.lengths[place] = length;
+    }
+
+    /// Forgets in batches, since it moves all the bytes that stay.
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        let count = (epoch - self.first).clamp(0, self.lengths.len() as Epoch) as usize;
+        if count >= 8 || count == self.lengths.len() {
+            self.packed.drain(..self.bytes_of(count).start);
+            self.lengths.drain(..count);
+            self.first += count as Epoch;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn entries_come_back_as_they_were_written_whenever_they_are_packed(
+            steps in prop::collection::vec((0..40_i64, any::<u32>(), 0..40_i64), 1..60),
+            horizon in 0..40_i64,
+        ) {
+            let (mut entries, mut plain) = (Entries::default(), BTreeMap::new());
+            for (epoch, value, packed_before) in steps {
+                entries.open(epoch).uncounted = Some(value);
+                plain.insert(epoch, value);
+                entries.pack_before(packed_before);
+            }
+            entries.forget_before(horizon);
+            for epoch in horizon..40 {
+                prop_assert_eq!(entries.get(epoch).uncounted, plain.get(&epoch).copied());
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Enters what the replicas and the edges report.
+
+use std::sync::Arc;
+
+use floodwall_model::{Epoch, Missing, Mitigation, NodeName, ShardId};
+use floodwall_wire::delta::Detail;
+use floodwall_wire::drops::{Dropped, Drops, KEPT_SECONDS};
+use floodwall_wire::edge::Counting;
+use floodwall_wire::reading::{CarrierNews, Carriers, Reading, Readings};
+use ipnet::IpNet;
+use rangemap::RangeSet;
+
+use crate::book::Book;
+use crate::changes::Changed;
+use crate::edges::SLACK;
+use crate::entry::Place;
+use crate::{Account, REPORTED_SECONDS, mark};
+
+/// The most totals by rule and edge that are kept, which take 300 MB. Beyond them only the sum over the edges is known.
+const MOST_TOTALS: usize = 6_500_000;
+
+impl Account {
+    fn is_kept(&self, epoch: Epoch) -> bool {
+        (self.now - KEPT_SECONDS..=self.now).contains(&epoch)
+    }
+
+    /// The book in which a second is about to change.
+    fn revise(&mut self, target: IpNet, epoch: Epoch) -> &mut Book {
+        let book = self.books.entry(target).or_default();
+        mark(&mut self.queues, target, book, Changed::of([epoch]));
+        book
+    }
+
+    /// Returns who carried the floods of which the replica has asked.
+    pub fn handle_readings(&mut self, shard: ShardId, readings: Readings) -> Vec<(IpNet, Carriers)> {
+        let Readings { epoch, is_all_heard, missing, readings } = readings;
+        if !self.is_kept(epoch) {
+            return Vec::new();
+        }
+        let [heard, read] = self.shards.entry(shard).or_default();
+        read.insert(epoch..epoch + 1);
+        heard.extend(is_all_heard.then_some(epoch..epoch + 1));
+
+        let (list, mut answers) = (Arc::<[Missing]>::from(missing), Vec::new());
+        for Reading { target, export, missing, detail, carriers } in readings {
+            let book = self.revise(target, epoch);
+            if export.lacking != Some(0.0) {
+                book.missing = Some((list.clone(), missing));
+            }
+            book.entries.open(epoch).read(export);
+            book.entries.pack_before(epoch + 1);
+            let packets = |detail: &Detail| {
+                detail.source_ports.iter().map(|(_, it)| it.packets).fold(0, u64::saturating_add)
+            };
+            if detail.as_deref().map(packets) > book.detail.as_deref().map(packets) {
+                book.detail = detail;
+            }
+            match carriers {
+                CarrierNews::Unchanged => {}
+                CarrierNews::Wanted => {
+                    answers.extend(book.carriers.as_deref().map(|known| (target, known.clone())))
+                }
+                CarrierNews::Known(theirs) => match &mut book.carriers {
+                    Some(known) => known.join(*theirs),
+                    unknown => *unknown = Some(theirs),
+                },
+            }
+        }
+        answers
+    }
+
+    /// Takes a second of an edge's, unless it has been taken before.
+    pub fn handle_drops(&mut self, name: &NodeName, drops: &Drops) {
+        let epoch = drops.epoch;
+        let Some(edge) = self.is_kept(epoch).then(|| self.edges.take(name, drops)).flatten() else { return };
+        let is_overdue = epoch <= self.now - REPORTED_SECONDS;
+        if is_overdue {
+            self.overdue.add(Changed::of([epoch]));
+        }
+        for dropped in &drops.filters {
+            self.enter(edge, drops, dropped, is_overdue);
+        }
+        for target in &drops.uncounted {
+            let book = self.revise(*target, epoch);
+            book.entries.open(epoch).uncounted = Some(edge as u32);
+            book.dropping.grow_and_insert(edge);
+        }
+    }
+
+    fn enter(&mut self, edge: usize, drops: &Drops, dropped: &Dropped, is_overdue: bool) {
+        let (epoch, has_room) = (drops.epoch, self.totals < MOST_TOTALS);
+        let book = self.revise(dropped.target, epoch);
+        // What a scrubbing centre drops may never reach a router that exports.
+        let is_exported = drops.counting == Counting::Exported && book.period().step != Mitigation::Divert;
+        if !is_exported {
+            book.dropping.grow_and_insert(edge);
+        }
+        book.raise_total(edge, dropped, has_room);
+        if is_overdue {
+            book.entries.pack_before(epoch);
+        }
+        for counter in &dropped.counters {
+            let place = book.place_of(counter.scope.cell);
+            book.entries.open(epoch).count(counter, place, is_exported);
+        }
+        for counter in &dropped.counters {
+            let cells = std::iter::successors(counter.scope.cell, IpNet::supernet);
+            for inner in cells.take_while(|cell| cell.prefix_len() > dropped.target.prefix_len()) {
+                let is_its_own =
+                    |book: &Book| book.is_ruled() && book.place_of(counter.scope.cell) == Place::OwnRow;
+                if self.books.get(&inner).is_some_and(is_its_own) {
+                    self.revise(inner, epoch).entries.open(epoch).count(
+                        counter,
+                        Place::UnderWider,
+                        is_exported,
+                    );
+                }
+            }
+        }
+    }
+
+    /// The earlier seconds to ask an edge for, at most once a second.
+    pub fn poll_wanted(&mut self, edge: &NodeName) -> Option<RangeSet<Epoch>> {
+        self.edges.poll_wanted(edge, self.now)
+    }
+
+    /// Some controller was in touch with an edge in this second, and may have given it filters.
+    pub fn handle_contact(&mut self, edge: &NodeName, epoch: Epoch) {
+        self.edges.handle_contact(edge, epoch);
+    }
+
+    /// Another controller is out of touch, or else has named every edge that it has met.
+    pub fn handle_controller(&mut self, controller: &NodeName, is_lost: bool) {
+        if let Some(since) = self.edges.handle_controller(controller, is_lost.then_some(self.now)) {
+            let unwatched = (since - SLACK).max(self.now - KEPT_SECONDS)..self.now - REPORTED_SECONDS;
+            self.overdue
+                .add(Changed::of(unwatched.filter(|epoch| !self.edges.roll(*epoch).silent.is_clear())));
+        }
+    }
+}

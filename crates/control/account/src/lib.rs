@@ -1,0 +1,236 @@
+//! The one account of what each attack's traffic was, second by second. Nothing here does I/O.
+//!
+//! Replicas say what the routers exported, and edges say what they dropped. Both come late, out of order, twice or never, and
+//! may hold the same packets. The [`Account`] turns them into a lower and an upper bound for each target, class and second. A
+//! rule's end, its steps, its record and its live load all read those bounds, and nothing else adds traffic up.
+//!
+//! [`cells`] says which attack a packet counts for, [`Second`] joins the export and the drops, and [`Verdict`] says whether a
+//! second was quiet.
+
+mod book;
+pub mod cells;
+mod changes;
+mod edges;
+mod entry;
+mod intake;
+mod second;
+mod verdict;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use floodwall_model::{Epoch, Limit, Missing, NodeName, Plan, ShardId};
+use floodwall_wire::delta::Detail;
+pub use floodwall_wire::drops::KEPT_SECONDS;
+use floodwall_wire::drops::rule_mark;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use ipnet::IpNet;
+use rangemap::RangeSet;
+
+use crate::book::Book;
+pub use crate::book::{Answer, AtEdge};
+use crate::changes::Changed;
+use crate::edges::Edges;
+pub use crate::second::{Load, Second};
+pub use crate::verdict::{Ceiling, Terms, Verdict};
+
+/// A router, collector or edge that has been missing for this many seconds no longer holds any rule.
+pub const DOUBTED_SECONDS: Epoch = 600;
+/// A second's readings and drops have normally arrived this many seconds after its start.
+pub const DUE_SECONDS: Epoch = 5;
+/// The edges' reports alone have by then.
+const REPORTED_SECONDS: Epoch = 2;
+
+/// Each reader is told of every change once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reader {
+    Rules,
+    Records,
+}
+
+impl Reader {
+    const COUNT: usize = 2;
+}
+
+/// What a rule that is wider than a host means for the traffic inside it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wide {
+    /// The ranges that its filter spares, in order.
+    pub except: Vec<IpNet>,
+    /// The outermost rows inside it that its filter hits, in order.
+    pub inner_rows: Vec<IpNet>,
+    /// Drops of this much hold it by themselves.
+    pub limit: Limit,
+}
+
+impl Wide {
+    fn hits(&self, target: IpNet) -> bool {
+        let before = &self.except[..self.except.partition_point(|spared| *spared <= target)];
+        before.last().is_none_or(|spared| !spared.contains(&target))
+    }
+}
+
+/// One controller's account.
+///
+/// Call [`Self::start_over`] first, and [`Self::handle_time`] before anything else that happens at a new moment.
+#[derive(Debug, Default)]
+pub struct Account {
+    now: Epoch,
+    books: IndexMap<IpNet, Book, FixedState>,
+    wide: BTreeMap<IpNet, Wide>,
+    edges: Edges,
+    /// By reader, the targets that have changes.
+    queues: [VecDeque<IpNet>; Reader::COUNT],
+    /// The seconds that some edge has reported late, which bears on every target.
+    overdue: Changed,
+    /// For each shard, the seconds in which whatever could carry a flood was heard, and those that were read at all.
+    shards: BTreeMap<ShardId, [RangeSet<Epoch>; 2]>,
+    /// How many edges' totals the books held at the last count.
+    totals: usize,
+}
+
+impl Account {
+    /// Forgets every second, because true time has stepped. Who carried each flood still holds.
+    pub fn start_over(&mut self, now: Epoch) {
+        (self.now, self.queues, self.overdue, self.shards) =
+            (now, Default::default(), Changed::default(), BTreeMap::new());
+        self.edges.start_over(now);
+        self.books.values_mut().for_each(|book| book.start_over(now));
+    }
+
+    pub fn handle_time(&mut self, now: Epoch, plan: &Plan) {
+        if self.edges.follow(plan) {
+            self.overdue = Changed::of(now - KEPT_SECONDS..now);
+        }
+        if now <= self.now {
+            return;
+        }
+        let (horizon, before) = (now - KEPT_SECONDS, std::mem::replace(&mut self.now, now));
+        // A target of which nothing at all is reported must be looked at too.
+        let mut changed = std::mem::take(&mut self.overdue);
+        changed.add(Changed::of((before + 1 - DUE_SECONDS).max(horizon)..=now - DUE_SECONDS));
+        self.edges.forget_before(horizon);
+        self.shards
+            .values_mut()
+            .flatten()
+            .for_each(|seconds| seconds.remove(Epoch::MIN..now - 2 * DOUBTED_SECONDS));
+        let oldest = changed.epochs(now).first().copied().unwrap_or(now);
+        self.totals = 0;
+        self.books.retain(|target, book| {
+            book.entries.pack_before(now - 1);
+            self.totals += book.total_count();
+            let is_kept = book.forget_before(horizon);
+            if is_kept && (book.is_ruled() || book.entries.epochs().end > oldest) {
+                mark(&mut self.queues, *target, book, changed);
+            }
+            is_kept
+        });
+    }
+
+    /// Takes a rule that is new or has changed.
+    pub fn handle_rule(&mut self, target: IpNet, answer: Answer, wide: Option<Wide>) {
+        let book = self.books.entry(target).or_default();
+        if book.follow(answer, self.now) {
+            // The edges may have reported under this version before it was known here.
+            let reported = book.entries.epochs();
+            mark(
+                &mut self.queues,
+                target,
+                book,
+                Changed::of(reported.start.max(self.now - 2 * DUE_SECONDS)..reported.end),
+            );
+        }
+        if let Some(mut wide) = wide {
+            book.inner_rows = std::mem::take(&mut wide.inner_rows).into();
+            self.wide.insert(target, wide);
+        }
+    }
+
+    /// A target's rule is not in this version of the rule set.
+    pub fn handle_end(&mut self, target: IpNet, id: &str, version: u64) {
+        self.wide.remove(&target);
+        if let Some(book) = self.books.get_mut(&target) {
+            book.end(rule_mark(id), version, self.now);
+        }
+    }
+
+    /// A rule's flood went on throughout a second, so the edges that had its filter then have shown whether they carry it.
+    pub fn handle_flood(&mut self, target: IpNet, epoch: Epoch) {
+        self.books.get_mut(&target).into_iter().for_each(|book| book.note_flood(epoch, &self.edges));
+    }
+
+    /// What is known of a target's second, which may be nothing.
+    pub fn second(&self, target: IpNet, epoch: Epoch) -> Second {
+        self.books.get(&target).map_or_else(Second::default, |book| book.second(epoch, &self.edges))
+    }
+
+    /// From the first second of which anything is kept for a target to the last. Replicas read back to before a flood began.
+    pub fn seconds(&self, target: IpNet) -> Range<Epoch> {
+        let kept = self.books.get(&target).map_or(0..0, |book| book.entries.epochs());
+        kept.start.max(self.now - KEPT_SECONDS).min(kept.end)..kept.end
+    }
+
+    /// The newest second that describes the present: one that has been read, or else one that the edges have reported.
+    pub fn latest(&self, target: IpNet, now: Epoch) -> Option<(Epoch, Second)> {
+        let book = self.books.get(&target)?;
+        let recent = || {
+            (now - DUE_SECONDS - 1..=now - REPORTED_SECONDS)
+                .rev()
+                .map(|it| (it, book.second(it, &self.edges)))
+        };
+        let has_drops = |(_, second): &(_, Second)| second.counters().next().is_some();
+        recent().find(|(_, second)| second.is_read()).or_else(|| recent().find(has_drops))
+    }
+
+    /// Up to so many targets, each with the seconds that are new or revised since this reader last took it.
+    pub fn take_changes(&mut self, reader: Reader, most: usize) -> Vec<(IpNet, Vec<Epoch>)> {
+        let queue = &mut self.queues[reader as usize];
+        let changes = std::iter::from_fn(|| queue.pop_front()).filter_map(|target| {
+            let mut epochs =
+                std::mem::take(&mut self.books.get_mut(&target)?.changed[reader as usize]).epochs(self.now);
+            epochs.retain(|epoch| *epoch >= self.now - KEPT_SECONDS);
+            (!epochs.is_empty()).then_some((target, epochs))
+        });
+        changes.take(most).collect()
+    }
+
+    /// What each edge has dropped for a rule, by its cumulative counters.
+    pub fn edges(&self, target: IpNet, rule: &str) -> Vec<(NodeName, AtEdge)> {
+        let totals = self.books.get(&target).into_iter().flat_map(|book| book.totals(rule_mark(rule)));
+        totals.map(|(edge, at_edge)| (self.edges.name(edge).clone(), at_edge)).collect()
+    }
+
+    /// What could lately have hidden some of a target's flood from the replicas.
+    pub fn missing(&self, target: IpNet) -> Vec<Missing> {
+        let named = self.books.get(&target).and_then(|book| book.missing.as_ref()).into_iter();
+        named
+            .flat_map(|(list, places)| places.iter().filter_map(|place| list.get(usize::from(*place))))
+            .cloned()
+            .collect()
+    }
+
+    /// Where the heaviest second since the last call came from.
+    pub fn take_detail(&mut self, target: IpNet) -> Option<Box<Detail>> {
+        self.books.get_mut(&target)?.detail.take()
+    }
+
+    /// For each shard, the seconds in which whatever could carry a flood was heard, and those that were read at all.
+    pub fn shards(&self) -> &BTreeMap<ShardId, [RangeSet<Epoch>; 2]> {
+        &self.shards
+    }
+
+    /// The seconds in which the edges that are silent now were last met, or `None` for one that no controller remembers.
+    pub fn silent_edges(&self) -> Vec<(NodeName, Option<Epoch>)> {
+        self.edges.silent(self.now - REPORTED_SECONDS)
+    }
+}
+
+fn mark(queues: &mut [VecDeque<IpNet>; Reader::COUNT], target: IpNet, book: &mut Book, seconds: Changed) {
+    for (queue, changed) in queues.iter_mut().zip(&mut book.changed).filter(|_| !seconds.is_empty()) {
+        if changed.is_empty() {
+            queue.push_back(target);
+        }
+        changed.add(seconds);
+    }
+}

@@ -1,0 +1,162 @@
+//! One attack's second, in which each packet counts once.
+//!
+//! The export and the edges' counters overlap, and nothing says by how much. While every edge has the filter and counts
+//! what it drops, all matched traffic is among the drops or has passed a rate limit:
+//!
+//! ```text
+//! matched ≤ max(seen, drops + passed)
+//! ```
+//!
+//! A second is *open* if matched traffic could be exported somewhere and not counted. The larger of the two is then only a
+//! lower bound, and the upper one is their sum, less the drops that are known to be exported.
+
+use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
+
+use crate::entry::{Counted, Entry, Place};
+
+/// What is known of one attack in one second. A bound has no upper end while any record or report is missing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Second {
+    pub(crate) entry: Entry,
+    /// What the filter took from the target.
+    pub(crate) stopped: ClassSet,
+    /// The bits a second that each edge let through of that.
+    pub(crate) rate_limit: Option<u64>,
+    pub(crate) edges: usize,
+    /// The second was not open.
+    pub(crate) is_closed: bool,
+    /// Every edge that may have had a filter has reported.
+    pub(crate) is_reported: bool,
+}
+
+/// A second's traffic as a multiple of a limit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Load {
+    pub least: f64,
+    pub most: Option<f64>,
+    pub limit: ClassLimit,
+}
+
+impl Second {
+    /// What the routers exported.
+    pub fn seen(&self, classes: ClassSet) -> Bounds {
+        let Some(export) = &self.entry.export else { return Bounds::UNKNOWN };
+        let least = export.own.sum(classes);
+        Bounds { least, most: export.more.map(|more| least + more) }
+    }
+
+    /// Whether any replica has read it.
+    pub fn is_read(&self) -> bool {
+        self.entry.export.is_some()
+    }
+
+    /// By how much the edges' counters rose. An attack's seconds add up to all that was dropped.
+    pub fn dropped(&self) -> Bounds {
+        let added = self.counters().map(|it| it.added).sum();
+        Bounds { least: added, most: self.is_counted().then_some(added) }
+    }
+
+    /// The rate at which the edges dropped. A counter that was read late does not raise its lower end.
+    pub fn dropping(&self) -> Bounds {
+        let least = self.counters().map(|it| it.rate.less(it.backlog)).sum();
+        Bounds { least, most: self.is_counted().then(|| self.counters().map(|it| it.rate).sum()) }
+    }
+
+    /// What was sent at the target, whether it was exported, dropped or both.
+    pub fn offered(&self, classes: ClassSet) -> Bounds {
+        let nothing = ByClass::default();
+        let export = self.entry.export.as_deref();
+        let own = export.map_or(&nothing, |export| &export.own);
+        let least = self.least(own, classes, |it| it.place != Place::InnerRow);
+        let most = export.and_then(|export| export.more).filter(|_| self.is_counted());
+        let most = most.map(|more| self.most(own, classes, self.shown_beside(own, classes)) + more);
+        Bounds { least, most: most.map(|most| most.larger(least)) }
+    }
+
+    /// The least that was sent in each class. A counter that covers several classes adds to none of them.
+    pub fn vectors(&self) -> Vec<(Class, Volume)> {
+        let seen = self.entry.export.iter().flat_map(|export| export.own.iter()).map(|(class, _)| class);
+        let present = self.counters().fold(ClassSet::from_iter(seen), |all, it| all | it.classes);
+        let each = present.iter().map(|class| (class, self.offered(class.into()).least));
+        each.filter(|(_, volume)| *volume != Volume::ZERO).collect()
+    }
+
+    /// The load on whichever of the limits is surely the most exceeded.
+    pub fn load(&self, limits: &[ClassLimit]) -> Option<Load> {
+        let each = limits.iter().map(|&limit| {
+            let Bounds { least, most } = self.offered(limit.classes);
+            Load { least: limit.limit.load(least), most: most.map(|most| limit.limit.load(most)), limit }
+        });
+        each.reduce(|worst, next| if next.least > worst.least { next } else { worst })
+    }
+
+    fn is_counted(&self) -> bool {
+        self.is_reported && self.entry.uncounted.is_none()
+    }
+
+    /// The counters of the attack's own filter.
+    pub(crate) fn counters(&self) -> impl Iterator<Item = &Counted> + Clone {
+        self.entry.counted.iter().filter(|it| it.place != Place::UnderWider)
+    }
+
+    /// Those that can hold some of these classes, on their way to the target's own row.
+    pub(crate) fn counters_of(&self, classes: ClassSet) -> impl Iterator<Item = &Counted> + Clone {
+        self.counters().filter(move |it| it.place != Place::InnerRow && !(it.classes & classes).is_empty())
+    }
+
+    /// How much of the matched traffic that was seen so many edges let through.
+    fn passed(&self, seen: Volume, edges: usize) -> Volume {
+        let bits = self.rate_limit.unwrap_or(0) as f64 * edges as f64;
+        seen.times((bits / (8.0 * seen.bytes.max(1) as f64)).min(1.0))
+    }
+
+    /// How much of the matched traffic that was seen must be in the counters.
+    pub(crate) fn counted_of(&self, seen: Volume) -> Volume {
+        if self.is_closed { seen.less(self.passed(seen, self.edges)) } else { Volume::ZERO }
+    }
+
+    /// The least that some traffic was, of which the export shows `seen`. `is_its_own` picks the counters that hold no other
+    /// addresses' packets. An edge that drops under a rate limit has passed that rate.
+    pub(crate) fn least(
+        &self,
+        seen: &ByClass,
+        classes: ClassSet,
+        is_its_own: impl Fn(&Counted) -> bool,
+    ) -> Volume {
+        let (mut covered, mut dropped, mut edges) = (ClassSet::NONE, Volume::ZERO, 0);
+        for it in self.counters().filter(|it| it.classes.without(classes).is_empty() && is_its_own(it)) {
+            dropped += it.rate.less(it.backlog).less(self.inner_rows_in(it));
+            (covered, edges) = (covered | it.classes, edges.max(it.counters as usize));
+        }
+        let matched = seen.sum(covered);
+        seen.sum(classes.without(covered))
+            + matched.larger(dropped + self.passed(matched, edges.min(self.edges)))
+    }
+
+    /// The most that it was, going by what has been reported. `beside` is the part of the drops that is other traffic.
+    pub(crate) fn most(&self, seen: &ByClass, classes: ClassSet, beside: Volume) -> Volume {
+        let (matched, counters) = (seen.sum(classes & self.stopped), self.counters_of(classes));
+        let all: Volume = counters.clone().map(|it| it.rate).sum();
+        let unexported = all.less(counters.map(|it| it.exported).sum());
+        let uncounted = matched.less(self.counted_of(matched));
+        seen.sum(classes.without(self.stopped))
+            + matched.larger(all.larger(unexported + uncounted).less(beside))
+    }
+
+    /// What the export shows to be in the same counters as some of the attack's traffic, and is no part of that.
+    pub(crate) fn shown_beside(&self, part: &ByClass, classes: ClassSet) -> Volume {
+        let Some(export) = &self.entry.export else { return Volume::ZERO };
+        let counters = self.counters_of(classes);
+        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes) & self.stopped;
+        let inner_rows = counters.clone().map(|it| self.inner_rows_in(it)).fold(Volume::ZERO, Volume::larger);
+        let others = export.own.sum(covered).less(part.sum(covered & classes)) + inner_rows;
+        // Where all drops are exported, the export alone says what they were.
+        let is_exported = counters.clone().all(|it| it.exported == it.rate);
+        if is_exported { others } else { self.counted_of(others) }
+    }
+
+    fn inner_rows_in(&self, counted: &Counted) -> Volume {
+        let export = self.entry.export.as_ref().filter(|_| counted.place == Place::Anywhere);
+        export.map_or(Volume::ZERO, |export| export.inner_rows.sum(counted.classes))
+    }
+}

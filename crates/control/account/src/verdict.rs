@@ -1,0 +1,241 @@
+//! Whether a second was quiet.
+//!
+//! A working block hides its own flood, since many edges do not export what they drop, and so does a dead collector or
+//! enforcer. So a second is quiet only if the most that its traffic can have been is under every limit. Whatever carried the
+//! flood, or has never had the chance to show that it did not, stands for all of it while it is silent. Nothing else that is
+//! silent counts.
+
+use floodwall_model::{ByClass, ClassLimit, ClassSet, Epoch, Level, Limit, NodeName, Volume};
+use floodwall_wire::reading::Export;
+use ipnet::IpNet;
+
+use crate::book::Book;
+use crate::cells::around;
+use crate::entry::{Counted, Place};
+use crate::{Account, Second};
+
+/// How many silent edges are named.
+const EDGES_NAMED: usize = 4;
+/// The export is sampled and the counters are not. Where no flood of a class is known, other classes may explain this many
+/// times as much of the drops as was seen of them.
+const SAMPLING_MARGIN: f64 = 1.5;
+
+/// A limit that an attack's traffic must be under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ceiling {
+    pub on: ClassLimit,
+    /// It applies to each host or subnet inside a cover, and not to the whole target.
+    pub each: Option<Level>,
+    /// A flood has crossed it.
+    pub is_crossed: bool,
+}
+
+/// What an attack's seconds are judged against.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    pub ceilings: Vec<Ceiling>,
+    /// The classes of its flood. What is missing or hidden is taken for more of that.
+    pub flooded: ClassSet,
+    /// The most that its flood is known to have been in a second.
+    pub peak: Volume,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Quiet,
+    /// The traffic seen or dropped is over a limit.
+    Flood,
+    /// The export and the counters are over a limit if they hold different packets, as they may at this edge, or else behind
+    /// a rate limit.
+    Together(Option<NodeName>),
+    /// The traffic is over a limit if this wider rule's drops were going to the target.
+    UnderWider(IpNet),
+    /// The traffic is over a limit if the drops went to the addresses that the limit is for.
+    Neighbours,
+    /// The traffic is over a limit if the drops were of the classes that the limit is for.
+    OtherClass,
+    /// No replica has read the second.
+    Unread,
+    /// Missing records could hide the flood.
+    Missing,
+    /// These edges, among others, may have been dropping it.
+    SilentEdges(Vec<NodeName>),
+    /// Nothing shows of the flood, but this edge would hide it.
+    Uncounted(NodeName),
+}
+
+fn reaches(volume: Volume, limit: Limit) -> bool {
+    volume.packets >= limit.pps || volume.bytes >= limit.bps.div_ceil(8)
+}
+
+/// One ceiling, and the traffic in the export that it is compared with.
+struct Case<'a> {
+    ceiling: Ceiling,
+    seen: &'a ByClass,
+    /// The traffic is one host's or subnet's inside a cover.
+    is_member: bool,
+}
+
+fn cases<'a>(terms: &Terms, export: &'a Export) -> Vec<Case<'a>> {
+    let mut cases = Vec::new();
+    for &ceiling in &terms.ceilings {
+        let (members, before) =
+            (export.busiest.iter().filter(|(level, _)| Some(*level) == ceiling.each), cases.len());
+        cases.extend(members.map(|(_, seen)| Case { ceiling, seen, is_member: true }));
+        if cases.len() == before {
+            cases.push(Case { ceiling, seen: &export.judged, is_member: false });
+        }
+    }
+    cases
+}
+
+impl Case<'_> {
+    /// Whether a counter holds only the addresses that the ceiling is for.
+    fn owns(&self, counted: &Counted, book: &Book) -> bool {
+        let is_own_row = counted.place == Place::OwnRow
+            || (counted.place == Place::Anywhere && book.inner_rows.is_empty());
+        is_own_row && self.ceiling.each.is_none()
+    }
+
+    /// What wider rules' filters have dropped on its way to this very target, at the least and at the most.
+    fn under_wider(&self, second: &Second) -> [Volume; 2] {
+        let classes = self.ceiling.on.classes;
+        let counters = second.entry.counted.iter().filter(|it| it.place == Place::UnderWider);
+        let sure = counters
+            .clone()
+            .filter(|it| it.classes.without(classes).is_empty() && self.ceiling.each.is_none());
+        let possible = counters.filter(|it| !(it.classes & classes).is_empty());
+        [sure.map(|it| it.rate).sum(), possible.map(|it| it.rate.less(it.exported)).sum()]
+    }
+
+    /// A counter that was read late may hold a pulse, so it counts in full.
+    fn is_flood(&self, second: &Second, book: &Book) -> bool {
+        let ClassLimit { classes, limit } = self.ceiling.on;
+        let own =
+            second.counters().filter(|it| self.owns(it, book) && it.classes.without(classes).is_empty());
+        reaches(second.least(self.seen, classes, |it| self.owns(it, book)), limit)
+            || reaches(own.map(|it| it.rate).sum::<Volume>() + self.under_wider(second)[0], limit)
+    }
+
+    fn most(&self, second: &Second, export: &Export) -> Volume {
+        let classes = self.ceiling.on.classes;
+        let part = if self.is_member { self.seen } else { &export.own };
+        let mut beside = second.shown_beside(part, classes);
+        if !self.ceiling.is_crossed && classes != ClassSet::ALL {
+            beside += second.shown_beside(&export.own, classes).times(SAMPLING_MARGIN - 1.0);
+        }
+        let wider = second.entry.counted.iter().filter(|it| it.place == Place::UnderWider);
+        let shown = second
+            .counted_of(self.seen.sum(wider.fold(ClassSet::NONE, |all, it| all | it.classes) & classes));
+        second.most(self.seen, classes, beside) + self.under_wider(second)[1].less(shown)
+    }
+}
+
+impl Account {
+    /// Judges one second of a rule or an alert.
+    pub fn judge(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Verdict {
+        let Some(book) = self.books.get(&target) else { return Verdict::Unread };
+        let (second, unread) = (book.second(epoch, &self.edges), Export::default());
+        let export = second.entry.export.as_deref().unwrap_or(&unread);
+        let mut cases = cases(terms, export);
+        if cases.iter().any(|case| case.is_flood(&second, book)) {
+            return Verdict::Flood;
+        }
+        if !second.is_read() {
+            return Verdict::Unread;
+        }
+        cases.retain(|case| {
+            case.ceiling.on.limit != Limit::NONE && !(case.ceiling.on.classes & terms.flooded).is_empty()
+        });
+        let is_over =
+            |case: &Case<'_>, more| reaches(case.most(&second, export) + more, case.ceiling.on.limit);
+        if let Some(case) = cases.iter().find(|case| is_over(case, Volume::ZERO)) {
+            return self.why_over(case, &second, book, epoch);
+        }
+        // A rule that has nothing to stop lets nothing through by ending, whatever the others drop.
+        if second.most(&export.judged, second.stopped, Volume::ZERO) != Volume::ZERO {
+            for case in &cases {
+                let mut hidden = Volume::ZERO;
+                for (wider, more) in
+                    self.hidden_by_wider(target, epoch, case.ceiling.on.classes.without(second.stopped))
+                {
+                    hidden += more;
+                    if is_over(case, hidden) {
+                        return Verdict::UnderWider(wider);
+                    }
+                }
+            }
+        }
+        if cases.is_empty() {
+            return Verdict::Quiet;
+        }
+        let allowance = export.lacking.map(|part| terms.peak.times(part.into()));
+        if allowance.is_none_or(|more| more != Volume::ZERO && cases.iter().any(|case| is_over(case, more))) {
+            return Verdict::Missing;
+        }
+        let silent = book.silent_carriers(epoch, &self.edges).take(EDGES_NAMED);
+        let silent: Vec<_> = silent.map(|edge| self.edges.name(edge).clone()).collect();
+        match second.entry.uncounted {
+            _ if !book.is_ruled() => Verdict::Quiet,
+            _ if !silent.is_empty() => Verdict::SilentEdges(silent),
+            Some(edge) => Verdict::Uncounted(self.edges.name(edge as usize).clone()),
+            None => Verdict::Quiet,
+        }
+    }
+
+    fn why_over(&self, case: &Case<'_>, second: &Second, book: &Book, epoch: Epoch) -> Verdict {
+        let ClassLimit { classes, .. } = case.ceiling.on;
+        let mut counters = second.counters_of(classes);
+        if counters.clone().any(|it| !case.owns(it, book)) {
+            Verdict::Neighbours
+        } else if counters.any(|it| !it.classes.without(classes).is_empty()) {
+            Verdict::OtherClass
+        } else {
+            let roll = self.edges.roll(epoch);
+            let open = book.periods_in(roll).find_map(|period| roll.open_edge(&period));
+            Verdict::Together(open.map(|edge| self.edges.name(edge).clone()))
+        }
+    }
+
+    /// What each wider rule has dropped out of sight in some classes, with counters that do not say where it was going.
+    /// Drops that are a flood on the wider target by themselves are that attack's.
+    fn hidden_by_wider(
+        &self,
+        target: IpNet,
+        epoch: Epoch,
+        classes: ClassSet,
+    ) -> impl Iterator<Item = (IpNet, Volume)> {
+        around(&self.wide, target).filter_map(move |(wider, wide)| {
+            let second = self.books.get(&wider).filter(|_| wide.hits(target))?.second(epoch, &self.edges);
+            let counters = second.counters_of(classes).filter(|it| it.place == Place::Anywhere);
+            let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
+            let unexported: Volume = counters.map(|it| it.rate.less(it.exported)).sum();
+            let hidden = unexported.less(second.counted_of(second.seen(covered).least));
+            (!reaches(unexported, wide.limit)).then_some((wider, hidden))
+        })
+    }
+
+    /// The most that a rule's flood can have been in a second, or `None` if anything could hide it.
+    pub fn flood_at_most(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Option<Volume> {
+        let book = self
+            .books
+            .get(&target)
+            .filter(|book| book.silent_carriers(epoch, &self.edges).next().is_none())?;
+        let second =
+            Some(book.second(epoch, &self.edges)).filter(|second| second.entry.uncounted.is_none())?;
+        let export = second.entry.export.as_ref()?;
+        Some(
+            second.most(&export.judged, terms.flooded, Volume::ZERO)
+                + terms.peak.times(export.lacking?.into()),
+        )
+    }
+
+    /// The least that it was. Under a blackhole, that includes the other traffic in the same counters.
+    pub fn flood_at_least(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Volume {
+        let second = self.second(target, epoch);
+        second
+            .offered(terms.flooded)
+            .least
+            .larger(second.least(&ByClass::default(), ClassSet::ALL, |it| it.place != Place::InnerRow))
+    }
+}
