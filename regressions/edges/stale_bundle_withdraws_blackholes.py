@@ -1,7 +1,7 @@
 """An enforcer that restarts on a stale bundle withdraws every blackhole, if that bundle's edge cannot blackhole.
 
-Input: an nftables edge is moved to a BGP edge with `blackhole`, which then blackholes 198.18.0.7. The enforcer is restarted on
-its files from before the move, with its data folder. With --control it is restarted on the present files.
+Input: a BGP edge gains `blackhole`, and blackholes 198.18.0.7. The enforcer is restarted on its files from before
+that change, with its data folder. With --control it is restarted on the present files.
 
 Right: "an enforcer that restarts on a stale bundle goes on driving its edge" (docs/edges.md), so the blackhole stays.
 """
@@ -11,7 +11,7 @@ import shutil
 from edges_rig import *
 
 own_network()
-cluster = Cluster("customer,prefix,host_pps,blackhole\nacme,198.18.0.0/16,200k,yes\n", ['{ kind = "nftables" }'])
+cluster = Cluster("customer,prefix,host_pps,blackhole\nacme,198.18.0.0/16,200k,yes\n", [bgp_edge()])
 _, router = cluster.gobgp()
 with cluster:
     stale, present = cluster.root + "/stale", cluster.dir
@@ -30,6 +30,6 @@ with cluster:
     cluster.start("enforcer-0")
     cluster.dir = present
     time.sleep(12)
-    routes, rule = len(router.routes), cluster.rules()["198.18.0.7/32"]
+    routes, rule = len(router.unicast()), cluster.rules()["198.18.0.7/32"]
     print([line for line in cluster.run("status").splitlines() if line.startswith("problem")])
 finish(routes > 0, f"12 s later the router has {routes} routes, and the rule is a {rule['mitigation']}, {rule['state']}")

@@ -1,7 +1,7 @@
 """An enforcer on a stale bundle goes on driving its GoBGP, but forgets that this edge hides drops, and a rule ends in mid-flood.
 
-Input: three machines with bundles, and two operators with a copy of the folder each. The edge began as nftables. B moves it
-to FlowSpec, reloads and ships. A, who has not pulled, copies the bundles that A's folder already has, and restarts the
+Input: three machines with bundles, and two operators with a copy of the folder each. The FlowSpec edge began with
+`exports_discarded`. B takes that out, reloads and ships. A, who has not pulled, copies the bundles that A's folder already has, and restarts the
 enforcer. A flood then lasts 80 s. The router does not export what it drops. With --control A pulls first.
 
 Right: a rule ends only after 60 quiet seconds (B19), and is held for 30 minutes behind an edge that hides its drops (E11).
@@ -22,7 +22,7 @@ from ops_rig import (
 )
 
 VICTIM = "198.18.2.7"
-FIRST, LATER = 'edge.kind = "nftables"\n', f"edge = {edges.bgp_edge()}\n"
+FIRST, LATER = (f"edge = {edges.bgp_edge(more='flowspec = {}' + more)}\n" for more in (", exports_discarded = true", ""))
 
 
 def ship(cluster, dir, old, new):

@@ -304,28 +304,23 @@ pub(super) fn long_hold(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// An enforcer moves from the kernel to BGP and back. Each edge is cleared, once the other has the filter.
+/// An enforcer whose files come to name another edge stays with its own.
 pub(super) fn moving(setting: &Setting) -> Result<Report> {
     let (mut plan, host) = (Plan::usual(setting.seed, 50.0), "100.64.0.7");
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.flood(net(host), HOST_LIMIT * 2.05, 8.0..50.0);
     let (mut run, _daemon, router) = start_with_bgp(setting, plan)?;
-    ip("route add local 100.64.0.0/16 dev lo")?;
     for (time, from, to) in [(14.0, BGP.1, NFTABLES.1), (30.0, NFTABLES.1, BGP.1)] {
         run.at(time).kill(EDGE)?;
         run.cluster.edit_settings(from, to)?;
         run.restart(EDGE, Disk::Own)?;
-        run.expect_within(10.0, "a former edge is cleared", |run| {
-            let mut edges =
-                [udp_reaches(net(host).addr()).is_ok_and(|reaches| !reaches), router.discards(net(host))];
-            // The new edge may have taken over between the two looks.
-            let blocks = edges.contains(&true) || udp_reaches(net(host).addr()).is_ok_and(|reaches| !reaches);
-            run.expect(blocks, "a flood stays blocked while its enforcer moves", to);
-            if to == BGP.1 {
-                edges.reverse();
-            }
-            edges == [true, false]
-        });
+        for tenth in 0..100 {
+            run.at(time + f64::from(tenth) / 10.0);
+            run.expect(router.discards(net(host)), "a flood stays blocked while its edge is edited", to);
+        }
+        let status = run.get("controller-0", "/api/v1/status").1.to_string();
+        let is_told = status.contains("its files name another edge");
+        run.expect(is_told == (to == NFTABLES.1), "status names an edit that is not followed", status);
     }
     run.finish()
 }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use floodwall_model::Abilities;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Settings {
     /// Holds filters in memory, and is told its drops over HTTP.
@@ -29,12 +29,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Tells settings apart, between nodes of one version.
-    pub fn digest(&self) -> u64 {
-        let hash = floodwall_keys::sha256(format!("{self:?}").as_bytes());
-        u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
-    }
-
     /// What it takes charge of on its machine.
     pub fn device(&self) -> Option<Device> {
         match self {
@@ -76,8 +70,8 @@ impl Settings {
     }
 }
 
-/// Something on an enforcer's machine in which filters outlive it. Enforcers save these, so new kinds go last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Something on an enforcer's machine in which filters outlive it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Device {
     Nftables,
     Gobgp(SocketAddr),
@@ -106,11 +100,6 @@ pub struct Bgp {
 }
 
 impl Bgp {
-    /// An edge that announces nothing.
-    pub fn empty(api: SocketAddr) -> Self {
-        Self { api, flowspec: None, divert: None, blackhole: None, exports_discarded: false }
-    }
-
     pub fn redirect(&self) -> Option<RouteTarget> {
         self.flowspec.as_ref()?.redirect
     }

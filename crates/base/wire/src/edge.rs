@@ -108,21 +108,3 @@ pub struct Dropped {
     /// Everything since the last report.
     pub added: Volume,
 }
-
-/// An enforcer asks whether the edge in its own files is the one that it should drive, until a controller says so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
-    /// The digest of the edge's settings.
-    pub settings: u64,
-    /// That of the revision which its files were edited from. `None` stands for the first.
-    pub base: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
-    /// The files in force give it that edge, or its own are an edit of those.
-    Upheld,
-    /// They give it another, which is simulated.
-    OtherSimulated,
-    OtherReal,
-}

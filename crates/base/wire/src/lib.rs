@@ -74,9 +74,6 @@ pub enum Message {
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
     EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
 
-    EdgeClaim(edge::Claim),
-    EdgeRuling(edge::Ruling),
-
     /// The controller knows of a whole restore, and asks for each [`Self::Vanished`] from the latest on.
     Restored,
     /// The rules that a whole set has taken from an enforcer without naming their ends.
@@ -114,8 +111,8 @@ impl Message {
                 (from, to) == (Controller, Enforcer)
             }
 
-            Self::EdgeRuling(_) | Self::Restored => (from, to) == (Controller, Enforcer),
-            Self::Edge(_) | Self::EdgeClaim(_) | Self::Vanished(_) => (from, to) == (Enforcer, Controller),
+            Self::Restored => (from, to) == (Controller, Enforcer),
+            Self::Edge(_) | Self::Vanished(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
             Self::Unheard(_) | Self::PassedEvidence(..) | Self::EdgesMet(_) => {
                 (from, to) == (Controller, Controller)

@@ -14,11 +14,11 @@ use floodwall_model::{Instant, NodeName, Plans, Role};
 use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
-use floodwall_wire::edge::{Claim, EdgeReport, Lacks};
+use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::link::{Floor, ToController};
 use futures_util::FutureExt;
 use rand::Rng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::backlog::{Backlog, Work};
@@ -28,7 +28,7 @@ use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::revoking::Revoker;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, claims, startup, strangers};
+use crate::{Base, Handle, PackedTexts, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -54,13 +54,11 @@ pub(crate) async fn run(
     // In a task of its own, so that heartbeats take turns with evidence. It ends when the set is dropped.
     let mut tasks = JoinSet::new();
     tasks.spawn(member);
-    let (claims, unanswered) = mpsc::channel(claims::AT_ONCE);
-    let mut driver = Driver::new(handle.clone(), downlink, claims);
+    let mut driver = Driver::new(handle.clone(), downlink);
     let clock = &handle.0.clock;
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
-    let mut rulings = std::pin::pin!(claims::answer(&handle, unanswered).fuse());
     loop {
         let may_act = tokio::select! {
             biased;
@@ -69,7 +67,6 @@ pub(crate) async fn run(
             }
             has_new_files = &mut report => driver.handle_started(has_new_files),
             () = &mut dismissals => false,
-            () = &mut rulings => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
@@ -115,7 +112,6 @@ struct Driver {
     backlog: Backlog,
     relay: Relay,
     revoker: Revoker,
-    claims: mpsc::Sender<(NodeName, Claim)>,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
     /// The lowest versions that every node would take, as of the last tick.
@@ -127,7 +123,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(handle: Handle, mut downlink: Downlink, claims: mpsc::Sender<(NodeName, Claim)>) -> Self {
+    fn new(handle: Handle, mut downlink: Downlink) -> Self {
         Self {
             metrics: Metrics::new(&downlink.env.monitor),
             state: handle.0.consensus.state(),
@@ -148,7 +144,6 @@ impl Driver {
             backlog: Backlog::default(),
             relay: Relay::default(),
             revoker: Revoker::default(),
-            claims,
             seal_key: SealKey(downlink.env.rng.random()),
             floor: Floor::default(),
             in_touch_at: None,
@@ -350,7 +345,6 @@ impl Driver {
             Event::Message(peer, Message::ToController(ToController::Revoked(copies))) => {
                 self.revoker.handle_shown(peer.name, copies)
             }
-            Event::Message(peer, Message::EdgeClaim(claim)) => drop(self.claims.try_send((peer.name, claim))),
             Event::Message(_, Message::Vanished(rules)) => handle.note_vanished(rules),
             Event::Message(peer, Message::Unheard(replicas)) => {
                 self.relay.handle_unheard(peer.name, replicas)

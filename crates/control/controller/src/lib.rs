@@ -8,7 +8,6 @@ mod access;
 mod audit;
 mod backlog;
 mod balance;
-mod claims;
 mod driver;
 mod files;
 mod handle;

@@ -4,21 +4,21 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::edge::{EdgeReport, Lacks, Ruling};
+use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::link::FromController;
 use floodwall_wire::rules::RuleUpdate;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
 use crate::Handle;
-use crate::edge::{Keeper, former, holds};
+use crate::binding::{Binding, EdgeFiles};
+use crate::edge::{Keeper, holds};
 use crate::installed::Installed;
 use crate::metrics::Metrics;
-use crate::store::{Devices, Saved, Store};
+use crate::store::{Saved, Store};
 use crate::wanted::{Authority, Order, Wanted};
 
 /// Installations are reported no more often than this, or a burst of rules would keep the controllers from their
@@ -30,16 +30,18 @@ const SAVE_DELAY: Duration = Duration::from_millis(200);
 /// In a longer rush it is saved this often, and once more when the enforcer stops. The controllers have every rule,
 /// and this copy only serves an enforcer that restarts out of their reach.
 const SAVE_GAP: Duration = Duration::from_secs(1);
-const OUTDATED: &str = "has another edge in its files than the plan in force gives it; copy its newest bundle and \
-                        restart it, or reload if the change is meant";
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
     env: Env,
-    settings: Settings,
+    files: EdgeFiles,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
-    let (store, saved, devices) = Store::open(&env.disk).await?;
+    let (store, saved, before) = Store::open(&env.disk).await?;
+    let mut binding = before.clone();
+    let unfollowed = binding.follow(files).err();
+    let settings = binding.files.settings.clone();
     let mut installed = Installed::new(settings.clone());
+    installed.unfollowed = unfollowed;
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
             if let Some(at) = installed_at.filter(|_| holds(&settings, filter)) {
@@ -56,7 +58,7 @@ pub async fn start(
         metrics: Metrics::register(&env.monitor),
         settings: Arc::new(settings),
     };
-    Ok((handle.clone(), run(env, handle, store, saved, devices)))
+    Ok((handle.clone(), run(env, handle, store, saved, (binding != before).then_some(binding))))
 }
 
 async fn run(
@@ -64,21 +66,14 @@ async fn run(
     handle: Handle,
     store: Store,
     saved: Option<RuleUpdate>,
-    devices: Devices,
+    new_binding: Option<Binding>,
 ) -> Infallible {
     let mut uplink = Uplink::start(env).await;
     let wanted = Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest(), saved);
     uplink.forget_customers();
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
-    let former_settings = former::settings(&handle, &devices);
-    // The very first report must not deny a step that the edge in use can take.
-    handle.installed().former = former::unread(&handle.settings, &devices);
-    if let Some(settings) = &former_settings {
-        handle.installed().settings = Settings::Bgp(settings.clone());
-    }
-    let fitted = handle.installed().fitted.clone();
-    let former = former::run(handle.clone(), store.clone(), devices, fitted);
+    let binding = bind(handle.clone(), store.clone(), new_binding, news.clone());
     let driver = Driver {
         is_saved: true,
         report_gap: report_gap(uplink.plans().newest()),
@@ -98,9 +93,27 @@ async fn run(
     tokio::select! {
         biased;
         never = driver.run(news) => never,
-        never = keeper.run(former_settings) => never,
-        never = former => never,
+        never = keeper.run() => never,
+        never = binding => never,
     }
+}
+
+/// Saves a new binding once its device has answered. One that never does may be a mistake in the settings.
+async fn bind(
+    handle: Handle,
+    store: Store,
+    new: Option<Binding>,
+    mut news: watch::Receiver<()>,
+) -> Infallible {
+    while let Some(binding) = &new
+        && news.changed().await.is_ok()
+    {
+        let has_answered = handle.installed().has_answered;
+        if has_answered && store.save_binding(binding).await.is_ok() {
+            break;
+        }
+    }
+    std::future::pending().await
 }
 
 fn report_gap(plan: &Plan) -> Duration {
@@ -162,10 +175,6 @@ impl Driver {
             }
             Input::Message(peer, Message::Restored) => self.wanted.handle_restored(peer.name),
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
-            Input::Message(_, Message::EdgeRuling(Ruling::Upheld)) => self.handle.installed().doubt = None,
-            Input::Message(_, Message::EdgeRuling(ruling)) => {
-                self.handle.installed().doubt.iter_mut().for_each(|doubt| doubt.ruling = Some(ruling));
-            }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
@@ -193,7 +202,6 @@ impl Driver {
     /// Does what is due, and returns when to look again.
     fn act(&mut self, instant: Instant, now: Time) -> Instant {
         if let Some(order) = self.wanted.poll_order() {
-            self.handle.installed().doubt.iter_mut().for_each(|doubt| doubt.filters = self.wanted.filters());
             _ = self.orders.send(order);
         }
         while let Some((controller, rules)) = self.wanted.poll_vanished() {
@@ -219,12 +227,8 @@ impl Driver {
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
         let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
-        let outdated = installed.is_outdated().then(|| OUTDATED.into());
-        if let Some(doubt) = installed.doubt.as_ref().filter(|_| is_new_second) {
-            env.net.broadcast_role(Role::Controller, &Message::EdgeClaim(doubt.claim));
-        }
-        let trouble =
-            installed.failure.clone().or(outdated).or(refusal).or(shortfall).or(installed.leftovers.clone());
+        let trouble = [installed.failure.clone().or(refusal).or(shortfall), installed.unfollowed.clone()];
+        let trouble = trouble.into_iter().flatten().reduce(|first, second| format!("{first}; it {second}"));
 
         let filters = installed.entries.values().filter(|entry| entry.carried.is_some()).count();
         metrics.filters.set(filters as i64);
@@ -246,8 +250,7 @@ impl Driver {
             targets.extend(refused.keys());
         }
         // An edge must know which filters to keep before a new plan leaves it short of routes, and floods grow at any time.
-        let may_run_short =
-            !installed.former.is_empty() || (report.free_routes.is_some() && !installed.entries.is_empty());
+        let may_run_short = report.free_routes.is_some() && !installed.entries.is_empty();
         report.wants_advice = self.wanted.authority() == Authority::Heard
             || report.room_for.is_some()
             || (is_new_second && may_run_short);

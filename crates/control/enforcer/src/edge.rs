@@ -5,7 +5,6 @@
 //! what was last known, without waiting for a reading.
 
 mod bgp;
-pub(crate) mod former;
 mod nftables;
 mod room;
 
@@ -14,7 +13,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_config::edge::{Bgp, Settings};
+use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Mitigation, Volume};
 use floodwall_policy::Guard;
 use ipnet::IpNet;
@@ -22,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 
 use self::room::Room;
 use crate::Handle;
-use crate::installed::{Handover, Shortfall};
+use crate::installed::Shortfall;
 use crate::wanted::{Authority, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
@@ -112,7 +111,6 @@ pub(crate) struct Keeper {
     /// Emptied before each round, so it holds no more than comes within `PATIENCE`.
     orders: mpsc::UnboundedReceiver<Order>,
     handle: Handle,
-    /// Those by which the edge is driven now.
     settings: Settings,
     /// Marked whenever the edge has carried out an order, or failed to.
     done: watch::Sender<()>,
@@ -165,26 +163,13 @@ impl Keeper {
         Self { orders, handle, settings, done, filters, beyond, large, changed, order: None, applied: None }
     }
 
-    /// The `former` settings of the same GoBGP hold until a controller has upheld the present ones.
-    pub(crate) async fn run(mut self, former: Option<Bgp>) -> Infallible {
-        if let Some(former) = former {
-            self.take_settings(Settings::Bgp(former.clone()));
-            self.keep(bgp::Speaker::new(former), |handle| handle.installed().doubt.is_some()).await;
-            self.take_settings(Settings::clone(&self.handle.settings));
-        }
+    pub(crate) async fn run(mut self) -> Infallible {
         match self.settings.clone() {
             Settings::Simulated { .. } => self.simulate().await,
-            Settings::Nftables {} => self.keep(nftables::Nftables::default(), |_| true).await,
-            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings), |_| true).await,
+            Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
+            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
         }
         std::future::pending().await
-    }
-
-    fn take_settings(&mut self, settings: Settings) {
-        let all = std::mem::take(&mut self.filters).into_iter().chain(std::mem::take(&mut self.beyond));
-        (self.filters, self.beyond) = all.partition(|(_, filter)| holds(&settings, filter));
-        self.handle.installed().settings = settings.clone();
-        self.settings = settings;
     }
 
     async fn simulate(mut self) {
@@ -194,15 +179,14 @@ impl Keeper {
             let (changed, now) = (std::mem::take(&mut self.changed), self.handle.clock.now());
             let mut installed = self.handle.installed();
             installed.handle_installed(&self.filters, changed, version, now);
-            installed.handover = self.handover([]);
             self.done.send_replace(());
         }
     }
 
-    async fn keep(&mut self, mut edge: impl Edge, goes_on: fn(&Handle) -> bool) {
+    async fn keep(&mut self, mut edge: impl Edge) {
         let mut ticker = self.handle.clock.ticker(INSPECT_EVERY);
         let mut is_known = false;
-        while goes_on(&self.handle) {
+        loop {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => is_known = false,
@@ -219,10 +203,6 @@ impl Keeper {
             if matches!(&error, Some(EdgeError::Gobgp(status)) if status.code() == tonic::Code::Unavailable) {
                 installed.handle_carried(|_| None, self.handle.clock.now());
             }
-            installed.handover = match (&error, &installed.shortfall) {
-                (Some(_), _) => self.handover(self.filters.keys().chain(self.beyond.keys())),
-                (None, shortfall) => self.handover(shortfall.iter().flat_map(|it| &it.targets)),
-            };
             match &failure {
                 Some(error) if installed.failure != failure => tracing::error!(%error, "the edge is failing"),
                 None if installed.failure.is_some() => tracing::info!("the edge works again"),
@@ -301,20 +281,6 @@ impl Keeper {
             (installed.fitted, installed.is_fitted_new) = (filters, true);
         }
         edge.check()
-    }
-
-    /// What a former edge must keep, while this one lacks these targets. For so long the controllers count on its
-    /// abilities, so it also takes the steps that this one cannot.
-    fn handover<'a>(&self, lacking: impl IntoIterator<Item = &'a IpNet>) -> Option<Handover> {
-        let order = self.order.as_ref().filter(|order| order.authority == Authority::Current)?;
-        let filter =
-            |target: &IpNet| Some((*target, self.filters.get(target).or(self.beyond.get(target))?.clone()));
-        let mut filters: Filters = lacking.into_iter().filter_map(filter).collect();
-        if !filters.is_empty() {
-            let untaken = self.filters.values().filter(|it| step_at(&self.settings, it) != it.step());
-            filters.extend(untaken.map(|it| (it.target, it.clone())));
-        }
-        Some(Handover { filters, order: order.clone(), large: self.large.clone() })
     }
 
     fn take_orders(&mut self) {

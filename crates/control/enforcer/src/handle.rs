@@ -11,13 +11,12 @@ use axum::{Json, Router};
 use floodwall_config::edge::Settings;
 use floodwall_model::{Action, Class, Filter, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
-use floodwall_wire::edge::Claim;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::edge::effect;
-use crate::installed::{Doubt, Installed};
+use crate::installed::Installed;
 use crate::metrics::Metrics;
 
 /// A handle on what an enforcer's edge holds.
@@ -39,13 +38,6 @@ pub struct InstalledFilter {
 }
 
 impl Handle {
-    /// Says, before the enforcer runs, that its settings are from files with this base. It then leaves no former edge,
-    /// and no saved settings of its GoBGP, until a controller has said that they are not stale.
-    pub fn check_settings(&self, base: Option<u64>) {
-        let claim = Claim { settings: self.settings.digest(), base };
-        self.installed().doubt = Some(Doubt { claim, ruling: None, filters: Default::default() });
-    }
-
     /// What the edge drops now, by target.
     pub fn filters(&self) -> Vec<InstalledFilter> {
         let installed = self.installed();

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_config::edge::{Device, Settings};
-use floodwall_model::{Abilities, Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Claim, Counting, Dropped, Drops, EdgeReport, INSTALLATIONS, Lacks, Ruling};
+use floodwall_config::edge::Settings;
+use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
+use floodwall_wire::edge::{Counting, Dropped, Drops, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
 use crate::meter::Meter;
-use crate::wanted::{Filters, Order};
+use crate::wanted::Filters;
 
 /// Counters that are posted from outside cover a second if a report came within this long of its end.
 const POSTED_WITHIN: Duration = Duration::from_secs(3);
@@ -40,53 +40,6 @@ pub(crate) struct Shortfall {
     pub(crate) room_for: Option<u32>,
 }
 
-/// What an edge that this enforcer drove before must go on dropping, because the present one does not.
-#[derive(Clone, Debug)]
-pub(crate) struct Handover {
-    pub(crate) filters: Filters,
-    pub(crate) order: Order,
-    /// The targets that may take the last tenth of the budget.
-    pub(crate) large: BTreeSet<IpNet>,
-}
-
-/// An edge that this enforcer drove before, and that may still be dropping.
-#[derive(Debug)]
-pub(crate) struct Former {
-    pub(crate) settings: Settings,
-    pub(crate) entries: BTreeMap<IpNet, Entry>,
-    /// It was read and set at the last try. Otherwise it may be dropping whatever the present edge lacks.
-    pub(crate) is_known: bool,
-    /// At the last try it could not be set, or had no session with a router.
-    pub(crate) has_failed: bool,
-}
-
-impl Former {
-    pub(crate) fn new(settings: Settings) -> Self {
-        Self { settings, entries: BTreeMap::new(), is_known: false, has_failed: false }
-    }
-
-    pub(crate) fn handle_installed(&mut self, filters: Filters, now: Time) {
-        self.entries
-            .retain(|target, old| filters.get(target).is_some_and(|new| new.rule_id == old.filter.rule_id));
-        for (target, filter) in filters {
-            let entry = self.entries.entry(target).or_insert_with(|| Entry::new(filter.clone(), now));
-            entry.filter = filter;
-        }
-        self.is_known = true;
-    }
-
-    /// Counters that are posted may be only those of the present edge's routers, so they do not vouch for this one.
-    fn hides(&self, filter: &Filter) -> bool {
-        !self.is_known
-            || self.settings.hides_drops()
-            || (self.settings.hides_diverted() && filter.step() == Mitigation::Divert)
-    }
-}
-
-pub(crate) fn filters_of(entries: &BTreeMap<IpNet, Entry>) -> Filters {
-    entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Installed {
     pub(crate) entries: BTreeMap<IpNet, Entry>,
@@ -105,51 +58,22 @@ pub(crate) struct Installed {
     is_shortfall_new: bool,
     /// The edge has answered since the enforcer started, so it may have been given filters.
     pub(crate) has_answered: bool,
-    /// `None` until there is an order that a majority of the controllers stand behind.
-    pub(crate) handover: Option<Handover>,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
     /// What such an edge was last given, by this process or an earlier one.
     pub(crate) fitted: Filters,
     pub(crate) is_fitted_new: bool,
-    /// Set until a controller has said that the settings are those in force.
-    pub(crate) doubt: Option<Doubt>,
-    pub(crate) former: BTreeMap<Device, Former>,
-    /// Why an edge that this enforcer drove before may still hold filters.
-    pub(crate) leftovers: Option<String>,
+    /// Why the edge is not driven as the enforcer's files say.
+    pub(crate) unfollowed: Option<String>,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
     /// This process has run since that second began.
     is_second_whole: bool,
 }
 
-/// The settings may be from a stale bundle.
-#[derive(Debug)]
-pub(crate) struct Doubt {
-    pub(crate) claim: Claim,
-    pub(crate) ruling: Option<Ruling>,
-    /// Every filter that the enforcer wants. A former edge keeps them all, since it may be the right one.
-    pub(crate) filters: Filters,
-}
-
 impl Installed {
     pub(crate) fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
-    }
-
-    /// Whether a controller has said that the files in force give this enforcer another edge.
-    pub(crate) fn is_outdated(&self) -> bool {
-        self.doubt.as_ref().is_some_and(|doubt| doubt.ruling.is_some())
-    }
-
-    /// Whether nothing can be said of what the edge holds or drops: it is failing, or simulated in place of a real one.
-    fn is_unknown(&self) -> bool {
-        self.failure.is_some() || self.should_be_other_real() && self.settings.device().is_none()
-    }
-
-    /// Whether the files in force give it another real edge, which may be dropping what this one never sees.
-    fn should_be_other_real(&self) -> bool {
-        self.doubt.as_ref().is_some_and(|it| it.ruling == Some(Ruling::OtherReal))
     }
 
     /// The version of the rule set that the edge holds.
@@ -198,7 +122,7 @@ impl Installed {
     }
 
     pub(crate) fn filters(&self) -> Filters {
-        filters_of(&self.entries)
+        self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
     }
 
     pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
@@ -210,18 +134,11 @@ impl Installed {
         self.entries.insert(filter.target, Entry::new(filter, installed_at));
     }
 
-    /// The filter on a target at the present edge, or else at a former one.
-    fn entry_mut(&mut self, target: IpNet) -> Option<&mut Entry> {
-        let mut former = self.former.values_mut();
-        self.entries.get_mut(&target).or_else(|| former.find_map(|edge| edge.entries.get_mut(&target)))
-    }
-
     pub(crate) fn has_dropped(&self, target: IpNet) -> bool {
-        let mut each = self.former.values().map(|edge| &edge.entries).chain([&self.entries]);
-        each.any(|entries| entries.get(&target).is_some_and(|entry| entry.meter.total != Volume::ZERO))
+        self.entries.get(&target).is_some_and(|entry| entry.meter.total != Volume::ZERO)
     }
 
-    /// Returns whether the present edge or a former one has a filter on the target.
+    /// Returns whether the edge has a filter on the target.
     pub(crate) fn handle_drops(
         &mut self,
         target: IpNet,
@@ -229,7 +146,7 @@ impl Installed {
         now: Time,
         instant: Instant,
     ) -> bool {
-        let Some(entry) = self.entry_mut(target) else {
+        let Some(entry) = self.entries.get_mut(&target) else {
             return false;
         };
         entry.meter.add(dropped, Instant(instant.0 - now.ms_since(entry.installed_at) * 1000), instant);
@@ -258,17 +175,14 @@ impl Installed {
         let installed = self.versions.range(reported..).copied().collect();
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));
-        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| self.drops(epoch, instant, rule_of));
+        let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| self.drops(epoch, instant, rule_of));
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
-        let lacks = if self.is_unknown() || self.versions.is_empty() {
+        let lacks = if self.failure.is_some() || self.versions.is_empty() {
             Lacks::All
         } else {
             Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())
         };
-        // A step that only a failed edge could take would keep its rule from the present one, if that is the right one.
-        let in_use = self.former.values().filter(|edge| !edge.has_failed || self.doubt.is_some());
-        let of_former = in_use.map(|edge| edge.settings.abilities());
         EdgeReport {
             installed,
             lacks,
@@ -276,29 +190,23 @@ impl Installed {
             drops,
             counting: counting(&self.settings),
             room_for,
-            abilities: of_former.fold(self.settings.abilities(), Abilities::union),
+            abilities: self.settings.abilities(),
             ..EdgeReport::default()
         }
     }
 
-    /// Whatever any edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
+    /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
     fn drops(&mut self, epoch: Epoch, instant: Instant, rule_of: impl Fn(&Filter) -> IpNet) -> Drops {
         let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops =
-            (self.settings.hides_drops() || self.should_be_other_real()) && is_old(self.posted_at);
+        let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
         let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let is_hidden =
             |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);
         let rule = |entry: &Entry| rule_of(&entry.filter);
-        let mut uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
-        for edge in self.former.values() {
-            uncounted.extend(edge.entries.values().filter(|entry| edge.hides(&entry.filter)).map(rule));
-            uncounted.extend(self.shortfall.iter().filter(|_| !edge.is_known).flat_map(|it| &it.targets));
-        }
+        let uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
 
         let mut sums = BTreeMap::<IpNet, Dropped>::new();
-        let former = self.former.values_mut().flat_map(|edge| edge.entries.values_mut());
-        for entry in self.entries.values_mut().chain(former) {
+        for entry in self.entries.values_mut() {
             let Some(more) = entry.meter.take(rule_of(&entry.filter), instant) else { continue };
             let add = |sum: &mut Dropped| {
                 sum.rate += more.rate;

@@ -3,6 +3,7 @@
 //! `wanted` works out what the edge should hold and `installed` records what it does hold; neither does I/O.
 //! `driver` joins them to the node and to the back end in `edge`.
 
+mod binding;
 mod driver;
 mod edge;
 mod handle;
@@ -13,5 +14,6 @@ mod provisional;
 mod store;
 mod wanted;
 
+pub use binding::EdgeFiles;
 pub use driver::start;
 pub use handle::{Handle, InstalledFilter};

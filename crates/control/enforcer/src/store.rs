@@ -1,27 +1,24 @@
 //! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
-//! devices that may hold filters, so that none is forgotten when the enforcer is given another.
+//! enforcer's binding to its edge.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_config::edge::{Bgp, Device};
 use floodwall_model::{Filter, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
 use redb::{Database, ReadableDatabase, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::binding::Binding;
+
 const FORMAT: u32 = 1;
 const SAVED: Table = TableDefinition::new("rules");
 /// What a FlowSpec edge had room for, which a GoBGP that restarts with the enforcer cannot tell.
 const FITTED: Table = TableDefinition::new("fitted");
-const DEVICES: Table = TableDefinition::new("devices");
-/// The settings of the GoBGP daemons among the devices, each as JSON.
-const SPEAKERS: Table = TableDefinition::new("speakers");
+/// As JSON.
+const BINDING: Table = TableDefinition::new("binding");
 
 type Table = TableDefinition<'static, (), &'static [u8]>;
-/// With each GoBGP's settings, unless a version before 0.5.0 saved it.
-pub(crate) type Devices = BTreeMap<Device, Option<Bgp>>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Saved {
@@ -38,17 +35,17 @@ pub(crate) struct Store(Arc<ReopeningDatabase>);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
-    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Devices), DiskError> {
+    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Binding), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
-        let both = |database: &Database| Ok((read_rules(database)?, read_devices(database)?));
-        let (saved, devices) = match file.load(both).await {
+        let both = |database: &Database| Ok((read_rules(database)?, read_binding(database)?));
+        let (saved, binding) = match file.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (None, Devices::new())
+                (None, Binding::default())
             }
             saved => saved?,
         };
-        Ok((Self(Arc::new(file)), saved, devices))
+        Ok((Self(Arc::new(file)), saved, binding))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
@@ -59,13 +56,9 @@ impl Store {
         self.0.write_last(|database| write_rules(database, saved))
     }
 
-    pub(crate) fn save_devices(&self, devices: Devices) -> Offloaded<Result<(), DiskError>> {
-        let json = |bgp| serde_json::to_string(bgp).expect("settings have a JSON form");
-        let speakers: Vec<_> = devices.values().flatten().map(json).collect();
-        let devices: BTreeSet<_> = devices.into_keys().collect();
-        self.0.write(move |database| {
-            write(database, [(SPEAKERS, bytes(&speakers)), (DEVICES, bytes(&devices))])
-        })
+    pub(crate) fn save_binding(&self, binding: &Binding) -> Offloaded<Result<(), DiskError>> {
+        let json = serde_json::to_string(binding).expect("settings have a JSON form");
+        self.0.write(move |database| write(database, [(BINDING, bytes(&json))]))
     }
 }
 
@@ -78,12 +71,9 @@ fn write_rules(database: &Database, saved: &Saved) -> Result<(), redb::Error> {
     write(database, [(SAVED, bytes(saved)), (FITTED, bytes(&saved.fitted))])
 }
 
-fn read_devices(database: &Database) -> Result<Devices, redb::Error> {
-    let speakers: Vec<String> = read(database, SPEAKERS)?.unwrap_or_default();
-    let speakers: Vec<Bgp> = speakers.iter().filter_map(|json| serde_json::from_str(json).ok()).collect();
-    let settings = |device| speakers.iter().find(|bgp| Device::Gobgp(bgp.api) == device).cloned();
-    let devices: BTreeSet<Device> = read(database, DEVICES)?.unwrap_or_default();
-    Ok(devices.into_iter().map(|device| (device, settings(device))).collect())
+fn read_binding(database: &Database) -> Result<Binding, redb::Error> {
+    let Some(json) = read::<String>(database, BINDING)? else { return Ok(Binding::default()) };
+    serde_json::from_str(&json).map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
 fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option<T>, redb::Error> {
@@ -99,7 +89,7 @@ fn bytes(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("all that is saved has a postcard form")
 }
 
-fn write(database: &Database, tables: [(Table, Vec<u8>); 2]) -> Result<(), redb::Error> {
+fn write(database: &Database, tables: impl IntoIterator<Item = (Table, Vec<u8>)>) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     for (table, bytes) in tables {
         transaction.open_table(table)?.insert((), &*bytes)?;

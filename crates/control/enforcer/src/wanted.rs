@@ -252,12 +252,6 @@ impl Wanted {
         self.committed.values().map(|filter| &**filter)
     }
 
-    /// Every filter that matches something.
-    pub(crate) fn filters(&self) -> Filters {
-        let matching = self.filters.iter().filter(|(_, filter)| !filter.classes.is_empty());
-        matching.map(|(target, filter)| (*target, filter.clone())).collect()
-    }
-
     /// The target of the rule that a filter at an edge stands for: its own, or that of the cover which has replaced it.
     pub(crate) fn rule_of(&self, held: &Filter) -> IpNet {
         if self.filters.contains_key(&held.target) {

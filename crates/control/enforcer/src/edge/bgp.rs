@@ -21,7 +21,7 @@ use ipnet::IpNet;
 use self::changes::Change;
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
-use self::routes::{Route, Routes};
+use self::routes::Routes;
 use super::{Edge, EdgeError, Terms};
 use crate::wanted::{Filters, around, cover_of};
 
@@ -62,16 +62,6 @@ impl Speaker {
             has_unicast: true,
             negotiated: BTreeSet::new(),
         }
-    }
-
-    /// For a former edge, whose settings were never saved.
-    pub(super) async fn withdraw_all_but(&mut self, kept: &Filters) -> Result<(), EdgeError> {
-        self.inspect().await?;
-        let may_go = |route: &Route| {
-            let is_around = |it: &IpNet| route.target.contains(it);
-            !kept.keys().any(|it| it.contains(&route.target) || is_around(it))
-        };
-        self.update(changes::between(&self.held, &Routes::new(), 0, may_go)).await
     }
 
     async fn update(&mut self, changes: Vec<Change>) -> Result<(), EdgeError> {

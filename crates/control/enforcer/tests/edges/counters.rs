@@ -7,7 +7,7 @@ use crate::rig::*;
 
 const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
 
-pub(crate) fn uncounted(rig: &Rig) -> Option<Vec<String>> {
+fn uncounted(rig: &Rig) -> Option<Vec<String>> {
     let reports = rig.reports.lock().unwrap();
     let drops = reports.iter().rev().find_map(|report| report.drops.as_ref())?;
     Some(drops.uncounted.iter().map(ToString::to_string).collect())

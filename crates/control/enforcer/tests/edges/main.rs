@@ -3,7 +3,6 @@
 mod bgp;
 mod counters;
 mod escalation;
-mod former;
 mod gobgp4;
 mod nftables;
 mod rig;

@@ -3,8 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_config::edge::Settings;
-use floodwall_enforcer::Handle;
+use floodwall_enforcer::{EdgeFiles, Handle};
 use floodwall_fakes::{World, member};
 use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
@@ -64,7 +63,7 @@ pub(crate) struct Rig {
     pub(crate) handle: Handle,
     /// What the first controller has heard.
     pub(crate) reports: Arc<Mutex<Vec<EdgeReport>>>,
-    settings: Settings,
+    pub(crate) files: EdgeFiles,
     plan: Plan,
     controllers: Vec<mpsc::UnboundedSender<Script>>,
     enforcer: JoinHandle<std::convert::Infallible>,
@@ -102,10 +101,10 @@ impl Rig {
             let heard = if name == CONTROLLERS[0] { reports.clone() } else { Arc::default() };
             spawn_controller(Downlink::new(world.env(name)), heard)
         });
-        let settings: Settings = toml::from_str(settings).unwrap();
-        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), settings.clone()).await.unwrap();
+        let files = EdgeFiles { settings: toml::from_str(settings).unwrap(), base: None };
+        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), files.clone()).await.unwrap();
         let (controllers, enforcer) = (controllers.into(), tokio::spawn(run));
-        let mut rig = Self { world, handle, reports, settings, plan, controllers, enforcer };
+        let mut rig = Self { world, handle, reports, files, plan, controllers, enforcer };
         rig.replan(|_| {});
         rig
     }
@@ -117,7 +116,7 @@ impl Rig {
         (&mut self.enforcer).await.unwrap_err();
         meanwhile(&self.world);
         let (handle, run) =
-            floodwall_enforcer::start(self.world.env(ENFORCER), self.settings.clone()).await.unwrap();
+            floodwall_enforcer::start(self.world.env(ENFORCER), self.files.clone()).await.unwrap();
         (self.handle, self.enforcer) = (handle, tokio::spawn(run));
     }
 
@@ -132,7 +131,7 @@ impl Rig {
     /// Restarts the enforcer with another edge, once it has had time to save.
     pub(crate) async fn move_to(&mut self, settings: &str) {
         wait_ms(2500).await;
-        self.settings = toml::from_str(settings).unwrap();
+        self.files.settings = toml::from_str(settings).unwrap();
         self.restart(|_| {}).await;
     }
 

@@ -9,7 +9,6 @@ use crate::bgp::{DISCARD, expect};
 use crate::rig::*;
 
 const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
-const BLACKHOLE: &str = "blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
 const DIVERT: &str =
     "divert = { next_hop_v4 = '192.0.2.77', next_hop_v6 = '100::7', communities = ['64500:777'] }";
 const HOST: &str = "10.0.0.7/32";
@@ -180,33 +179,6 @@ async fn a_diversion_stops_short_of_never_block_addresses_and_of_customers_who_d
         .await;
     until(3, || routes(&speakers).len()).await;
     assert_eq!(routes(&speakers), ["10.0.1.0/25", "10.0.4.0/27", "10.0.5.0/24"]);
-}
-
-#[tokio::test]
-#[ignore = "needs root, gobgpd and bird2"]
-async fn a_former_gobgp_follows_the_rules_and_the_plan_until_the_new_one_takes_over() {
-    let speakers = Speakers::start();
-    let mut rig = Rig::start(&format!("{FLOWSPEC}\n{BLACKHOLE}\n{DIVERT}")).await;
-    let filters = [
-        at(Mitigation::Blackhole, "10.0.2.0/30"),
-        at(Mitigation::Divert, "10.0.4.7/32"),
-        filter("10.0.2.1/32", &[Class::Tcp]),
-    ];
-    rig.install(1, &filters).await;
-    rig.move_to("kind = 'bgp'\napi = '127.0.0.1:50052'\nflowspec = {}").await;
-    rig.commit(2, &filters[..2]);
-    rig.replan(|policy| policy.never_block = vec![net("10.0.2.2/31")]);
-    expect(
-        &speakers,
-        &[
-            ("10.0.2.0/31", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)"),
-            ("10.0.4.0/24", "next_hop: 192.0.2.77; community: (64500,777)"),
-            ("flow4 { dst 10.0.2.0/30; proto 17; }", DISCARD),
-            ("flow4 { dst 10.0.2.2/31; }", ""),
-            ("flow4 { dst 10.0.4.7/32; proto 17; }", DISCARD),
-        ],
-    )
-    .await;
 }
 
 #[tokio::test]

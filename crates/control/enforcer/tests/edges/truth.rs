@@ -83,21 +83,6 @@ async fn a_filter_that_has_lost_one_route_to_a_rival_is_listed_with_what_it_stil
 }
 
 #[tokio::test]
-#[ignore = "needs root, gobgpd, bird2 and nftables"]
-async fn a_former_edge_keeps_just_the_filters_that_the_new_one_cannot_carry() {
-    let _speakers = without_ipv6_flowspec();
-    let in_nftables = || shell("nft list ruleset").matches("chain to_").count();
-    let mut rig = Rig::start("kind = 'nftables'").await;
-    rig.install(1, &[filter(V4, &[]), filter(V6, &[])]).await;
-    rig.move_to(FLOWSPEC).await;
-    until(1, in_nftables).await;
-    wait_ms(3000).await;
-    assert!(shell("nft list ruleset").contains("chain to_2001-db8--7/128"));
-    rig.install(2, &[filter(V4, &[])]).await;
-    assert_eq!(in_nftables(), 0);
-}
-
-#[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
 async fn a_route_that_spares_or_limits_hides_no_wider_drop() {
     let speakers = Speakers::start();
