@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use floodwall_keys::generation;
@@ -14,14 +14,13 @@ use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
 use crate::base::write_base;
 use crate::replace::{PUBLIC, replace_file};
-use crate::secrets::Secrets;
 use crate::{
     CONFIG_FILE, Config, Error, Layout, LimitTable, Machine, Node, Placement, SourceFile, THIS_HOST,
     parse_customers,
 };
 
 const TEMPLATE: &str = include_str!("template.toml");
-const CUSTOMERS_FILE: &str = "customers.csv";
+pub(crate) const CUSTOMERS_FILE: &str = "customers.csv";
 
 impl Config {
     /// Writes a new cluster's configuration and secrets. Each machine's ports count up from `base_port`.
@@ -134,56 +133,6 @@ impl Config {
             return Err(Error::in_file(&self.dir, cause));
         }
         Ok(())
-    }
-
-    /// Fails if the folder has bundles, and new ones would undo a change or keep a node from starting.
-    pub fn check_shippable(&self, key_generations: &BTreeMap<NodeName, u32>) -> Result<(), Error> {
-        if self.has_bundles() {
-            self.check_hooks()?;
-            self.check_keys(key_generations)?;
-            self.plan()?;
-        }
-        Ok(())
-    }
-
-    /// A cluster on loopback needs no bundles, and a bundle cannot make others.
-    pub fn has_bundles(&self) -> bool {
-        self.nodes().any(|node| node.host != Machine::loopback().host) && !self.dir.join(THIS_HOST).exists()
-    }
-
-    /// Writes `hosts/HOST` for each machine: a folder with only what that machine's nodes need.
-    pub fn refresh_bundles(&self) -> Result<Option<PathBuf>, Error> {
-        if !self.has_bundles() {
-            return Ok(None);
-        }
-        self.check_shippable(&BTreeMap::new())?;
-        self.secrets().check_tokens()?;
-        let (bundles, customers) = (self.dir.join("hosts"), self.customers_source()?);
-        let (base, customers) = (self.base_with(&customers), customers.text);
-        let files = floodwall_keys::token_digest(&format!("{}{customers}", self.source.text));
-        for host in self.nodes().map(|node| &node.host).collect::<BTreeSet<_>>() {
-            let bundle = bundles.join(host);
-            let mut document = self.document();
-            fs::create_dir_all(&bundle).map_err(|error| Error::in_file(&bundle, error))?;
-            let here: Vec<_> = self.nodes().filter(|node| node.host == *host).collect();
-            let hook_files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
-            self.secrets().withdraw(&here, hook_files, &Secrets::of(&bundle))?;
-            for node in &here {
-                self.secrets().share(node, &Secrets::of(&bundle))?;
-                if node.role == Role::Controller {
-                    replace_file(&bundle.join(CUSTOMERS_FILE), &customers, PUBLIC)?;
-                    document["customers"] = value(CUSTOMERS_FILE);
-                    let files = self.file.hooks.iter().flat_map(crate::Hook::secret_files);
-                    self.secrets().copy(files, &Secrets::of(&bundle))?;
-                }
-            }
-            replace_file(&bundle.join(THIS_HOST), &format!("{host}\n"), PUBLIC)?;
-            replace_file(&bundle.join(CONFIG_FILE), &document.to_string(), PUBLIC)?;
-            if here.iter().any(|node| node.role == Role::Controller) {
-                write_base(&bundle, base, &files[..16])?;
-            }
-        }
-        Ok(Some(bundles))
     }
 
     pub(crate) fn document(&self) -> DocumentMut {

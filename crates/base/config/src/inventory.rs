@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use floodwall_model::{Role, ShardId};
 use ipnet::IpNet;
@@ -94,7 +95,8 @@ struct Host {
 /// Places nodes on the hosts of an inventory file. With no `shards`, it makes as many as there is room for.
 pub fn place(inventory: &SourceFile, controllers: u16, shards: Option<ShardId>) -> Result<Layout, Error> {
     let Inventory { exporters, hosts } = inventory.toml()?;
-    let hosts = check_hosts(hosts, inventory)?;
+    let mut hosts = check_hosts(hosts, inventory)?;
+    crate::site::unify(hosts.iter_mut().filter_map(|host| host.site.as_mut()));
     let on = |index: usize, role, shard| {
         let machine = Machine { host: hosts[index].address.clone(), site: hosts[index].site.clone() };
         Placement { role, shard, machine }
@@ -132,7 +134,7 @@ fn check_hosts(hosts: Vec<Spanned<Host>>, source: &SourceFile) -> Result<Vec<Hos
     for host in &hosts {
         let address = &host.get_ref().address;
         check_host(address).map_err(|cause| source.error(host.span().start, cause))?;
-        if !addresses.insert(address) {
+        if !addresses.insert(address.parse::<IpAddr>().map_err(|_| address.to_lowercase())) {
             return Err(source.error(host.span().start, format!("{address} is listed twice")));
         }
     }
@@ -196,6 +198,19 @@ mod tests {
             assert_eq!(members.iter().map(|node| &node.machine.host).collect::<BTreeSet<_>>().len(), size);
             assert_eq!(majority_site(members.iter().map(|node| node.machine.site.as_deref())), None);
         }
+    }
+
+    #[test]
+    fn two_spellings_are_not_two_sites_or_two_machines() {
+        let mut hosts = inventory(&[("north", 1), ("North", 1), ("south", 1), ("west", 1)]);
+        let nodes = place(&hosts, 3, None).unwrap().nodes;
+        for role in [Role::Controller, Role::Aggregator] {
+            let is_there =
+                |node: &&Placement| node.role == role && ["h0", "h1"].contains(&&*node.machine.host);
+            assert_eq!(nodes.iter().filter(is_there).count(), 1);
+        }
+        hosts.text = hosts.text.replace("h1", "H0");
+        assert!(place(&hosts, 3, None).unwrap_err().to_string().ends_with("H0 is listed twice"));
     }
 
     #[test]

@@ -11,6 +11,7 @@
 //! ```
 
 mod base;
+mod bundles;
 mod customers;
 mod download;
 pub mod edge;
@@ -27,6 +28,7 @@ mod pulled;
 pub mod rate;
 mod replace;
 mod secrets;
+mod site;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -70,7 +72,8 @@ pub struct Config {
 
 impl Config {
     pub fn parse(source: SourceFile) -> Result<Self, Error> {
-        let file: File = source.toml()?;
+        let mut file: File = source.toml()?;
+        site::unify(file.nodes.iter_mut().filter_map(|node| node.get_mut().site.as_mut()));
         if *file.version.get_ref() != file::VERSION {
             let cause = format!("this program reads version {} of the configuration", file::VERSION);
             return Err(source.error(file.version.span().start, cause));

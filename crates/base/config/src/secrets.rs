@@ -229,6 +229,14 @@ impl Secrets {
         names.into_iter().try_for_each(|name| to.write(name, &self.read(name)?))
     }
 
+    /// Whether a bundle has another text under one of this folder's names.
+    pub(crate) fn differs_from(&self, bundle: &Self) -> bool {
+        let mut files = fs::read_dir(&bundle.0).into_iter().flatten().flatten();
+        files.any(|file| {
+            fs::read(self.0.join(file.file_name())).is_ok_and(|own| Some(own) != fs::read(file.path()).ok())
+        })
+    }
+
     /// The nodes that were ever given a key. A retired node's name is not reused, or its key would work again.
     pub(crate) fn holders(&self) -> impl Iterator<Item = String> {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();

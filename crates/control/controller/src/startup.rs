@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwall_model::Plan;
+use floodwall_model::{LargeRemoval, Plan};
 use tokio::time::{sleep, timeout};
 
 use crate::Handle;
@@ -48,6 +48,11 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
     let draft = shared.disk.offload(move || registry.recognize(draft)).await;
     let (meaning, digest) = (draft.meaning, draft.digest);
     let objection = consensus.charter().and_then(|charter| charter.objection(&shared.configured));
+    let (in_force, own) = (handle.registry(|it| it.newest().cloned()), shared.configured.clone());
+    let removal =
+        shared.disk.compute(move || LargeRemoval::between(&in_force?.customers, &own.customers)).await;
+    let objection = objection
+        .or(removal.map(|it| format!("{it}; only `floodwall reload DIR --allow-removal` applies it")));
     if let Some(why) = &objection {
         tracing::error!("the configuration is not used: {why}");
     }

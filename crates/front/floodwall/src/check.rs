@@ -51,11 +51,25 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         let advice = advice::warnings(&config, &plan);
         sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
-        (source, plan.customers, [config.site_risks(), floodwall_hooks::problems(&config), advice].concat())
+        (
+            source,
+            plan.customers,
+            [stale_bundles(&config)?, config.site_risks(), floodwall_hooks::problems(&config), advice]
+                .concat(),
+        )
     };
     warnings.extend(unread_columns(&source)?);
     warnings.extend(slow_limits(&customers, sampling_rate.unwrap_or(advice::USUAL_SAMPLING_RATE)));
     report(&args, &warnings, customers.rows())
+}
+
+fn stale_bundles(config: &Config) -> Result<Vec<String>> {
+    let hosts = config.stale_bundles()?.join(", ");
+    let warning = format!(
+        "the bundles for {hosts} are stale: they lack this folder's later edits; run `floodwall bundle DIR` or \
+         `floodwall reload DIR`, and copy them again"
+    );
+    Ok(Vec::from_iter((!hosts.is_empty()).then_some(warning)))
 }
 
 fn unread_columns(customers: &SourceFile) -> Result<impl Iterator<Item = String> + use<>> {

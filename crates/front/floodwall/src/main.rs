@@ -3,6 +3,7 @@
 mod attacks;
 mod audit;
 mod bench;
+mod bundle;
 mod check;
 mod client;
 mod customer;
@@ -51,6 +52,8 @@ enum Command {
     Init(init::Args),
     /// Validate the configuration and the customer file
     Check(check::Args),
+    /// Write the machines' bundles again, after an edit of the folder
+    Bundle(bundle::Args),
     /// Start every node as its own process, until Ctrl-C or SIGTERM
     Up(up::Args),
     /// Run one node in the foreground
@@ -121,6 +124,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
+        Command::Bundle(args) => bundle::run(args),
         Command::Up(args) => up::run(args),
         Command::Run(args) => run::run(args),
         Command::Nodes(args) => nodes::run(args),

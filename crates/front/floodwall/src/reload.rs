@@ -29,6 +29,9 @@ pub(crate) struct Args {
     /// Replace the plan in force even if this folder is not based on it
     #[arg(long, conflicts_with = "dry_run")]
     force: bool,
+    /// Confirm a customer file that leaves the addresses of many rows without an owner
+    #[arg(long)]
+    allow_removal: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -45,7 +48,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     if let Ok(Status { leader: Some(leader), .. }) = client.get(Route::new("status")) {
         client.prefer(&leader);
     }
-    let route = Route::new("reload").with("force", args.force).with("limit", MOST_SHOWN);
+    let route = Route::new("reload")
+        .with("force", args.force)
+        .with("allow_removal", args.allow_removal)
+        .with("limit", MOST_SHOWN);
     let mut reloaded: Reloaded = client
         .send(Method::POST, route, &files(&config)?)
         .map_err(|error| if error.is::<Conflict>() { anyhow!("{error}.\n{WAYS_OUT}.") } else { error })?;
@@ -156,6 +162,9 @@ pub(crate) fn dry_run(cluster: &Cluster, config: &Config, client: &Client) -> Re
         return output::json(&tried);
     }
     print_differences(&tried.differences)?;
+    if let Some(removal) = &tried.removal {
+        output::line(format!("A reload needs --allow-removal: {removal}."))?;
+    }
     match tried {
         Reloaded { stale: true, version, .. } => output::line(format!(
             "This folder is not based on plan {version}, which is in force, so a reload would be refused."

@@ -233,3 +233,35 @@ fn relay_to(url: &str, has_lost: Arc<AtomicBool>) -> u16 {
     });
     port
 }
+
+#[test]
+fn a_customer_file_that_was_cut_short_is_applied_only_once_it_is_confirmed() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let rows = |count| {
+        (0..count).fold("customer,prefix\n".to_owned(), |all, n| format!("{all}c{n},198.18.{n}.0/24\n"))
+    };
+    let path = cluster.dir().join("customers.csv");
+    fs::write(&path, rows(200)).unwrap();
+    cluster.start_all();
+    fs::write(&path, rows(29)).unwrap();
+    fail_in(cluster.dir(), &["reload"], "171 of the 200 rows");
+    fail_in(cluster.dir(), &["reload", "--force"], "--allow-removal");
+    assert!(cluster.succeed(&["reload", "--dry-run"]).contains("needs --allow-removal"));
+    assert_eq!(ask(&cluster, "POST", "reload", json!({ "customers": rows(29), "based_on": 1 })).0, 422);
+    cluster.with_role("controller").iter().for_each(|node| cluster.kill(&node.name));
+    cluster.start_all();
+    assert_eq!(in_force(&cluster, "customers"), rows(200));
+    cluster.succeed(&["reload", "--allow-removal"]);
+    assert_eq!(in_force(&cluster, "customers"), rows(29));
+}
+
+#[test]
+fn check_names_the_bundles_that_lack_an_edit() {
+    let cluster = on_two_hosts();
+    for (file, hosts) in [("floodwall.toml", "127.0.0.1, 127.0.0.2"), ("customers.csv", "127.0.0.1")] {
+        append(cluster.dir(), file, "\n");
+        assert!(cluster.succeed(&["check"]).contains(&format!("the bundles for {hosts} are stale")));
+        cluster.succeed(&["bundle"]);
+        assert!(!cluster.succeed(&["check"]).contains("stale"));
+    }
+}

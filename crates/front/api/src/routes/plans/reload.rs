@@ -5,6 +5,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Actor, Base, Deed, Draft, Route};
+use floodwall_model::LargeRemoval;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -68,6 +69,9 @@ pub(in crate::routes) struct ReloadQuery {
     /// Replace the plan in force even if the files are not based on it.
     #[serde(default)]
     force: bool,
+    /// Confirms a file that leaves the addresses of over 100 rows, or of over ten that are most of the plan, without an owner.
+    #[serde(default)]
+    allow_removal: bool,
     /// The most differences to list: 100 by default, and 0 for as many as an answer holds.
     limit: Option<usize>,
 }
@@ -83,6 +87,8 @@ pub struct Reloaded {
     pub from: i64,
     /// In a dry run: the files are not based on the plan in force, so a reload would be refused.
     pub stale: bool,
+    /// In a dry run: why a reload would need `allow_removal`, or null.
+    pub removal: Option<String>,
     /// They were not the files in force. `diff` shows only how their plans differ, and so no notes, hooks or edges.
     pub files_differ: bool,
     /// How the files differ from the plan that was in force.
@@ -105,7 +111,7 @@ pub(in crate::routes) async fn reload(
 
 async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<Reloaded, Error> {
     let (now, shared, is_own) = (InForce::read(&api).await?, api.clone(), body.is_empty());
-    let (now, mut draft, own, differences) = offload(move || {
+    let (now, mut draft, own, differences, removal) = offload(move || {
         let (texts, based_on) = if is_own { own_files(&shared.config)? } else { posted_files(&now, body)? };
         let own = is_own.then(|| texts.config.clone());
         let draft = match based_on {
@@ -113,7 +119,8 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
             None => texts.into_draft(&shared, Base::Version(1), Route::Unchecked)?,
         };
         let differences = Differences::between(&now.plan, draft.plan(), most(query.limit));
-        Ok::<_, Error>((now, draft, own, differences))
+        let removal = LargeRemoval::between(&now.plan.customers, &draft.plan().customers);
+        Ok::<_, Error>((now, draft, own, differences, removal.map(|it| it.to_string())))
     })
     .await?;
 
@@ -122,7 +129,16 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
     if query.dry_run {
         api.controller.check_plan(draft.plan())?;
         let (version, from, digest) = (now.version, now.plan.from, digest_text(now.digest));
-        return Ok(Reloaded { changed: false, version, digest, from, stale, files_differ, differences });
+        return Ok(Reloaded {
+            changed: false,
+            version,
+            digest,
+            from,
+            stale,
+            removal,
+            files_differ,
+            differences,
+        });
     }
     if query.force && !is_based {
         // It overrides what was in force when it was asked for, and nothing that is committed before its turn comes.
@@ -132,6 +148,11 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
             "these files name no plan, and could undo what was changed since they were read; send `based_on`, the \
              version that they were edited from (plan {} is in force), or `?force=true`",
             now.version
+        )));
+    }
+    if let Some(removal) = removal.filter(|_| !query.allow_removal && (query.force || !stale)) {
+        return Err(Error::Refused(format!(
+            "{removal}; check that it is whole, and confirm it with `--allow-removal` (`?allow_removal=true`)"
         )));
     }
     let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
@@ -159,7 +180,16 @@ pub(super) async fn commit(
     let floodwall_controller::Reloaded { changed, version, digest, from } =
         api.controller.commit(deed, draft).await?;
     let digest = digest_text(digest);
-    Ok(Reloaded { changed, version, digest, from, stale: false, files_differ: changed, differences })
+    Ok(Reloaded {
+        changed,
+        version,
+        digest,
+        from,
+        stale: false,
+        removal: None,
+        files_differ: changed,
+        differences,
+    })
 }
 
 fn own_files(own: &Config) -> Result<(Texts, Option<PlanName>), Error> {

@@ -79,7 +79,7 @@ export const limitsTab = () => {
     );
     outcome = trial.error;
     if (!trial.value) return;
-    const { stale, version: inForce, diff } = trial.value;
+    const { stale, removal, version: inForce, diff } = trial.value;
     if (stale && based_on !== undefined) {
       outcome = `This file is based on plan ${based_on}, and would undo what has changed up to plan ${inForce}. Download that plan's file, and repeat your edits. To undo it all the same, delete the file's first line.`;
       return;
@@ -88,10 +88,14 @@ export const limitsTab = () => {
       stale && h("p.empty.warn", null, "This file names no plan, so it may undo what others have changed."),
       h("p", null, `It replaces the whole customer file: ${counts(diff)}.`),
       h(".scroll", null, differences(diff)),
+      removal && h("p.empty.warn", null, `Check that it is whole: ${removal}.`),
+      removal &&
+        h("label", null, h("input", { type: "checkbox", name: "removal", required: true }), "Remove them"),
     ];
-    confirm("Apply this file?", stale ? "Replace anyway" : "Apply", content, async () => {
+    confirm("Apply this file?", stale ? "Replace anyway" : "Apply", content, async (form) => {
       const files = { customers, based_on: based_on ?? inForce };
-      const { version } = await callPatiently("POST", "reload", {}, files);
+      const terms = { allow_removal: `${form.has("removal")}` };
+      const { version } = await callPatiently("POST", "reload", terms, files);
       outcome = `Applied as plan ${version}. Blocking is turned on and off under Plan.`;
     });
   }
