@@ -29,7 +29,7 @@ fn plan(stored: &[u8]) {
 }
 
 fn roster(stored: &[u8]) {
-    let Ok(roster) = Roster::from_saved(stored) else { return };
+    let Ok(roster) = postcard::from_bytes::<Roster>(stored) else { return };
     let mut exporters = Exporters::new(Settings::default(), Decoder::default(), Instant(0), START);
     exporters.inherit(&roster);
     for ms in [0, 3_000, 30_000] {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, BuiltIn, ClassLimit, Escalation, Level, Limit, Limits, Place, Ranges};
+use crate::{Action, Escalation, Level, Limit, Limits, Place, Ranges};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -15,7 +15,6 @@ pub const NO_ROW: RowId = RowId::MAX;
 
 /// A row of the customer file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "StoredRow", into = "StoredRow")]
 pub struct Row {
     pub customer: String,
     pub prefix: IpNet,
@@ -26,48 +25,6 @@ pub struct Row {
     pub alert_only: bool,
     /// The floods for which the customer accepts a diversion, or a blackhole route.
     pub escalation: Escalation,
-}
-
-/// A row as logs, snapshots and caches hold it. The last byte has [`Escalation::BLACKHOLE`] in its lowest bit and the
-/// built-in limits above that. Version 0.3.0 stored only the lowest bit, so every limit in its plans counts as chosen.
-#[derive(Serialize, Deserialize)]
-struct StoredRow(String, IpNet, [Limit; 3], Vec<ClassLimit>, Action, Response, u8);
-
-/// Version 0.3.0 stored `alert_only` here, and the first two variants have its bytes.
-#[derive(Serialize, Deserialize)]
-enum Response {
-    Block,
-    Alert,
-    Escalate { alert_only: bool, escalation: Escalation },
-    Placed { alert_only: bool, escalation: Escalation, place: Place },
-}
-
-impl From<StoredRow> for Row {
-    fn from(StoredRow(customer, prefix, levels, by_class, action, response, flags): StoredRow) -> Self {
-        let [host, subnet, whole] = levels;
-        let limits = Limits { host, subnet, prefix: whole, by_class, built_in: BuiltIn(flags >> 1) };
-        let flagged = if flags & 1 == 1 { Escalation::BLACKHOLE } else { Escalation::NONE };
-        let (alert_only, escalation) = match response {
-            Response::Block => (false, flagged),
-            Response::Alert => (true, flagged),
-            Response::Escalate { alert_only, escalation }
-            | Response::Placed { alert_only, escalation, .. } => (alert_only, escalation),
-        };
-        Self { customer, prefix, limits, action, alert_only, escalation }
-    }
-}
-
-impl From<Row> for StoredRow {
-    fn from(Row { customer, prefix, limits, action, alert_only, escalation }: Row) -> Self {
-        let levels = Level::ALL.map(|level| limits.at(level));
-        let flags = limits.built_in.0 << 1 | u8::from(escalation == Escalation::BLACKHOLE);
-        let response = match escalation {
-            Escalation::NONE | Escalation::BLACKHOLE if alert_only => Response::Alert,
-            Escalation::NONE | Escalation::BLACKHOLE => Response::Block,
-            _ => Response::Escalate { alert_only, escalation },
-        };
-        Self(customer, prefix, levels, limits.by_class, action, response, flags)
-    }
 }
 
 impl Row {
@@ -121,8 +78,7 @@ pub struct Customers {
     owners: Ranges<RowId>,
     /// For each row, the narrowest other row that holds it.
     parents: Vec<Option<RowId>>,
-    /// The places that were chosen by load, in order of row. They are stored with their rows, so that a plan which
-    /// has none keeps the bytes and the digest that 0.3.0 gave it.
+    /// The places that were chosen by load, in order of row.
     pub(crate) places: Vec<Place>,
 }
 
@@ -181,26 +137,15 @@ impl Customers {
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.rows.iter().map(|row| {
-            let (mut stored, &Row { alert_only, escalation, .. }) = (StoredRow::from(row.clone()), row);
-            if let Some(place) = self.chosen_place(row.prefix).cloned() {
-                stored.5 = Response::Placed { alert_only, escalation, place };
-            }
-            stored
-        }))
+        (&self.rows, &self.places).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let stored = Vec::<StoredRow>::deserialize(deserializer)?;
-        let place = |row: &StoredRow| match &row.5 {
-            Response::Placed { place, .. } => Some(place.clone()),
-            _ => None,
-        };
-        let mut places: Vec<_> = stored.iter().filter_map(place).collect();
+        let (rows, mut places) = <(Vec<Row>, Vec<Place>)>::deserialize(deserializer)?;
         places.sort_by_key(Place::row);
-        Ok(Self { places, ..stored.into_iter().map(Row::from).collect::<Vec<_>>().into() })
+        Ok(Self { places, ..rows.into() })
     }
 }
 

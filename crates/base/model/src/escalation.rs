@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::{Action, Limit, Volume};
 
 /// What a rule does about its flood.
-///
-/// Version 0.3.0 stored a `blackhole` flag here, and the first two variants have its bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Mitigation {

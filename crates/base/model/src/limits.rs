@@ -65,8 +65,8 @@ impl Unit {
 }
 
 /// Which of a row's six main limits nobody chose. A flood over such a limit raises an alert and is not blocked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct BuiltIn(pub(crate) u8);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BuiltIn(u8);
 
 impl BuiltIn {
     pub const NONE: Self = Self(0);
@@ -86,7 +86,7 @@ impl BuiltIn {
 }
 
 /// A row's limits, with the defaults filled in.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Limits {
     pub host: Limit,
     pub subnet: Limit,

@@ -34,7 +34,6 @@ impl fmt::Display for Role {
 
 /// A node of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredMember", into = "StoredMember")]
 pub struct Member {
     pub name: NodeName,
     pub role: Role,
@@ -46,39 +45,6 @@ pub struct Member {
     pub shard: Option<ShardId>,
     /// How often its key has been replaced. A certificate of an earlier generation is refused.
     pub key_generation: u32,
-}
-
-/// A member as logs, snapshots and caches hold it.
-#[derive(Serialize, Deserialize)]
-struct StoredMember(NodeName, Role, String, String, Tail);
-
-/// The end of a stored member. Plans are known by the digest of their bytes, so this layout stays as 0.3.0 has it.
-#[derive(Serialize, Deserialize)]
-enum Tail {
-    Plain,
-    Replica(ShardId),
-    Rekeyed(Option<ShardId>, u32),
-}
-
-impl From<StoredMember> for Member {
-    fn from(StoredMember(name, role, peer, http, tail): StoredMember) -> Self {
-        let (shard, key_generation) = match tail {
-            Tail::Plain => (None, 0),
-            Tail::Replica(shard) => (Some(shard), 0),
-            Tail::Rekeyed(shard, generation) => (shard, generation),
-        };
-        Self { name, role, peer, http, shard, key_generation }
-    }
-}
-
-impl From<Member> for StoredMember {
-    fn from(Member { name, role, peer, http, shard, key_generation }: Member) -> Self {
-        let tail = match key_generation {
-            0 => shard.map_or(Tail::Plain, Tail::Replica),
-            generation => Tail::Rekeyed(shard, generation),
-        };
-        Self(name, role, peer, http, tail)
-    }
 }
 
 /// What is counted, and what may be blocked.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// A sampling rate above this is taken for a fault, such as swapped bytes, and is never applied.
 pub const MAX_SAMPLING_RATE: u32 = 1 << 20;
@@ -30,7 +30,7 @@ impl Default for Settings {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self", deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Router {
     /// The source address of its datagrams, or the address that an sFlow agent gives for itself.
     pub address: IpAddr,
@@ -53,58 +53,6 @@ pub struct Router {
     /// Its sequence numbers follow no known rule, so they are ignored and its loss is unknown.
     #[serde(default)]
     pub no_sequence: bool,
-}
-
-/// A router as logs, snapshots and caches hold it. The last byte has `retired` in its lowest bit, which is all that
-/// version 0.3.0 stored there, and `no_sequence` in the next.
-type Stored = (IpAddr, Option<NonZeroU32>, u32, Option<NonZeroU32>, Vec<u32>, bool, u8);
-
-impl Serialize for Router {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            return Self::serialize(self, serializer);
-        }
-        let (flags, interfaces) =
-            (u8::from(self.retired) | u8::from(self.no_sequence) << 1, self.external_interfaces.clone());
-        let stored: Stored = (
-            self.address,
-            self.sampling_rate,
-            self.path_delay_ms,
-            self.active_timeout_s,
-            interfaces,
-            self.count_egress,
-            flags,
-        );
-        stored.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Router {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            return Self::deserialize(deserializer);
-        }
-        let (
-            address,
-            sampling_rate,
-            path_delay_ms,
-            active_timeout_s,
-            external_interfaces,
-            count_egress,
-            flags,
-        ) = Stored::deserialize(deserializer)?;
-        let (retired, no_sequence) = (flags & 1 != 0, flags & 2 != 0);
-        Ok(Self {
-            address,
-            sampling_rate,
-            path_delay_ms,
-            active_timeout_s,
-            external_interfaces,
-            count_egress,
-            retired,
-            no_sequence,
-        })
-    }
 }
 
 impl Router {
@@ -197,16 +145,6 @@ mod tests {
         let settings: Settings = toml::from_str("").unwrap();
         assert!(settings.admit("127.9.9.9".parse().unwrap()).is_some());
         assert!(settings.admit("192.0.2.1".parse().unwrap()).is_none());
-    }
-
-    #[test]
-    fn a_router_is_stored_in_the_bytes_of_version_0_3_0_and_keeps_its_newer_flag() {
-        let router: Router =
-            toml::from_str("address = '10.0.0.1'\nsampling_rate = 9\nretired = true").unwrap();
-        assert_eq!(postcard::to_stdvec(&router).unwrap(), [0, 10, 0, 0, 1, 1, 9, 0, 0, 0, 0, 1]);
-        let router: Router = toml::from_str("address = '10.0.0.1'\nno_sequence = true").unwrap();
-        let stored: Router = postcard::from_bytes(&postcard::to_stdvec(&router).unwrap()).unwrap();
-        assert!(stored == router && stored.no_sequence);
     }
 
     #[test]

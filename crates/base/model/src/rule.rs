@@ -20,13 +20,12 @@ pub enum Action {
 
 /// An aggregator's proof, from lower bounds, that a target crossed a limit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredCrossing", into = "StoredCrossing")]
 pub struct Crossing {
     pub target: IpNet,
     pub level: Level,
     /// The limit that was crossed, and the traffic that it applies to.
     pub limit: ClassLimit,
-    /// The version of the plan that `limit` is from. It is 0 in what version 0.3.0 stored.
+    /// The version of the plan that `limit` is from. It is 0 if that is not known.
     pub plan: u64,
     /// Only a limit that nobody chose was crossed, so the flood gets an alert and no rule.
     pub built_in: bool,
@@ -43,62 +42,6 @@ pub struct Crossing {
     /// When the newest of the records behind it reached a collector.
     pub arrived_at: Time,
     pub detected_at: Time,
-}
-
-/// A crossing as logs and snapshots hold it.
-#[derive(Serialize, Deserialize)]
-struct StoredCrossing(IpNet, Basis, ClassLimit, Time, Vec<(Class, Volume)>, ClassSet, ClassSet, Time, Time);
-
-/// Version 0.3.0 stored a [`Level`] here, and the first three variants have the same bytes.
-#[derive(Serialize, Deserialize)]
-enum Basis {
-    Host,
-    Subnet,
-    Prefix,
-    Planned { level: Level, plan: u64, built_in: bool },
-}
-
-impl From<StoredCrossing> for Crossing {
-    fn from(stored: StoredCrossing) -> Self {
-        let StoredCrossing(
-            target,
-            basis,
-            limit,
-            span_end,
-            traffic,
-            matched,
-            classes,
-            arrived_at,
-            detected_at,
-        ) = stored;
-        let (level, plan, built_in) = match basis {
-            Basis::Host => (Level::Host, 0, false),
-            Basis::Subnet => (Level::Subnet, 0, false),
-            Basis::Prefix => (Level::Prefix, 0, false),
-            Basis::Planned { level, plan, built_in } => (level, plan, built_in),
-        };
-        Self {
-            target,
-            level,
-            limit,
-            plan,
-            built_in,
-            span_end,
-            traffic,
-            matched,
-            classes,
-            arrived_at,
-            detected_at,
-        }
-    }
-}
-
-impl From<Crossing> for StoredCrossing {
-    fn from(it: Crossing) -> Self {
-        let basis = Basis::Planned { level: it.level, plan: it.plan, built_in: it.built_in };
-        let Crossing { target, limit, span_end, traffic, matched, classes, arrived_at, detected_at, .. } = it;
-        Self(target, basis, limit, span_end, traffic, matched, classes, arrived_at, detected_at)
-    }
 }
 
 /// What edges install for a rule.

@@ -6,7 +6,11 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
-use redb::{Builder, Database, DatabaseError, ReadableDatabase, StorageBackend, TableDefinition, TableError};
+use bytes::Bytes;
+use redb::{
+    Builder, Database, DatabaseError, ReadableDatabase, StorageBackend, TableDefinition, TableError,
+    WriteTransaction,
+};
 use tokio::sync::oneshot;
 
 use crate::scratch::Scratch;
@@ -21,17 +25,17 @@ pub const ARCHIVE: &str = "minutes";
 /// The page cache of each database. The kernel caches the file as well, and redb's default is 1 GiB.
 const CACHE_BYTES: usize = 4 << 20;
 
-/// The stamps under which a database opens. It is given the `current` one, so that older versions refuse it afterwards.
-#[derive(Clone, Copy)]
-pub struct Format {
-    pub oldest: u32,
-    pub current: u32,
-}
+/// Turns a database's tables into today's.
+pub type Step = fn(&WriteTransaction) -> Result<(), redb::Error>;
+/// Gives today's encoded state after an earlier release's snapshot and commands.
+pub type Replay = fn(Option<&[u8]>, &[Bytes]) -> Result<Vec<u8>, redb::Error>;
 
-impl From<u32> for Format {
-    fn from(only: u32) -> Self {
-        Self { oldest: only, current: only }
-    }
+/// All that a node knows of what earlier releases stored.
+#[derive(Clone, Copy)]
+pub struct Converter {
+    /// For a database with this name and this stamp, if a release gave it that.
+    pub step_for: fn(&str, u32) -> Option<Step>,
+    pub replay: Replay,
 }
 
 /// A piece of blocking work.
@@ -62,15 +66,19 @@ pub enum DiskError {
     Format { name: String, found: u32, expected: u32 },
     #[error("cannot use the {name} database")]
     Database { name: String, source: redb::Error },
+    /// It is left as the earlier release wrote it.
+    #[error("cannot convert the {name} database")]
+    Conversion { name: String, source: redb::Error },
 }
 
 impl DiskError {
     /// The file itself is bad, as a copy taken from a running node can be. Trying again cannot help.
     pub fn is_damage(&self) -> bool {
         use std::io::ErrorKind::{InvalidData, UnexpectedEof};
-        match self {
-            Self::Database { source: redb::Error::Corrupted(_), .. } => true,
-            Self::Database { source: redb::Error::Io(error), .. } => {
+        let (Self::Database { source, .. } | Self::Conversion { source, .. }) = self else { return false };
+        match source {
+            redb::Error::Corrupted(_) => true,
+            redb::Error::Io(error) => {
                 matches!(error.kind(), InvalidData | UnexpectedEof)
             }
             _ => false,
@@ -97,17 +105,31 @@ pub fn is_guarded() -> bool {
 
 /// A handle on a node's disk.
 #[derive(Clone)]
-pub struct Disk(Arc<dyn Storage>);
+pub struct Disk {
+    storage: Arc<dyn Storage>,
+    converter: Option<Converter>,
+}
 
 impl Disk {
     pub fn new(storage: Arc<dyn Storage>) -> Self {
-        Self(storage)
+        Self { storage, converter: None }
     }
 
-    /// Opens the database `name`. A new one is stamped with `format`, and one with another stamp is refused.
-    pub async fn open(&self, name: &str, format: impl Into<Format>) -> Result<Arc<Database>, DiskError> {
-        let (storage, name, format) = (self.0.clone(), name.to_owned(), format.into());
-        self.offload(move || open(&*storage, &name, format)).await
+    pub fn with_converter(self, converter: Converter) -> Self {
+        Self { converter: Some(converter), ..self }
+    }
+
+    /// See [`Replay`]. Blocks.
+    pub fn replay(&self, snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>, redb::Error> {
+        let converter = self.converter.ok_or_else(|| std::io::Error::other("this node has no converter"))?;
+        (converter.replay)(snapshot, commands)
+    }
+
+    /// Opens the database `name`. A new one is stamped with `format`, an earlier release's is converted,
+    /// and one with any other stamp is refused.
+    pub async fn open(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+        let (disk, name) = (self.clone(), name.to_owned());
+        self.offload(move || disk.open_blocking(&name, format)).await
     }
 
     /// Opens a database and reads it. A damaged one counts as lost: it is kept as `NAME.damaged`, in place of
@@ -115,7 +137,7 @@ impl Disk {
     pub async fn load<T: Send + 'static>(
         &self,
         name: &str,
-        format: impl Into<Format> + Copy,
+        format: u32,
         read: impl Fn(Arc<Database>) -> Result<T, redb::Error> + Copy + Send + Sync + 'static,
     ) -> Result<T, DiskError> {
         let load = || async {
@@ -131,17 +153,37 @@ impl Disk {
         }
     }
 
+    /// As [`Self::load`], and gives the open database too. An earlier release's that the disk has no room to convert is
+    /// converted in memory and not kept open, so that its node starts with all that it had.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        name: &str,
+        format: u32,
+        read: fn(&Database) -> Result<T, redb::Error>,
+    ) -> Result<(Option<Arc<Database>>, T), DiskError> {
+        match self
+            .load(name, format, move |database| read(&database).map(|value| (Some(database), value)))
+            .await
+        {
+            Err(error @ DiskError::Conversion { .. }) => {
+                tracing::error!(?error, "the {name} database will be converted when the disk takes writes");
+                Ok((None, self.peek(name, format, move |database| read(&database)).await?))
+            }
+            loaded => loaded,
+        }
+    }
+
     /// Reads a database that cannot be written to, as on a full disk. What is written to it is not kept.
     pub async fn peek<T: Send + 'static>(
         &self,
         name: &str,
-        format: Format,
-        read: fn(Arc<Database>) -> Result<T, redb::Error>,
+        format: u32,
+        read: impl FnOnce(Arc<Database>) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T, DiskError> {
-        let (storage, name) = (self.0.clone(), name.to_owned());
+        let (disk, name) = (self.clone(), name.to_owned());
         self.offload(move || {
-            let database = open_with(&name, format, |builder| {
-                let file = Scratch::over(storage.peek(&name)?).map_err(redb::StorageError::from)?;
+            let database = disk.open_with(&name, format, |builder| {
+                let file = Scratch::over(disk.storage.peek(&name)?).map_err(redb::StorageError::from)?;
                 builder.create_with_backend(file)
             })?;
             guarded(|| read(database)).map_err(|source| failed(&name, source))
@@ -152,18 +194,18 @@ impl Disk {
     /// Gives up a database that has proved damaged, so that it is empty when it is next opened.
     pub async fn set_aside(&self, name: &str, damage: &str) -> Result<(), DiskError> {
         tracing::error!(damage, "the {name} database is damaged; setting it aside and starting empty");
-        let (storage, owned) = (self.0.clone(), name.to_owned());
+        let (storage, owned) = (self.storage.clone(), name.to_owned());
         self.offload(move || storage.set_aside(&owned)).await.map_err(|error| failed(name, error.into()))
     }
 
     /// The file that was last set aside under this name, if there is one.
     pub async fn peek_aside(&self, name: &str) -> Option<Box<dyn StorageBackend>> {
-        let (storage, name) = (self.0.clone(), name.to_owned());
+        let (storage, name) = (self.storage.clone(), name.to_owned());
         self.offload(move || storage.peek_aside(&name).ok()).await
     }
 
     pub async fn free_bytes(&self) -> u64 {
-        let storage = self.0.clone();
+        let storage = self.storage.clone();
         self.offload(move || storage.free_bytes()).await
     }
 
@@ -174,12 +216,12 @@ impl Disk {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        Offloaded::start(work, |job| self.0.run(job))
+        Offloaded::start(work, |job| self.storage.run(job))
     }
 
     /// The same for long work that needs no disk, and so must go on while the disk hangs.
     pub fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Offloaded<T> {
-        Offloaded::start(work, |job| self.0.compute(job))
+        Offloaded::start(work, |job| self.storage.compute(job))
     }
 }
 
@@ -187,14 +229,14 @@ impl Disk {
 pub struct ReopeningDatabase {
     disk: Disk,
     name: &'static str,
-    format: Format,
+    format: u32,
     /// `None` after a failure, since redb then refuses every write until it is opened again.
     database: Arc<Mutex<Option<Arc<Database>>>>,
 }
 
 impl ReopeningDatabase {
     pub fn new(disk: Disk, name: &'static str, format: u32) -> Self {
-        Self { disk, name, format: format.into(), database: Arc::default() }
+        Self { disk, name, format, database: Arc::default() }
     }
 
     /// As [`Disk::load`]. It is called before any write.
@@ -202,9 +244,8 @@ impl ReopeningDatabase {
         &self,
         read: fn(&Database) -> Result<T, redb::Error>,
     ) -> Result<T, DiskError> {
-        let read = move |database: Arc<Database>| read(&database).map(|value| (database, value));
-        let (database, value) = self.disk.load(self.name, self.format, read).await?;
-        *self.database.lock().unwrap() = Some(database);
+        let (database, value) = self.disk.read(self.name, self.format, read).await?;
+        *self.database.lock().unwrap() = database;
         Ok(value)
     }
 
@@ -217,9 +258,8 @@ impl ReopeningDatabase {
         &self,
         write: impl FnOnce(&Database) -> Result<(), redb::Error> + Send + 'static,
     ) -> Offloaded<Result<(), DiskError>> {
-        let (storage, name, format, held) =
-            (self.disk.0.clone(), self.name, self.format, self.database.clone());
-        self.disk.offload(move || write_held(&mut held.lock().unwrap(), &*storage, name, format, write))
+        let (disk, name, format, held) = (self.disk.clone(), self.name, self.format, self.database.clone());
+        self.disk.offload(move || write_held(&mut held.lock().unwrap(), &disk, name, format, write))
     }
 
     /// For a node that is stopping. It blocks, and gives up if an earlier write is still stuck.
@@ -230,7 +270,7 @@ impl ReopeningDatabase {
         let is_stuck = |_| failed(self.name, std::io::Error::from(std::io::ErrorKind::ResourceBusy).into());
         write_held(
             &mut *self.database.try_lock().map_err(is_stuck)?,
-            &*self.disk.0,
+            &self.disk,
             self.name,
             self.format,
             write,
@@ -240,12 +280,12 @@ impl ReopeningDatabase {
 
 fn write_held(
     held: &mut Option<Arc<Database>>,
-    storage: &dyn Storage,
+    disk: &Disk,
     name: &str,
-    format: Format,
+    format: u32,
     write: impl FnOnce(&Database) -> Result<(), redb::Error>,
 ) -> Result<(), DiskError> {
-    let database = held.take().map_or_else(|| open(storage, name, format), Ok)?;
+    let database = held.take().map_or_else(|| disk.open_blocking(name, format), Ok)?;
     // Closing it after a failure can come upon damage too.
     *held =
         Some(guarded(move || write(&database).map(|()| database)).map_err(|source| failed(name, source))?);
@@ -256,40 +296,61 @@ fn failed(name: &str, source: redb::Error) -> DiskError {
     DiskError::Database { name: name.to_owned(), source }
 }
 
-fn open(storage: &dyn Storage, name: &str, format: Format) -> Result<Arc<Database>, DiskError> {
-    open_with(name, format, |builder| storage.create(name, builder))
-}
+impl Disk {
+    fn open_blocking(&self, name: &str, format: u32) -> Result<Arc<Database>, DiskError> {
+        self.open_with(name, format, |builder| self.storage.create(name, builder))
+    }
 
-fn open_with(
-    name: &str,
-    format: Format,
-    create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
-) -> Result<Arc<Database>, DiskError> {
-    let open = || stamp(create(Database::builder().set_cache_size(CACHE_BYTES))?, format);
-    match guarded(open).map_err(|source| failed(name, source))? {
-        (database, found) if found == format.current => Ok(Arc::new(database)),
-        (_, found) => Err(DiskError::Format { name: name.to_owned(), found, expected: format.current }),
+    fn open_with(
+        &self,
+        name: &str,
+        format: u32,
+        create: impl FnOnce(&Builder) -> Result<Database, DatabaseError>,
+    ) -> Result<Arc<Database>, DiskError> {
+        let unusable = |source| failed(name, source);
+        let open = || {
+            let database = create(Database::builder().set_cache_size(CACHE_BYTES))?;
+            Ok((stamp_of(&database)?, database))
+        };
+        let database = match guarded(open).map_err(unusable)? {
+            (Some(found), database) if found == format => database,
+            (None, database) => {
+                guarded(|| convert_and_stamp(database, |_| Ok(()), format)).map_err(unusable)?
+            }
+            (Some(found), mut database) => {
+                let Some(step) = self.converter.and_then(|converter| (converter.step_for)(name, found))
+                else {
+                    // It may be a flipped bit, and not another version.
+                    guarded(move || Ok(database.check_integrity()?)).map_err(unusable)?;
+                    return Err(DiskError::Format { name: name.to_owned(), found, expected: format });
+                };
+                tracing::info!("converting the {name} database, which an earlier release wrote");
+                guarded(|| convert_and_stamp(database, step, format))
+                    .map_err(|source| DiskError::Conversion { name: name.to_owned(), source })?
+            }
+        };
+        Ok(Arc::new(database))
     }
 }
 
-fn stamp(mut database: Database, format: Format) -> Result<(Database, u32), redb::Error> {
-    let found = match database.begin_read()?.open_table(FORMAT) {
-        Ok(table) => redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value()),
-        Err(TableError::TableDoesNotExist(_)) => None,
-        Err(TableError::Storage(error)) => return Err(error.into()),
+/// The database's stamp, if it has one.
+fn stamp_of(database: &Database) -> Result<Option<u32>, redb::Error> {
+    match database.begin_read()?.open_table(FORMAT) {
+        Ok(table) => Ok(redb::ReadableTable::get(&table, ())?.map(|stamp| stamp.value())),
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        Err(TableError::Storage(error)) => Err(error.into()),
         // Every version has this table with these types.
-        Err(error) => return Err(redb::Error::Corrupted(error.to_string())),
-    };
-    let found = found.filter(|found| !(format.oldest..format.current).contains(found));
-    if found.is_none() {
-        let transaction = database.begin_write()?;
-        transaction.open_table(FORMAT)?.insert((), format.current)?;
-        transaction.commit()?;
-    } else if found != Some(format.current) {
-        // It may be a flipped bit, and not another version.
-        database.check_integrity()?;
+        Err(error) => Err(redb::Error::Corrupted(error.to_string())),
     }
-    Ok((database, found.unwrap_or(format.current)))
+}
+
+/// One transaction does both, so a crash or a full disk leaves the database as it was.
+fn convert_and_stamp(database: Database, step: Step, format: u32) -> Result<Database, redb::Error> {
+    let transaction = database.begin_write()?;
+    step(&transaction)?;
+    transaction.open_table(FORMAT)?.insert((), format)?;
+    transaction.commit()?;
+    Ok(database)
 }
 
 /// The result of [`Disk::offload`]. It never comes if the node stops before the work has run.

@@ -23,7 +23,7 @@ use floodwall_model::{Lineage, Member, NodeName};
 use rand::rngs::StdRng;
 
 pub use clock::{Arrivals, Clock};
-pub use disk::{ARCHIVE, Disk, DiskError, Format, Offloaded, ReopeningDatabase, guarded, is_guarded};
+pub use disk::{ARCHIVE, Disk, DiskError, Offloaded, ReopeningDatabase, guarded, is_guarded};
 pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
@@ -34,8 +34,9 @@ pub use uplink::{Input, Uplink};
 /// What the maker of an [`Env`] implements. Roles have no use for it.
 pub mod seam {
     pub use crate::clock::Oscillator;
-    pub use crate::disk::{Job, Storage};
+    pub use crate::disk::{Converter, Job, Replay, Step, Storage};
     pub use crate::net::{Admitted, Dial, Dialling, Lobby, Mesh, Proof, Task, Verified};
+    pub use crate::plans::encode as encode_plan;
 }
 
 /// Everything that a role may touch outside itself.

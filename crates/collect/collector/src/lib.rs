@@ -20,7 +20,6 @@ mod intake;
 mod keepers;
 pub mod memory;
 mod metrics;
-mod old_spool;
 mod outbox;
 mod page;
 mod prints;

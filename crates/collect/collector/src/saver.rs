@@ -36,7 +36,7 @@ impl Saver {
     /// Puts the spool back in `outbox`, and returns what had been learned.
     pub(crate) async fn start(disk: Disk, outbox: &mut Outbox, now: Moment) -> (Self, Learned) {
         let (store, saved) = match Store::load(&disk).await {
-            Ok((store, saved)) => (Some(store), saved),
+            Ok(loaded) => loaded,
             Err(error) => {
                 tracing::error!(?error, "starting without saved templates or spooled deltas");
                 (None, Saved::default())
@@ -57,10 +57,7 @@ impl Saver {
 
         let fresh = saved.learned.filter(|(saved_at, _)| now.time.ms_since(*saved_at) < LEARNED_LASTS_MS);
         let saved_at = fresh.as_ref().map(|(saved_at, _)| *saved_at);
-        let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| {
-            let (decoder, rest) = postcard::take_from_bytes(&bytes)?;
-            postcard::Result::Ok((decoder, Roster::from_saved(rest)?))
-        });
+        let parsed = fresh.map_or(Ok(Default::default()), |(_, bytes)| postcard::from_bytes(&bytes));
         let parsed = parsed.inspect_err(|error| tracing::error!(%error, "the saved templates are damaged"));
         let (decoder, roster) = parsed.unwrap_or_default();
         (

@@ -10,7 +10,6 @@ mod by_class;
 mod encoder;
 mod flows;
 mod log;
-mod old_blocks;
 mod peaks;
 mod radix;
 mod routes;
@@ -22,10 +21,9 @@ mod summary;
 mod units;
 mod varint;
 
-pub use old_blocks::OldBlock;
 pub use peaks::{Peak, Peaks};
 pub use sample::{Sample, Treatment};
-pub use sketch::{Entry, Sketch};
+pub use sketch::{Entry, Sketch, Writer};
 pub use sketcher::Sketcher;
 pub use snapshot::Snapshot;
 pub use summary::{

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use floodwall_model::NodeName;
 use floodwall_wire::consensus::Mark;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +15,7 @@ use crate::types::{Entry, LogId, SnapshotMeta, Vote, ballot, encode, position};
 
 pub(crate) const NAME: &str = "raft";
 /// Covers the commands and snapshots inside, too.
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 /// The latest [`Change`] of each kind that replaces a value.
@@ -111,25 +111,34 @@ fn seal(value: &impl Serialize) -> Vec<u8> {
     [&bytes, &xxh3_64(&bytes).to_le_bytes()[..]].concat()
 }
 
-/// What 0.3.0 and 0.4.0 wrote has no checksum.
 fn unseal<T: DeserializeOwned>(stored: &[u8]) -> Result<T, redb::Error> {
     let (value, sum) =
         postcard::take_from_bytes(stored).map_err(|error| redb::Error::Corrupted(error.to_string()))?;
-    let is_sound = sum.is_empty() || sum == xxh3_64(&stored[..stored.len() - sum.len()]).to_le_bytes();
+    let is_sound = sum == xxh3_64(&stored[..stored.len() - sum.len()]).to_le_bytes();
     is_sound.then_some(value).ok_or_else(|| redb::Error::Corrupted("a value fails its checksum".into()))
 }
 
 pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
-    let mut contents = Contents::default();
     let transaction = database.begin_read()?;
-    let latest = match transaction.open_table(LATEST) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(contents),
-        table => table?,
-    };
+    match transaction.open_table(LATEST) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(Contents::default()),
+        latest => read_tables(&latest?, &transaction.open_table(LOG)?),
+    }
+}
+
+pub(crate) fn read_in(transaction: &WriteTransaction) -> Result<Contents, redb::Error> {
+    read_tables(&transaction.open_table(LATEST)?, &transaction.open_table(LOG)?)
+}
+
+fn read_tables(
+    latest: &impl ReadableTable<&'static str, &'static [u8]>,
+    log: &impl ReadableTable<u64, &'static [u8]>,
+) -> Result<Contents, redb::Error> {
+    let mut contents = Contents::default();
     for row in latest.iter()? {
         contents.apply(unseal(row?.1.value())?);
     }
-    for row in transaction.open_table(LOG)?.iter()? {
+    for row in log.iter()? {
         let (index, entry) = row?;
         let entry: Entry = unseal(entry.value())?;
         if entry.log_id.index != index.value() {
@@ -146,39 +155,42 @@ pub(crate) fn read(database: &Database) -> Result<Contents, redb::Error> {
 /// Writes the changes in one synced transaction.
 pub(crate) fn write(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
-    {
-        let mut log = transaction.open_table(LOG)?;
-        let mut latest = transaction.open_table(LATEST)?;
-        for change in changes {
-            let key = match change {
-                Change::Append(entries) => {
-                    for entry in entries {
-                        log.insert(entry.log_id.index, &*seal(entry))?;
-                    }
-                    continue;
-                }
-                Change::Truncate(from) => {
-                    log.retain_in(*from.., |_, _| false)?;
-                    continue;
-                }
-                Change::Clear => {
-                    log.retain(|_, _| false)?;
-                    latest.retain(|key, _| !["purged", "snapshot"].contains(&key))?;
-                    continue;
-                }
-                Change::Purge(through) => {
-                    log.retain_in(..=through.index, |_, _| false)?;
-                    "purged"
-                }
-                Change::Charter(_) => "charter",
-                Change::Vote(_) => "vote",
-                Change::Snapshot(..) => "snapshot",
-                Change::Noted(_) => "noted",
-            };
-            latest.insert(key, &*seal(change))?;
-        }
-    }
+    write_in(&transaction, changes)?;
     Ok(transaction.commit()?)
+}
+
+pub(crate) fn write_in(transaction: &WriteTransaction, changes: &[Change]) -> Result<(), redb::Error> {
+    let mut log = transaction.open_table(LOG)?;
+    let mut latest = transaction.open_table(LATEST)?;
+    for change in changes {
+        let key = match change {
+            Change::Append(entries) => {
+                for entry in entries {
+                    log.insert(entry.log_id.index, &*seal(entry))?;
+                }
+                continue;
+            }
+            Change::Truncate(from) => {
+                log.retain_in(*from.., |_, _| false)?;
+                continue;
+            }
+            Change::Clear => {
+                log.retain(|_, _| false)?;
+                latest.retain(|key, _| !["purged", "snapshot"].contains(&key))?;
+                continue;
+            }
+            Change::Purge(through) => {
+                log.retain_in(..=through.index, |_, _| false)?;
+                "purged"
+            }
+            Change::Charter(_) => "charter",
+            Change::Vote(_) => "vote",
+            Change::Snapshot(..) => "snapshot",
+            Change::Noted(_) => "noted",
+        };
+        latest.insert(key, &*seal(change))?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -208,7 +220,7 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(!opens_with(0, &damaged), "bit {bit}");
         }
-        assert!(opens_with(0, &encode(&entry)), "as earlier releases wrote it");
+        assert!(!opens_with(0, &encode(&entry)), "with no checksum");
         assert!(opens_with(0, &stored) && !opens_with(1, &stored));
     }
 

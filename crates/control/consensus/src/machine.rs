@@ -13,8 +13,9 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use crate::database::{Change, Contents};
+use crate::inheritance::{Image, Inheritance, decode};
 use crate::store::Store;
-use crate::types::{LogId, SnapshotMeta, Types, encode};
+use crate::types::{Encoded, LogId, SnapshotMeta, Types, encode};
 
 /// State that every member computes alike from the same commands.
 pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -31,6 +32,8 @@ pub(crate) struct Applier<M> {
     state: watch::Sender<M>,
     /// How far `state` has come.
     applied: SnapshotMeta,
+    /// `None` once a command of this release has been applied.
+    inheritance: Option<Inheritance>,
     store: Store,
     disk: Disk,
 }
@@ -39,7 +42,13 @@ impl<M: Machine> Applier<M> {
     /// Starts from the stored snapshot, if there is one.
     pub(crate) async fn new(state: watch::Sender<M>, store: Store, disk: Disk) -> io::Result<Self> {
         let snapshot = store.contents().snapshot.clone();
-        let mut applier = Self { state, applied: SnapshotMeta::default(), store, disk };
+        let mut applier = Self {
+            state,
+            applied: SnapshotMeta::default(),
+            inheritance: Some(Inheritance::default()),
+            store,
+            disk,
+        };
         if let Some((meta, bytes)) = snapshot {
             applier.restore(meta, bytes).await?;
         }
@@ -47,10 +56,32 @@ impl<M: Machine> Applier<M> {
     }
 
     async fn restore(&mut self, meta: SnapshotMeta, bytes: Bytes) -> io::Result<()> {
-        let state = self.disk.offload(move || postcard::from_bytes(&bytes)).await;
-        self.state.send_replace(state.map_err(io::Error::other)?);
+        self.inheritance = None;
+        match self.disk.offload(move || decode(&bytes)).await? {
+            Image::Own(state) => drop(self.state.send_replace(state)),
+            Image::Inherited(inheritance) => self.inherit(inheritance).await?,
+        }
         self.applied = meta;
         Ok(())
+    }
+
+    async fn inherit(&mut self, inheritance: Inheritance) -> io::Result<()> {
+        let (inheritance, disk) = (self.inheritance.insert(inheritance).clone(), self.disk.clone());
+        self.state.send_replace(self.disk.compute(move || inheritance.state(&disk)).await?);
+        Ok(())
+    }
+
+    /// The converter starts from the beginning each time, so a run of inherited commands is applied at once.
+    async fn apply_inherited(&mut self, commands: &mut Vec<Bytes>) -> io::Result<()> {
+        if commands.is_empty() {
+            return Ok(());
+        }
+        let mut inheritance = self
+            .inheritance
+            .take()
+            .ok_or_else(|| io::Error::other("an inherited command follows a later one"))?;
+        inheritance.commands.append(commands);
+        self.inherit(inheritance).await
     }
 }
 
@@ -66,12 +97,16 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut inherited = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
             let mut outcome = None;
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => {
-                    let command = postcard::from_bytes(&command.0).map_err(io::Error::other)?;
+                EntryPayload::Normal(Encoded::Inherited(command)) => inherited.push(command),
+                EntryPayload::Normal(Encoded::Own(command)) => {
+                    self.apply_inherited(&mut inherited).await?;
+                    self.inheritance = None;
+                    let command = decode(&command)?;
                     self.state.send_modify(|state| outcome = Some(encode(&state.apply(command))));
                 }
                 EntryPayload::Membership(membership) => {
@@ -83,7 +118,7 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
                 responder.send(outcome);
             }
         }
-        Ok(())
+        self.apply_inherited(&mut inherited).await
     }
 
     /// A copy that stands still while the original goes on.
@@ -91,6 +126,7 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
         Self {
             state: watch::Sender::new(self.state.borrow().clone()),
             applied: self.applied.clone(),
+            inheritance: self.inheritance.clone(),
             store: self.store.clone(),
             disk: self.disk.clone(),
         }
@@ -110,8 +146,9 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Applier<M> {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let state = self.state.clone();
-        let bytes = self.disk.offload(move || encode(&*state.borrow())).await;
+        let (state, inheritance) = (self.state.clone(), self.inheritance.clone());
+        let image = move || encode(&inheritance.map_or(Image::Own(&*state.borrow()), Image::Inherited));
+        let bytes = self.disk.offload(image).await;
         self.store.write(|contents| unless_older(contents, &self.applied, &bytes)).await?;
         Ok(Snapshot { meta: self.applied.clone(), snapshot: bytes })
     }

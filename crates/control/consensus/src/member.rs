@@ -286,7 +286,7 @@ impl<M: Machine> Consensus<M> {
     pub(crate) async fn commit(&self, leadership: Leadership, command: Bytes) -> Response {
         let Some(seat) = self.seat() else { return Response::Refused };
         let only_as = WriteOption::expect_leader(leadership.0);
-        let Ok(mut results) = seat.raft.client_write_many([Encoded(command)], only_as).await else {
+        let Ok(mut results) = seat.raft.client_write_many([Encoded::Own(command)], only_as).await else {
             return Response::Interrupted;
         };
         match results.next().await {

@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use openraft::EntryPayload;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
@@ -56,19 +55,8 @@ impl<M: Machine> Consensus<M> {
 
     /// The state after every entry that this member's disk holds, committed or not. `None` if that cannot be read.
     pub async fn tentative_state(&self) -> Option<M> {
-        let contents = self.0.store.contents().clone();
-        let replay = move || {
-            let first = contents.snapshot_id().map_or(0, |id| id.index + 1);
-            let snapshot = contents.snapshot.map(|(_, bytes)| postcard::from_bytes(&bytes));
-            let mut state: M = snapshot.transpose().ok()?.unwrap_or_default();
-            for (_, entry) in contents.log.range(first..) {
-                if let EntryPayload::Normal(command) = &entry.payload {
-                    state.apply(postcard::from_bytes(&command.0).ok()?);
-                }
-            }
-            Some(state)
-        };
-        self.0.disk.offload(replay).await
+        let (contents, disk) = (self.0.store.contents().clone(), self.0.disk.clone());
+        self.0.disk.offload(move || contents.last_state(&disk).ok()).await
     }
 
     pub(crate) async fn keep_outlook(&self) -> Infallible {

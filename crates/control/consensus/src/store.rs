@@ -63,8 +63,7 @@ pub(crate) struct Writer {
 impl Store {
     pub(crate) async fn open(disk: Disk) -> Result<(Self, Writer), DiskError> {
         // Losing a damaged log is as safe as losing any disk: the member rejoins before it votes.
-        let read = |database: Arc<Database>| database::read(&database).map(|contents| (database, contents));
-        let (database, contents) = disk.load(database::NAME, database::FORMAT, read).await?;
+        let (database, contents) = disk.read(database::NAME, database::FORMAT, database::read).await?;
         let (sender, writes) = mpsc::unbounded_channel();
         let (written, is_failing) = (contents.clone(), Arc::<AtomicBool>::default());
         let was_slow = Arc::<AtomicBool>::default();
@@ -74,7 +73,7 @@ impl Store {
             is_failing: is_failing.clone(),
             was_slow: was_slow.clone(),
         };
-        Ok((store, Writer { disk, database: Some(database), written, writes, is_failing, was_slow }))
+        Ok((store, Writer { disk, database, written, writes, is_failing, was_slow }))
     }
 
     /// Whether the disk has refused the write in hand.
@@ -190,7 +189,7 @@ impl Waiter {
 
 pub(crate) fn command_bytes(entry: &Entry) -> usize {
     match &entry.payload {
-        EntryPayload::Normal(command) => command.0.len(),
+        EntryPayload::Normal(command) => command.len(),
         _ => 0,
     }
 }

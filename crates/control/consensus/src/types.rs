@@ -25,12 +25,23 @@ pub(crate) type SnapshotMeta = SnapshotMetaOf<Types>;
 pub(crate) type Vote = VoteOf<Types>;
 
 /// A command as the log holds it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Encoded(pub(crate) Bytes);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Encoded {
+    Own(Bytes),
+    /// See [`crate::inheritance`].
+    Inherited(Bytes),
+}
+
+impl Encoded {
+    pub(crate) fn len(&self) -> usize {
+        let (Self::Own(bytes) | Self::Inherited(bytes)) = self;
+        bytes.len()
+    }
+}
 
 impl fmt::Display for Encoded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes", self.0.len())
+        write!(f, "{} bytes", self.len())
     }
 }
 

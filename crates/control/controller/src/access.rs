@@ -66,9 +66,7 @@ pub struct Access {
     /// By digest.
     tokens: BTreeMap<String, Token>,
     pub(crate) log: AuditLog,
-    /// The digests of the revoked tokens, the folder's included. Snapshots hold them apart, since those of version 0.4.0
-    /// lack them.
-    #[serde(skip)]
+    /// The digests of the revoked tokens, the folder's included.
     pub(crate) revoked: BTreeSet<String>,
 }
 

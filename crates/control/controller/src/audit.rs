@@ -61,8 +61,7 @@ impl Page {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AuditLog {
     recent: VecDeque<Arc<Entry>>,
-    /// The entries before those. Snapshots hold them apart, since those of version 0.4.0 lack them.
-    #[serde(skip)]
+    /// The entries before those.
     pub(crate) pages: VecDeque<Page>,
 }
 

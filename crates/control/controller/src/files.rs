@@ -122,6 +122,10 @@ impl Draft {
         Self { plan, meaning, digest, base, route, texts }
     }
 
+    pub fn meaning(&self) -> u64 {
+        self.meaning
+    }
+
     pub fn plan(&self) -> &Plan {
         &self.plan
     }

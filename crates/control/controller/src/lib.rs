@@ -18,7 +18,6 @@ mod pace;
 mod plans;
 mod publisher;
 mod relay;
-mod released;
 mod restore;
 mod revoking;
 mod startup;

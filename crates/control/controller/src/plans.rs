@@ -40,7 +40,7 @@ const MOST_TEXT_BYTES: usize = 16 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
     pub version: u64,
-    /// Names its files. Version 0.4.0 named only the plan that they make.
+    /// Names its files. It is their texts' digest, unless it was inherited.
     pub digest: u64,
     pub at: Time,
     /// The token's name. Empty for the files that the controllers started with.
@@ -49,6 +49,13 @@ pub struct Revision {
     pub rows: usize,
     /// `None` once they have made room for newer plans' files.
     pub texts: Option<PackedTexts>,
+}
+
+impl Revision {
+    /// Whether its texts have this digest. It takes a while for large ones.
+    pub(crate) fn has_files(&self, digest: u64) -> bool {
+        self.texts.as_ref().map_or(self.digest, PackedTexts::digest) == digest
+    }
 }
 
 /// The newest revision after a reload.
@@ -81,12 +88,12 @@ pub enum Rejection {
 
 /// What a controller found in its files as it started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Found<D = Draft> {
+pub(crate) enum Found {
     /// The plan in force, or an earlier one.
     Known,
     /// Edits of something other than the plan in force, or edits that the cluster cannot move to.
     Unusable,
-    Draft(Box<D>),
+    Draft(Box<Draft>),
 }
 
 /// The generation of each retired node's last key.
@@ -101,13 +108,9 @@ pub struct Registry {
     /// The digests of the edited files that controllers have started with since the newest plan.
     pub(crate) edits: BTreeMap<NodeName, u64>,
     pub(crate) ignored: BTreeSet<NodeName>,
-    /// Oldest first. A plan that version 0.3.0 adopted has none until its files are seen again.
+    /// Oldest first. An inherited plan may have none until its files are seen again.
     pub(crate) revisions: VecDeque<Revision>,
-    /// Snapshots hold this apart, since those of version 0.4.0 lack it.
-    #[serde(skip)]
     pub(crate) retired: Retired,
-    /// The same.
-    #[serde(skip)]
     pub(crate) tenure: Tenure,
 }
 
@@ -176,18 +179,15 @@ impl Registry {
         self.plans.is_some() && self.meaning == meaning
     }
 
-    /// Whether these are the files in force. Of a plan that version 0.3.0 adopted, only the meaning is known.
+    /// Whether these are the files in force. Of a plan with no revision, only the meaning is known.
     pub fn has(&self, draft: &Draft) -> bool {
         self.holds(draft.meaning) && self.revision().is_none_or(|revision| revision.digest == draft.digest)
     }
 
-    /// Files that version 0.4.0 stored go by their plan's digest. If these are the same, they take that name. It takes
-    /// a while for large ones.
+    /// Gives files the name of the revision in force, if they are its files. It takes a while for large ones.
     pub fn recognize(&self, mut draft: Draft) -> Draft {
-        let stored = self.revision().filter(|it| it.digest == draft.meaning).and_then(|it| it.texts.as_ref());
-        if stored.is_some_and(|texts| texts.digest() == draft.digest) {
-            draft.digest = draft.meaning;
-        }
+        let same = self.revision().filter(|it| self.holds(draft.meaning) && it.has_files(draft.digest));
+        draft.digest = same.map_or(draft.digest, |revision| revision.digest);
         draft
     }
 

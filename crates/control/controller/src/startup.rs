@@ -45,7 +45,18 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         sleep(RETRY_AFTER).await;
     }
     let (draft, registry) = (draft.await, handle.registry(Registry::clone));
-    let draft = shared.disk.offload(move || registry.recognize(draft)).await;
+    let compare = move || {
+        let draft = registry.recognize(draft);
+        // An inherited revision's name may have stood for older texts too, so it is no base for an edit of only the texts.
+        let is_doubtful =
+            registry.holds(draft.meaning) && registry.revision().is_some_and(|it| !it.has_files(it.digest));
+        let is_known = is_doubtful
+            || base == Base::Digest(draft.digest)
+            || registry.revisions().any(|past| past.digest == draft.digest)
+            || registry.revisions().rev().any(|past| past.has_files(draft.digest));
+        (draft, is_doubtful, is_known)
+    };
+    let (draft, is_doubtful, is_known) = shared.disk.offload(compare).await;
     let (meaning, digest) = (draft.meaning, draft.digest);
     let objection = consensus.charter().and_then(|charter| charter.objection(&shared.configured));
     let (in_force, own) = (handle.registry(|it| it.newest().cloned()), shared.configured.clone());
@@ -62,14 +73,9 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         let registry = &state.borrow().registry;
         let is_edit = objection.is_none() && !registry.has(&draft) && registry.accepts(base);
         let candidate = (is_edit && !registry.holds(meaning)).then(|| registry.version() + 1);
-        // Version 0.4.0 changed a revision's texts in place, so a base of its time may stand for older ones.
-        let is_doubtful = registry.holds(meaning) && registry.digest() == meaning;
-        let is_known = |name| name == digest || name == meaning;
         let found = if is_edit && !is_doubtful || registry.has(&draft) && registry.revision().is_none() {
             Found::Draft(Box::new(draft))
-        } else if matches!(base, Base::Digest(name) if is_known(name))
-            || registry.revisions().any(|past| is_known(past.digest))
-        {
+        } else if is_known {
             Found::Known
         } else {
             Found::Unusable

@@ -1,21 +1,16 @@
 //! What the controllers replicate: the plans, the ledger of rules, the named tokens and the audit log.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
 use floodwall_model::{NodeName, Place, Plans, Time};
-use floodwall_rules::v030::StoredLedger;
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::Revocation;
 use crate::access::{Access, Actor, Deed, Denial, Token};
-use crate::audit::Page;
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
-use crate::released::{v030, v040};
-use crate::tenure::Tenure;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,16 +20,11 @@ pub(crate) struct Proposal {
     pub(crate) change: Change,
 }
 
-/// The log holds each variant by its position, so new ones go last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rules(Vec<Command>),
-    Unused,
-    ReleasedStart(NodeName, Option<Box<v030::Draft>>),
     /// A node holds this version of the plan, from controllers that have since lost every disk.
     OutrankPlan(u64),
-    ReleasedReload(Box<v030::Draft>),
-    Started040(NodeName, Found<v040::Draft>),
     /// An operator's request. If it succeeds, it enters the audit log in the same step.
     Asked(Deed, Request),
     /// New places for some rows of the plan with this version.
@@ -48,7 +38,6 @@ pub(crate) enum Change {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Rules(Command),
-    Reload040(Box<v040::Draft>),
     AddToken(Token),
     RevokeToken(String),
     Reload(Box<Draft>),
@@ -64,56 +53,10 @@ pub(crate) enum Outcome {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Snapshot", into = "Snapshot")]
 pub(crate) struct State {
     pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,
-    released: v030::PlanSource,
-}
-
-/// The state as it is stored. Version 0.3.0 began with `Option<Plans>`, whose two tags are the first two here.
-#[derive(Serialize, Deserialize)]
-enum Snapshot {
-    #[serde(skip_serializing)]
-    ReleasedEmpty(StoredLedger, v030::Tail),
-    #[serde(skip_serializing)]
-    Released(Plans, StoredLedger, v030::Tail),
-    #[serde(skip_serializing)]
-    Released040(Registry, Ledger, Access, v030::PlanSource),
-    Current(Registry, Ledger, Access, v030::PlanSource, Retired, Tenure, BTreeSet<String>, VecDeque<Page>),
-}
-
-impl From<Snapshot> for State {
-    fn from(snapshot: Snapshot) -> Self {
-        let (plans, ledger, tail) = match snapshot {
-            Snapshot::ReleasedEmpty(ledger, tail) => (None, ledger, tail),
-            Snapshot::Released(plans, ledger, tail) => (Some(plans), ledger, tail),
-            Snapshot::Current(registry, ledger, mut access, released, retired, tenure, revoked, pages) => {
-                (access.revoked, access.log.pages) = (revoked, pages);
-                return Self { registry: Registry { retired, tenure, ..registry }, ledger, access, released };
-            }
-            Snapshot::Released040(registry, ledger, access, released) => {
-                let registry = Registry { tenure: Tenure::since(registry.newest()), ..registry };
-                return Self { registry, ledger, access, released };
-            }
-        };
-        Self {
-            released: tail.source,
-            registry: tail.into_registry(plans),
-            ledger: ledger.into(),
-            access: Access::default(),
-        }
-    }
-}
-
-impl From<State> for Snapshot {
-    fn from(State { registry, ledger, access, released }: State) -> Self {
-        let (retired, tenure, revoked) =
-            (registry.retired.clone(), registry.tenure.clone(), access.revoked.clone());
-        let pages = access.log.pages.clone();
-        Self::Current(registry, ledger, access, released, retired, tenure, revoked, pages)
-    }
 }
 
 impl Machine for State {
@@ -135,19 +78,11 @@ impl Machine for State {
                 };
                 self.handle_start(controller, at, |registry, name| registry.handle_start(name, found, at));
             }
-            Change::Started040(controller, found) => {
-                self.handle_start(controller, at, |registry, name| v040::start(registry, name, found, at));
-            }
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
             Change::OutrankPlan(held) => self.registry.outrank(held),
-            Change::ReleasedStart(controller, draft) => {
-                self.released.start(&mut self.registry, controller, draft.map(|draft| *draft), at);
-            }
-            Change::ReleasedReload(draft) => self.released.reload(&mut self.registry, *draft, false, at),
             Change::Revoke(revocations) => self.revoke(revocations, at),
-            Change::Unused => {}
         }
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
@@ -234,9 +169,6 @@ impl State {
             Request::Reload(draft) => {
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
-            }
-            Request::Reload040(draft) => {
-                reloaded(v040::reload(&mut self.registry, *draft, &deed.by.name, at))
             }
             Request::AddToken(token) => self.access.add(token).map(|()| (Outcome::Nothing, None))?,
             Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Plan, Plans, RowsPrint};
+use floodwall_model::{Epoch, Plan, RowsPrint};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -53,18 +53,6 @@ fn only_in(one: &Plan, other: &Plan) -> Rows {
 }
 
 impl Tenure {
-    /// For a state from a version that noted no changes.
-    pub(crate) fn since(newest: Option<&Arc<Plan>>) -> Self {
-        Self { known_from: newest.map_or(0, |plan| plan.from), ..Self::default() }
-    }
-
-    /// The same for a version that kept no files either, so that only the plans which it still holds tell of the past.
-    pub(crate) fn over(plans: &Plans) -> Self {
-        let mut tenure = Self::since(plans.iter().next());
-        plans.iter().zip(plans.iter().skip(1)).for_each(|(before, after)| tenure.note(before, after));
-        tenure
-    }
-
     pub(crate) fn begin(&mut self, at: Epoch) {
         self.began = at - at.rem_euclid(60);
     }
@@ -178,16 +166,6 @@ mod tests {
         assert_eq!(absences(&state, "acme"), []);
         assert_eq!(absences(&state, "bolt"), [(removed, put_back)]);
         assert_eq!(absences(&state, "cirrus").last(), Some(&(0, removed)));
-    }
-
-    #[test]
-    fn the_plans_that_an_old_snapshot_holds_tell_who_was_in_the_file() {
-        let mut state = State::default();
-        let first = adopt(&mut state, 1000, &[("acme", 1)]);
-        let added = adopt(&mut state, 2000, &[("acme", 1), ("bolt", 1)]);
-        state.registry.tenure = Tenure::over(state.registry.plans.as_ref().unwrap());
-        assert_eq!(state.registry.tenure().known_from(), first);
-        assert_eq!((absences(&state, "acme"), absences(&state, "bolt")), (vec![], vec![(first, added)]));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::binding::Binding;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const SAVED: Table = TableDefinition::new("rules");
 /// What a FlowSpec edge had room for, which a GoBGP that restarts with the enforcer cannot tell.
 const FITTED: Table = TableDefinition::new("fitted");

@@ -12,8 +12,6 @@ use crate::policy::Forbidden;
 use crate::{HookNews, Progress, SealKey, Shares, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
-///
-/// Logs on disk hold these, so each variant keeps its place and new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Decide(Decisions),
@@ -48,12 +46,8 @@ pub enum Command {
     Lift(Vec<(IpNet, RuleId, u64)>),
     /// Puts lifted filters back, because too much is missing to see their floods.
     Restore(Vec<(IpNet, RuleId, u64)>),
-    /// Only in logs of version 0.3.0: see [`crate::v030`].
-    FitV030(u32),
     /// The edges have dropped this much for these rules in a second, which a controller that restarts must know.
     Peaked(Vec<(IpNet, RuleId, Volume)>),
-    /// Only in logs of version 0.3.0.
-    AnswerV030(Vec<Crossing>),
     /// Moves rules to another step, as their floods grow or shrink.
     Escalate(Vec<StepTo>),
     /// What the edges can do beyond filtering has changed.

@@ -9,7 +9,6 @@ mod escalation;
 mod hooks;
 mod notes;
 mod operator;
-pub mod v030;
 
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
 pub use hooks::{Ban, HookNews, Hooks, Strays};
@@ -77,15 +76,13 @@ impl Ledger {
     pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
         match command {
             Command::Decide(decisions) => self.decide(decisions, at, plan),
-            Command::AnswerV030(crossings) => self.replay_answers(crossings, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
-            Command::Lift(_) | Command::FitV030(_) if self.paused => {}
+            Command::Lift(_) if self.paused => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
-            Command::FitV030(rules) => self.replay_fit(*rules, at, plan),
             Command::Escalate(_) if self.paused => {}
             Command::Escalate(steps) | Command::StepDown(steps) => self.escalate(steps, at, plan),
             Command::Abilities(abilities) => self.abilities = *abilities,

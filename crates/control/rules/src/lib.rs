@@ -33,7 +33,7 @@ pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
 use floodwall_policy::{is_fresh, version};
 pub use journal::{Event, EventKind, Progress, UNCOMMITTED_EVENTS};
-pub use ledger::{Ban, HookNews, Hooks, Ledger, Shares, Strays, v030};
+pub use ledger::{Ban, HookNews, Hooks, Ledger, Shares, Strays};
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};

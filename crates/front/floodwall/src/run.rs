@@ -42,6 +42,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         peer_listen: node.peer_listen(),
     })
     .await?;
+    let env = floodwall_convert::attach(env);
     let monitor = env.monitor.clone();
     let serve_http = |routes| {
         let (address, monitor) = (node.http_listen(), monitor.clone());

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, ShardId};
-use floodwall_node::{Format, guarded};
+use floodwall_node::guarded;
 use floodwall_wire::minutes::{Candidate, Inventory, Merit, Retention, Vote};
 use floodwall_wire::query::{Peaks, Status};
 use floodwall_wire::routing::Routing;
@@ -36,8 +36,7 @@ use crate::sealed::{seal, seal_extended, unseal, unseal_extended};
 pub(crate) use self::reading::Suspect;
 
 pub(crate) const NAME: &str = floodwall_node::ARCHIVE;
-/// Releases 0.3.0 and 0.4.0 wrote the first, and would take today's index for an absence of traffic.
-pub(crate) const FORMAT: Format = Format { oldest: 1, current: 2 };
+pub(crate) const FORMAT: u32 = 2;
 
 const MINUTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("minutes");
 const VOTES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("votes");

@@ -89,7 +89,7 @@ impl Cluster {
 
     fn start(&mut self, name: &NodeName) {
         let _node = tracing::error_span!("node", %name).entered();
-        let env = self.world.env(name);
+        let env = floodwall_convert::attach(self.world.env(name));
         let (port, exited_at, tasks) = Default::default();
         let mut process = Process {
             monitor: env.monitor.clone(),

@@ -7,7 +7,7 @@
 //! FLOODWALL_KEEP_FOLDERS=VERSION cargo test -p floodwall-simulator --lib this_version
 //! ```
 //!
-//! If a kept folder fails, a stored format has changed, and the code must learn to read the old one.
+//! If a kept folder fails, a stored format has changed, and its step in the converter must change too.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -144,7 +144,11 @@ async fn assert_opens_whole(folders: Folders) {
     folders.into_iter().for_each(|(name, image)| cluster.world.restore_disk(&name, image));
     sleep_until(&cluster, World::START.plus_ms(140_000)).await;
 
-    let alone = timeout(Duration::from_secs(5), Uplink::start(cluster.world.env("enforcer-0"))).await;
+    let alone = timeout(
+        Duration::from_secs(5),
+        Uplink::start(floodwall_convert::attach(cluster.world.env("enforcer-0"))),
+    )
+    .await;
     assert_eq!(alone.expect("the cached plan").plans().newest().customers.rows(), plan().customers.rows());
     set_running(&mut cluster, &[Role::Enforcer], true);
     sleep(Duration::from_secs(3)).await;

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Disk, ReopeningDatabase};
 
 /// Values are plans as they travel, so this rises with any change to [`Plan`].
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
 const REVOKED: TableDefinition<&[u8], ()> = TableDefinition::new("revoked");
 

@@ -29,7 +29,7 @@ use crate::Net;
 const RETIREMENT_SECONDS: i64 = 10;
 
 /// A plan as it travels and is cached: postcard, then zstd at its default level.
-fn encode(plan: &Plan) -> Vec<u8> {
+pub fn encode(plan: &Plan) -> Vec<u8> {
     let bytes = postcard::to_stdvec(plan).expect("every plan has a postcard form");
     zstd::encode_all(&*bytes, 0).expect("compressing into memory cannot fail")
 }

@@ -1,5 +1,6 @@
 use floodwall_fakes::World;
-use floodwall_node::{DiskError, Format, ReopeningDatabase};
+use floodwall_node::seam::Converter;
+use floodwall_node::{DiskError, ReopeningDatabase};
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 
 const KEYS: TableDefinition<u32, ()> = TableDefinition::new("keys");
@@ -45,7 +46,10 @@ async fn a_database_of_another_format_is_refused_and_left_whole() {
 async fn an_older_format_that_opens_is_refused_by_its_own_version_afterwards() {
     let disk = World::new(1, crate::members()).env("edge-1").disk;
     insert(&disk.open("test", 1).await.unwrap(), 1, Durability::Immediate);
-    let database = disk.open("test", Format { oldest: 1, current: 2 }).await.unwrap();
+    let converter =
+        Converter { step_for: |_, stamp| (stamp == 1).then_some(|_| Ok(())), replay: |_, _| unreachable!() };
+    let disk = disk.with_converter(converter);
+    let database = disk.open("test", 2).await.unwrap();
     assert!(database.begin_read().unwrap().open_table(KEYS).unwrap().get(1).unwrap().is_some());
     drop(database);
     assert!(matches!(disk.open("test", 1).await, Err(DiskError::Format { found: 2, expected: 1, .. })));

@@ -39,14 +39,6 @@ pub struct Roster {
     rates: BTreeSet<u64>,
 }
 
-impl Roster {
-    /// Reads its postcard form. Version 0.3.0 saved only the first two fields, 0.4.0 fewer than now, and an empty
-    /// map is one zero byte.
-    pub fn from_saved(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; 5]].concat())
-    }
-}
-
 impl Exporters {
     /// What is to be saved of the exporters themselves. It seldom changes.
     pub fn roster(&self) -> Roster {

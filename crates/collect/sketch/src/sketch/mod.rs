@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::reader::Reader;
-pub(crate) use self::writer::Writer;
+pub use self::writer::Writer;
 use crate::address::{Address, V6};
 use crate::units::Units;
 

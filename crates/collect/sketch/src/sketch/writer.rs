@@ -16,7 +16,7 @@ use crate::units::{Divider, Units};
 use crate::varint::{put, put_if, set_lowest_bit};
 
 /// Encodes one sketch at a time.
-pub(crate) struct Writer {
+pub struct Writer {
     divider: Divider,
     has_exact_floors: bool,
     families: [Vec<u8>; 2],
@@ -116,7 +116,7 @@ impl Writer {
     }
 
     /// The same for a target of either family, which is a listed host if it has no floor.
-    pub(crate) fn push_any(&mut self, target: IpNet, floor: Option<Count>, lines: &[(Class, Count)]) {
+    pub fn push_any(&mut self, target: IpNet, floor: Option<Count>, lines: &[(Class, Count)]) {
         let len = floor.map_or(Key::<u32>::LISTED, |_| target.prefix_len());
         let (floor, lines) = (floor.unwrap_or_default(), lines.iter().copied());
         match target.addr() {
@@ -126,7 +126,7 @@ impl Writer {
     }
 
     /// Ends the sketch and keeps the buffers for the next.
-    pub(crate) fn finish(&mut self, epochs: Range<Epoch>, plan: u64) -> Sketch {
+    pub fn finish(&mut self, epochs: Range<Epoch>, plan: u64) -> Sketch {
         let families = self.families.each_ref().map(|bytes| Bytes::copy_from_slice(bytes));
         let Self { has_exact_floors, total, floor, counters, hosts, .. } = *self;
         let layout = Layout { units: self.divider.units, has_exact_floors };

@@ -84,39 +84,12 @@ impl Shares {
 
 /// The end of a ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredTail", into = "StoredTail")]
 pub(super) struct Tail {
     pub(super) seal_key: Option<SealKey>,
     pub(super) notes: BTreeMap<IpNet, Notes>,
     pub(super) hooks: Hooks,
 }
 
-/// Version 0.4.0 ended with `Option<SealKey>`, whose two tags are the first two here.
-#[derive(Serialize, Deserialize)]
-enum StoredTail {
-    Keyless,
-    Key(SealKey),
-    Noted(Option<SealKey>, BTreeMap<IpNet, Notes>, Hooks),
-}
-
-impl From<StoredTail> for Tail {
-    fn from(stored: StoredTail) -> Self {
-        match stored {
-            StoredTail::Keyless => Self::default(),
-            StoredTail::Key(key) => Self { seal_key: Some(key), ..Self::default() },
-            StoredTail::Noted(seal_key, notes, hooks) => Self { seal_key, notes, hooks },
-        }
-    }
-}
-
-impl From<Tail> for StoredTail {
-    fn from(Tail { seal_key, notes, hooks }: Tail) -> Self {
-        Self::Noted(seal_key, notes, hooks)
-    }
-}
-
-/// Entries that older versions wrote leave notes when they are replayed, and none in those versions' snapshots. So no
-/// transition may change a rule by its notes.
 impl Ledger {
     pub(crate) fn notes(&self, target: IpNet) -> &Notes {
         static NONE: Notes = Notes {

@@ -8,7 +8,6 @@ mod escalation;
 mod operator;
 mod provisional;
 mod quiet;
-mod released;
 mod replication;
 mod returning;
 mod rig;

@@ -7,11 +7,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use bytes::Bytes;
 use floodwall_model::{Class, Count, Epoch};
+use floodwall_sketch::{Sketch, Writer};
 use serde::Deserialize;
-
-use crate::Sketch;
-use crate::sketch::Writer;
-use crate::varint::{take, take_or};
 
 /// Below `GENERAL`, a form's low two bits are a rate's slot. Then it has records from `SAMPLES` on, and sampled packets
 /// that differ from those from `FLOWS` on.
@@ -25,7 +22,7 @@ const SAME_LOW_BITS: u64 = 1 << 16;
 const ECHO: u64 = u64::MAX;
 
 #[derive(Deserialize)]
-pub struct OldBlock {
+pub struct Block {
     epoch: Epoch,
     plan: u64,
     total: Count,
@@ -33,7 +30,7 @@ pub struct OldBlock {
     entries: Bytes,
 }
 
-impl OldBlock {
+impl Block {
     /// `None` if it counts nothing, or is malformed.
     pub fn convert(&self) -> Option<Sketch> {
         let (input, mut writer, mut rates) = (&mut &self.entries[..], Writer::default(), Vec::new());
@@ -76,4 +73,16 @@ impl OldBlock {
         let sketch = writer.finish(self.epoch..self.epoch.checked_add(1)?, self.plan);
         (self.plan != ECHO && sketch.total == self.total).then_some(sketch)
     }
+}
+
+/// An integer whose first byte tells its length, in unary in its low bits. A zero byte is followed by eight.
+fn take(input: &mut &[u8]) -> Option<u64> {
+    let length = input.first()?.trailing_zeros() + 1;
+    let word =
+        input.split_off(..length as usize)?.iter().rfold(0, |word, byte| word << 8 | u128::from(*byte));
+    Some((word >> length.min(8)) as u64)
+}
+
+fn take_or(input: &mut &[u8], is_there: bool, default: u64) -> Option<u64> {
+    if is_there { take(input) } else { Some(default) }
 }

@@ -1,30 +1,20 @@
-//! Reading what version 0.3.0 stored. Nothing here runs once a controller has taken its next snapshot.
+//! The entries and snapshots of 0.3.0.
 //!
-//! Its snapshots kept a rule's peak and lifting only in the timeline. Its log held evidence and not decisions, so the
-//! entries after its last snapshot must be judged as it judged them, or rules would come back under other ids.
+//! Its snapshots kept a rule's peak and lifting only in the timeline. Its log held evidence and not decisions, so its
+//! entries must be judged as it judged them, or rules would come back under other ids.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Filter, Plan, Time};
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::Deserialize;
 
-use super::Past;
-use crate::journal::Journal;
-use crate::{
-    Change, Decision, Ending, Event, EventKind, Floods, Ledger, Lifting, Origin, Progress, Rule, Step,
-    Unblocked, budget, policy, version,
-};
-use crate::{is_fresh, verdict};
+use super::*;
 
-/// The most covers that one of its `Fit` entries made.
 const COVERS: usize = 250;
 
-/// A ledger as its snapshots hold it.
-#[derive(Debug, Deserialize)]
-pub struct StoredLedger {
+#[derive(Deserialize)]
+pub(crate) struct StoredLedger {
     version: u64,
     installed_version: u64,
     paused: bool,
@@ -39,7 +29,7 @@ pub struct StoredLedger {
     progress: Progress,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Deserialize)]
 struct StoredRule(
     (Filter, String, Origin),
     (Option<Crossing>, Vec<ClassLimit>, Detail),
@@ -61,7 +51,7 @@ impl From<StoredLedger> for Ledger {
         };
         Self {
             version: old.version,
-            barrier: version::last_restriction(old.version),
+            barrier: old.version & !0xffff,
             settled_at: Time::default(),
             tail: Default::default(),
             installed_version: old.installed_version,
@@ -102,16 +92,15 @@ impl StoredRule {
 }
 
 impl Ledger {
-    pub(super) fn replay_answers(&mut self, crossings: &[Crossing], at: Time, plan: &Plan) {
+    pub(crate) fn replay_answers(&mut self, crossings: &[Crossing], at: Time, plan: &Plan) {
         for crossing in crossings {
-            // A cover may leave the flood to be answered by the next decision.
             while let Some(decision) = self.old_answer(crossing, at, plan) {
                 self.carry_out(&decision, at);
             }
         }
     }
 
-    pub(super) fn replay_fit(&mut self, room_for: u32, at: Time, plan: &Plan) {
+    pub(crate) fn replay_fit(&mut self, room_for: u32, at: Time, plan: &Plan) {
         for _ in 0..COVERS {
             let spared = |target: &IpNet| self.rule(*target).map_or(0, |rule| rule.filter.except.len());
             let cover = (self.old_covers(automatic(self.rules_in(..)).collect(), None, at, plan))
@@ -124,9 +113,11 @@ impl Ledger {
 
     fn old_answer(&self, crossing: &Crossing, at: Time, plan: &Plan) -> Option<Decision> {
         let target = crossing.target;
-        let is_spent =
-            self.past(target).is_some_and(|past| verdict::predates_end(crossing.arrived_at, past, at));
-        if !is_fresh(crossing.arrived_at, at) || crossing.classes.is_empty() || is_spent {
+        let is_spent = self
+            .past(target)
+            .is_some_and(|past| crossing.arrived_at <= past.ended_at && past.ended_at.ms_since(at) < 1000);
+        if at.ms_since(crossing.arrived_at).unsigned_abs() > 10_000 || crossing.classes.is_empty() || is_spent
+        {
             return None;
         }
         let has_alert = |why| self.alert(target).is_some_and(|alert| alert.origin == Origin::Alert(why));
@@ -144,7 +135,11 @@ impl Ledger {
                 return None;
             }
         }
-        if let Some(why) = verdict::obstacle(plan, target).or_else(|| self.operators_obstacle(target, at)) {
+        let until = self.past(target).map(|past| past.suppressed_until).filter(|until| *until > at);
+        let obstacle = ((plan.policy.alert_only || permit.row.alert_only).then_some(Unblocked::AlertOnly))
+            .or(self.paused.then_some(Unblocked::Paused))
+            .or(until.map(|until| Unblocked::Suppressed { until }));
+        if let Some(why) = obstacle {
             return alert(why);
         }
         let floods = Floods { crossed: vec![crossing.limit], alerts: vec![target], ..Floods::default() };
@@ -186,9 +181,19 @@ impl Ledger {
         plan: &'a Plan,
     ) -> impl Iterator<Item = (policy::Permit<'a>, [IpNet; 2])> {
         targets.sort_by_cached_key(|target| (plan.customers.covering(*target), *target));
-        let is_preferred = move |cover: IpNet, _| flood.is_some_and(|flood| cover.contains(&flood));
-        let covers = budget::covers(self, plan, &targets, is_preferred, at);
-        covers.map(move |(cover, left)| (cover, [targets[left], targets[left + 1]]))
+        let row = |target: IpNet| plan.customers.covering(target);
+        let pairs =
+            targets.windows(2).filter_map(|pair| Some((enclosing(pair[0], pair[1])?, [pair[0], pair[1]])));
+        let mut pairs = Vec::from_iter(pairs.filter(|(cover, pair)| pair.map(row) == [row(*cover); 2]));
+        pairs.sort_by_key(|(cover, _)| {
+            let lacks_flood = flood.is_none_or(|flood| !cover.contains(&flood));
+            (bits_to_subnets(*cover), cover.max_prefix_len() - cover.prefix_len(), lacks_flood)
+        });
+        pairs.into_iter().filter_map(move |(cover, pair)| {
+            let is_free = self.rule(cover).is_none_or(|rule| rule.is_automatic())
+                && !self.has_suppression_in(cover, at);
+            Some((is_free.then(|| policy::permit(plan, cover))?.ok()?, pair))
+        })
     }
 
     fn old_cover(
@@ -229,4 +234,95 @@ impl Ledger {
 
 fn automatic<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Iterator<Item = IpNet> {
     rules.filter(|rule| rule.is_automatic()).map(Rule::target)
+}
+
+impl Decision {
+    pub(crate) fn start(
+        ledger: &Ledger,
+        permit: &Permit<'_>,
+        classes: ClassSet,
+        evidence: &Crossing,
+        floods: Floods,
+        now: Time,
+    ) -> Self {
+        Self::Start {
+            filter: permit.filter(ledger.next_id(permit.target), classes, None, ledger.abilities),
+            customer: permit.row.customer.clone(),
+            evidence: evidence.clone(),
+            hold_seconds: ledger.next_hold(permit.target, now),
+            floods,
+        }
+    }
+
+    pub(crate) fn widen(rule: &Rule, classes: ClassSet, floods: Floods) -> Self {
+        Self::Widen { target: rule.target(), id: rule.id().clone(), classes, floods }
+    }
+
+    pub(crate) fn cover(
+        ledger: &Ledger,
+        permit: &Permit<'_>,
+        classes: ClassSet,
+        evidence: &Crossing,
+        floods: Floods,
+        now: Time,
+    ) -> Self {
+        match ledger.rule(permit.target) {
+            Some(rule) => Self::widen(rule, classes, floods),
+            None => Self::start(ledger, permit, classes, evidence, floods, now),
+        }
+    }
+
+    pub(crate) fn alert(evidence: &Crossing, why: Unblocked, plan: &Plan) -> Self {
+        let row = plan.customers.row_around(evidence.target);
+        Self::Alert {
+            customer: row.map(|row| row.customer.clone()).unwrap_or_default(),
+            evidence: evidence.clone(),
+            why,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Draft {
+    plan: Plan,
+    source: PlanSource,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+pub(crate) struct PlanSource {
+    digest: u64,
+    written_at: Time,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Tail {
+    pub(crate) source: PlanSource,
+    edits: BTreeMap<NodeName, u64>,
+}
+
+impl Tail {
+    pub(crate) fn into_registry(self, plans: Option<Plans>) -> Registry {
+        let tenure = plans.as_ref().map(Tenure::over).unwrap_or_default();
+        Registry { plans, tenure, meaning: self.source.digest, edits: self.edits, ..Registry::default() }
+    }
+}
+
+impl PlanSource {
+    pub(crate) fn reload(&mut self, registry: &mut Registry, draft: Draft, at_start: bool, at: Time) {
+        if v040::adopt_plan(registry, draft.plan, draft.source.digest, at_start, at) {
+            *self = draft.source;
+        }
+    }
+
+    pub(crate) fn start(&mut self, registry: &mut Registry, by: NodeName, draft: Option<Draft>, at: Time) {
+        registry.edits.remove(&by);
+        let is_news = |Draft { source, .. }: &Draft| {
+            registry.plans.is_none() || source.digest != self.digest && source.written_at > self.written_at
+        };
+        if let Some(draft) = draft.filter(is_news)
+            && registry.is_unanimous(by, draft.source.digest)
+        {
+            self.reload(registry, draft, true, at);
+        }
+    }
 }

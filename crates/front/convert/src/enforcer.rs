@@ -1,0 +1,18 @@
+//! An enforcer's saved rules.
+
+use floodwall_model::Time;
+use redb::WriteTransaction;
+
+use crate::tables::{Result, decode, encode, rewrite};
+use crate::{frozen, ledger};
+
+pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
+    rewrite::<()>(transaction, "rules", |bytes| {
+        let (version, filters): (u64, Vec<(frozen::Filter, Option<Time>)>) = decode(bytes)?;
+        let filters = filters.iter().map(|(filter, installed_at)| (ledger::filter(filter), installed_at));
+        Ok(encode(&(version, Vec::from_iter(filters))))
+    })?;
+    rewrite::<()>(transaction, "fitted", |bytes| {
+        Ok(encode(&Vec::from_iter(decode::<Vec<frozen::Filter>>(bytes)?.iter().map(ledger::filter))))
+    })
+}

@@ -1,0 +1,221 @@
+//! The transitions that controllers decided on.
+
+use std::sync::Arc;
+
+use ipnet::IpNet;
+
+use super::*;
+
+pub(crate) const HOLD_SECONDS: u32 = 60;
+const SOON_MS: i64 = 300_000;
+const LONGEST_HOLD_SECONDS: u32 = 480;
+pub(crate) const ALERTS: usize = 100_000;
+
+impl Ledger {
+    pub(crate) fn next_hold(&self, target: IpNet, now: Time) -> u32 {
+        let returned = self.past(target).filter(|past| now.ms_since(past.ended_at) < SOON_MS);
+        returned
+            .and_then(|past| past.quiet_after)
+            .map_or(HOLD_SECONDS, |hold| LONGEST_HOLD_SECONDS.min(hold * 2))
+    }
+
+    pub(crate) fn decide(&mut self, Decisions { judged, list, settles }: &Decisions, at: Time, plan: &Plan) {
+        if *judged < self.barrier {
+            return;
+        }
+        let standing: Vec<_> = list.iter().filter(|decision| self.stands(decision, *judged, at)).collect();
+        for decision in standing {
+            let takes_place = matches!(decision, Decision::Start { floods, .. } if floods.rules.is_empty());
+            if !takes_place || self.rules.len() < plan.policy.budget as usize {
+                self.carry_out(decision, at);
+            }
+        }
+        if *settles {
+            self.settled_at = at;
+            self.version += 1;
+        }
+    }
+
+    fn stands(&self, decision: &Decision, judged: u64, at: Time) -> bool {
+        let is_unchanged = |target: &IpNet| {
+            self.answering(*target).is_none_or(|rule| rule.version <= judged)
+                && self.past(*target).is_none_or(|past| past.generation <= judged)
+        };
+        let may_cover = |target: &IpNet, floods: &Floods| {
+            is_unchanged(target)
+                && floods.rules.iter().all(is_unchanged)
+                && !self.has_suppression_in(*target, at)
+        };
+        match decision {
+            Decision::Start { filter, floods, .. } if floods.is_cover => may_cover(&filter.target, floods),
+            Decision::Start { filter, .. } => is_unchanged(&filter.target),
+            Decision::Widen { target, floods, .. } if floods.is_cover => may_cover(target, floods),
+            Decision::Widen { target, id, classes, .. } => self.rule(*target).is_some_and(|rule| {
+                rule.id() == id && (rule.is_lifted() || !classes.without(rule.matched()).is_empty())
+            }),
+            Decision::Alert { evidence, .. } => is_unchanged(&evidence.target),
+            Decision::Covered(_) => true,
+        }
+    }
+
+    pub(crate) fn carry_out(&mut self, decision: &Decision, at: Time) {
+        match decision {
+            Decision::Start { filter, customer, evidence, hold_seconds, floods } => {
+                let origin = if floods.is_cover { Origin::Cover } else { Origin::Automatic };
+                let mut rule = Rule::proved(filter.clone(), customer.clone(), origin, evidence, at);
+                rule.hold_seconds = Some(*hold_seconds);
+                add_crossed(&mut rule.crossed, &floods.crossed);
+                self.start(rule);
+                self.take_on(floods, filter.target, &filter.rule_id, at);
+            }
+            Decision::Widen { target, id, classes, floods } => {
+                self.widen(*target, *classes, floods, at);
+                self.take_on(floods, *target, id, at);
+            }
+            Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
+            Decision::Covered(evidence) => self.note_covered(evidence),
+        }
+    }
+
+    pub(crate) fn expire(&mut self, ended: &[(IpNet, RuleId, u64)], at: Time, by: &EndedBy) {
+        for (target, id, version) in ended {
+            let is_meant = |rule: &Arc<Rule>| rule.id() == id && rule.version == *version;
+            if self.rule(*target).is_some_and(is_meant) {
+                self.end(*target, at, by.clone());
+            } else if self.alert(*target).is_some_and(is_meant) {
+                self.end_alert(*target, at, by.clone());
+            }
+        }
+    }
+
+    pub(crate) fn note_each(
+        &mut self,
+        named: &[(IpNet, RuleId, u64)],
+        at: Time,
+        change: &Change,
+        plan: &Plan,
+    ) {
+        for (target, id, version) in named {
+            if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
+                && let Ok(permit) = policy::permit(plan, *target)
+            {
+                let filter = self.filter_at(Mitigation::Filter, &permit, &rule.filter, &rule.origin);
+                self.change(*target, at, change.clone(), |rule| rule.filter = filter);
+            }
+        }
+    }
+
+    fn widen(&mut self, target: IpNet, classes: ClassSet, floods: &Floods, at: Time) {
+        let Some(rule) = self.rule(target) else { return };
+        let added = classes.as_matched().without(rule.filter.classes);
+        let own = matches!(rule.origin, Origin::Operator { .. }).then_some(rule.filter.classes);
+        let change =
+            if added.is_empty() && !floods.is_cover { Change::Restored } else { Change::Widened { added } };
+        self.change(target, at, change, |rule| {
+            rule.filter.classes = rule.filter.classes | added;
+            add_crossed(&mut rule.crossed, &floods.crossed);
+            if floods.is_cover {
+                rule.origin = Origin::Cover;
+            }
+        });
+        if !added.is_empty() {
+            let widened = Some((at, self.version));
+            let notes = self.notes_mut(target);
+            (notes.widened, notes.shares.unshown, notes.own) = (widened, None, notes.own.or(own));
+        }
+    }
+
+    fn take_on(&mut self, floods: &Floods, cover: IpNet, id: &RuleId, at: Time) {
+        for target in &floods.rules {
+            self.bequeath(*target, cover);
+            self.end(*target, at, EndedBy::Replaced(id.clone()));
+        }
+        for target in &floods.alerts {
+            self.end_alert(*target, at, EndedBy::Replaced(id.clone()));
+        }
+    }
+
+    pub(crate) fn answered(&mut self, alerts: &[(IpNet, RuleId)], at: Time) {
+        for (target, id) in alerts {
+            if let Some(rule) =
+                self.alert(*target).filter(|alert| alert.id() == id).and_then(|it| self.blocking(it))
+            {
+                self.end_alert(*target, at, EndedBy::Replaced(rule.id().clone()));
+            }
+        }
+    }
+
+    pub(crate) fn blocking(&self, alert: &Rule) -> Option<&Arc<Rule>> {
+        self.answering(alert.target()).filter(|rule| alert.filter.classes.without(rule.matched()).is_empty())
+    }
+
+    fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
+        if let Some(shared) = self.alerts.get_mut(&evidence.target) {
+            if shared.origin != Origin::Alert(why) {
+                let alert = Arc::make_mut(shared);
+                alert.origin = Origin::Alert(why);
+                alert.note(at, Change::Unblocked(why));
+                self.journal.record(EventKind::Change, at, shared);
+            }
+            return;
+        }
+        self.alerts_raised += 1;
+        let filter = Filter {
+            rule_id: format!("a{}", self.alerts_raised).into(),
+            target: evidence.target,
+            classes: evidence.classes.as_matched(),
+            except: Vec::new(),
+            action: Default::default(),
+            mitigation: Default::default(),
+        };
+        let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
+        alert.hold_seconds = Some(HOLD_SECONDS);
+        alert.note(at, Change::Unblocked(why));
+        if self.alerts.len() >= ALERTS {
+            self.end_oldest_alerts(ALERTS / 10, alert.id(), at);
+        }
+        let alert = Arc::new(alert);
+        self.journal.record(EventKind::Start, at, &alert);
+        self.alerts.insert(evidence.target, alert);
+    }
+
+    fn end_oldest_alerts(&mut self, count: usize, successor: &RuleId, at: Time) {
+        let mut alerts: Vec<_> = self.alerts().map(|alert| (alert.acknowledged_at, alert.target())).collect();
+        alerts.sort_unstable();
+        for (_, target) in alerts.into_iter().take(count) {
+            self.end_alert(target, at, EndedBy::Replaced(successor.clone()));
+        }
+    }
+
+    pub(crate) fn escalate(&mut self, steps: &[StepTo], at: Time, plan: &Plan) {
+        for StepTo { target, id, version, step, size } in steps {
+            let is_meant = |rule: &&Rule| rule.id() == id && rule.version == *version && !rule.is_lifted();
+            let Some(rule) = self.rule(*target).map(|rule| &**rule).filter(is_meant) else { continue };
+            let Ok(permit) = policy::permit(plan, *target) else { continue };
+            let filter = self.filter_at(*step, &permit, &rule.filter, &rule.origin);
+            if filter != rule.filter {
+                self.change(*target, at, Change::Stepped { to: filter.step(), size: *size }, |rule| {
+                    (rule.filter, rule.peak) = (filter, rule.peak.zip(*size, u64::max));
+                });
+            }
+        }
+    }
+
+    pub(crate) fn filter_at(
+        &self,
+        step: Mitigation,
+        permit: &Permit<'_>,
+        filter: &Filter,
+        origin: &Origin,
+    ) -> Filter {
+        let filter = permit.filter(filter.rule_id.clone(), filter.classes, origin.action(), self.abilities);
+        let mut steps = permit.row.escalation.usable(filter.action, self.abilities);
+        if *origin == Origin::Cover && matches!(steps.blackhole, Threshold::Above(_)) {
+            steps.blackhole = Threshold::Never;
+        }
+        let only_limits = matches!(origin.action(), Some(Action::RateLimit { .. }));
+        let mitigation = if only_limits { Mitigation::Filter } else { steps.nearest(step) };
+        let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };
+        Filter { mitigation, action, ..filter }
+    }
+}

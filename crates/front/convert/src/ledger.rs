@@ -1,0 +1,108 @@
+//! The ledger, with its rules and their filters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwall_model::{Crossing, Filter, Time};
+use floodwall_rules::{Event, Ledger, Rule};
+use ipnet::IpNet;
+use serde::Serialize;
+
+use crate::frozen;
+use crate::unchanged::same;
+
+pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
+    let by_target = |rules: &BTreeMap<IpNet, Arc<frozen::Rule>>| {
+        BTreeMap::from_iter(rules.iter().map(|(target, old)| (*target, rule(old))))
+    };
+    assemble! {
+        version: old.version,
+        barrier: old.barrier,
+        settled_at: old.settled_at,
+        // The releases differ in when they forgot this, and the edges will report it again.
+        installed_version: 0_u64,
+        paused: old.paused,
+        abilities: old.abilities,
+        rules: by_target(&old.rules),
+        alerts: by_target(&old.alerts),
+        alerts_raised: old.alerts_raised,
+        past: &old.past,
+        forgotten_generation: old.forgotten_generation,
+        journal: fields! {
+            history: Vec::from_iter(old.journal.history.iter().map(|old| rule(old))),
+            undelivered: Vec::from_iter(old.journal.undelivered.iter().map(event)),
+            sequence: old.journal.sequence,
+            progress: &old.journal.progress,
+        },
+        tail: fields! {
+            seal_key: old.tail.seal_key,
+            notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),
+            hooks: &old.tail.hooks,
+        },
+    }
+}
+
+fn notes(old: &frozen::Notes) -> impl Serialize {
+    let crossings = |covered: &BTreeMap<IpNet, _>| {
+        BTreeMap::from_iter(covered.iter().map(|(target, old)| (*target, crossing(old))))
+    };
+    fields! {
+        shares: &old.shares,
+        replaced: old.replaced,
+        widened: old.widened,
+        own: old.own,
+        covered: old.covered.as_deref().map(crossings),
+    }
+}
+
+fn event(old: &frozen::Event) -> Event {
+    Event { sequence: old.sequence, kind: same(&old.kind), at: Time(old.at.0), rule: rule(&old.rule).into() }
+}
+
+pub(crate) fn rule(old: &frozen::Rule) -> Rule {
+    Rule {
+        filter: filter(&old.filter),
+        customer: old.customer.clone(),
+        origin: same(&old.origin),
+        evidence: old.evidence.as_ref().map(crossing),
+        crossed: same(&old.crossed),
+        detail: same(&old.detail),
+        detected_at: Time(old.detected_at.0),
+        acknowledged_at: Time(old.acknowledged_at.0),
+        installed_at: same(&old.installed_at),
+        hold_seconds: old.hold_seconds,
+        first_version: old.first_version,
+        version: old.version,
+        peak: same(&old.peak),
+        lifting: same(&old.lifting),
+        timeline: same(&old.timeline),
+        ending: same(&old.ending),
+    }
+}
+
+pub(crate) fn filter(old: &frozen::Filter) -> Filter {
+    Filter {
+        rule_id: old.rule_id.clone(),
+        target: old.target,
+        classes: same(&old.classes),
+        except: old.except.clone(),
+        action: same(&old.action),
+        mitigation: same(&old.mitigation),
+    }
+}
+
+fn crossing(old: &frozen::Crossing) -> Crossing {
+    Crossing {
+        target: old.target,
+        level: same(&old.level),
+        limit: same(&old.limit),
+        plan: old.plan,
+        built_in: old.built_in,
+        span_end: Time(old.span_end.0),
+        traffic: same(&old.traffic),
+        matched: same(&old.matched),
+        classes: same(&old.classes),
+        arrived_at: Time(old.arrived_at.0),
+        detected_at: Time(old.detected_at.0),
+    }
+}

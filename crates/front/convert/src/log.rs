@@ -1,0 +1,99 @@
+//! A controller's log, and the state that it leads to.
+//!
+//! A controller cannot tell by itself how much of its log is committed, so the entries keep their places and their
+//! bytes. Raft settles which of them count, and [`replay`] says what those come to. See `journal/converter.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwall_controller::{Access, Draft, Registry, Revision, Route};
+use floodwall_model::{Plans, Time};
+use redb::WriteTransaction;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::tables::{Result, decode, encode, rewrite};
+use crate::unchanged::{by_position, same};
+use crate::{frozen, ledger, plan};
+
+pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
+    rewrite::<u64>(transaction, "log", |entry| Ok(sealed(&inherited(unsealed(entry))?)))?;
+    rewrite::<&str>(transaction, "latest", |value| Ok(sealed(unsealed(value))))?;
+    floodwall_consensus::inherit_snapshot(transaction)
+}
+
+/// An entry is a term, a leader, an index and a kind. A command now has a flag after those.
+fn inherited(entry: &[u8]) -> Result<Vec<u8>> {
+    const COMMAND: u64 = 1;
+    let head @ [.., kind] = decode::<[u64; 4]>(entry)?;
+    let rest = &entry[encode(&head).len()..];
+    Ok(if kind == COMMAND { [&encode(&(head, true)), rest].concat() } else { entry.to_vec() })
+}
+
+/// 0.3.0 and 0.4.0 wrote no checksums. A damaged value of 0.5.0 keeps its own here, and is then refused for its length.
+fn unsealed(value: &[u8]) -> &[u8] {
+    let checked = value.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
+    checked.map_or(value, |(body, _)| body)
+}
+
+fn sealed(body: &[u8]) -> Vec<u8> {
+    [body, &xxh3_64(body).to_le_bytes()].concat()
+}
+
+pub(crate) fn replay(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<Vec<u8>> {
+    Ok(encode(&state(&released_state(snapshot, commands)?)))
+}
+
+pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Result<frozen::State> {
+    let mut old: frozen::State = snapshot.map(decode).transpose()?.unwrap_or_default();
+    for command in commands {
+        old.apply(decode(command)?);
+    }
+    Ok(old)
+}
+
+/// The fields of the controller's `State`, in order.
+pub(crate) fn state(old: &frozen::State) -> impl serde::Serialize {
+    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger), access: access(&old.access) }
+}
+
+fn registry(old: &frozen::Registry) -> Registry {
+    // A plan's meaning is the digest of its bytes, and files that have not changed must still have it.
+    let meaning = |newest| Draft::new(plan::as_in_files(newest).into(), Route::Start).meaning();
+    assemble! {
+        plans: old.plans.as_ref().and_then(plans),
+        meaning: old.newest().map_or(0, |newest| meaning(newest)),
+        edits: &old.edits,
+        ignored: &old.ignored,
+        revisions: Vec::from_iter(old.revisions.iter().map(revision)),
+        retired: &old.retired,
+        tenure: &old.tenure,
+    }
+}
+
+fn plans(old: &frozen::Plans) -> Option<Plans> {
+    let mut all = old.iter().map(|old| Arc::new(plan::plan(old)));
+    let mut plans = Plans::new(all.next()?);
+    all.for_each(|plan| plans.push(plan));
+    Some(plans)
+}
+
+/// It keeps its digest, by which operators' folders name it.
+fn revision(old: &frozen::Revision) -> Revision {
+    Revision {
+        version: old.version,
+        digest: old.digest,
+        at: Time(old.at.0),
+        by: old.by.clone(),
+        route: same(&old.route),
+        rows: old.rows,
+        texts: by_position(&old.texts),
+    }
+}
+
+fn access(old: &frozen::Access) -> Access {
+    assemble! {
+        tokens: &old.tokens,
+        log: fields! { recent: &old.log.recent, pages: &old.log.pages },
+        revoked: &old.revoked,
+    }
+}

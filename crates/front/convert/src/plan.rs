@@ -1,0 +1,67 @@
+//! Plans, and a node's cache of them.
+
+use floodwall_model::routers::{Router, Settings};
+use floodwall_model::{Plan, Policy, Row};
+use floodwall_node::seam::encode_plan;
+use redb::WriteTransaction;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::frozen;
+use crate::tables::{Result, decode, open};
+use crate::unchanged::same;
+
+pub(crate) fn plan(old: &frozen::Plan) -> Plan {
+    let mut plan = as_in_files(old);
+    let places = old.customers.places.iter().filter(|(row, _)| old.customers.find(**row).is_some());
+    plan.move_rows(places.map(|(_, place)| same(place)));
+    plan
+}
+
+/// Without the places that the controllers chose for its rows.
+pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
+    let policy = &old.policy;
+    Plan {
+        version: old.version,
+        from: old.from,
+        customers: old.customers.rows().iter().map(same).collect::<Vec<Row>>().into(),
+        shards: old.shards,
+        members: same(&old.members),
+        policy: Policy {
+            never_block: policy.never_block.clone(),
+            trusted: policy.trusted.clone(),
+            alert_only: policy.alert_only,
+            budget: policy.budget,
+            widest_v4: policy.widest_v4,
+            widest_v6: policy.widest_v6,
+            retention_days: policy.retention_days,
+            exporters: Settings {
+                allowed: policy.exporters.allowed.clone(),
+                routers: policy.exporters.routers.iter().map(router).collect(),
+            },
+        },
+    }
+}
+
+fn router(old: &frozen::Router) -> Router {
+    Router {
+        address: old.address,
+        sampling_rate: old.sampling_rate,
+        path_delay_ms: old.path_delay_ms,
+        active_timeout_s: old.active_timeout_s,
+        external_interfaces: old.external_interfaces.clone(),
+        count_egress: old.count_egress,
+        retired: old.flags & 1 != 0,
+        no_sequence: old.flags & 2 != 0,
+    }
+}
+
+/// A plan is cached under the digest of its bytes. It gets the bytes that the controllers give it, so no node fetches it again.
+pub(crate) fn convert_cache(transaction: &WriteTransaction) -> Result {
+    let (mut table, mut plans) = (open::<u64>(transaction, "plans")?, Vec::new());
+    while let Some((digest, bytes)) = table.pop_first()? {
+        if xxh3_64(bytes.value()) == digest.value() {
+            plans.push(encode_plan(&plan(&decode(&zstd::decode_all(bytes.value())?)?)));
+        }
+    }
+    plans.iter().try_for_each(|bytes| Ok(table.insert(xxh3_64(bytes), &**bytes).map(drop)?))
+}

@@ -1,0 +1,91 @@
+//! Random logs that the releases applied, each with the snapshot that it led to.
+//!
+//! `experiments/histories-of-VERSION.patch` made them.
+
+use bytes::Bytes;
+use floodwall_rules::{Origin, Rule, SealKey, Unblocked};
+use serde_json::Value;
+
+use crate::frozen::{self, StoredLedger};
+use crate::tables::decode;
+use crate::{ledger, log};
+
+/// `unkept` names the parts of a state that the release's snapshots lacked.
+fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
+    let histories: Vec<(Vec<Bytes>, Bytes)> = decode(&zstd::decode_all(packed).unwrap()).unwrap();
+    assert!(histories.len() >= 100);
+    let state = |snapshot, commands| {
+        serde_json::to_value(log::state(&log::released_state(snapshot, commands).unwrap())).unwrap()
+    };
+    for (seed, (log, snapshot)) in histories.iter().enumerate() {
+        assert_alike(&state(None, log), &state(Some(snapshot), &[]), unkept, &format!("history {seed}"));
+    }
+}
+
+fn assert_alike(replayed: &Value, released: &Value, unkept: &[&str], path: &str) {
+    match (replayed, released) {
+        (Value::Object(replayed), Value::Object(released)) if replayed.keys().eq(released.keys()) => {
+            for name in replayed.keys().filter(|name| !unkept.contains(&name.as_str())) {
+                assert_alike(&replayed[name], &released[name], unkept, &format!("{path}, {name}"));
+            }
+        }
+        (Value::Array(replayed), Value::Array(released)) if replayed.len() == released.len() => {
+            replayed
+                .iter()
+                .zip(released)
+                .for_each(|(replayed, released)| assert_alike(replayed, released, unkept, path));
+        }
+        _ => assert_eq!(replayed, released, "{path}"),
+    }
+}
+
+#[test]
+fn the_logs_of_0_3_0_lead_to_its_snapshots() {
+    assert_replayed_as_released(include_bytes!("histories-0.3.0.zst"), &["notes", "tenure", "barrier"]);
+}
+
+#[test]
+fn the_logs_of_0_4_0_lead_to_its_snapshots() {
+    assert_replayed_as_released(include_bytes!("histories-0.4.0.zst"), &["notes", "tenure", "revoked"]);
+}
+
+#[test]
+fn the_logs_of_0_5_0_lead_to_its_snapshots() {
+    assert_replayed_as_released(include_bytes!("histories-0.5.0.zst"), &[]);
+}
+
+/// The file has a plan, a ledger, 300 random commands of every kind under a budget of six, and the ledger after them.
+#[test]
+fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then() {
+    let (plan, first, log, last): (
+        frozen::Plan,
+        StoredLedger,
+        Vec<(frozen::Time, frozen::Command)>,
+        StoredLedger,
+    ) = decode(include_bytes!("ledger-0.3.0.postcard")).unwrap();
+    let mut replayed = frozen::Ledger::from(first);
+    log.iter().for_each(|(at, command)| drop(replayed.apply(command, *at, &plan)));
+    let [replayed, last] = [replayed, last.into()].map(|old| ledger::ledger(&old));
+    let json = |ledger| serde_json::to_value(ledger).unwrap();
+    assert_alike(&json(&replayed), &json(&last), &["notes", "barrier"], "the ledger");
+
+    let has = |wanted: fn(&Rule) -> bool| {
+        last.rules().chain(last.alerts()).chain(last.history()).any(|it| wanted(it))
+    };
+    assert!(
+        has(|rule| rule.origin == Origin::Cover)
+            && has(|rule| rule.origin == Origin::Alert(Unblocked::Budget))
+    );
+    assert!(has(|rule| rule.lifting.times > 0) && has(|rule| rule.peak != rule.measured()));
+}
+
+#[test]
+fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
+    let (ledgers, filters): ([frozen::Ledger; 2], Vec<frozen::Filter>) =
+        decode(include_bytes!("ledger-0.4.0.postcard")).unwrap();
+    let [keyless, keyed] = ledgers.each_ref().map(ledger::ledger);
+    assert_eq!(keyless, Default::default());
+    assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
+    assert!(filters.len() == 2 && keyed.filters().eq(filters.iter().map(ledger::filter)));
+    assert_eq!((keyed.alerts().len(), keyed.history().count()), (1, 1));
+}
