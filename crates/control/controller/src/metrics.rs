@@ -64,7 +64,7 @@ impl Metrics {
         self.rules.set(ledger.rules().len() as i64);
         self.pending_rules.set(ledger.rules().filter(|rule| rule.installed_at.is_none()).count() as i64);
         self.rule_budget.set(plan.policy.budget.into());
-        self.alerts.set(ledger.alerts().len() as i64);
+        self.alerts.set(ledger.unanswered() as i64);
         self.paused.set(ledger.is_paused().into());
         let installed = self.timed_version.unwrap_or(0).max(ledger.installed_version());
         let Some(timed) = self.timed_version.replace(installed) else { return };

@@ -87,6 +87,9 @@ impl Machine for State {
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
         }
+        if let Some(plans) = &self.registry.plans {
+            self.ledger.follow_plans(plans, self.registry.meaning != before, at);
+        }
         outcome
     }
 }

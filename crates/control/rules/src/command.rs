@@ -62,6 +62,8 @@ pub enum Command {
     Narrow(Vec<(IpNet, RuleId, u64, ClassSet)>),
     /// Ends these alerts, whose floods rules have come to block.
     Answered(Vec<(IpNet, RuleId)>),
+    /// Has the ledger notice that targets have changed hands, as it does before any command.
+    HandOver,
     Hooked(HookNews),
     /// Numbers the next alerts from the time, so that none gets the id of one in a history that a restore has abandoned.
     DateAlerts,

@@ -4,12 +4,14 @@
 //! comes to the same state. A rule's id depends only on its target and on how many versions had passed when
 //! that target's last rule ended. Any controller can therefore name a rule before it is committed.
 
+mod attacks;
 mod automatic;
 mod escalation;
 mod hooks;
 mod notes;
 mod operator;
 
+pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
 pub use hooks::{Ban, HookNews, Hooks, Strays};
 pub use notes::Shares;
@@ -56,6 +58,7 @@ pub struct Ledger {
     /// The generation of a target that `past` does not know: no less than that of any forgotten one.
     forgotten_generation: u64,
     journal: Journal,
+    attacks: Attacks,
     tail: Box<notes::Tail>,
 }
 
@@ -74,7 +77,9 @@ impl Ledger {
     /// Applies a committed command. `at` is when it was proposed, and `plan` is the newest before it in the
     /// log. For an operator's block or withdrawal, returns the rule.
     pub fn apply(&mut self, command: &Command, at: Time, plan: &Plan) -> Result<Option<Arc<Rule>>, Refusal> {
+        self.attacks.hand_over(at);
         match command {
+            Command::HandOver => {}
             Command::Decide(decisions) => self.decide(decisions, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),
@@ -117,6 +122,7 @@ impl Ledger {
 
     /// Brings the rules into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
+        self.attacks.hand_over(at);
         self.raise_barrier(self.version);
         // The plan may have added an enforcer.
         self.installed_version = 0;
@@ -345,6 +351,7 @@ impl Ledger {
         let rule = Arc::new(rule);
         self.journal.record(EventKind::Start, at, &rule);
         self.rules.insert(target, rule.clone());
+        self.follow(&rule, at);
         rule
     }
 
@@ -362,7 +369,7 @@ impl Ledger {
         rule.version = self.version;
         rule.note(at, change);
         self.journal.record(EventKind::Change, at, shared);
-        Some(shared.clone())
+        Some(shared.clone()).inspect(|rule| self.follow(rule, at))
     }
 
     fn end(&mut self, target: IpNet, at: Time, by: EndedBy) -> Option<Arc<Rule>> {
@@ -396,6 +403,7 @@ impl Ledger {
         rule.note(at, Change::Ended(by.clone()));
         rule.ending = Some(Ending { at, by, version: self.version });
         self.journal.record(EventKind::End, at, &shared);
+        self.follow(&shared, at);
         shared
     }
 

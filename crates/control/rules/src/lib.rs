@@ -6,6 +6,7 @@
 //! and the enforcers consult it again.
 
 mod account;
+mod attack;
 mod budget;
 mod command;
 mod decider;
@@ -27,13 +28,14 @@ mod verdict;
 mod view;
 mod warrant;
 
+pub use attack::{Answer, Attack};
 pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, Withdrawal};
 pub use decider::{Context, Decider};
 pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
 use floodwall_policy::{is_fresh, version};
 pub use journal::{Event, EventKind, Progress, UNCOMMITTED_EVENTS};
-pub use ledger::{Ban, HookNews, Hooks, Ledger, Shares, Strays};
+pub use ledger::{Attacks, Ban, HookNews, Hooks, Ledger, Shares, Strays};
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};

@@ -33,6 +33,8 @@ impl Decider {
                 Self::answered_alerts,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
+            commands
+                .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
             commands.extend(self.steps(context).chain(self.endings(context)));
         }
         commands

@@ -61,7 +61,11 @@ pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
             }
         },
     };
-    if ledger.has_alert(target, why) { Verdict::Nothing } else { Verdict::Alert(why) }
+    if ledger.has_alert(target, why) && !ledger.outgrows_answer(&flood.evidence) {
+        Verdict::Nothing
+    } else {
+        Verdict::Alert(why)
+    }
 }
 
 /// Whether a flood inside a cover gets a rule of its own, so that the cover's other addresses lose nothing more. That

@@ -34,6 +34,7 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
             sequence: old.journal.sequence,
             progress: &old.journal.progress,
         },
+        attacks: floodwall_rules::Attacks::default(),
         tail: fields! {
             seal_key: old.tail.seal_key,
             notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),

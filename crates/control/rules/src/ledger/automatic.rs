@@ -163,11 +163,14 @@ impl Ledger {
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
         if let Some(shared) = self.alerts.get_mut(&evidence.target) {
-            if shared.origin != Origin::Alert(why) {
+            let classes = shared.filter.classes | evidence.classes.as_matched();
+            if shared.origin != Origin::Alert(why) || shared.filter.classes != classes {
                 let alert = Arc::make_mut(shared);
-                alert.origin = Origin::Alert(why);
+                (alert.origin, alert.filter.classes) = (Origin::Alert(why), classes);
                 alert.note(at, Change::Unblocked(why));
                 self.journal.record(EventKind::Change, at, shared);
+                let alert = shared.clone();
+                self.follow(&alert, at);
             }
             return;
         }
@@ -188,6 +191,7 @@ impl Ledger {
         }
         let alert = Arc::new(alert);
         self.journal.record(EventKind::Start, at, &alert);
+        self.follow(&alert, at);
         self.alerts.insert(evidence.target, alert);
     }
 

@@ -137,7 +137,7 @@ pub(super) async fn alerts(
 ) -> Result<Json<Alerts>, Error> {
     let is_wanted = filters.wanted()?;
     api.controller.read(|_, _| ()).await?;
-    let mut alerts: Vec<_> = api.controller.peek(|ledger| ledger.alerts().cloned().collect());
+    let mut alerts: Vec<_> = api.controller.peek(|ledger| ledger.unanswered_alerts().cloned().collect());
     alerts.retain(|alert| is_wanted(alert));
     alerts.truncate(most(filters.limit.or(Some(0))));
     Ok(Json(Alerts { alerts: show_alerts(&api, &alerts).await }))

@@ -39,7 +39,7 @@ pub(super) type Readings = Cache<Epoch, Result<Arc<Listing>, Error>>;
 async fn load(api: Api) -> Result<Arc<Listing>, Error> {
     let mut in_force = rules::in_force(&api).await?;
     let join = move || {
-        let alerts: Vec<_> = api.controller.peek(|ledger| ledger.alerts().cloned().collect());
+        let alerts: Vec<_> = api.controller.peek(|ledger| ledger.unanswered_alerts().cloned().collect());
         let rules = std::mem::take(&mut in_force.views)
             .into_iter()
             .map(|view| (view.rule.clone(), Some(view.into())));

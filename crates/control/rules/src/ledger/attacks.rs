@@ -1,0 +1,229 @@
+//! The attacks that go on and those that have lately ended, and how they follow rules, alerts and plans.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use floodwall_model::{Crossing, Epoch, Plans, Time};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use super::ALERTS;
+use crate::{Attack, Ledger, Rule};
+
+/// So many ended attacks are kept for a controller that was away.
+const ENDED: usize = 10_000;
+/// More are kept for this long, since every alert can end at once.
+const CROWD_MS: i64 = 300_000;
+/// A rule's filter may have been at the edges for this long before the rule was proposed.
+const AHEAD_MS: i64 = 60_000;
+
+/// A target, and whether its alert is meant and not its rule.
+type Slot = (IpNet, bool);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attacks {
+    /// By the serial number of each one's last change, so that a reader finds what is new without a search.
+    by_change: BTreeMap<u64, Arc<Attack>>,
+    /// The serial number of each slot's newest attack.
+    newest: BTreeMap<Slot, u64>,
+    /// Those of the ended attacks, oldest first.
+    ended: VecDeque<u64>,
+    /// The seconds in which targets are to change hands.
+    handovers: BTreeSet<(Epoch, Slot)>,
+    /// The targets of the alerts whose floods a wider rule drops.
+    dropped_alerts: BTreeSet<IpNet>,
+    /// The slots whose attacks have yet to be held against the plans. It is empty between the log's entries.
+    unowned: Vec<Slot>,
+}
+
+impl Attacks {
+    /// The serial number of the latest change.
+    pub fn serial(&self) -> u64 {
+        self.by_change.last_key_value().map_or(0, |(serial, _)| *serial)
+    }
+
+    /// The attacks that have begun, changed or ended since a serial number, in that order and each with its own.
+    pub fn changed_after(&self, serial: u64) -> impl Iterator<Item = (u64, &Arc<Attack>)> {
+        self.by_change.range(serial + 1..).map(|(serial, attack)| (*serial, attack))
+    }
+
+    /// The attack for which a rule or an alert in force stands now.
+    pub fn of(&self, rule: &Rule) -> Option<&Arc<Attack>> {
+        self.going_on((rule.target(), rule.is_alert())).filter(|attack| attack.rule == *rule.id())
+    }
+
+    /// Whether some target has changed hands, and its attack has yet to.
+    pub fn is_handover_due(&self, now: Time) -> bool {
+        self.handovers.first().is_some_and(|(from, _)| *from <= now.epoch())
+    }
+
+    fn newest(&self, slot: Slot) -> Option<&Arc<Attack>> {
+        self.by_change.get(self.newest.get(&slot)?)
+    }
+
+    fn going_on(&self, slot: Slot) -> Option<&Arc<Attack>> {
+        self.newest(slot).filter(|attack| attack.ended_at.is_none())
+    }
+
+    /// Adds an attack, in place of the one that goes on in its slot.
+    fn put(&mut self, attack: Attack) {
+        let (slot, serial) = ((attack.target, attack.is_alert), self.serial() + 1);
+        let handover = |attack: &Attack| attack.next_owners.first().map(|(from, _)| (*from, slot));
+        if let Some(before) = self.going_on(slot) {
+            handover(before).inspect(|it| _ = self.handovers.remove(it));
+            self.by_change.remove(&self.newest[&slot]);
+        }
+        self.handovers.extend(handover(&attack));
+        if attack.is_alert && attack.is_dropped() {
+            self.dropped_alerts.insert(attack.target);
+        } else if attack.is_alert {
+            self.dropped_alerts.remove(&attack.target);
+        }
+        let ended_at = attack.ended_at;
+        self.newest.insert(slot, serial);
+        self.by_change.insert(serial, attack.into());
+        if let Some(at) = ended_at {
+            self.forget_oldest(at);
+            self.ended.push_back(serial);
+        }
+    }
+
+    fn edit(&mut self, slot: Slot, change: impl FnOnce(&mut Attack)) {
+        if let Some(mut attack) = self.going_on(slot).map(|attack| Attack::clone(attack)) {
+            change(&mut attack);
+            self.put(attack);
+        }
+    }
+
+    fn forget_oldest(&mut self, now: Time) {
+        while self.ended.len() >= ENDED {
+            let (serial, oldest) = (self.ended[0], &self.by_change[&self.ended[0]]);
+            if self.ended.len() < 2 * ALERTS && oldest.ended_at > Some(now.plus_ms(-CROWD_MS)) {
+                break;
+            }
+            let slot = (oldest.target, oldest.is_alert);
+            if self.newest.get(&slot) == Some(&serial) {
+                self.newest.remove(&slot);
+            }
+            self.by_change.remove(&serial);
+            self.ended.pop_front();
+        }
+    }
+
+    /// The first second that a new rule's or alert's attack may count. A second that a rule shares with an alert is
+    /// divided by class, and the rule needs all those in which its filter may have dropped something.
+    fn first_free_second(&self, new: &Rule) -> Epoch {
+        let taken_until = |is_alert| {
+            let (other, detected_in) = (self.newest((new.target(), is_alert))?, new.detected_at.epoch());
+            let shared_from = match (is_alert, new.is_alert()) {
+                (true, false) => detected_in.max(new.acknowledged_at.plus_ms(-AHEAD_MS).epoch()),
+                (false, true) if other.ended_at.is_none() => detected_in - 1,
+                _ => Epoch::MAX,
+            };
+            // An end that a wrong clock dated must not take the next attack's seconds.
+            Some(other.seconds().end.min(shared_from).min(new.acknowledged_at.epoch() + 1))
+        };
+        taken_until(false).max(taken_until(true)).unwrap_or(Epoch::MIN)
+    }
+
+    /// Carries out the changes of hands that are due.
+    pub(super) fn hand_over(&mut self, now: Time) {
+        while self.is_handover_due(now)
+            && let Some((_, slot)) = self.handovers.pop_first()
+        {
+            let mut next = None;
+            self.edit(slot, |attack| next = Some(attack.hand_over()));
+            next.into_iter().for_each(|next| self.put(next));
+        }
+    }
+}
+
+impl Ledger {
+    pub fn attacks(&self) -> &Attacks {
+        &self.attacks
+    }
+
+    /// How many alerts have floods that no wider rule drops.
+    pub fn unanswered(&self) -> usize {
+        self.alerts().len().saturating_sub(self.attacks.dropped_alerts.len())
+    }
+
+    /// Those alerts, by target.
+    pub fn unanswered_alerts(&self) -> impl Iterator<Item = &Arc<Rule>> {
+        self.alerts().filter(|alert| !self.is_dropped(alert))
+    }
+
+    /// Whether a rule drops an alert's flood.
+    pub fn is_dropped(&self, alert: &Rule) -> bool {
+        self.attacks.dropped_alerts.contains(&alert.target())
+    }
+
+    /// Whether a flood has a class beyond those of its alert, which is taken to be dropped.
+    pub(crate) fn outgrows_answer(&self, flood: &Crossing) -> bool {
+        let alert = self.alert(flood.target).filter(|alert| self.is_dropped(alert));
+        alert.is_some_and(|alert| !flood.classes.without(alert.filter.classes).is_empty())
+    }
+
+    /// Settles whose the new attacks are, and if `has_new_plan`, who is to get the others' targets. It ends each entry of
+    /// the log, since a flood's seconds can lie under earlier plans than the newest.
+    pub fn follow_plans(&mut self, plans: &Plans, has_new_plan: bool, at: Time) {
+        if self.attacks.by_change.is_empty() {
+            // A converted ledger comes without attacks.
+            for rule in Vec::from_iter(self.rules().chain(self.alerts()).cloned()) {
+                self.follow(&rule, rule.acknowledged_at);
+            }
+        }
+        let attacks = &mut self.attacks;
+        let mut slots = std::mem::take(&mut attacks.unowned);
+        slots.iter().for_each(|slot| attacks.edit(*slot, |attack| attack.find_owner(plans)));
+        if has_new_plan {
+            slots = attacks.newest.keys().copied().collect();
+        }
+        for slot in slots {
+            let Some(attack) = attacks.going_on(slot) else { continue };
+            let owners = attack.later_owners(plans);
+            if owners != attack.next_owners {
+                attacks.edit(slot, |attack| attack.next_owners = owners);
+            }
+        }
+        attacks.hand_over(at);
+    }
+
+    /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.
+    pub(super) fn follow(&mut self, rule: &Rule, at: Time) {
+        let slot = (rule.target(), rule.is_alert());
+        let mut attack = self.attacks.of(rule).map(|attack| Attack::clone(attack)).unwrap_or_else(|| {
+            self.attacks.unowned.push(slot);
+            Attack::begun_by(rule, self.attacks.first_free_second(rule))
+        });
+        match rule {
+            Rule { ending: Some(_), .. } => attack.end(at),
+            alert if alert.is_alert() => attack.answer_with(self.rule_over(alert).map(|rule| &**rule), at),
+            rule => attack.answer_with(Some(rule).filter(|rule| !rule.is_lifted()), at),
+        }
+        self.attacks.put(attack);
+        if rule.is_alert() {
+            return;
+        }
+        let inside = self.alerts_in(rule.target()).filter_map(|alert| {
+            let over = self.rule_over(alert).cloned();
+            (!self.attacks.of(alert)?.is_answered_by(over.as_deref())).then(|| (alert.target(), over))
+        });
+        for (target, over) in Vec::from_iter(inside) {
+            self.attacks.edit((target, true), |attack| attack.answer_with(over.as_deref(), at));
+        }
+    }
+
+    /// The narrowest rule that matches all of an alert's flood.
+    fn rule_over(&self, alert: &Rule) -> Option<&Arc<Rule>> {
+        let target = alert.target();
+        std::iter::successors(Some(target), IpNet::supernet).filter_map(|net| self.rule(net)).find(|rule| {
+            !rule.is_lifted()
+                && alert.filter.classes.without(rule.filter.stopped()).is_empty()
+                && !rule.filter.except.iter().any(|it| it.contains(&target) || target.contains(it))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,178 @@
+use floodwall_model::{Action, Class, ClassLimit, ClassSet, Level, Limit, Limits, Plan, Policy, Row};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::{Block, Command, Decision, Unblocked, Withdrawal};
+
+const HOST: &str = "198.18.0.7/32";
+const SUBNET: &str = "198.18.0.0/24";
+
+fn plan(version: u64, from: Epoch, customer: &str) -> Arc<Plan> {
+    let (prefix, limits, action) = (SUBNET.parse().unwrap(), Limits::NONE, Action::Drop);
+    let (customer, escalation) = (customer.into(), Default::default());
+    let customers = vec![Row { customer, prefix, limits, action, alert_only: false, escalation }].into();
+    Arc::new(Plan { version, from, customers, shards: 1, members: Vec::new(), policy: Policy::default() })
+}
+
+/// The replicated state, fed as the controllers' log feeds it.
+struct Log {
+    ledger: Ledger,
+    plans: Plans,
+    now: Time,
+}
+
+impl Log {
+    fn new() -> Self {
+        Self { ledger: Ledger::default(), plans: Plans::new(plan(1, 0, "acme")), now: Time(100_500) }
+    }
+
+    fn after(&mut self, seconds: i64) -> &mut Self {
+        self.now = self.now.plus_ms(1000 * seconds);
+        self
+    }
+
+    fn apply(&mut self, command: &Command) {
+        _ = self.ledger.apply(command, self.now, self.plans.newest());
+        self.ledger.follow_plans(&self.plans, false, self.now);
+    }
+
+    fn give_to(&mut self, customer: &str) {
+        self.plans.push(plan(self.plans.newest().version + 1, self.now.epoch() + 6, customer));
+        self.plans.forget_before(self.now.epoch() - 300);
+        self.ledger.apply_plan(self.plans.newest(), self.now);
+        self.ledger.follow_plans(&self.plans, true, self.now);
+    }
+
+    fn block(&mut self, target: &str, classes: ClassSet, action: Action) {
+        let (target, by, comment) = (target.parse().unwrap(), "operator".into(), String::new());
+        self.apply(&Command::Replace(Block { target, classes, action: Some(action), by, comment }));
+    }
+
+    fn withdraw(&mut self, target: &str) {
+        let Some(id) = self.ledger.rule(target.parse().unwrap()).map(|it| it.id().clone()) else { return };
+        let (by, comment) = ("operator".into(), String::new());
+        self.apply(&Command::Withdraw(Withdrawal { id, suppress_seconds: 0, by, comment }));
+    }
+
+    fn flood(&self, class: Class, late_seconds: i64) -> Crossing {
+        Crossing {
+            target: HOST.parse().unwrap(),
+            level: Level::Host,
+            limit: ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1, bps: 1 } },
+            plan: 1,
+            built_in: true,
+            span_end: self.now.plus_ms(-1000 * late_seconds),
+            traffic: Vec::new(),
+            matched: ClassSet::NONE,
+            classes: class.into(),
+            arrived_at: self.now,
+            detected_at: self.now,
+        }
+    }
+
+    fn alert(&mut self, class: Class, late_seconds: i64) {
+        let flood = self.flood(class, late_seconds);
+        self.apply(&Command::HandOver);
+        self.ledger
+            .carry_out(&Decision::alert(&flood, Unblocked::BuiltInLimit, self.plans.newest()), self.now);
+        self.apply(&Command::HandOver);
+    }
+
+    fn attacks(&self) -> Vec<&Attack> {
+        let mut all = Vec::from_iter(self.ledger.attacks().changed_after(0).map(|(_, attack)| &**attack));
+        all.sort_by_key(|attack| attack.counts_from);
+        all
+    }
+
+    fn owners(&self) -> Vec<(&str, std::ops::Range<Epoch>)> {
+        self.attacks().into_iter().map(|attack| (&*attack.customer, attack.seconds())).collect()
+    }
+}
+
+#[test]
+fn a_change_of_hands_ends_one_attack_and_begins_another_at_the_plans_first_second() {
+    let mut log = Log::new();
+    log.block(HOST, ClassSet::ALL, Action::Drop);
+    log.after(4).give_to("typo");
+    log.give_to("bolt");
+    assert_eq!(log.owners(), [("acme", Epoch::MIN..110)]);
+    assert!(!log.ledger.attacks().is_handover_due(Time(109_999)));
+    log.after(900).apply(&Command::HandOver);
+    assert_eq!(log.owners(), [("acme", Epoch::MIN..110), ("bolt", 110..Epoch::MAX)]);
+    assert_eq!(*log.attacks()[1].id, format!("{}.110", log.attacks()[0].id));
+}
+
+#[test]
+fn a_rule_that_ends_before_its_target_changes_hands_leaves_the_next_owner_no_attack() {
+    let mut log = Log::new();
+    log.give_to("bolt");
+    log.after(1).block(HOST, ClassSet::ALL, Action::Drop);
+    log.after(1).withdraw(HOST);
+    log.after(60).apply(&Command::HandOver);
+    assert_eq!(log.owners(), [("acme", Epoch::MIN..103)]);
+}
+
+#[test]
+fn a_flood_that_is_exported_after_a_change_of_hands_is_the_earlier_owners() {
+    let mut log = Log::new();
+    log.give_to("bolt");
+    log.after(20).alert(Class::Udp, 25);
+    assert_eq!(log.owners(), [("acme", Epoch::MIN..106), ("bolt", 106..Epoch::MAX)]);
+}
+
+#[test]
+fn an_alert_is_answered_while_a_wider_rule_drops_all_of_its_flood() {
+    let mut log = Log::new();
+    log.alert(Class::Udp, 0);
+    log.after(1).block(SUBNET, Class::Udp.into(), Action::RateLimit { bps: 1 << 40 });
+    assert_eq!(log.ledger.unanswered(), 1);
+    log.after(1).block(SUBNET, Class::Udp.into(), Action::Drop);
+    assert_eq!(log.ledger.unanswered(), 0);
+    assert!(log.ledger.outgrows_answer(&log.flood(Class::Syn, 0)));
+    log.after(1).alert(Class::Syn, 0);
+    assert_eq!(log.ledger.unanswered(), 1);
+    log.after(1).block(SUBNET, ClassSet::ALL, Action::Drop);
+    assert_eq!(log.ledger.unanswered_alerts().count(), 0);
+    log.after(1).withdraw(SUBNET);
+    assert_eq!(log.ledger.unanswered_alerts().count(), 1);
+}
+
+#[test]
+fn a_rate_limit_stays_on_record_however_often_its_rule_changes() {
+    let mut log = Log::new();
+    for turn in 0..100 {
+        let action = if turn == 40 { Action::RateLimit { bps: 1000 } } else { Action::Drop };
+        log.after(1).block(HOST, [Class::Udp, Class::Syn][turn % 2].into(), action);
+    }
+    let answers = &log.attacks()[0].answers;
+    assert_eq!((answers.len(), answers.iter().filter(|it| it.is_rate_limit()).count()), (32, 1));
+}
+
+#[test]
+fn in_any_history_a_second_has_one_attack_of_each_kind_and_that_is_its_owners() {
+    for seed in 0..300 {
+        let (mut rng, mut log) = (StdRng::seed_from_u64(seed), Log::new());
+        let mut all_plans = log.plans.clone();
+        for _ in 0..40 {
+            log.after([0, 1, 3, 7, 310][rng.random_range(0..5)]);
+            match rng.random_range(0..5) {
+                0 => log.give_to(["acme", "bolt", "carol"][rng.random_range(0..3)]),
+                1 => log.block(HOST, ClassSet::ALL, Action::Drop),
+                2 => log.alert(Class::Udp, rng.random_range(0..30)),
+                3 => log.withdraw(HOST),
+                _ => log.apply(&Command::HandOver),
+            }
+            all_plans.push(log.plans.newest().clone());
+        }
+        let mut taken = BTreeSet::new();
+        for attack in log.attacks() {
+            // No account reaches further back than the plans do.
+            let first = attack.counts_from.max(attack.began_at.epoch() - 300);
+            for epoch in first..attack.seconds().end.min(log.now.epoch()) {
+                assert_eq!(attack.customer, all_plans.at(epoch).customers.rows()[0].customer, "seed {seed}");
+                assert!(taken.insert((epoch, attack.is_alert)), "seed {seed}: second {epoch} counts twice");
+            }
+        }
+    }
+}
