@@ -7,14 +7,13 @@ use floodwall_api::traffic::Traffic;
 use floodwall_collector::memory::MemorySocket;
 use floodwall_controller::{Files, Handle};
 use floodwall_fakes::World;
-use floodwall_model::{Member, NodeName, Role, Time};
+use floodwall_model::{Member, NodeName, Plan, Role, Time};
 use floodwall_node::{Clock, Env, Monitor};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use crate::STEP_MS;
 use crate::record::{Log, Span};
-use crate::script::Script;
 
 /// Small enough that a pause of some seconds overflows it.
 const SOCKET_BYTES: u32 = 128 << 10;
@@ -58,11 +57,11 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// No node runs yet.
-    pub(crate) fn new(world: World, script: &Script) -> Self {
-        let files = Files::from(script.plan.clone());
+    pub(crate) fn new(world: World, plan: &Plan) -> Self {
+        let files = Files::from(plan.clone());
         let (log, members, running) = Default::default();
         let mut cluster = Self { world, log, members, files, running };
-        script.plan.members.iter().for_each(|member| cluster.add(member.clone()));
+        plan.members.iter().for_each(|member| cluster.add(member.clone()));
         cluster
     }
 

@@ -18,6 +18,7 @@ mod old_folders;
 mod record;
 mod routers;
 mod script;
+mod siege;
 #[cfg(test)]
 mod staged;
 
@@ -36,6 +37,7 @@ use self::nemesis::Nemesis;
 use self::record::Record;
 use self::routers::Routers;
 use self::script::{Climate, Script};
+pub use self::siege::FIRST_SIEGE;
 
 /// How often routers export and faults may begin or end. The nodes' own timers fire in between.
 const STEP_MS: i64 = 10;
@@ -51,7 +53,7 @@ pub struct Outcome {
 
 /// Plays one seed and judges it. A panic in any node is passed on.
 pub fn run(seed: u64) -> Outcome {
-    run_with(seed, |_, _| {})
+    if seed >= FIRST_SIEGE { siege::run(seed) } else { run_with(seed, |_, _| {}) }
 }
 
 /// The same, with two of a shard's replicas down for a while. The drawn faults do that only when two crashes happen to meet.
@@ -67,12 +69,15 @@ fn run_with(seed: u64, stage: impl FnOnce(&mut Nemesis, &Script)) -> Outcome {
 fn record(seed: u64, stage: impl FnOnce(&mut Nemesis, &Script)) -> (Script, Record) {
     let mut rng = StdRng::seed_from_u64(seed);
     let script = Script::draw(Climate::of(seed), &mut rng);
+    let record = runtime(seed).block_on(play(&script, rng, stage));
+    (script, record)
+}
+
+fn runtime(seed: u64) -> tokio::runtime::Runtime {
     let mut runtime = seeded_runtime(seed);
     #[cfg(tokio_unstable)]
     runtime.unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
-    let runtime = runtime.start_paused(true).build().expect("a runtime without I/O needs no resources");
-    let record = runtime.block_on(play(&script, rng, stage));
-    (script, record)
+    runtime.start_paused(true).build().expect("a runtime without I/O needs no resources")
 }
 
 async fn play(script: &Script, mut rng: StdRng, stage: impl FnOnce(&mut Nemesis, &Script)) -> Record {
@@ -80,7 +85,7 @@ async fn play(script: &Script, mut rng: StdRng, stage: impl FnOnce(&mut Nemesis,
     tracing::info!("{script}");
     sleep(Duration::from_millis(script.boot.ms_since(world.now()) as u64)).await;
 
-    let mut cluster = Cluster::new(world.clone(), script);
+    let mut cluster = Cluster::new(world.clone(), &script.plan);
     let mut nemesis = Nemesis::new(script, &mut cluster, StdRng::from_rng(&mut rng));
     stage(&mut nemesis, script);
     let mut routers = Routers::new(script, StdRng::from_rng(&mut rng));

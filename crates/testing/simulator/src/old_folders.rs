@@ -67,7 +67,7 @@ fn stopped_cluster() -> Cluster {
         boot: World::START,
         ..Script::draw(Climate::Mixed, &mut StdRng::seed_from_u64(0))
     };
-    Cluster::new(World::new(0, Vec::new()), &script)
+    Cluster::new(World::new(0, Vec::new()), &script.plan)
 }
 
 fn set_running(cluster: &mut Cluster, roles: &[Role], running: bool) {

@@ -33,14 +33,14 @@ pub type Counters = BTreeMap<&'static str, u64>;
 
 impl Outcome {
     /// Counts one application of a check.
-    fn require(&mut self, check: &'static str, holds: bool, detail: impl FnOnce() -> String) {
+    pub(crate) fn require(&mut self, check: &'static str, holds: bool, detail: impl FnOnce() -> String) {
         self.count(check);
         if !holds {
             self.violations.push(Violation { check, detail: detail() });
         }
     }
 
-    fn count(&mut self, name: &'static str) {
+    pub(crate) fn count(&mut self, name: &'static str) {
         *self.counters.entry(name).or_default() += 1;
     }
 }

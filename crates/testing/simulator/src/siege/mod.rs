@@ -1,0 +1,108 @@
+//! Sieges: runs that test what becomes of attacks once they are blocked.
+//!
+//! The other seeds test detection and counting under every fault, with one flood on each target. Here floods nest, rows nest,
+//! usual traffic goes on under the filters, and edges differ in what they tell of their drops. The routers note what became of
+//! every packet, and each rule's end is judged by that [`Truth`].
+
+mod ends;
+mod routers;
+mod script;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_controller::{Actor, Base, Deed, Files, Route};
+use floodwall_fakes::World;
+use floodwall_model::{Role, RuleId, Time};
+use floodwall_rules::{Block, Command, Rule};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+use self::routers::{Routers, Truth};
+use self::script::{Order, Script, Trouble};
+use crate::Outcome;
+use crate::cluster::Cluster;
+
+/// The seeds from this one on are sieges.
+pub const FIRST_SIEGE: u64 = 4_000_000_000;
+const STEP_MS: i64 = 20;
+
+/// What a siege's checks have to go by.
+pub(crate) struct Siege {
+    pub(crate) script: Script,
+    pub(crate) truth: Truth,
+    /// Every rule and alert, as it last stood.
+    pub(crate) rules: BTreeMap<RuleId, Arc<Rule>>,
+}
+
+pub(crate) fn run(seed: u64) -> Outcome {
+    let mut rng = StdRng::seed_from_u64(seed);
+    crate::runtime(seed).block_on(async {
+        let (siege, mut outcome) = (play(Script::draw(&mut rng), rng.random()).await, Outcome::default());
+        ends::check(&siege, &mut outcome);
+        outcome
+    })
+}
+
+async fn play(script: Script, seed: u64) -> Siege {
+    let world = World::new(seed, script.plan.members.clone());
+    tracing::info!("{:?}, {:?}", script.edges, script.troubles);
+    let (mut cluster, mut routers) = (Cluster::new(world.clone(), &script.plan), Routers::new(&script));
+    let mut rules = BTreeMap::new();
+    while world.now() < script.end {
+        let now = world.now();
+        impose(&script, &mut cluster, now);
+        for (_, order) in script.orders.iter().filter(|(at, _)| (0..STEP_MS).contains(&now.ms_since(*at))) {
+            give(order.clone(), &mut cluster);
+        }
+        routers.step(&script, &cluster);
+        if now.0 % 1000 < STEP_MS {
+            note_rules(&cluster, &mut rules);
+        }
+        sleep(Duration::from_millis(STEP_MS as u64)).await;
+    }
+    Siege { script, truth: routers.truth, rules }
+}
+
+fn impose(script: &Script, cluster: &mut Cluster, now: Time) {
+    cluster.world.heal();
+    for name in cluster.names(|_| true) {
+        cluster.set_running(&name, !script.has(&Trouble::Down(name.clone()), now));
+        if script.has(&Trouble::CutOff(name.clone()), now) {
+            cluster.world.isolate(&name);
+        }
+    }
+}
+
+fn give(order: Order, cluster: &mut Cluster) {
+    let Some(leader) = cluster.leader() else { return };
+    cluster.request(&leader, |api| async move {
+        match order {
+            Order::Block(target, classes) => {
+                let block =
+                    Block { target, classes, action: None, by: "operator".into(), comment: String::new() };
+                drop(api.controller.command(Command::Block(block)).await);
+            }
+            Order::Reload(plan) => {
+                let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "reload", "");
+                let files = Files { base: Base::Any, ..(*plan).into() };
+                drop(api.controller.reload(deed, files, Route::Forced).await);
+            }
+        }
+    });
+}
+
+fn note_rules(cluster: &Cluster, rules: &mut BTreeMap<RuleId, Arc<Rule>>) {
+    for api in cluster.names(|member| member.role == Role::Controller).iter().filter_map(|it| cluster.api(it))
+    {
+        api.controller.peek(|ledger| {
+            for rule in ledger.rules().chain(ledger.alerts()).chain(ledger.history()) {
+                if rules.get(rule.id()).is_none_or(|known| known.ending.is_none()) {
+                    rules.insert(rule.id().clone(), rule.clone());
+                }
+            }
+        });
+    }
+}
