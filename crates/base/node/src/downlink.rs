@@ -9,12 +9,11 @@ use floodwall_model::{Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
 use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
 use floodwall_wire::rules::RuleUpdate;
-use rand::Rng;
 
 use crate::plans::{Membership, Missed, Publisher};
 use crate::reporter::Reporter;
 use crate::time::{ControllerTime, SavedErrors};
-use crate::{Env, Event, Frame, Peer, RuleSet};
+use crate::{Env, Event, Frame, Net, Peer, RuleSet};
 
 /// Enforcers come first: they are the ones that a block waits for.
 const NODES: [Role; 3] = [Role::Enforcer, Role::Aggregator, Role::Collector];
@@ -53,6 +52,13 @@ impl Roster {
     /// The lowest versions that every node would take.
     pub fn floor(&self) -> Floor {
         self.0.lock().unwrap().values().map(|node| node.floor).fold(Floor::default(), Floor::max)
+    }
+
+    /// The connected replicas that have a later plan than this version.
+    pub(crate) fn replicas_ahead(&self, net: &Net, version: u64) -> Vec<NodeName> {
+        let mut replicas = net.connected(Role::Aggregator);
+        replicas.retain(|name| self.get(name).is_some_and(|node| node.plan > Some(version)));
+        replicas
     }
 
     fn handle_up(&self, name: &NodeName, since: Time) {
@@ -100,7 +106,7 @@ pub struct Downlink {
 }
 
 impl Downlink {
-    pub fn new(mut env: Env) -> Self {
+    pub fn new(env: Env) -> Self {
         let mut true_time = ControllerTime::new(env.me.name.clone(), env.clock.instant());
         true_time.set_controllers(env.controllers.iter().map(|member| member.name.clone()));
         let roster = Roster::default();
@@ -110,7 +116,7 @@ impl Downlink {
             true_time,
             saved_errors: SavedErrors::open(env.disk.clone()),
             publisher: Publisher::default(),
-            signer: Signer::new(env.rng.random()),
+            signer: Signer::new(env.secret),
             missed: Missed::default(),
             membership: Membership::default(),
             roster,
@@ -146,6 +152,19 @@ impl Downlink {
         self.missed.poll(held, &self.env, &self.roster)
     }
 
+    /// Whether an enforcer waits for its first plan, while this controller has none to hand out.
+    pub fn has_planless_edge(&self) -> bool {
+        let has_none = |name: &NodeName| self.roster.get(name).is_some_and(|node| node.plan.is_none());
+        self.plans.is_none() && self.env.net.connected(Role::Enforcer).iter().any(has_none)
+    }
+
+    /// Until plans are published, offers the enforcers a plan that the replicas have given, if it is their newest.
+    pub fn lend_plan(&mut self, plan: Arc<Plan>) {
+        if self.plans.is_none() && self.roster.replicas_ahead(&self.env.net, plan.version).len() < 2 {
+            self.publisher.publish(&self.env.disk, Plans::new(plan));
+        }
+    }
+
     /// Sends every node the committed rule set or a change to it, unless its version is no higher than the last.
     pub fn publish_rules(&mut self, update: impl Into<RuleUpdate>) {
         let update = update.into();
@@ -178,10 +197,7 @@ impl Downlink {
                 biased;
                 () = self.reporter.due() => self.report(),
                 () = self.publisher.changed() => {
-                    if let Some(offer) = self.publisher.offer() {
-                        self.tell(&NODES, &offer);
-                        self.tell(&[Role::Aggregator, Role::Collector], &self.publisher.voucher(&self.signer));
-                    }
+                    NODES.into_iter().for_each(|role| self.offer_plans(role, &self.env.net.connected(role)));
                 }
                 event = self.env.inbox.recv() => {
                     if let Some(event) = self.handle_event(event) {
@@ -189,6 +205,15 @@ impl Downlink {
                     }
                 }
             }
+        }
+    }
+
+    fn offer_plans(&self, role: Role, nodes: &[NodeName]) {
+        let is_edge = role == Role::Enforcer;
+        let Some(offer) = self.publisher.offer().filter(|_| is_edge || self.plans.is_some()) else { return };
+        self.env.net.broadcast(nodes, &offer);
+        if !is_edge {
+            self.env.net.broadcast(nodes, &self.publisher.voucher(&self.signer));
         }
     }
 
@@ -239,12 +264,7 @@ impl Downlink {
         if peer.role == Role::Controller {
             return self.reporter.handle_up(&peer.name);
         }
-        if let Some(offer) = self.publisher.offer() {
-            self.env.net.send(&peer.name, &offer);
-            if peer.role != Role::Enforcer {
-                self.env.net.send(&peer.name, &self.publisher.voucher(&self.signer));
-            }
-        }
+        self.offer_plans(peer.role, std::slice::from_ref(&peer.name));
         if let Some(rules) = &self.rules {
             let whole = || Frame::new(&Message::Rules(rules.clone().into()));
             self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));

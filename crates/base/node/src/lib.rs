@@ -54,5 +54,7 @@ pub struct Env {
     pub disk: Disk,
     /// Seeded by the operating system in a process, and from the run's seed in a simulation.
     pub rng: StdRng,
+    /// Made from the node's key, so that it outlives a restart and the loss of the disk.
+    pub secret: [u8; 32],
     pub monitor: Monitor,
 }

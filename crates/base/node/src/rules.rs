@@ -11,12 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Filter, NodeName, RuleId};
 use floodwall_wire::rules::RuleUpdate;
+use floodwall_wire::veto::Vetoes;
 
 /// The filters of the rules in force. A version always has the same content, on every controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RuleSet {
     pub version: u64,
     pub filters: BTreeMap<RuleId, Filter>,
+    pub vetoes: Vetoes,
 }
 
 impl RuleSet {
@@ -30,10 +32,11 @@ impl RuleSet {
     }
 
     pub(crate) fn apply(&mut self, update: RuleUpdate) {
-        self.version = update.version;
         if update.since.is_none() {
-            self.filters.clear();
+            *self = Self::default();
         }
+        self.version = update.version;
+        self.vetoes.apply(update.vetoes);
         for removal in &update.remove {
             self.filters.remove(&removal.id);
         }
@@ -42,8 +45,8 @@ impl RuleSet {
 }
 
 impl From<RuleSet> for RuleUpdate {
-    fn from(set: RuleSet) -> Self {
-        Self { version: set.version, put: set.filters.into_values().collect(), ..Self::default() }
+    fn from(RuleSet { version, filters, vetoes }: RuleSet) -> Self {
+        Self { version, put: filters.into_values().collect(), vetoes, ..Self::default() }
     }
 }
 

@@ -215,6 +215,11 @@ impl Uplink {
             Event::Message(peer, Message::ToController(ToController::WantPlanAfter(version))) => {
                 self.relay.handle_want_after(&self.env.net, &peer.name, version);
             }
+            Event::Message(peer, Message::WantVetoes(after)) => {
+                if let Some(rules) = self.rules.as_ref().filter(|rules| rules.version > after) {
+                    self.env.net.send(&peer.name, &Message::Vetoes(rules.version, rules.vetoes.after(after)));
+                }
+            }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
         }

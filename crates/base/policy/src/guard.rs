@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use floodwall_model::{Filter, Mitigation, Plan, Policy, Threshold};
 use ipnet::IpNet;
 
-use crate::{Forbidden, Terms, outermost, remainder, spared_ranges};
+use crate::{Forbidden, Terms, grounds, outermost, remainder, spared_ranges};
 
 #[derive(Debug)]
 pub struct Guard {
@@ -25,21 +25,30 @@ struct Row {
     parent: u32,
     customer: u32,
     terms: u32,
+    grounds: u32,
 }
 
 impl Guard {
-    pub fn new(Plan { customers, policy, .. }: &Plan) -> Self {
+    pub fn new(plan @ Plan { customers, policy, .. }: &Plan) -> Self {
+        let of_policy = grounds::of_policy(plan);
         let (mut names, mut terms) = (HashMap::new(), HashMap::new());
         let rows = customers.rows().iter().zip(0..).map(|(row, id)| Row {
             prefix: row.prefix,
             parent: row.prefix.supernet().and_then(|around| customers.covering(around)).unwrap_or(id),
             customer: number(&mut names, row.customer.as_str()),
             terms: number(&mut terms, Terms::of(row)),
+            grounds: grounds::of_row(of_policy, row),
         });
         let rows = rows.collect();
         let mut terms: Vec<_> = terms.into_iter().collect();
         terms.sort_unstable_by_key(|(_, number)| *number);
         Self { policy: policy.clone(), rows, terms: terms.into_iter().map(|(terms, _)| terms).collect() }
+    }
+
+    /// The same as [`grounds`](crate::grounds()) gives for the plan.
+    pub fn grounds(&self, target: IpNet) -> u32 {
+        let (row, inside) = self.rows_at(target);
+        row.map_or(0, |row| grounds::of_target(row.grounds, inside.map(|row| row.prefix)))
     }
 
     /// The filter as the plan allows it, if that differs: sparing all that the plan spares, at a step that its row accepts.

@@ -1,7 +1,7 @@
 //! What may be blocked, whoever asks. Controllers decide by this, and each enforcer checks it again.
 
+mod grounds;
 mod guard;
-pub mod version;
 
 use floodwall_model::{
     Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
@@ -10,10 +10,11 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+pub use grounds::grounds;
 pub use guard::Guard;
 
 /// Evidence that arrived longer ago than this starts no rule.
-const FRESH_MS: i64 = 10_000;
+pub const FRESH_MS: i64 = 10_000;
 
 /// Why no rule may have a target.
 #[derive(Clone, Copy, Debug, Error, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,6 +93,7 @@ pub async fn start(settings: Settings) -> Result<Env, StartError> {
         tokio::spawn(tls::accept(listener, acceptor, mesh));
     }
     Ok(Env {
+        secret: floodwall_keys::sha256(format!("secret of {}", credentials.key_pem).as_bytes()),
         me,
         lineage,
         restored_from,

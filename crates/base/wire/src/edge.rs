@@ -80,8 +80,8 @@ impl Lacks {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orphan {
     pub target: IpNet,
-    /// Changes whenever a controller sends the filter again, so that a late dismissal cannot remove a newer one.
-    pub serial: u64,
+    /// When its newest proof arrived. A dismissal leaves the filter of any later one.
+    pub arrived_at: Time,
     /// The version of the edge's committed set.
     pub version: u64,
     pub warrants: Vec<Bytes>,

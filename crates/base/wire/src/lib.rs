@@ -15,6 +15,7 @@ pub mod reading;
 pub mod replica;
 pub mod routing;
 pub mod rules;
+pub mod veto;
 
 use floodwall_model::Role;
 use serde::{Deserialize, Serialize};
@@ -38,7 +39,7 @@ pub enum Message {
 
     Rules(rules::RuleUpdate),
     Provisional(rules::Provisional),
-    Dismissals(Vec<rules::Dismissal>),
+    Assent(rules::Assent),
 
     Edge(Box<edge::EdgeReport>),
     /// The named enforcer's report, from a controller that it can reach.
@@ -74,6 +75,11 @@ pub enum Message {
     /// How long ago the sender was last in touch with these enforcers. The first on a connection names all that it has met.
     EdgesMet(Vec<(floodwall_model::NodeName, std::time::Duration)>),
 
+    /// A controller with no leader asks a replica for the vetoes after this version of the rule set.
+    WantVetoes(u64),
+    /// The version that the replica has, if that is later, and those vetoes.
+    Vetoes(u64, veto::Vetoes),
+
     /// The controller knows of a whole restore, and asks for each [`Self::Vanished`] from the latest on.
     Restored,
     /// The rules that a whole set has taken from an enforcer without naming their ends.
@@ -107,9 +113,10 @@ impl Message {
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
 
             Self::Rules(_) => from == Controller && to != Controller,
-            Self::Provisional(_) | Self::Dismissals(_) | Self::Advice(_) => {
-                (from, to) == (Controller, Enforcer)
-            }
+            Self::Provisional(_) | Self::Advice(_) => (from, to) == (Controller, Enforcer),
+            Self::Assent(_) => (from, to) == (Controller, Controller),
+            Self::WantVetoes(_) => (from, to) == (Controller, Aggregator),
+            Self::Vetoes(..) => (from, to) == (Aggregator, Controller),
 
             Self::Restored => (from, to) == (Controller, Enforcer),
             Self::Edge(_) | Self::Vanished(_) => (from, to) == (Enforcer, Controller),

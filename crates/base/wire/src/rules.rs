@@ -1,9 +1,11 @@
 //! From every controller to the other nodes.
 
 use bytes::Bytes;
-use floodwall_model::{Filter, RuleId, Time};
+use floodwall_model::{Filter, NodeName, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+
+use crate::veto::Vetoes;
 
 /// The committed rule set, or a change to it. Any controller may send it; the highest version wins.
 ///
@@ -12,10 +14,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleUpdate {
     pub version: u64,
-    /// `None` if `put` is the whole set. A pause or a new plan always comes with the whole set.
+    /// `None` if `put` and `vetoes` are the whole set.
     pub since: Option<u64>,
     pub put: Vec<Filter>,
     pub remove: Vec<Removal>,
+    pub vetoes: Vetoes,
     /// When a leader last had no rule left to commit. A provisional filter that is overdue when this changes is an orphan.
     pub settled_at: Time,
 }
@@ -33,8 +36,6 @@ impl RuleUpdate {
 pub struct Removal {
     pub target: IpNet,
     pub id: RuleId,
-    /// The first version without it.
-    pub version: u64,
 }
 
 /// Filters that a controller expects to be committed, sent straight to the enforcers.
@@ -44,9 +45,8 @@ pub struct Removal {
 pub struct Provisional {
     /// The version of the rule set against which they were judged.
     pub version: u64,
-    /// The plans, by version, that they were judged by though that set is from before them. Each has raised the set's
-    /// version once, and those rises forbid nothing.
-    pub missed_plans: Vec<u64>,
+    /// The version of the newest plan that the controller had.
+    pub plan: u64,
     /// When the oldest evidence behind them reached a collector. A filter that is only sent again counts as new.
     pub arrived_at: Time,
     pub filters: Vec<ProvisionalFilter>,
@@ -61,13 +61,33 @@ pub struct ProvisionalFilter {
     pub warrant: Option<Bytes>,
     /// It is for a large flood, and may take the last tenth of the budget.
     pub is_large: bool,
+    /// When the newest record behind its proof reached a collector.
+    pub arrived_at: Time,
+    /// A digest of all that the controller's plan says of its target.
+    pub grounds: u32,
+    /// It widens or restates a rule, and so is void once that has ended.
+    pub needs_rule: bool,
 }
 
-/// An [orphan](crate::edge::Orphan) that will get no rule, so its edge should remove it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dismissal {
-    pub target: IpNet,
-    pub serial: u64,
+/// Between controllers. One sends provisional filters only on the assent of a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Assent {
+    Ask(u64),
+    Give {
+        /// The number that was asked with.
+        ask: u64,
+        /// `None` until the sender has caught up since it started.
+        reached: Option<Reached>,
+        /// The controllers that may still be acting on its assent.
+        holders: Vec<NodeName>,
+    },
+}
+
+/// How far a controller has followed the log: the versions of its rule set and of its newest plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reached {
+    pub rules: u64,
+    pub plan: u64,
 }
 
 /// From a controller that is in touch with a majority, to an edge that doubts its set or is short of routes.

@@ -21,6 +21,7 @@ use rand::Rng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::authority::Standing;
 use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
 use crate::missed::Missed;
@@ -33,9 +34,6 @@ use crate::{Base, Handle, PackedTexts, startup, strangers};
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
 const IMMINENT_SECONDS: i64 = 10;
-/// How long after it was last in touch with a majority a controller still sends provisional filters: one failover
-/// between distant sites. After that it is probably cut off, and its ledger may be out of date.
-const IN_TOUCH_FOR: Duration = Duration::from_secs(3);
 /// A commit costs three syncs, and a round of messages between each controller and every aggregator. Provisional filters
 /// do not wait for it, so the leader leaves this long between proposals for each aggregator, up to the longest gap.
 const PROPOSAL_GAP: Duration = Duration::from_millis(8);
@@ -72,7 +70,6 @@ pub(crate) async fn run(
             Some(Ok(result)) = driver.committing.join_next() => driver.handle_commit(result),
             () = clock.sleep_until(driver.act_at.unwrap_or_default()), if driver.act_at.is_some() => true,
             _ = ticker.tick() => driver.handle_tick(),
-            Some(Ok(true)) = driver.returning.join_next() => driver.handle_returned(),
             Some(Ok(state)) = driver.replaying.join_next() => driver.handle_replayed(state),
             event = driver.downlink.next() => driver.handle_events(event),
             () = tokio::task::coop::consume_budget(), if !driver.backlog.is_empty() => driver.work(),
@@ -102,6 +99,7 @@ struct Driver {
     /// It started with files that had been edited.
     has_new_files: bool,
     has_served: bool,
+    has_new_assent: bool,
     publisher: Publisher,
     /// The leader as of the last tick, if that is another controller.
     followed: Option<NodeName>,
@@ -116,10 +114,6 @@ struct Driver {
     seal_key: SealKey,
     /// The lowest versions that every node would take, as of the last tick.
     floor: Floor,
-    /// When this controller was last in touch with a majority, and had a leader or was the best informed.
-    in_touch_at: Option<Instant>,
-    /// Waits for what was committed while it was out of touch.
-    returning: JoinSet<bool>,
 }
 
 impl Driver {
@@ -136,6 +130,7 @@ impl Driver {
             missed: Missed::default(),
             has_new_files: false,
             has_served: false,
+            has_new_assent: false,
             publisher: Publisher::default(),
             followed: None,
             act_at: None,
@@ -146,8 +141,6 @@ impl Driver {
             revoker: Revoker::default(),
             seal_key: SealKey(downlink.env.rng.random()),
             floor: Floor::default(),
-            in_touch_at: None,
-            returning: JoinSet::new(),
             handle,
             downlink,
         }
@@ -157,7 +150,7 @@ impl Driver {
         tracing::info!("caught up");
         (self.caught_up, self.has_new_files, self.tentative) = (true, has_new_files, None);
         self.replaying.abort_all();
-        self.handle_returned();
+        self.handle_state();
         self.handle_tick()
     }
 
@@ -169,7 +162,7 @@ impl Driver {
         tracing::warn!("not voting yet, but in touch with a majority: blocking floods ahead of their commit");
         self.publisher.handle_plan(plans.newest());
         self.downlink.admit(&plans.newest().members);
-        self.missed = Missed::default();
+        self.missed.forget_plans();
         self.tentative = state;
         self.handle_tick()
     }
@@ -217,7 +210,7 @@ impl Driver {
 
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
-        self.follow_missed_plans();
+        self.follow_missed();
         self.follow_revocations();
         if self.caught_up && self.handle.refills_most() {
             self.handle.note_restore();
@@ -248,59 +241,55 @@ impl Driver {
 
     fn follow_touch(&mut self) {
         let (consensus, clock) = (&self.handle.0.consensus, &self.handle.0.clock);
-        self.in_touch_at.take_if(|at| clock.instant() - *at >= IN_TOUCH_FOR);
-        if self.in_touch_at.is_none() {
+        self.handle.ask_for_assent(clock.instant());
+        if self.assented().is_none() {
             self.decide(|decider, _| decider.handle_out_of_touch());
-            self.tentative = None;
+            self.tentative.take_if(|_| !consensus.is_best_informed());
         }
-        let is_led = self.caught_up && consensus.is_current();
-        let has_kept_up = self.in_touch_at.is_some() || self.leadership.is_some();
-        if is_led && !has_kept_up && self.returning.is_empty() {
+        let lacks_state = !self.caught_up && self.tentative.is_none() && self.replaying.is_empty();
+        if lacks_state && consensus.is_best_informed() && clock.is_synced() {
             let consensus = consensus.clone();
-            self.returning.spawn(async move { consensus.barrier().await.is_ok() });
-        }
-        if (is_led && has_kept_up) || (consensus.is_best_informed() && clock.is_synced()) {
-            self.in_touch_at = Some(clock.instant());
-            if !self.caught_up && self.tentative.is_none() && self.replaying.is_empty() {
-                let consensus = consensus.clone();
-                self.replaying.spawn(async move { consensus.tentative_state().await });
-            }
+            self.replaying.spawn(async move { consensus.tentative_state().await });
         }
     }
 
-    fn handle_returned(&mut self) -> bool {
-        self.in_touch_at = Some(self.handle.0.clock.instant());
-        self.handle_state()
+    /// When the assent was asked for on which this controller may send provisional filters, if it may.
+    fn assented(&self) -> Option<Instant> {
+        let consensus = &self.handle.0.consensus;
+        let is_best_informed =
+            consensus.is_best_informed() || (self.leadership.is_some() && consensus.is_current());
+        let (reached, others_needed) =
+            self.own(|state| Some((state.reached(), state.others_needed()?)))??;
+        let standing = Standing { reached, others_needed, is_best_informed };
+        self.handle.authority().assented(standing, self.handle.0.clock.instant())
     }
 
-    fn follow_missed_plans(&mut self) {
+    fn follow_missed(&mut self) {
         let consensus = &self.handle.0.consensus;
         if self.caught_up && consensus.is_current() {
             self.missed = Missed::default();
-        } else if consensus.is_best_informed()
-            && let Some(own) = self.own_plans()
+            return;
+        }
+        let version = self.own(|state| state.ledger.version()).unwrap_or(0);
+        self.missed.ask_for_vetoes(version, &self.downlink.env.net);
+        if consensus.is_best_informed()
+            && let Some(own) = self.own(|state| state.plans().cloned()).flatten()
         {
-            self.missed.poll(&own, &mut self.downlink);
+            self.missed.poll_plans(&own, &mut self.downlink);
         }
     }
 
-    /// The plans of the state that this controller judges by.
-    fn own_plans(&self) -> Option<Plans> {
+    /// Looks at the state that this controller judges by, if it has one.
+    fn own<T>(&self, look: impl FnOnce(&State) -> T) -> Option<T> {
         match &self.tentative {
-            Some(state) => state.plans().cloned(),
-            None => self.handle.0.state.borrow().plans().filter(|_| self.caught_up).cloned(),
+            Some(state) => Some(look(state)),
+            None => self.caught_up.then(|| look(&self.handle.0.state.borrow())),
         }
     }
 
     /// Runs `step` on the decider, if this controller has a state to judge by.
     fn decide<T>(&self, step: impl FnOnce(&mut Decider, Context<'_>) -> T) -> Option<T> {
-        match &self.tentative {
-            Some(state) => self.handle.decide_on(state, &self.missed, true, step),
-            None if self.caught_up => {
-                self.handle.decide_on(&self.handle.0.state.borrow(), &self.missed, false, step)
-            }
-            None => None,
-        }
+        self.own(|state| self.handle.decide_on(state, &self.missed, self.tentative.is_some(), step))?
     }
 
     fn handle_events(&mut self, first: Event) -> bool {
@@ -310,7 +299,7 @@ impl Driver {
             let Some(event) = next.flatten() else { break };
             self.handle_event(event);
         }
-        self.work()
+        self.work() | std::mem::take(&mut self.has_new_assent)
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -346,6 +335,16 @@ impl Driver {
                 self.revoker.handle_shown(peer.name, copies)
             }
             Event::Message(_, Message::Vanished(rules)) => handle.note_vanished(rules),
+            Event::Message(peer, Message::Assent(message)) => {
+                let own = self.caught_up.then(|| handle.0.state.borrow().reached());
+                match handle.authority().handle_message(peer.name.clone(), message, own, now) {
+                    Some(answer) => _ = net.send(&peer.name, &Message::Assent(answer)),
+                    None => self.has_new_assent = true,
+                }
+            }
+            Event::Message(peer, Message::Vetoes(version, vetoes)) => {
+                self.missed.handle_vetoes(peer.name, (version, vetoes));
+            }
             Event::Message(peer, Message::Unheard(replicas)) => {
                 self.relay.handle_unheard(peer.name, replicas)
             }
@@ -389,12 +388,9 @@ impl Driver {
             self.decide(|decider, context| match work {
                 Work::Evidence(replica, evidence) => decider.handle_evidence(&replica, evidence, context),
                 Work::Report(enforcer, report) => {
-                    let dismissals = decider.handle_edge(&enforcer, &report, context);
+                    decider.handle_edge(&enforcer, &report, context);
                     let speaks = self.leadership.is_some() || self.stands_in_for(&report);
                     let (net, is_current) = (&self.downlink.env.net, || self.handle.0.consensus.is_current());
-                    if speaks && !dismissals.is_empty() && is_current() {
-                        net.send(&enforcer, &Message::Dismissals(dismissals));
-                    }
                     if speaks && report.wants_advice && !context.is_tentative && is_current() {
                         net.send(&enforcer, &Message::Advice(decider.advice(context)));
                     }
@@ -437,16 +433,18 @@ impl Driver {
     }
 
     fn write_to_nodes(&mut self) {
-        let is_in_touch =
-            self.in_touch_at.is_some_and(|at| self.handle.0.clock.instant() - at < IN_TOUCH_FOR);
+        let assented = self.assented();
         let follows = self.followed.is_some() && self.leadership.is_none();
         let mut publisher = std::mem::take(&mut self.publisher);
-        let writes = self.decide(|decider, context| publisher.poll(decider, context, is_in_touch, follows));
+        let writes = self.decide(|decider, context| {
+            assented.inspect(|asked_at| decider.handle_assent(*asked_at));
+            decider.wants_assent_from().inspect(|from| self.handle.ask_for_assent(*from));
+            publisher.poll(decider, context, assented.is_some(), follows)
+        });
         let Writes { provisional, updates, next_at } = writes.unwrap_or_default();
         (self.publisher, self.act_at) = (publisher, next_at);
         if let Some(mut provisional) = provisional {
-            provisional.missed_plans =
-                self.own_plans().map(|own| self.missed.restrictions(&own)).unwrap_or_default();
+            self.missed.apply_vetoes(&mut provisional);
             let net = &self.downlink.env.net;
             let sent: Vec<_> =
                 provisional.filters.iter().map(|it| (it.filter.target, it.filter.classes)).collect();

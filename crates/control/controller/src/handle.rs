@@ -1,19 +1,20 @@
 //! A running controller as the HTTP API sees it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::{Calls, Consensus, Unavailable};
-use floodwall_model::{Instant, NodeName, Plan, Plans, Time};
+use floodwall_model::{Instant, NodeName, Plan, Plans, Role, Time};
 use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
-use floodwall_rules::{Command, Context, Decider, Ledger, Refusal, Rule, SealKey};
+use floodwall_rules::{ASSENT_HOLDS, Command, Context, Decider, Ledger, Refusal, Rule, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::authority::{Authority, Following};
 use crate::missed::Missed;
 use crate::restore::Restore;
 use crate::startup::Started;
@@ -22,6 +23,8 @@ use crate::{Denial, Rejection, Revocation};
 
 /// How long a change waits for a controller that has just started to learn the time.
 const TIME_PATIENCE: Duration = Duration::from_millis(2500);
+/// How long a committed pause or withdrawal waits for a majority to say that they have it.
+const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
 /// Every node that runs connects to a controller within this long of its start.
 const NODES_CALL_WITHIN: Duration = Duration::from_millis(1500);
 
@@ -64,6 +67,7 @@ pub(crate) struct Shared {
     pub(crate) restore: Mutex<Restore>,
     started_at: Instant,
     decider: Mutex<Decider>,
+    authority: Mutex<Authority>,
 }
 
 #[derive(Clone)]
@@ -91,6 +95,7 @@ impl Handle {
             restore: Mutex::default(),
             started_at: env.clock.instant(),
             decider: Mutex::default(),
+            authority: Mutex::new(Authority::new(env.rng.random())),
         }))
     }
 
@@ -182,10 +187,55 @@ impl Handle {
 
     /// Commits a command through the leader. For a block or a withdrawal, returns the rule.
     pub async fn command(&self, command: Command) -> Result<Option<Arc<Rule>>, Error> {
-        match self.propose(Change::Rules(vec![command])).await? {
-            Outcome::Rules(outcome) => Ok(outcome?),
-            _ => Err(Unavailable::Rejoining.into()),
+        self.carry_out(command, async |command| Ok(self.propose(Change::Rules(vec![command])).await?)).await
+    }
+
+    /// Returns once a command is committed and, if it forbids blocks, once no controller can send a filter against it.
+    pub(crate) async fn carry_out<F: Future<Output = Result<Outcome, Error>>>(
+        &self,
+        command: Command,
+        commit: impl FnOnce(Command) -> F,
+    ) -> Result<Option<Arc<Rule>>, Error> {
+        let forbids = matches!(command, Command::Pause(true) | Command::Withdraw(_));
+        let Outcome::Rules(outcome) = commit(command).await? else {
+            return Err(Unavailable::Rejoining.into());
+        };
+        let rule = outcome?;
+        if forbids {
+            self.0.consensus.barrier().await.map_err(|_| Unavailable::Interrupted)?;
+            timeout(FOLLOWED_WITHIN, self.await_followers()).await.map_err(|_| Unavailable::Interrupted)?;
         }
+        Ok(rule)
+    }
+
+    async fn await_followers(&self) {
+        let (reached, others_needed) = {
+            let state = self.0.state.borrow();
+            (state.reached(), state.others_needed().unwrap_or(0))
+        };
+        let (mut pause, mut majority_since) = (Duration::from_millis(2), None);
+        loop {
+            let now = self.0.clock.instant();
+            if let Following::Majority { laggards } = self.authority().following(reached, others_needed, now)
+                && (laggards.iter().all(|it| it == self.name())
+                    || now - *majority_since.get_or_insert(now) > ASSENT_HOLDS)
+            {
+                return;
+            }
+            self.ask_for_assent(now);
+            sleep(pause).await;
+            pause = (2 * pause).min(ASSENT_HOLDS / 10);
+        }
+    }
+
+    /// Asks the other controllers, unless they have been asked since `wanted_from`.
+    pub(crate) fn ask_for_assent(&self, wanted_from: Instant) {
+        let ask = self.authority().poll_ask(wanted_from, self.0.clock.instant());
+        ask.into_iter().for_each(|ask| self.0.net.broadcast_role(Role::Controller, &Message::Assent(ask)));
+    }
+
+    pub(crate) fn authority(&self) -> MutexGuard<'_, Authority> {
+        self.0.authority.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) async fn propose(&self, change: Change) -> Result<Outcome, Unavailable> {

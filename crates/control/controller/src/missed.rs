@@ -1,44 +1,89 @@
-//! The plans that a controller with no leader has missed, and has got from the replicas.
+//! The plans and vetoes that a controller with no leader has missed, and has got from the replicas.
 //!
-//! They serve only to judge floods for provisional filters. They are neither stored nor handed out, since after a restore
-//! they may be of an abandoned history.
+//! They serve only for provisional filters, and are not stored. Two replicas must send the same, so that one that is
+//! breached can neither change a plan nor stop blocks.
 
-use floodwall_model::{Member, Plan, Plans};
-use floodwall_node::Downlink;
+use std::collections::BTreeMap;
+
+use floodwall_model::{NodeName, Plans, Role};
+use floodwall_node::{Downlink, Net};
+use floodwall_wire::Message;
+use floodwall_wire::rules::Provisional;
+use floodwall_wire::veto::Vetoes;
+
+/// One more than must agree.
+const ASKED: usize = 3;
 
 #[derive(Default)]
-pub(crate) struct Missed(Option<Plans>);
+pub(crate) struct Missed {
+    plans: Option<Plans>,
+    /// The version of the last plan that the replicas gave.
+    confirmed: Option<u64>,
+    /// The version of the replicas' rule set, and its vetoes beyond this controller's.
+    vetoes: (u64, Vetoes),
+    /// Answers that no second replica has matched yet.
+    answers: BTreeMap<NodeName, (u64, Vetoes)>,
+    /// How many replicas it has asked so far, so that they take turns.
+    turn: usize,
+}
 
 impl Missed {
-    /// Gets the next plan that the replicas have and the log's plans, `own`, lack.
-    pub(crate) fn poll(&mut self, own: &Plans, downlink: &mut Downlink) {
-        let Some(plan) = downlink.poll_missed_plan(self.or(own).newest().version) else { return };
+    /// Gets the next plan that the replicas have and the log's plans, `own`, lack. An enforcer with an empty disk takes
+    /// no filter without a plan, and a log that no leader has confirmed may end in one that was never committed. So that
+    /// enforcer is lent the replicas' copy.
+    pub(crate) fn poll_plans(&mut self, own: &Plans, downlink: &mut Downlink) {
+        let newest = self.or(own).newest().version;
+        let needs_copy = self.confirmed.is_none() && downlink.has_planless_edge();
+        let Some(plan) = downlink.poll_missed_plan(newest.saturating_sub(needs_copy.into())) else { return };
+        self.confirmed = Some(plan.version);
+        downlink.lend_plan(plan.clone());
+        if plan.version <= newest {
+            return;
+        }
         tracing::warn!(version = plan.version, "judging floods by a plan that only the replicas could give");
         let added =
             plan.members.iter().filter(|it| own.newest().members.iter().all(|known| known.name != it.name));
         downlink.admit(&Vec::from_iter(own.newest().members.iter().chain(added).cloned()));
         let mut plans = self.or(own).clone();
         plans.push(plan);
-        self.0 = Some(plans);
+        self.plans = Some(plans);
     }
 
     /// The newest plans that it knows of.
     pub(crate) fn or<'a>(&'a self, own: &'a Plans) -> &'a Plans {
-        self.0.as_ref().filter(|plans| plans.newest().version > own.newest().version).unwrap_or(own)
+        self.plans.as_ref().filter(|plans| plans.newest().version > own.newest().version).unwrap_or(own)
     }
 
-    /// The versions of those after `own` that have certainly raised the version of the rule set. One that only moves rows
-    /// or revokes keys has not.
-    pub(crate) fn restrictions(&self, own: &Plans) -> Vec<u64> {
-        let missed = || self.or(own).iter().filter(|plan| plan.version > own.newest().version);
-        let pairs = [own.newest()].into_iter().chain(missed()).zip(missed());
-        pairs.filter(|(before, after)| has_other_files(before, after)).map(|(_, it)| it.version).collect()
+    /// The log's plans have been read again.
+    pub(crate) fn forget_plans(&mut self) {
+        self.plans = None;
     }
-}
 
-fn has_other_files(before: &Plan, after: &Plan) -> bool {
-    let keyless = |it: &Member| Member { key_generation: 0, ..it.clone() };
-    before.policy != after.policy
-        || before.customers.rows() != after.customers.rows()
-        || before.members.iter().map(keyless).ne(after.members.iter().map(keyless))
+    /// Asks for the vetoes after version `own` of the rule set.
+    pub(crate) fn ask_for_vetoes(&mut self, own: u64, net: &Net) {
+        let replicas = net.connected(Role::Aggregator);
+        self.turn = (self.turn + ASKED) % replicas.len().max(1);
+        let asked = replicas.iter().cycle().skip(self.turn).take(ASKED.min(replicas.len()));
+        net.broadcast(asked, &Message::WantVetoes(own.max(self.vetoes.0)));
+    }
+
+    pub(crate) fn handle_vetoes(&mut self, replica: NodeName, answer: (u64, Vetoes)) {
+        self.answers.remove(&replica);
+        if self.answers.values().all(|other| *other != answer) {
+            self.answers.insert(replica, answer);
+        } else if answer.0 > self.vetoes.0 {
+            self.answers.clear();
+            self.vetoes.0 = answer.0;
+            self.vetoes.1.apply(answer.1);
+        }
+    }
+
+    /// Applies those vetoes for the edges, which may have missed them too.
+    pub(crate) fn apply_vetoes(&self, Provisional { version, filters, .. }: &mut Provisional) {
+        let vetoes = &self.vetoes.1;
+        filters.retain(|it| !vetoes.forbids(it.filter.target, *version, it.arrived_at));
+        for filter in filters.iter_mut().filter(|it| !it.needs_rule).map(|it| &mut it.filter) {
+            vetoes.next_id(filter.target, *version).inspect(|id| filter.rule_id.clone_from(id));
+        }
+    }
 }

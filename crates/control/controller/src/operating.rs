@@ -13,10 +13,7 @@ use crate::{Access, Deed, Denial, Error, Files, Handle, Registry, Rejection, Rel
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
     pub async fn command_as(&self, deed: Deed, command: Command) -> Result<Option<Arc<Rule>>, Error> {
-        match self.request(deed, Request::Rules(command)).await? {
-            Outcome::Rules(outcome) => Ok(outcome?),
-            _ => Err(Unavailable::Rejoining.into()),
-        }
+        self.carry_out(command, |command| self.request(deed, Request::Rules(command))).await
     }
 
     /// Commits a plan, which takes effect a few seconds later. Call [`Self::catch_up`] first, or files that are based on

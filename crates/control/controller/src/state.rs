@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{NodeName, Place, Plans, Time};
+use floodwall_model::{NodeName, Place, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
+use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
 
 use crate::Revocation;
@@ -98,6 +99,15 @@ impl State {
     /// `None` until the first controller has reported its files.
     pub(crate) fn plans(&self) -> Option<&Plans> {
         self.registry.plans.as_ref()
+    }
+
+    pub(crate) fn reached(&self) -> Reached {
+        Reached { rules: self.ledger.version(), plan: self.registry.version() }
+    }
+
+    /// How many other controllers make a majority with one.
+    pub(crate) fn others_needed(&self) -> Option<usize> {
+        Some(self.registry.newest()?.with_role(Role::Controller).count() / 2)
     }
 
     pub(crate) fn revocations(&self) -> impl Iterator<Item = Revocation> {

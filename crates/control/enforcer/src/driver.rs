@@ -50,7 +50,7 @@ pub async fn start(
         }
         installed.fitted = saved.fitted.into_iter().map(|filter| (filter.target, Arc::new(filter))).collect();
         let put = saved.filters.into_iter().map(|(filter, _)| filter).collect();
-        RuleUpdate { version: saved.version, put, ..RuleUpdate::default() }
+        RuleUpdate { version: saved.version, put, vetoes: saved.vetoes, ..RuleUpdate::default() }
     });
     let handle = Handle {
         installed: Arc::new(Mutex::new(installed)),
@@ -170,9 +170,6 @@ impl Driver {
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
                 committed.into_iter().for_each(|update| self.handle_rules(&peer.name, update));
             }
-            Input::Message(_, Message::Dismissals(dismissals)) => {
-                dismissals.into_iter().for_each(|dismissal| self.wanted.handle_dismissal(dismissal));
-            }
             Input::Message(peer, Message::Restored) => self.wanted.handle_restored(peer.name),
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
             Input::Up(_) => {
@@ -278,7 +275,7 @@ impl Driver {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
         let fitted = installed.fitted.values().map(|filter| Filter::clone(filter)).collect();
-        Saved { version, filters: filters.collect(), fitted }
+        Saved { version, filters: filters.collect(), vetoes: self.wanted.vetoes().clone(), fitted }
     }
 
     fn handle_saved(&mut self, result: Result<(), DiskError>) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use floodwall_model::{Filter, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
+use floodwall_wire::veto::Vetoes;
 use redb::{Database, ReadableDatabase, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ pub(crate) struct Saved {
     pub(crate) version: u64,
     /// Each committed filter, and when this edge installed it, if it has.
     pub(crate) filters: Vec<(Filter, Option<Time>)>,
+    pub(crate) vetoes: Vetoes,
     /// It has a table of its own.
     #[serde(skip)]
     pub(crate) fitted: Vec<Filter>,

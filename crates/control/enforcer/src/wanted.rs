@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, RuleId, Time};
 use floodwall_node::RuleFeed;
-use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh, version};
+use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh};
 use floodwall_wire::edge::Orphan;
-use floodwall_wire::rules::{Advice, Dismissal, Provisional, RuleUpdate};
+use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, RuleUpdate};
+use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
 
 use crate::provisional::{Awaiting, ByTarget, Provisionals};
@@ -85,6 +86,7 @@ pub(crate) struct Wanted {
     /// The version of `committed`, once there is a set.
     version: Option<u64>,
     committed: ByTarget<Arc<Filter>>,
+    vetoes: Vetoes,
     settled_at: Time,
     authority: Authority,
     feed: RuleFeed,
@@ -111,6 +113,7 @@ impl Wanted {
             is_retired: false,
             version: None,
             committed: ByTarget::default(),
+            vetoes: Vetoes::default(),
             settled_at: Time::default(),
             authority: Authority::Saved,
             feed: RuleFeed::default(),
@@ -184,24 +187,41 @@ impl Wanted {
         let settled_at = update.settled_at;
         self.apply(update);
         if std::mem::replace(&mut self.settled_at, settled_at) != settled_at {
-            self.provisional.handle_settlement(instant);
+            self.provisional.handle_settlement(settled_at, instant);
         }
         self.keep_budget();
         true
     }
 
     pub(crate) fn handle_provisional(&mut self, provisional: Provisional, now: Time, instant: Instant) {
-        let Provisional { version: judged, missed_plans, arrived_at, mut filters, .. } = provisional;
+        let Provisional { version: judged, plan, arrived_at, mut filters, .. } = provisional;
         if !is_fresh(arrived_at, now) {
             return;
         }
+        filters.retain(|filter| !self.forbids(filter, judged, plan));
         let unplaced =
             filters.iter().filter(|it| it.is_large && !self.filters.contains_key(&it.filter.target)).count();
         self.make_room(policy::places(&self.guard.policy, true).saturating_sub(unplaced), false);
         filters.sort_by_key(|it| !it.is_large);
         self.large.extend(filters.iter().filter(|it| it.is_large).map(|it| it.filter.target));
-        let plans = missed_plans.iter().filter(|plan| **plan <= self.plan).count();
-        filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant), plans));
+        filters.into_iter().for_each(|filter| self.offer(Awaiting::new(filter, judged, instant)));
+    }
+
+    /// Whether this node knows of something against a filter that its controller, with these versions of the rule set
+    /// and the plan, could not know.
+    fn forbids(&self, new: &ProvisionalFilter, judged: u64, plan: u64) -> bool {
+        let ProvisionalFilter {
+            filter: filter @ Filter { target, .. }, arrived_at, grounds, needs_rule, ..
+        } = new;
+        let has_lost_its_rule =
+            || *needs_rule && self.committed.get(target).is_none_or(|rule| rule.rule_id != filter.rule_id);
+        let is_needless = || {
+            narrowest_cover(filter, &self.committed)
+                .is_some_and(|it| self.committed[&it].action == filter.action)
+        };
+        self.vetoes.forbids(*target, judged, *arrived_at)
+            || (plan < self.plan && self.guard.grounds(*target) != *grounds)
+            || (Some(judged) < self.version && (has_lost_its_rule() || is_needless()))
     }
 
     pub(crate) fn handle_advice(&mut self, Advice { version, large }: Advice) {
@@ -210,12 +230,6 @@ impl Wanted {
         }
         self.large.extend(large);
         self.changed = true;
-    }
-
-    pub(crate) fn handle_dismissal(&mut self, dismissal: Dismissal) {
-        if self.provisional.handle_dismissal(dismissal) {
-            self.refresh(dismissal.target);
-        }
     }
 
     /// What the edge should hold, if that has changed. An enforcer that has heard of no filter gives no order.
@@ -246,6 +260,10 @@ impl Wanted {
 
     pub(crate) fn floor(&self) -> u64 {
         self.feed.floor(self.version)
+    }
+
+    pub(crate) fn vetoes(&self) -> &Vetoes {
+        &self.vetoes
     }
 
     pub(crate) fn committed(&self) -> impl ExactSizeIterator<Item = &Filter> {
@@ -286,39 +304,35 @@ impl Wanted {
         let is_held =
             |filter: &Filter| self.committed.get(&filter.target).is_some_and(|held| **held == *filter);
         self.version == Some(update.version)
+            && update.vetoes == self.vetoes
             && update.put.len() == self.committed.len()
             && update.put.iter().all(is_held)
     }
 
-    fn apply(&mut self, RuleUpdate { version, since, put, remove, .. }: RuleUpdate) {
-        let held = self.version.replace(version);
-        self.changed = true;
-        let mut touched = Vec::new();
+    fn apply(&mut self, RuleUpdate { version, since, put, remove, vetoes, .. }: RuleUpdate) {
+        (self.version, self.changed) = (Some(version), true);
+        let mut ended = Vec::new();
         if since.is_none() {
-            // A whole set does not say when its rules ended, or what else was forbidden.
-            let restricted_at = version::last_restriction(version);
+            self.vetoes = Vetoes::default();
             let kept: ByTarget<_> = put.iter().map(|filter| (filter.target, &filter.rule_id)).collect();
-            let ended = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
-            let ended = Vec::from_iter(ended.map(|(target, old)| (target, old.rule_id.clone())));
-            touched.extend(ended.iter().map(|(target, _)| *target));
+            let gone = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
+            ended.extend(gone.map(|(_, old)| old));
             if !ended.is_empty() {
-                self.vanished = ended;
+                self.vanished = ended.iter().map(|old| (old.target, old.rule_id.clone())).collect();
                 self.askers.values_mut().for_each(|has_heard| *has_heard = false);
-            }
-            touched.iter().for_each(|target| self.provisional.handle_end(*target, restricted_at));
-            let explained = held.map(|held| version::restrictions(held) + touched.len() as u64);
-            match explained.and_then(|it| version::restrictions(version).checked_sub(it)) {
-                Some(1) => self.provisional.handle_rise(restricted_at),
-                _ => self.provisional.raise_barrier(restricted_at),
             }
         }
         for removal in remove {
             if self.committed.get(&removal.target).is_some_and(|old| old.rule_id == removal.id) {
-                self.committed.remove(&removal.target);
+                ended.extend(self.committed.remove(&removal.target));
             }
-            self.provisional.handle_end(removal.target, removal.version);
-            touched.push(removal.target);
         }
+        ended.iter().for_each(|old| self.provisional.handle_end(old));
+        let mut touched = Vec::from_iter(ended.iter().map(|old| old.target));
+        let vetoed =
+            vetoes.by_target.iter().filter(|(target, veto)| self.provisional.handle_veto(**target, veto));
+        touched.extend(vetoed.map(|(target, _)| *target));
+        self.vetoes.apply(vetoes);
         for filter in put {
             let target = filter.target;
             let held = self.filters.get(&target).filter(|held| ***held == filter).cloned();
@@ -334,14 +348,16 @@ impl Wanted {
         touched.into_iter().for_each(|target| self.refresh(target));
     }
 
-    fn offer(&mut self, new: Awaiting, missed_plans: usize) {
+    fn offer(&mut self, mut new: Awaiting) {
         let target = new.filter.target;
+        if let Some(id) = self.vetoes.next_id(target, new.judged) {
+            new.filter.rule_id = id.clone();
+        }
         let committed = self.committed.get(&target).map(|filter| &**filter);
         let has_place = self.filters.contains_key(&target)
             || self.filters.len() < policy::places(&self.guard.policy, new.is_large);
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
-            && !self.provisional.may_be_forbidden(target, new.judged, missed_plans)
         {
             let is_held = self
                 .filters

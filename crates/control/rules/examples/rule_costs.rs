@@ -123,7 +123,7 @@ fn decide(rules: usize, packets: u64, lag: usize) {
         for (index, edge) in plan.members.iter().enumerate().filter(is_heard) {
             let late_by = if tenth < 50 { 0 } else { index % (lag + 1) };
             report.drops.iter_mut().for_each(|drops| drops.epoch = now.epoch() - 1 - late_by as Epoch);
-            timed(&mut || drop(decider.handle_edge(&edge.name, &report, context)));
+            timed(&mut || decider.handle_edge(&edge.name, &report, context));
         }
         for replica in ["a", "b", "c"].map(NodeName::from) {
             let readings = ledger.filters().map(|filter| {

@@ -67,6 +67,8 @@ pub enum Command {
     Hooked(HookNews),
     /// Numbers the next alerts from the time, so that none gets the id of one in a history that a restore has abandoned.
     DateAlerts,
+    /// Has the edges remove these targets' provisional filters, unless they rest on proofs that arrived after these times.
+    Dismiss(Vec<(IpNet, Time)>),
 }
 
 impl Command {

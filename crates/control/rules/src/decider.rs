@@ -16,7 +16,7 @@ use floodwall_model::{
 use floodwall_wire::delta::Detail;
 use floodwall_wire::edge::{Counting, EdgeReport};
 use floodwall_wire::evidence::{Evidence, Reading};
-use floodwall_wire::rules::{Dismissal, Provisional};
+use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::account::{Openings, Terms};
@@ -62,7 +62,7 @@ pub struct Context<'a> {
 /// Feed it with `handle_evidence` and `handle_edge`, and call `handle_tick` at least ten times a second and
 /// `handle_commit` whenever the ledger changes.
 /// After any of them, the leader proposes what `poll_commands` gives. A controller that is in touch with a majority sends
-/// what `poll_provisional` gives to the enforcers, and what `handle_edge` gives to that enforcer.
+/// what `poll_provisional` gives to the enforcers.
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
@@ -142,15 +142,9 @@ impl Decider {
         }
     }
 
-    /// Returns the provisional filters that the edge should remove.
-    pub fn handle_edge(
-        &mut self,
-        enforcer: &NodeName,
-        report: &EdgeReport,
-        context: Context<'_>,
-    ) -> Vec<Dismissal> {
+    pub fn handle_edge(&mut self, enforcer: &NodeName, report: &EdgeReport, context: Context<'_>) {
         self.handle_report(enforcer, report, context);
-        self.handle_orphans(&report.orphans, report.drops.as_ref(), context)
+        self.handle_orphans(&report.orphans, report.drops.as_ref(), context);
     }
 
     fn handle_report(&mut self, enforcer: &NodeName, report: &EdgeReport, context: Context<'_>) {
@@ -213,6 +207,16 @@ impl Decider {
     /// This controller has been out of touch with a majority for too long to know what became of its filters.
     pub fn handle_out_of_touch(&mut self) {
         self.pending.disown();
+    }
+
+    /// A majority has assented to this controller's filters, and was asked at this moment.
+    pub fn handle_assent(&mut self, asked_at: Instant) {
+        self.pending.handle_assent(asked_at);
+    }
+
+    /// Filters wait for an assent that is asked for at this moment or later.
+    pub fn wants_assent_from(&self) -> Option<Instant> {
+        self.pending.wants_assent_from()
     }
 
     /// An enforcer has connected, and may have lost its provisional filters.
@@ -323,7 +327,11 @@ impl Decider {
         }
         if let Some(rule) = rule.filter(|_| !crossing.built_in) {
             if context.is_tentative && !rule.is_lifted() {
-                self.pending.confirm(rule.target());
+                self.pending.confirm(rule.target(), context.instant);
+            }
+            if rules_version > ledger.version() && crossing.matched.is_empty() {
+                self.pending
+                    .doubt(Flood::new(crossing.clone(), rules_version, context.instant), context.instant);
             }
             let watch = self.watch(rule, context);
             watch.tally.handle_proof(crossing.span_end.plus_ms(-1).min(context.now).epoch());

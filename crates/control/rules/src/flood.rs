@@ -8,7 +8,7 @@ use ipnet::IpNet;
 
 use crate::rule::add_crossed;
 use crate::warrant::Warrant;
-use crate::{Context, Floods, Ledger, Origin, Rule, is_fresh};
+use crate::{Context, Floods, Ledger, Origin, Rule, is_fresh, policy};
 
 /// A decision must enter the log within this long, so that its evidence is still fresh then.
 pub const PROPOSE_WITHIN: Duration = Duration::from_secs(1);
@@ -84,7 +84,6 @@ impl Flood {
         let evidence = rule.evidence.clone().filter(|_| rule.origin == Origin::Automatic)?;
         Some(Self {
             classes: rule.filter.classes,
-            arrived_at: context.now,
             provisional_id: Some(rule.id().clone()),
             ..Self::new(evidence, context.ledger.version(), context.instant)
         })
@@ -94,7 +93,8 @@ impl Flood {
     pub(crate) fn provisional(
         &self,
         filter: Filter,
-        Context { ledger, now, instant, .. }: Context<'_>,
+        needs_rule: bool,
+        Context { ledger, plan, now, instant, .. }: Context<'_>,
     ) -> ProvisionalFilter {
         let warrant = Warrant {
             target: filter.target,
@@ -109,7 +109,10 @@ impl Flood {
             judged: ledger.version(),
         };
         ProvisionalFilter {
+            grounds: policy::grounds(plan, filter.target),
             filter,
+            arrived_at: self.arrived_at,
+            needs_rule,
             warrant: ledger.seal_key().map(|key| warrant.seal(key)),
             is_large: self.is_large(),
         }

@@ -102,12 +102,6 @@ impl Journal {
         self.undelivered.retain(|_| is_kept.next() == Some(true));
     }
 
-    /// Whether the history still has every rule that ended after this version of the rule set.
-    pub(crate) fn has_endings_after(&self, version: u64) -> bool {
-        let oldest = self.history.front().and_then(|rule| rule.ending.as_ref());
-        self.history.len() < HISTORY || oldest.is_some_and(|ending| ending.version <= version)
-    }
-
     /// A hook that `news` does not name may be another controller's, so its events are kept for it until
     /// some of them have been dropped.
     pub(crate) fn delivered(&mut self, news: &Progress) {

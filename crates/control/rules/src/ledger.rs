@@ -6,10 +6,12 @@
 
 mod attacks;
 mod automatic;
+mod changes;
 mod escalation;
 mod hooks;
 mod notes;
 mod operator;
+mod vetoes;
 
 pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
@@ -20,9 +22,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Filter, Plan, RuleId, Time, Volume};
+use floodwall_model::{Abilities, Filter, Lineage, NodeName, Plan, Role, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
-use floodwall_wire::rules::{Removal, RuleUpdate};
+use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -31,7 +33,7 @@ use crate::journal::Journal;
 use crate::prefix::enclosing;
 use crate::{
     Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, SealKey, Unblocked,
-    policy, version,
+    policy,
 };
 
 /// How many targets' last endings are remembered. Past this the older half go.
@@ -39,15 +41,16 @@ const REMEMBERED: usize = 40_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
+    lineage: Lineage,
     version: u64,
-    /// The version of the last change that bears on every target, such as a pause or a new plan. What was judged
-    /// before it is void.
-    barrier: u64,
     /// When a leader last had no rule left to commit.
     settled_at: Time,
     /// Every enforcer of the newest plan has had this version.
     installed_version: u64,
-    paused: bool,
+    /// Those enforcers.
+    enforcers: Vec<NodeName>,
+    vetoes: Vetoes,
+    changes: changes::Changes,
     /// What the edges can do beyond filtering.
     abilities: Abilities,
     rules: BTreeMap<IpNet, Arc<Rule>>,
@@ -68,7 +71,6 @@ pub(crate) struct Past {
     /// The version in which it ended.
     pub(crate) generation: u64,
     pub(crate) ended_at: Time,
-    pub(crate) suppressed_until: Time,
     /// Its hold, if it ended on quiet.
     pub(crate) quiet_after: Option<u32>,
 }
@@ -85,10 +87,10 @@ impl Ledger {
             Command::Describe(details) => self.describe(details),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
-            Command::Lift(_) if self.paused => {}
+            Command::Lift(_) if self.is_paused() => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
-            Command::Escalate(_) if self.paused => {}
+            Command::Escalate(_) if self.is_paused() => {}
             Command::Escalate(steps) | Command::StepDown(steps) => self.escalate(steps, at, plan),
             Command::Abilities(abilities) => self.abilities = *abilities,
             Command::SealWith(key) => _ = self.tail.seal_key.get_or_insert(*key),
@@ -101,10 +103,8 @@ impl Ledger {
             Command::Replace(block) => return self.replace(block, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
-            Command::Pause(paused) => {
-                self.paused = *paused;
-                self.raise_barrier(self.version);
-            }
+            Command::Pause(paused) => self.pause(*paused),
+            Command::Dismiss(orphans) => self.dismiss(orphans, at),
             Command::Hooked(news) => self.hooked(news, plan),
             Command::DateAlerts => {
                 self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
@@ -114,18 +114,27 @@ impl Ledger {
                 if *other > self.version {
                     self.doubt_bans();
                 }
-                self.raise_barrier(*other);
+                if *other >= self.version {
+                    self.version = *other + 1;
+                }
             }
         }
         Ok(None)
     }
 
+    /// After a restore, has no new rule or alert take the id of one in the history that was abandoned.
+    pub fn begin_lineage(&mut self, lineage: Lineage, at: Time) {
+        self.lineage = lineage;
+        self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
+    }
+
     /// Brings the rules into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
         self.attacks.hand_over(at);
-        self.raise_barrier(self.version);
-        // The plan may have added an enforcer.
-        self.installed_version = 0;
+        let enforcers = || plan.with_role(Role::Enforcer).map(|member| &member.name);
+        if enforcers().ne(&self.enforcers) {
+            (self.enforcers, self.installed_version) = (enforcers().cloned().collect(), 0);
+        }
         for rule in self.rules.clone().into_values() {
             let is_operators = matches!(rule.origin, Origin::Operator { .. });
             let permit =
@@ -148,7 +157,7 @@ impl Ledger {
         }
     }
 
-    /// The version of the rule set. It rises whenever a filter, or what may be blocked, changes.
+    /// The version of the rule set. It rises whenever a filter or a veto changes.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -157,29 +166,6 @@ impl Ledger {
     /// reading its target, and prove a flood there as they would one that gets past any rule.
     pub fn filters(&self) -> impl Iterator<Item = Filter> {
         self.rules.values().map(|rule| at_edges(rule))
-    }
-
-    /// What brings a copy of the rule set up to date from `since`, or from any later version. It is the whole set if
-    /// there is no copy, or if the changes are no longer known.
-    pub fn update(&self, since: Option<u64>) -> RuleUpdate {
-        let since = since.filter(|since| self.barrier <= *since && self.journal.has_endings_after(*since));
-        let changed = self.rules.values().filter(|rule| since.is_none_or(|since| rule.version > since));
-        let ended = (self.history())
-            .map_while(|rule| Some((rule, rule.ending.as_ref()?.version)).filter(|(_, at)| since < Some(*at)))
-            .take(if since.is_some() { usize::MAX } else { 0 })
-            .filter(|(rule, _)| !rule.is_alert())
-            .map(|(rule, version)| Removal { target: rule.target(), id: rule.id().clone(), version });
-        RuleUpdate {
-            version: self.version,
-            since,
-            put: changed.map(|rule| at_edges(rule)).collect(),
-            remove: ended.collect(),
-            settled_at: self.settled_at,
-        }
-    }
-
-    pub(crate) fn barrier(&self) -> u64 {
-        self.barrier
     }
 
     /// The rules in force, by target.
@@ -238,23 +224,6 @@ impl Ledger {
         self.tail.seal_key.as_ref()
     }
 
-    pub fn is_paused(&self) -> bool {
-        self.paused
-    }
-
-    /// The targets that operators have suppressed, and until when.
-    pub fn suppressions(&self, now: Time) -> impl Iterator<Item = (IpNet, Time)> {
-        self.past
-            .iter()
-            .map(|(target, past)| (*target, past.suppressed_until))
-            .filter(move |(_, until)| *until > now)
-    }
-
-    pub(crate) fn has_suppression_in(&self, range: IpNet, now: Time) -> bool {
-        let mut inside = self.past.range(range..).take_while(|(target, _)| range.contains(*target));
-        inside.any(|(_, past)| past.suppressed_until > now)
-    }
-
     pub(crate) fn rules_in(
         &self,
         targets: impl RangeBounds<IpNet>,
@@ -291,14 +260,8 @@ impl Ledger {
     /// The id of the next rule on a target.
     pub(crate) fn next_id(&self, target: IpNet) -> RuleId {
         let generation = self.past(target).map_or(self.forgotten_generation, |past| past.generation);
-        format!("r{:016x}", xxh3_64_with_seed(target.to_string().as_bytes(), generation)).into()
-    }
-
-    fn raise_barrier(&mut self, above: u64) {
-        if version::after_restriction(above) > self.version {
-            self.version = version::after_restriction(above);
-            self.barrier = self.version;
-        }
+        format!("r{:016x}", xxh3_64_with_seed(target.to_string().as_bytes(), generation ^ self.lineage.0))
+            .into()
     }
 
     fn acknowledged(&mut self, rules: &[(IpNet, RuleId, Time)]) {
@@ -348,6 +311,7 @@ impl Ledger {
         self.end_alert(target, at, EndedBy::Replaced(rule.id().clone()));
         self.version += 1;
         (rule.first_version, rule.version) = (self.version, self.version);
+        self.touch(target, at);
         let rule = Arc::new(rule);
         self.journal.record(EventKind::Start, at, &rule);
         self.rules.insert(target, rule.clone());
@@ -369,31 +333,38 @@ impl Ledger {
         rule.version = self.version;
         rule.note(at, change);
         self.journal.record(EventKind::Change, at, shared);
-        Some(shared.clone()).inspect(|rule| self.follow(rule, at))
+        let changed = shared.clone();
+        self.touch(target, at);
+        self.follow(&changed, at);
+        Some(changed)
     }
 
     fn end(&mut self, target: IpNet, at: Time, by: EndedBy) -> Option<Arc<Rule>> {
         let rule = self.rules.remove(&target)?;
         self.tail.notes.remove(&target);
-        self.version = version::after_restriction(self.version);
+        self.version += 1;
+        self.touch_end(target, rule.id().clone(), at);
         let past = Past {
             generation: self.version,
             ended_at: at,
-            suppressed_until: match by {
-                EndedBy::Operator { suppressed_until, .. } => suppressed_until,
-                _ => Time::default(),
-            },
             quiet_after: rule.hold_seconds.filter(|_| by == EndedBy::Quiet),
         };
         self.past.insert(target, past);
+        match by {
+            // It had no fresh evidence behind it, so any that there is shows its flood to be back.
+            EndedBy::Quiet => self.veto(target, at.plus_ms(-policy::FRESH_MS), Time::default(), at),
+            EndedBy::Operator { suppressed_until, .. } => self.veto(target, at, suppressed_until, at),
+            _ => self.veto(target, at, Time::default(), at),
+        }
         if self.past.len() > REMEMBERED {
-            self.forget_older_half(at);
+            self.forget_older_half();
         }
         Some(self.close(rule, at, by))
     }
 
     fn end_alert(&mut self, target: IpNet, at: Time, by: EndedBy) {
         if let Some(alert) = self.alerts.remove(&target) {
+            self.touch(target, at);
             self.close(alert, at, by);
         }
     }
@@ -407,11 +378,12 @@ impl Ledger {
         shared
     }
 
-    fn forget_older_half(&mut self, now: Time) {
+    fn forget_older_half(&mut self) {
         let mut generations: Vec<_> = self.past.values().map(|past| past.generation).collect();
         let middle = *generations.select_nth_unstable(REMEMBERED / 2).1;
-        self.past.retain(|_, past| past.generation > middle || past.suppressed_until > now);
-        self.version = version::after_restriction(self.version);
+        self.past
+            .retain(|target, past| past.generation > middle || self.vetoes.by_target.contains_key(target));
+        self.version += 1;
         self.forgotten_generation = self.version;
     }
 }

@@ -33,9 +33,10 @@ pub use command::{Block, Command, Decision, Decisions, Floods, Refusal, StepTo, 
 pub use decider::{Context, Decider};
 pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
-use floodwall_policy::{is_fresh, version};
+use floodwall_policy::is_fresh;
 pub use journal::{Event, EventKind, Progress, UNCOMMITTED_EVENTS};
 pub use ledger::{Attacks, Ban, HookNews, Hooks, Ledger, Shares, Strays};
+pub use pending::ASSENT_HOLDS;
 pub use quiet::Held;
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use floodwall_model::Instant;
+use floodwall_model::{Instant, Time};
 use floodwall_wire::edge::{Drops, Orphan};
-use floodwall_wire::rules::Dismissal;
+use ipnet::IpNet;
 
 use crate::flood::Flood;
 use crate::pending::is_crowded_out;
@@ -12,12 +12,15 @@ use crate::quiet::DUE_SECONDS;
 use crate::silence::{BENEFIT_OF_DOUBT, SLACK};
 use crate::verdict::judge;
 use crate::warrant::Warrant;
-use crate::{Context, Decider, is_fresh};
+use crate::{Command, Context, Decider, is_fresh};
 
 /// An orphan is dismissed only after every edge has had its turn to report. Another edge may have the flood's drops.
 const HEARING: Duration = Duration::from_millis(1500);
 /// A hearing is forgotten once no edge has presented its target for this long.
 const ADJOURNED: Duration = Duration::from_secs(3);
+
+/// The most dismissals in one entry of the log.
+const DISMISSALS_AT_ONCE: usize = 4096;
 
 /// When a target's orphans were first and last presented.
 #[derive(Debug)]
@@ -26,6 +29,8 @@ pub(crate) struct Hearing {
     last: Instant,
     /// A replica has said that the flood may be going on unseen.
     pub(crate) is_unseen: bool,
+    /// Set while its orphans should go: when their newest proof arrived, and the targets of their floods.
+    dismissal: Option<(Time, Vec<IpNet>)>,
 }
 
 impl Hearing {
@@ -35,16 +40,10 @@ impl Hearing {
 }
 
 impl Decider {
-    /// Adopts the floods behind an edge's orphans where it can, and returns the orphans that the edge should remove.
+    /// Adopts the floods behind an edge's orphans where it can, and notes the others for dismissal.
     /// `drops` are from the same report.
-    pub(crate) fn handle_orphans(
-        &mut self,
-        orphans: &[Orphan],
-        drops: Option<&Drops>,
-        context: Context<'_>,
-    ) -> Vec<Dismissal> {
+    pub(crate) fn handle_orphans(&mut self, orphans: &[Orphan], drops: Option<&Drops>, context: Context<'_>) {
         let ledger = context.ledger;
-        let mut dismissals = Vec::new();
         // A controller that knows less than the edge cannot tell what is allowed.
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
             let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
@@ -54,6 +53,7 @@ impl Decider {
                 began: now,
                 last: now,
                 is_unseen: false,
+                dismissal: None,
             });
             hearing.last = now;
             let is_blind = is_blind || hearing.is_unseen;
@@ -66,12 +66,24 @@ impl Decider {
             }
             let is_coming = (ledger.answering(orphan.target))
                 .is_some_and(|rule| rule.version > orphan.version)
-                || flooded.into_iter().any(|target| self.pending.will_block(target, context));
-            if !is_coming && is_heard_out {
-                dismissals.push(Dismissal { target: orphan.target, serial: orphan.serial });
-            }
+                || flooded.iter().any(|target| self.pending.will_block(*target, context));
+            // An edge's word cannot void a proof that is still on its way here.
+            let arrived_at = orphan.arrived_at.min(context.now.plus_ms(-(HEARING.as_millis() as i64)));
+            let hearing = self.hearings.get_mut(&orphan.target).expect("it was entered above");
+            let earlier = hearing.dismissal.take().map_or(arrived_at, |(at, _)| at);
+            hearing.dismissal = (!is_coming && is_heard_out).then(|| (arrived_at.max(earlier), flooded));
         }
-        dismissals
+    }
+
+    /// Dismissals are committed, or a controller that had judged an orphan otherwise would put its filter back.
+    pub(crate) fn dismissals(&mut self, context: Context<'_>) -> Option<Command> {
+        let due = self.hearings.iter_mut().filter_map(|(target, hearing)| {
+            let (arrived_at, flooded) = hearing.dismissal.take()?;
+            let is_coming = flooded.into_iter().any(|target| self.pending.will_block(target, context));
+            (!is_coming).then_some((*target, arrived_at))
+        });
+        let due: Vec<_> = due.take(DISMISSALS_AT_ONCE).collect();
+        (!due.is_empty()).then_some(Command::Dismiss(due))
     }
 
     /// Whether an edge that does not report may have got the warrant's filter, and may be dropping its flood.

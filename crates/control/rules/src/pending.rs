@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, Filter, Instant, Plan};
@@ -17,9 +17,11 @@ use itertools::Itertools;
 use crate::budget::{self, Allotment};
 use crate::flood::Flood;
 use crate::ledger::ALERTS;
-use crate::verdict::{Verdict, judge};
-use crate::{Context, Decision, Floods, Unblocked};
+use crate::verdict::{Verdict, judge, judge_beside};
+use crate::{Context, Decision, Floods, Rule, Unblocked, policy};
 
+/// An assent is good for the floods on single hosts that are proved up to this long after it was asked for.
+pub const ASSENT_HOLDS: Duration = Duration::from_millis(500);
 /// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The most alerts in one entry of the log.
@@ -50,6 +52,12 @@ pub(crate) struct Pending {
     floods: BTreeMap<IpNet, Flood>,
     /// The floods whose filters the edges may lack, and since when.
     unsent: BTreeMap<IpNet, Unsent>,
+    /// When the latest assent was asked for.
+    assented: Option<Instant>,
+    /// The targets whose filters it is too early for, oldest first.
+    unassented: VecDeque<(IpNet, Instant)>,
+    /// Floods from replicas that know of a later rule set, in which the rule that answers them here may have ended.
+    doubted: BTreeMap<IpNet, Flood>,
     /// What the leader has lately said that it sent, and when.
     sent_by_leader: BTreeMap<IpNet, (ClassSet, Instant)>,
     /// The rules whose filters the edges may lack.
@@ -58,8 +66,6 @@ pub(crate) struct Pending {
     has_unannounced: bool,
     /// The places in the budget that provisional filters hold.
     places: usize,
-    /// The ledger's barrier when the floods were last judged.
-    barrier: u64,
     /// No covers are made before this.
     share_at: Instant,
     /// Something has changed since the leader last decided.
@@ -98,9 +104,35 @@ impl Pending {
         };
         if is_news {
             self.has_news = true;
-            self.unsent.entry(target).or_insert(Unsent::new(context.instant));
-            self.compare_with_leader(target);
+            self.queue(target, context.instant);
         }
+    }
+
+    /// A site that has just been cut off sees too little of each host, and may prove a flood on their subnet. So only a
+    /// host's filter goes on an assent from before its proof.
+    fn queue(&mut self, target: IpNet, since: Instant) {
+        let holds =
+            if target.prefix_len() == target.max_prefix_len() { ASSENT_HOLDS } else { Duration::ZERO };
+        if self.assented.is_some_and(|asked_at| since <= asked_at + holds) {
+            self.unsent.entry(target).or_insert(Unsent::new(since));
+            self.compare_with_leader(target);
+        } else {
+            self.unassented.drain(..self.unassented.len().saturating_sub(ALERTS));
+            self.unassented.push_back((target, since));
+        }
+    }
+
+    pub(crate) fn handle_assent(&mut self, asked_at: Instant) {
+        if self.assented < Some(asked_at) {
+            self.assented = Some(asked_at);
+            std::mem::take(&mut self.unassented)
+                .into_iter()
+                .for_each(|(target, since)| self.queue(target, since));
+        }
+    }
+
+    pub(crate) fn wants_assent_from(&self) -> Option<Instant> {
+        self.unassented.back().map(|(_, since)| *since)
     }
 
     pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, ClassSet)>, now: Instant) {
@@ -127,19 +159,22 @@ impl Pending {
     }
 
     /// Has a rule's filter sent as a provisional one.
-    pub(crate) fn confirm(&mut self, target: IpNet) {
+    pub(crate) fn confirm(&mut self, target: IpNet, now: Instant) {
         self.unconfirmed.insert(target);
+        self.queue(target, now);
+    }
+
+    /// Has a flood's filter sent as if its target had no rule. An edge that still has the rule needs no more.
+    pub(crate) fn doubt(&mut self, flood: Flood, now: Instant) {
+        self.queue(flood.target(), now);
+        self.doubted.insert(flood.target(), flood);
     }
 
     /// Has every provisional filter sent again that was last sent at least this long ago.
     pub(crate) fn resend(&mut self, age: Duration, now: Instant) {
-        for flood in self
-            .floods
-            .values()
-            .filter(|flood| flood.provisional_since.is_some() && now - flood.tried_at >= age)
-        {
-            self.unsent.entry(flood.target()).or_insert(Unsent::new(now));
-        }
+        let due =
+            self.floods.values().filter(|it| it.provisional_since.is_some() && now - it.tried_at >= age);
+        Vec::from_iter(due.map(Flood::target)).into_iter().for_each(|target| self.queue(target, now));
     }
 
     /// Lets go of each provisional filter, whose flood is then like any other. The edges that got it have its warrant.
@@ -168,12 +203,11 @@ impl Pending {
                 true
             }
         });
-        self.unsent.retain(|target, _| self.floods.contains_key(target));
+        self.doubted.retain(|_, flood| flood.rules_version > ledger.version());
+        self.unsent.retain(|it, _| {
+            self.floods.contains_key(it) || self.doubted.contains_key(it) || self.unconfirmed.contains(it)
+        });
         self.sent_by_leader.retain(|_, (_, at)| context.instant - *at < LEADER_AHEAD_BY);
-        // Edges refuse what was judged before a barrier.
-        if std::mem::replace(&mut self.barrier, ledger.barrier()) != ledger.barrier() {
-            self.unsent.extend(self.floods.keys().map(|target| (*target, Unsent::new(context.instant))));
-        }
         self.has_news = !self.floods.is_empty();
     }
 
@@ -206,26 +240,24 @@ impl Pending {
     pub(crate) fn poll_provisional(&mut self, most: usize, context: Context<'_>) -> Option<Provisional> {
         let Context { ledger, instant, now, .. } = context;
         self.has_unannounced = false;
-        let mut message =
-            Provisional { version: ledger.version(), arrived_at: now, ..Provisional::default() };
-        let rules =
-            std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|target| ledger.rule(target));
-        for rule in rules {
-            let filter = rule.filter.clone();
-            message.filters.push(match Flood::behind(rule, context) {
-                Some(flood) => flood.provisional(filter, context),
-                None => ProvisionalFilter { filter, warrant: None, is_large: false },
-            });
-        }
+        let (version, plan) = (ledger.version(), context.plan.version);
+        let mut message = Provisional { version, plan, arrived_at: now, ..Provisional::default() };
         for target in self.unsent_in_turn(most, context.plan) {
             if message.filters.len() >= most {
                 break;
             }
             self.unsent.remove(&target);
+            let unconfirmed = self.unconfirmed.take(&target).and_then(|target| ledger.rule(target));
+            message.filters.extend(unconfirmed.map(|rule| restated(rule, context)));
+            message
+                .filters
+                .extend(self.doubted.remove(&target).and_then(|flood| as_if_unruled(&flood, context)));
             let Some(flood) = self.floods.get_mut(&target) else { continue };
             flood.tried_at = instant;
             let is_first = flood.provisional_since.is_none();
-            let filter = match judge(flood, context) {
+            let verdict = judge(flood, context);
+            let needs_rule = matches!(verdict, Verdict::Widen(_));
+            let filter = match verdict {
                 Verdict::Nothing | Verdict::Alert(_) => continue,
                 Verdict::Widen(rule) => {
                     Filter { classes: rule.filter.classes | flood.classes, ..rule.filter.clone() }
@@ -250,7 +282,7 @@ impl Pending {
                 flood.provisional_since = Some(instant);
                 message.arrived_at = message.arrived_at.min(flood.arrived_at);
             }
-            message.filters.push(flood.provisional(filter, context));
+            message.filters.push(flood.provisional(filter, needs_rule, context));
         }
         (!message.filters.is_empty()).then_some(message)
     }
@@ -292,6 +324,28 @@ impl Pending {
         );
         (Allotment { decisions, ..allotment }, is_whole)
     }
+}
+
+/// A rule's own filter, for an edge that has not been sent its commit.
+fn restated(rule: &Rule, context: Context<'_>) -> ProvisionalFilter {
+    let filter = rule.filter.clone();
+    match Flood::behind(rule, context) {
+        Some(flood) => flood.provisional(filter, true, context),
+        None => ProvisionalFilter {
+            grounds: policy::grounds(context.plan, rule.target()),
+            filter,
+            warrant: None,
+            is_large: false,
+            arrived_at: rule.acknowledged_at,
+            needs_rule: true,
+        },
+    }
+}
+
+fn as_if_unruled(flood: &Flood, context: Context<'_>) -> Option<ProvisionalFilter> {
+    let Verdict::Start(permit) = judge_beside(flood, None, context) else { return None };
+    let filter = permit.filter(flood.id(context.ledger), flood.classes, None, context.ledger.abilities());
+    Some(flood.provisional(filter, false, context))
 }
 
 /// Whether a flood needs a place in the budget, and the leader has found none for it.

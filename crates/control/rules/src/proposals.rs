@@ -21,6 +21,7 @@ impl Decider {
     pub fn poll_commands(&mut self, context: Context<'_>) -> Vec<Command> {
         let recounted = std::mem::take(&mut self.recounted);
         let mut commands = self.decisions(recounted, context);
+        commands.extend(self.dismissals(context));
         if recounted {
             let records = [
                 Self::datings,

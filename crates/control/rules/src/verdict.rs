@@ -6,13 +6,10 @@ use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time};
 use ipnet::IpNet;
 
 use crate::flood::Flood;
-use crate::ledger::Past;
 use crate::pending::has_room;
 use crate::policy::{self, Permit};
 use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
 
-/// How far apart two nodes' ideas of true time can be without the time having stepped.
-const SKEW_MS: i64 = 1000;
 /// A replica that is in touch knows of a rule this soon after its commit.
 const RULE_NEWS_MS: i64 = 500;
 
@@ -33,15 +30,21 @@ impl Verdict<'_> {
 }
 
 pub(crate) fn judge<'a>(flood: &Flood, context: Context<'a>) -> Verdict<'a> {
+    judge_beside(flood, context.ledger.answering(flood.target()), context)
+}
+
+/// The verdict if `rule` is the one that answers for the flood's target.
+pub(crate) fn judge_beside<'a>(
+    flood: &Flood,
+    rule: Option<&'a Arc<Rule>>,
+    context: Context<'a>,
+) -> Verdict<'a> {
     let (Context { ledger, plan, now, .. }, target) = (context, flood.target());
-    // A rule that ended on quiet had no fresh evidence behind it, so any that there is shows its flood to be back.
-    let last_end = ledger.past(target).filter(|past| past.quiet_after.is_none());
     let Some(proved_under) = context.plans.version(flood.evidence.plan) else { return Verdict::Nothing };
-    let rule = ledger.answering(target);
     if !flood.is_alive(context)
         || is_outdated(flood, proved_under, context.plans)
         || has_missed_a_rule(flood, context)
-        || last_end.is_some_and(|past| predates_end(flood.arrived_at, past, now))
+        || ledger.is_void(target, flood.arrived_at, now)
         || rule.is_some_and(|rule| !flood.gets_past(rule.matched()))
     {
         return Verdict::Nothing;
@@ -106,25 +109,20 @@ fn has_missed_a_rule(flood: &Flood, Context { ledger, now, is_tentative, .. }: C
         })
 }
 
-/// Whether evidence is from before a rule's end.
-pub(crate) fn predates_end(arrived_at: Time, past: &Past, now: Time) -> bool {
-    arrived_at <= past.ended_at && past.ended_at.ms_since(now) < SKEW_MS
-}
-
 /// Why a plan allows no automatic rule on a target.
 pub(crate) fn obstacle(plan: &Plan, target: IpNet) -> Option<Unblocked> {
     policy::permit(plan, target)
         .map_or_else(|why| Some(Unblocked::Forbidden(why)), |permit| alert_only(plan, &permit))
 }
 
-fn alert_only(plan: &Plan, permit: &Permit<'_>) -> Option<Unblocked> {
+pub(crate) fn alert_only(plan: &Plan, permit: &Permit<'_>) -> Option<Unblocked> {
     (plan.policy.alert_only || permit.row.alert_only).then_some(Unblocked::AlertOnly)
 }
 
 impl Ledger {
     /// The pause or the suppression that keeps a target from being blocked.
     pub(crate) fn operators_obstacle(&self, target: IpNet, now: Time) -> Option<Unblocked> {
-        let until = self.past(target).map(|past| past.suppressed_until).filter(|until| *until > now);
+        let until = self.suppressed_until(target, now);
         self.is_paused().then_some(Unblocked::Paused).or(until.map(|until| Unblocked::Suppressed { until }))
     }
 

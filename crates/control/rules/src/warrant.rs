@@ -2,7 +2,7 @@
 //!
 //! A working filter hides its flood, and every controller that knew of the flood may restart or be cut off before it is
 //! committed. So the filter carries its own proof, and the edge presents that to the controllers if no commit comes.
-//! They adopt the flood as if they had proved it, or dismiss the filter by name. Nothing else removes an orphan.
+//! They adopt the flood as if they had proved it, or commit the filter's dismissal. Nothing else removes an orphan.
 //!
 //! A warrant is sealed with a key that only controllers have, so an edge's own word starts no rule.
 
@@ -79,10 +79,14 @@ impl Warrant {
         key.open(sealed)
     }
 
-    /// Whether the target's rule has since ended, been lifted, or been restated by an operator.
+    /// Whether its proof has since been vetoed, or the target's rule has been lifted or restated by an operator.
     pub(crate) fn is_overtaken(&self, Context { ledger, .. }: Context<'_>) -> bool {
         let target = self.target;
-        ledger.past(target).is_some_and(|past| past.generation > self.judged)
+        let is_vetoed = match ledger.vetoes().by_target.get(&target) {
+            Some(veto) => veto.forbids(self.judged, self.arrived_at),
+            None => ledger.past(target).is_some_and(|past| past.generation > self.judged),
+        };
+        is_vetoed
             || (ledger.rule(target))
                 .is_some_and(|rule| rule.version > self.judged && (rule.is_lifted() || !rule.is_automatic()))
     }

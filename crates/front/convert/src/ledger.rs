@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Filter, Time};
+use floodwall_model::{Crossing, Filter, Lineage, Time};
 use floodwall_rules::{Event, Ledger, Rule};
+use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use serde::Serialize;
 
@@ -16,17 +17,19 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
         BTreeMap::from_iter(rules.iter().map(|(target, old)| (*target, rule(old))))
     };
     assemble! {
+        lineage: Lineage::FIRST,
         version: old.version,
-        barrier: old.barrier,
         settled_at: old.settled_at,
         // The releases differ in when they forgot this, and the edges will report it again.
         installed_version: 0_u64,
-        paused: old.paused,
+        enforcers: Vec::<String>::new(),
+        vetoes: vetoes(old),
+        changes: fields! { recent: Vec::<u64>::new(), dropped: old.journal.sequence, kept_after: old.version },
         abilities: old.abilities,
         rules: by_target(&old.rules),
         alerts: by_target(&old.alerts),
         alerts_raised: old.alerts_raised,
-        past: &old.past,
+        past: BTreeMap::from_iter(old.past.iter().map(|(target, old)| (target, past(old)))),
         forgotten_generation: old.forgotten_generation,
         journal: fields! {
             history: Vec::from_iter(old.journal.history.iter().map(|old| rule(old))),
@@ -40,6 +43,32 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
             notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),
             hooks: &old.tail.hooks,
         },
+    }
+}
+
+fn past(old: &frozen::Past) -> impl Serialize {
+    fields! { generation: old.generation, ended_at: old.ended_at, quiet_after: old.quiet_after }
+}
+
+/// The pause and the suppressions. One cutoff stands for the other ends.
+fn vetoes(old: &frozen::Ledger) -> Vetoes {
+    let suppressions =
+        old.past.iter().filter(|(_, past)| past.suppressed_until.0 > 0).map(|(target, past)| {
+            let cutoff = Cutoff { version: past.generation, at: Time(past.ended_at.0) };
+            (
+                *target,
+                Veto {
+                    cutoff,
+                    suppressed_until: Time(past.suppressed_until.0),
+                    next_id: old.next_id(*target),
+                },
+            )
+        });
+    let last_end = old.past.values().map(|past| past.ended_at.0).max();
+    Vetoes {
+        paused_in: old.paused.then_some(old.version),
+        by_target: suppressions.collect(),
+        forgotten: Cutoff { version: old.version, at: Time(last_end.unwrap_or(0)) },
     }
 }
 

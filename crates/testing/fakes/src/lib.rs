@@ -129,6 +129,7 @@ impl World {
             let (mesh, net, inbox) = Mesh::start(me.clone(), members, dial, &monitor);
             machine.running = Some(mesh);
             Env {
+                secret: std::array::from_fn(|place| name.bytes().nth_back(place).unwrap_or(0)),
                 me,
                 lineage,
                 restored_from,

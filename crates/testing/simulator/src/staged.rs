@@ -67,8 +67,7 @@ fn a_majority_of_controllers_that_cannot_vote_blocks_at_an_edge_that_has_restart
 }
 
 #[test]
-#[should_panic(expected = "was due at enforcer-0")]
-fn known_issue_an_edge_with_an_empty_disk_takes_filters_from_controllers_that_cannot_vote() {
+fn an_edge_with_an_empty_disk_takes_filters_from_controllers_that_cannot_vote() {
     assert_blocks_at_a_restarted_edge(Disk::Wiped);
 }
 
@@ -98,8 +97,7 @@ fn known_issue_windows_after_a_stream_thins_are_complete_in_a_whole_cluster() {
 /// A burst in second 59 gets a filter that cannot be committed. The one controller that has run throughout leads from
 /// second 91, and the two that have restarted have never heard the second edge.
 #[test]
-#[should_panic(expected = "an edge keeps a filter while its rule must stand")]
-fn known_issue_a_filter_that_the_leader_dismisses_is_not_put_back_by_a_follower() {
+fn a_filter_that_the_leader_dismisses_is_not_put_back_by_a_follower() {
     let faults = [
         (59.13, 84.0, kill("controller-2", Disk::Wiped)),
         (59.6, 91.2, kill("controller-0", Disk::Intact)),
@@ -137,7 +135,6 @@ fn an_edge_that_restarted_in_an_outage_of_the_controllers_takes_filters_before_t
 }
 
 #[test]
-#[should_panic(expected = "was due at enforcer-0")]
-fn known_issue_an_edge_with_an_empty_disk_takes_filters_after_an_outage_of_the_controllers() {
+fn an_edge_with_an_empty_disk_takes_filters_after_an_outage_of_the_controllers() {
     assert_blocks_after_an_outage(Disk::Wiped);
 }

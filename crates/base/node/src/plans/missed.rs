@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{Instant, NodeName, Plan, Role};
+use floodwall_model::{Instant, NodeName, Plan};
 use floodwall_wire::Message;
 use floodwall_wire::link::ToController;
 
@@ -40,8 +40,7 @@ impl Missed {
         }
         let now = env.clock.instant();
         if self.asked.is_none_or(|(after, at)| after != held || now - at >= RETRY) {
-            let mut ahead = env.net.connected(Role::Aggregator);
-            ahead.retain(|name| roster.get(name).is_some_and(|node| node.plan > Some(held)));
+            let ahead = roster.replicas_ahead(&env.net, held);
             if ahead.len() > 1 {
                 let asked = ahead.iter().cycle().skip(self.turn % ahead.len()).take(ASKED.min(ahead.len()));
                 env.net.broadcast(asked, &Message::ToController(ToController::WantPlanAfter(held)));

@@ -138,8 +138,7 @@ async fn a_collector_that_reaches_one_replica_and_no_controller_gets_a_new_plan(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has missed the plan")]
-async fn known_issue_a_collector_that_reaches_one_replica_gets_a_plan_from_restarted_controllers() {
+async fn a_collector_that_reaches_one_replica_gets_a_plan_from_restarted_controllers() {
     let mut cluster = cluster().await;
     REPLICAS[..2].iter().for_each(|name| cluster.crash(name));
     cluster.cut_off(&[COLLECTOR], &CONTROLLERS);

@@ -226,7 +226,11 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     let filters = ["10.0.0.1/32", "10.0.0.0/24", "10.0.0.2/32"]
         .map(filter)
         .map(|filter| (filter.rule_id.clone(), filter));
-    assert!(rig.controller.send(Publish::Rules(RuleSet { version: 1, filters: filters.into() })).is_ok());
+    assert!(
+        rig.controller
+            .send(Publish::Rules(RuleSet { version: 1, filters: filters.into(), ..RuleSet::default() }))
+            .is_ok()
+    );
     sleep_ms(4000).await;
 
     let notes = rig.notes(0);

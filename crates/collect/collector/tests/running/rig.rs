@@ -191,7 +191,11 @@ impl Rig {
     /// The same with real replicas, which take no notes, and this limit.
     pub(crate) async fn detecting(pps: u64) -> Self {
         let rig = Self::start(pps, |env, _| drop(tokio::spawn(floodwall_aggregator::run(env)))).await;
-        assert!(rig.controller.send(Publish::Rules(RuleSet { version: 1, filters: [].into() })).is_ok());
+        assert!(
+            rig.controller
+                .send(Publish::Rules(RuleSet { version: 1, filters: [].into(), ..RuleSet::default() }))
+                .is_ok()
+        );
         rig.warmed().await
     }
 

@@ -71,7 +71,7 @@ impl Rig {
         let env = world.env("controller");
         let (net, mut controller) = (env.net.clone(), Downlink::new(env));
         controller.publish_plans(Plans::new(Arc::new(plan)));
-        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
+        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new(), ..RuleSet::default() });
         let mut nodes =
             Vec::from(REPLICAS.map(|name| tokio::spawn(floodwall_aggregator::run(world.env(name)))));
         let sockets = COLLECTORS.map(|name| {

@@ -16,9 +16,14 @@ async fn force(controller: &Handle, plan: Plan) {
     sleep(Duration::from_secs(1)).await;
 }
 
-/// One controller misses some changes. Then another loses its disk, and the third stops.
 async fn after_missing(restarts: bool, changes: impl AsyncFnOnce(&Handle)) -> Cluster {
     let mut cluster = Cluster::running(1).await;
+    miss(&mut cluster, restarts, changes).await;
+    cluster
+}
+
+/// One controller misses some changes. Then another loses its disk, and the third stops.
+async fn miss(cluster: &mut Cluster, restarts: bool, changes: impl AsyncFnOnce(&Handle)) {
     let [leader, wiped, behind] = cluster.roles();
     cluster.world.isolate(behind);
     changes(&cluster.controllers[leader]).await;
@@ -31,7 +36,6 @@ async fn after_missing(restarts: bool, changes: impl AsyncFnOnce(&Handle)) -> Cl
     }
     sleep(Duration::from_secs(5)).await;
     assert!(cluster.controllers.values().all(|controller| controller.leader().is_none()));
-    cluster
 }
 
 async fn is_blocked(cluster: &Cluster, last: u8) -> bool {
@@ -113,11 +117,29 @@ async fn one_replicas_word_gives_a_controller_no_plan() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the flood passes")]
-async fn known_issue_an_edge_that_has_restarted_takes_filters_from_a_controller_that_missed_a_plan() {
+async fn an_edge_that_has_restarted_takes_filters_from_a_controller_that_missed_a_plan() {
     let mut cluster = after_missing(false, async |leader| force(leader, plan("bolt")).await).await;
     assert!(is_blocked(&cluster, 1).await);
     cluster.start(EDGE).await;
     sleep(Duration::from_secs(5)).await;
     assert!(is_blocked(&cluster, 2).await, "the flood passes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_on_a_target_whose_rules_end_was_missed_is_blocked_under_its_final_id() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::running(1).await;
+        assert!(is_blocked(&cluster, 1).await);
+        let (id, [leader, ..]) = (cluster.filters()[&host(1)].clone(), cluster.roles());
+        let (by, comment) = Default::default();
+        let withdrawal = Command::Withdraw(Withdrawal { id: id.clone(), suppress_seconds: 0, by, comment });
+        miss(&mut cluster, restarts, async |leader| drop(leader.command(withdrawal).await.unwrap())).await;
+        assert_eq!(cluster.filters(), [].into());
+        assert!(is_blocked(&cluster, 1).await, "restarts: {restarts}");
+        let ahead = cluster.filters();
+        assert_ne!(ahead[&host(1)], id);
+        cluster.start(leader).await;
+        cluster.assert_filters_stay(10).await;
+        assert_eq!(cluster.rules(leader).await.unwrap(), ahead);
+    }
 }

@@ -21,8 +21,7 @@ async fn flood_after_a_pause_behind_a_cut(later: Duration) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "filtered during a pause")]
-async fn known_issue_a_controller_that_was_just_cut_off_sends_no_filter_during_a_pause() {
+async fn a_controller_that_was_just_cut_off_sends_no_filter_during_a_pause() {
     let cluster = flood_after_a_pause_behind_a_cut(Duration::from_millis(100)).await;
     assert_eq!(cluster.filters(), [].into(), "filtered during a pause");
 }

@@ -9,7 +9,8 @@ use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks, Orphan};
-use floodwall_wire::rules::{Advice, Dismissal, Provisional, ProvisionalFilter, Removal, RuleUpdate};
+use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, Removal, RuleUpdate};
+use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -64,7 +65,7 @@ pub(crate) struct Rig {
     /// What the first controller has heard.
     pub(crate) reports: Arc<Mutex<Vec<EdgeReport>>>,
     pub(crate) files: EdgeFiles,
-    plan: Plan,
+    pub(crate) plan: Plan,
     controllers: Vec<mpsc::UnboundedSender<Script>>,
     enforcer: JoinHandle<std::convert::Infallible>,
 }
@@ -159,7 +160,7 @@ impl Rig {
 
     pub(crate) fn publish(&self, controller: usize, version: u64, filters: &[Filter]) {
         let filters = filters.iter().map(|filter| (filter.rule_id.clone(), filter.clone())).collect();
-        let set = RuleSet { version, filters };
+        let set = RuleSet { version, filters, ..RuleSet::default() };
         self.controllers[controller].send(Box::new(|downlink| downlink.publish_rules(set))).unwrap();
     }
 
@@ -172,15 +173,19 @@ impl Rig {
         settled_at: Time,
     ) {
         let (since, version) = (Some(versions.start), versions.end);
-        let removal =
-            |target: &&str| Removal { target: net(target), id: filter(target, &[]).rule_id, version };
+        let removal = |target: &&str| Removal { target: net(target), id: filter(target, &[]).rule_id };
         let update = RuleUpdate {
             version,
             since,
             put: put.into(),
             remove: ended.iter().map(removal).collect(),
+            vetoes: vetoes(version, ended.iter().map(|target| (net(target), self.world.now()))),
             settled_at,
         };
+        self.update(update);
+    }
+
+    pub(crate) fn update(&self, update: RuleUpdate) {
         for controller in &self.controllers {
             let update = update.clone();
             controller.send(Box::new(|downlink| downlink.publish_rules(update))).unwrap();
@@ -189,26 +194,24 @@ impl Rig {
 
     pub(crate) fn push(&self, version: u64, age_ms: i64, filter: Filter) {
         let arrived_at = self.world.now().plus_ms(-age_ms);
-        self.send(version, arrived_at, ProvisionalFilter { filter, warrant: None, is_large: false });
+        self.send(version, arrived_at, filter, false);
     }
 
     pub(crate) fn push_large(&self, version: u64, filter: Filter) {
-        self.send(version, self.world.now(), ProvisionalFilter { filter, warrant: None, is_large: true });
+        self.send(version, self.world.now(), filter, true);
     }
 
-    fn send(&self, version: u64, arrived_at: Time, filter: ProvisionalFilter) {
-        let provisional =
-            Provisional { version, arrived_at, filters: vec![filter], ..Provisional::default() };
-        self.tell(Message::Provisional(provisional));
+    fn send(&self, version: u64, arrived_at: Time, filter: Filter, is_large: bool) {
+        self.tell(provisional(&self.plan, version, arrived_at, filter, is_large));
     }
 
     pub(crate) fn orphans(&self) -> Vec<Orphan> {
         self.reports.lock().unwrap().iter().rfind(|report| report.drops.is_some()).unwrap().orphans.clone()
     }
 
-    pub(crate) fn dismiss(&self, orphans: &[Orphan]) {
-        let dismissals = orphans.iter().map(|it| Dismissal { target: it.target, serial: it.serial });
-        self.tell(Message::Dismissals(dismissals.collect()));
+    pub(crate) fn dismiss(&self, version: u64, orphans: &[Orphan]) {
+        let vetoes = vetoes(version, orphans.iter().map(|it| (it.target, it.arrived_at)));
+        self.update(RuleUpdate { version, since: Some(version - 1), vetoes, ..RuleUpdate::default() });
     }
 
     pub(crate) fn tell(&self, message: Message) {
@@ -263,4 +266,27 @@ fn spawn_controller(
         }
     });
     sender
+}
+
+/// Each target's proofs are void up to its time.
+pub(crate) fn vetoes(version: u64, targets: impl IntoIterator<Item = (IpNet, Time)>) -> Vetoes {
+    let veto = |(target, at): (IpNet, Time)| {
+        let next_id = filter(&target.to_string(), &[]).rule_id;
+        (target, Veto { cutoff: Cutoff { version, at }, suppressed_until: Time::default(), next_id })
+    };
+    Vetoes { by_target: targets.into_iter().map(veto).collect(), ..Vetoes::default() }
+}
+
+/// A filter from a controller that has this plan, and this version of the rule set.
+pub(crate) fn provisional(
+    plan: &Plan,
+    version: u64,
+    arrived_at: Time,
+    filter: Filter,
+    is_large: bool,
+) -> Message {
+    let grounds = floodwall_policy::grounds(plan, filter.target);
+    let filters =
+        vec![ProvisionalFilter { filter, warrant: None, is_large, arrived_at, grounds, needs_rule: false }];
+    Message::Provisional(Provisional { version, plan: plan.version, arrived_at, filters, committed: None })
 }

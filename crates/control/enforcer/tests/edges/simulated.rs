@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::{Class, Filter, Time, Volume};
+use floodwall_wire::rules::RuleUpdate;
+use floodwall_wire::veto::Vetoes;
 
 use crate::rig::*;
 
 const A: &str = "10.0.0.7/32";
 const B: &str = "10.0.0.8/32";
-/// The first version after a withdrawal, a pause or a new plan.
-const RESTRICTED: u64 = 1 << 16;
 
 async fn holding(version: u64, targets: &[&str]) -> Rig {
     let rig = Rig::start("kind = 'simulated'").await;
@@ -112,7 +112,7 @@ async fn the_enforcer_checks_the_policy_itself_and_says_what_it_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_it_is_dismissed_by_name() {
+async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_its_proof_is_dismissed() {
     let rig = holding(1, &[]).await;
     let is_overdue = || rig.reports.lock().unwrap().last().unwrap().has_overdue_filters;
     [A, B].into_iter().for_each(|target| rig.push(1, 0, filter(target, &[])));
@@ -127,10 +127,10 @@ async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_it_is_dismiss
     let orphans = rig.orphans();
     assert_eq!(Vec::from_iter(orphans.iter().map(|orphan| orphan.target)), [net(B)]);
     rig.push(3, 0, filter(B, &[]));
-    rig.dismiss(&orphans);
+    rig.dismiss(4, &orphans);
     wait_ms(1500).await;
     assert_eq!(rig.handle.filters(), ahead, "a late dismissal knows nothing of the newer proof");
-    rig.dismiss(&rig.orphans());
+    rig.dismiss(5, &rig.orphans());
     wait_ms(100).await;
     assert!(rig.handle.filters() == ahead[..1] && !is_overdue());
     rig.push(3, 0, filter(B, &[]));
@@ -140,35 +140,69 @@ async fn a_provisional_filter_outlasts_any_wait_and_goes_only_when_it_is_dismiss
 
 #[tokio::test(start_paused = true)]
 async fn a_provisional_filter_is_refused_if_stale_forbidden_or_overtaken() {
-    let rig = holding(RESTRICTED + 5, &[A]).await;
+    let rig = holding(5, &[A]).await;
     let before = rig.handle.filters();
-    rig.push(RESTRICTED - 1, 0, filter(B, &[]));
-    rig.push(RESTRICTED + 5, 11_000, filter(B, &[]));
-    rig.push(RESTRICTED + 5, 0, filter("192.0.2.1/32", &[]));
-    rig.push(RESTRICTED + 5, 0, filter(A, &[Class::Ntp]));
+    rig.push(5, 11_000, filter(B, &[]));
+    rig.push(5, 0, filter("192.0.2.1/32", &[]));
+    rig.push(5, 0, filter(A, &[Class::Ntp]));
     wait_ms(500).await;
     assert_eq!(rig.handle.filters(), before);
 
-    rig.push(RESTRICTED, 0, filter(B, &[]));
+    rig.push(1, 0, filter(B, &[]));
     wait_ms(500).await;
     assert_eq!(rig.targets(), [A, B], "other rules having started since forbids nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_forbids_the_filters_of_a_controller_that_missed_it_until_it_ends_and_through_a_restart() {
+    let mut rig = holding(1, &[]).await;
+    for (version, paused_in, installed) in [(2, Some(2), &[][..]), (3, None, &[A])] {
+        let vetoes = Vetoes { paused_in, ..Vetoes::default() };
+        rig.update(RuleUpdate { version, since: Some(version - 1), vetoes, ..RuleUpdate::default() });
+        wait_ms(2000).await;
+        rig.restart(|_| {}).await;
+        wait_ms(2000).await;
+        rig.push(1, 0, filter(A, &[]));
+        wait_ms(100).await;
+        assert_eq!(rig.targets(), installed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plan_that_a_controller_missed_forbids_only_the_filters_that_it_bears_on() {
+    type Edit = fn(&mut floodwall_model::Policy);
+    let edits: [(Edit, &[&str]); 3] = [
+        (|policy| policy.budget += 1, &[A]),
+        (|policy| policy.alert_only = true, &[]),
+        (|policy| policy.trusted.push(net("203.0.113.0/25")), &[]),
+    ];
+    for (edit, installed) in edits {
+        let mut rig = holding(1, &[]).await;
+        let missed = rig.plan.clone();
+        rig.replan(edit);
+        wait_ms(500).await;
+        rig.tell(provisional(&missed, 1, rig.world.now(), filter(A, &[]), false));
+        wait_ms(100).await;
+        assert_eq!(rig.targets(), installed);
+    }
 }
 
 /// As when a leader dies between a commit and telling the other controllers.
 #[tokio::test(start_paused = true)]
 async fn a_provisional_filter_from_before_a_withdrawal_is_refused_only_for_that_target() {
-    for (is_whole, installed) in [(false, &[B][..]), (true, &[])] {
+    for is_whole in [false, true] {
         let rig = holding(1, &[A]).await;
         if is_whole {
-            rig.commit(RESTRICTED, &[]);
+            let vetoes = vetoes(2, [(net(A), rig.world.now())]);
+            rig.update(RuleUpdate { version: 2, vetoes, ..RuleUpdate::default() });
         } else {
-            rig.change(1..RESTRICTED, &[], &[A], Time::default());
+            rig.change(1..2, &[], &[A], Time::default());
         }
         wait_ms(100).await;
-        rig.push(1, 0, filter(A, &[]));
-        rig.push(1, 0, filter(B, &[]));
+        rig.push(1, 100, filter(A, &[]));
+        rig.push(1, 100, filter(B, &[]));
         wait_ms(500).await;
-        assert_eq!(rig.targets(), installed, "a whole set may stand for a pause");
+        assert_eq!(rig.targets(), [B]);
     }
 }
 
@@ -224,9 +258,9 @@ async fn a_provisional_filter_is_not_lifted_for_a_slow_commit_or_one_that_waits_
 async fn a_filter_for_a_flood_that_is_back_takes_over_from_the_rule_that_ends_with_no_gap() {
     let rig = holding(1, &[A]).await;
     let next = Filter { rule_id: "next".into(), ..filter(A, &[Class::Udp]) };
-    rig.push(RESTRICTED, 0, next.clone());
+    rig.push(2, 0, next.clone());
     wait_ms(10).await;
-    rig.change(1..RESTRICTED, &[], &[A], Time::default());
+    rig.change(1..2, &[], &[A], Time::default());
     wait_ms(100).await;
     assert_eq!(*rig.handle.filters()[0].filter, next);
 }
@@ -288,12 +322,12 @@ async fn a_provisional_widening_outlasts_a_narrower_commit_and_goes_with_its_rul
     let widest = filter(A, &[Class::Udp, Class::Syn, Class::Icmp]);
     assert_eq!(held(), [widest.clone(), filter(B, &[Class::Udp, Class::Syn])]);
     let narrower = [filter(A, &[Class::Udp, Class::Syn])];
-    rig.change(1..RESTRICTED, &narrower, &[B], Time::default());
+    rig.change(1..2, &narrower, &[B], Time::default());
     wait_ms(30_000).await;
     assert_eq!(held(), [widest]);
-    rig.change(RESTRICTED..RESTRICTED + 1, &[], &[], rig.world.now());
+    rig.change(2..3, &[], &[], rig.world.now());
     wait_ms(1500).await;
-    rig.dismiss(&rig.orphans());
+    rig.dismiss(4, &rig.orphans());
     wait_ms(100).await;
     assert_eq!(held(), narrower);
 }
@@ -352,7 +386,7 @@ async fn an_enforcer_that_was_away_while_it_was_retired_clears_its_edge_for_good
 async fn an_enforcer_that_is_stopped_comes_back_with_the_set_that_it_had_a_moment_before() {
     let mut rig = holding(1, &[A]).await;
     wait_ms(2000).await;
-    rig.commit(RESTRICTED, &[filter(B, &[])]);
+    rig.commit(2, &[filter(B, &[])]);
     wait_ms(10).await;
     rig.stop().await;
     rig.restart(|world| world.isolate(ENFORCER)).await;

@@ -6,6 +6,7 @@ use floodwall_model::{ClassSet, Crossing, Filter, Mitigation, Plan, RuleId, Time
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
+use crate::verdict::{alert_only, obstacle};
 use crate::{
     Change, Decision, Decisions, EndedBy, EventKind, Floods, Ledger, Origin, Rule, Unblocked, policy,
 };
@@ -27,10 +28,8 @@ impl Ledger {
     }
 
     pub(super) fn decide(&mut self, Decisions { judged, list, settles }: &Decisions, at: Time, plan: &Plan) {
-        if *judged < self.barrier {
-            return;
-        }
-        let standing: Vec<_> = list.iter().filter(|decision| self.stands(decision, *judged, at)).collect();
+        let stands = |decision: &&Decision| self.stands(decision, *judged, at) && self.allows(decision, plan);
+        let standing: Vec<_> = list.iter().filter(stands).collect();
         for decision in standing {
             let takes_place = matches!(decision, Decision::Start { floods, .. } if floods.rules.is_empty());
             if !takes_place || self.rules.len() < plan.policy.budget as usize {
@@ -40,6 +39,25 @@ impl Ledger {
         if *settles {
             self.settled_at = at;
             self.version += 1;
+        }
+    }
+
+    /// Whether a decision is still right under the pause and the plan, which may be later than those it was made by.
+    fn allows(&self, decision: &Decision, plan: &Plan) -> bool {
+        match decision {
+            Decision::Start { .. } | Decision::Widen { .. } if self.is_paused() => false,
+            Decision::Start { filter, customer, .. } => {
+                policy::permit(plan, filter.target).is_ok_and(|permit| {
+                    alert_only(plan, &permit).is_none()
+                        && permit.row.customer == *customer
+                        && permit.filter(filter.rule_id.clone(), filter.classes, None, self.abilities)
+                            == *filter
+                })
+            }
+            Decision::Widen { target, .. } => obstacle(plan, *target).is_none(),
+            Decision::Alert { why: Unblocked::Paused, .. } if !self.is_paused() => false,
+            Decision::Alert { evidence, why, .. } => Decision::alert(evidence, *why, plan) == *decision,
+            Decision::Covered(_) => true,
         }
     }
 
@@ -162,6 +180,7 @@ impl Ledger {
     }
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
+        self.touch(evidence.target, at);
         if let Some(shared) = self.alerts.get_mut(&evidence.target) {
             let classes = shared.filter.classes | evidence.classes.as_matched();
             if shared.origin != Origin::Alert(why) || shared.filter.classes != classes {

@@ -56,9 +56,7 @@ impl Ledger {
         if self.rules.len() >= plan.policy.budget as usize {
             return Err(Refusal::Budget(plan.policy.budget));
         }
-        if let Some(past) = self.past.get_mut(&permit.target) {
-            past.suppressed_until = Time::default();
-        }
+        self.end_suppression(permit.target, at);
         let filter = permit.filter(self.next_id(permit.target), block.classes, block.action, self.abilities);
         Ok(self.start(Rule::new(filter, permit.row.customer.clone(), origin, at)))
     }
@@ -76,10 +74,7 @@ impl Ledger {
     }
 
     pub(super) fn unsuppress(&mut self, target: IpNet, at: Time) -> Result<(), Refusal> {
-        let past = self.past.get_mut(&target).filter(|past| past.suppressed_until > at);
-        past.ok_or(Refusal::NotSuppressed(target))?.suppressed_until = Time::default();
-        self.version += 1;
-        Ok(())
+        self.end_suppression(target, at).then_some(()).ok_or(Refusal::NotSuppressed(target))
     }
 }
 

@@ -73,29 +73,36 @@ fn a_wide_proof_blocks_nothing_if_its_replica_has_missed_rules_inside_it() {
     }
 }
 
-/// Whether a /24 gets a rule if its filter was sent just before the controller learned of rules that explain its proof.
-fn is_blocked_once_sent(loses_touch: bool) -> bool {
+/// Its filter on the /24 was sent just before it learned of rules that explain the proof.
+#[test]
+fn a_controller_that_has_lost_touch_judges_anew_what_it_sent_into_the_cut() {
     let mut rig = Rig::new();
     let (before, hosts) = (rig.ledger.version(), ["10.0.0.1/32", "10.0.0.2/32"]);
     let missed = rig.decided_elsewhere(hosts.map(|host| rig.crossing(host, Class::Udp)).into()).unwrap();
     rig.hear_from_version(before, wide(&rig, 3));
     assert_eq!(rig.provisional().len(), 1);
-    if loses_touch {
-        rig.lose_touch();
-    }
+    rig.lose_touch();
     rig.apply(missed).unwrap();
     rig.stall(1000);
     rig.lead();
-    rig.ledger.rule(net(SUBNET)).is_some()
+    assert_eq!(rig.targets(), hosts);
 }
 
 #[test]
-fn a_controller_that_has_lost_touch_judges_anew_what_it_sent_into_the_cut() {
-    assert!(!is_blocked_once_sent(true));
-}
-
-#[test]
-#[should_panic(expected = "the /24 is blocked")]
-fn known_issue_a_site_that_is_cut_off_as_host_floods_begin_blocks_only_those_hosts() {
-    assert!(!is_blocked_once_sent(false), "the /24 is blocked");
+fn a_site_that_is_cut_off_as_host_floods_begin_blocks_only_those_hosts() {
+    let mut rig = Rig::new();
+    let (before, hosts) = (rig.ledger.version(), ["10.0.0.1/32", "10.0.0.2/32"]);
+    // The last assent before the cut.
+    rig.provisional();
+    rig.stall(100);
+    let missed = rig.decided_elsewhere(hosts.map(|host| rig.crossing(host, Class::Udp)).into()).unwrap();
+    rig.hear_from_version(before, wide(&rig, 3));
+    rig.hear_from_version(before, rig.crossing(hosts[0], Class::Udp));
+    let sent = rig.provisional_without_a_new_assent(usize::MAX);
+    assert_eq!(Vec::from_iter(sent.iter().map(|filter| filter.target)), [net(hosts[0])]);
+    rig.stall(1000);
+    rig.ledger.apply(&missed, rig.now.plus_ms(-1000), &rig.plan).unwrap();
+    assert_eq!(rig.provisional(), []);
+    rig.lead();
+    assert_eq!(rig.targets(), hosts);
 }

@@ -174,6 +174,7 @@ impl Rig {
         let plans = Plans::new(Arc::new(plan.clone()));
         let mut rig =
             Self { ledger, decider, plan, plans, now: Time(1_800_000_000_000), instant: Instant(1), late };
+        rig.ledger.apply_plan(&rig.plan, rig.now);
         rig.apply(Command::SealWith(SealKey([7; 32]))).unwrap();
         rig.pass(5, &Second::quiet());
         rig
@@ -250,11 +251,12 @@ impl Rig {
 
     /// The provisional filter that is due, as an edge would present it after it has dropped something.
     pub(crate) fn orphan(&mut self) -> Orphan {
+        self.decider.handle_assent(self.instant);
         let sent = self.decider.poll_provisional(usize::MAX, context!(self)).unwrap().filters.remove(0);
         let (target, warrant) = (sent.filter.target, sent.warrant.unwrap());
         Orphan {
             target,
-            serial: 1,
+            arrived_at: sent.arrived_at,
             version: self.ledger.version(),
             warrants: vec![warrant],
             has_dropped: true,
@@ -277,7 +279,12 @@ impl Rig {
         let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
         let orphans = vec![Orphan { version: self.ledger.version(), ..orphan.clone() }];
         let report = EdgeReport { drops, orphans, ..EdgeReport::default() };
-        !self.decider.handle_edge(&edge.into(), &report, context!(self)).is_empty()
+        self.decider.handle_edge(&edge.into(), &report, context!(self));
+        let before = self.ledger.version();
+        let dismissal = self.propose().into_iter().find(|command| matches!(command, Command::Dismiss(_)));
+        self.apply(dismissal.unwrap_or(Command::Dismiss(Vec::new()))).unwrap();
+        let veto = self.ledger.vetoes().by_target.get(&orphan.target);
+        veto.is_some_and(|veto| veto.forbids(before, orphan.arrived_at))
     }
 
     pub(crate) fn lose_touch(&mut self) {
@@ -313,6 +320,11 @@ impl Rig {
     }
 
     pub(crate) fn provisional_up_to(&mut self, most: usize) -> Vec<Filter> {
+        self.decider.handle_assent(self.instant);
+        self.provisional_without_a_new_assent(most)
+    }
+
+    pub(crate) fn provisional_without_a_new_assent(&mut self, most: usize) -> Vec<Filter> {
         let provisional = self.decider.poll_provisional(most, context!(self)).unwrap_or_default();
         provisional.filters.into_iter().map(|it| it.filter).collect()
     }

@@ -334,7 +334,7 @@ impl Shard {
         let clock = env.clock.clone();
         let mut controller = Downlink::new(env);
         controller.publish_plans(plans.clone());
-        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new() });
+        controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new(), ..RuleSet::default() });
         let collectors =
             ["x", "y"].map(|name| Collector::new(world.env(name), &plans, 0, world.now())).into();
         let mut shard = Self {
@@ -456,7 +456,7 @@ impl Shard {
             mitigation: Default::default(),
         };
         let filters = targets.map(filter).map(|filter| (filter.rule_id.clone(), filter)).collect();
-        self.controller.publish_rules(RuleSet { version, filters });
+        self.controller.publish_rules(RuleSet { version, filters, ..RuleSet::default() });
     }
 
     pub(crate) async fn run(&mut self, seconds: f64) {
