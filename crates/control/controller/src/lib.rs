@@ -5,6 +5,7 @@
 //! which the HTTP API reads and commands.
 
 mod access;
+mod accounting;
 mod audit;
 mod authority;
 mod backlog;
