@@ -12,6 +12,7 @@ the sketch. The files follow the data's path.
 - [Counting in a lane of its own](counting-lane.md)
 - [A window is a sum of sketches](window-sums.md)
 - [The flow decoder](decoder.md)
+- [What one sample is](what-is-a-sample.md)
 - [Placing records when routers' clocks are wrong](router-clocks.md)
 - [One bound on how far traffic is squeezed](squeezing.md)
 - [One fence for routers' clocks](fence.md)

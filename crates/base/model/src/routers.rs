@@ -36,6 +36,8 @@ pub struct Router {
     pub address: IpAddr,
     /// Replaces whatever rate the router announces.
     pub sampling_rate: Option<NonZeroU32>,
+    /// Replaces what its export shows of how it samples.
+    pub sampling: Option<Sampling>,
     /// How long its quickest datagrams take to reach a collector.
     #[serde(default)]
     pub path_delay_ms: u32,
@@ -55,12 +57,25 @@ pub struct Router {
     pub no_sequence: bool,
 }
 
+/// What a router's sampling rate applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sampling {
+    /// It counts only the packets that it samples.
+    Packets,
+    /// It samples packets, and multiplies its counters by the rate itself.
+    Scaled,
+    /// It counts every packet, and exports a sample of the flows (RFC 7014).
+    Flows,
+}
+
 impl Router {
     /// A router of which the operator has said nothing.
     pub fn new(address: IpAddr) -> Self {
         Self {
             address,
             sampling_rate: None,
+            sampling: None,
             path_delay_ms: 0,
             active_timeout_s: None,
             external_interfaces: Vec::new(),

@@ -83,6 +83,9 @@ impl Sink {
                 (sample, RecordOrigin::of(record))
             },
         ));
+        if flows.records[0].is_sampled_whole {
+            self.samples.doubt_unexported_flows(flows.records.len());
+        }
     }
 
     #[inline(never)]

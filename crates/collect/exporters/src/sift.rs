@@ -1,11 +1,14 @@
 //! Which of an exporter's records count, and at what sampling rate.
 
+mod scaling;
+
 use std::num::NonZeroU32;
 
 use floodwall_flow::{Datagram, Direction, Record, Skip};
 
 use crate::span::{LONG_AGO, Ms, SECOND};
-use floodwall_model::routers::{MAX_SAMPLING_RATE, Router};
+use floodwall_model::routers::{MAX_SAMPLING_RATE, Router, Sampling};
+use scaling::Scaling;
 
 /// The shortest IP packet, and the longest with its link headers.
 const PACKET_BYTES: [u64; 2] = [20, 65_792];
@@ -22,6 +25,9 @@ pub(crate) struct Rates {
     unknown_at: Ms,
     /// The higher reading of a v5 header's rate, and when it was last in doubt.
     ambiguous: (u16, Ms),
+    scaling: Scaling,
+    /// When a record last stood for flows that were not exported.
+    sampled_flows_at: Ms,
 }
 
 #[derive(Default)]
@@ -49,6 +55,8 @@ impl Rates {
             absurd: (0, LONG_AGO),
             unknown_at: LONG_AGO,
             ambiguous: (0, LONG_AGO),
+            scaling: Scaling::default(),
+            sampled_flows_at: LONG_AGO,
         }
     }
 
@@ -57,11 +65,12 @@ impl Rates {
     pub(crate) fn sift(&mut self, datagram: &mut Datagram, router: &Router, now: Ms) -> Sifted {
         let may_be_swapped = datagram.rate_in_field_34 && router.sampling_rate.is_none();
         let lacks_one = datagram.skips.get(Skip::NoCounters) > 0;
-        let records = &mut datagram.records;
         // Their template is probably not the one that they were written by, so any counter may be wild.
         for misfit in datagram.misfits.drain(..).rev() {
-            records.drain(misfit);
+            datagram.records.drain(misfit);
         }
+        let is_scaled = self.scaling.note(datagram, router);
+        let records = &mut datagram.records;
         let unwanted = if router.count_egress { Direction::Ingress } else { Direction::Egress };
         let external = &router.external_interfaces[..];
         let (mut sifted, mut last) = (Sifted::default(), None);
@@ -74,10 +83,15 @@ impl Rates {
             let is_ordinary = (record.packets < 1 << 32)
                 & (record.bytes.wrapping_sub(record.packets.wrapping_mul(PACKET_BYTES[0]))
                     <= record.packets.wrapping_mul(PACKET_BYTES[1] - PACKET_BYTES[0]));
-            !is_ordinary | record.is_suspect | (record.direction == unwanted) | (record.sampling_rate != rate)
+            !is_ordinary
+                | record.is_suspect
+                | record.is_sampled_whole
+                | (record.direction == unwanted)
+                | (record.sampling_rate != rate)
         };
         if external.is_empty()
             && router.sampling_rate.is_none()
+            && router.sampling.is_none()
             && !records.iter().fold(false, |any, record| any | is_odd(record))
             && rate.is_some_and(|rate| self.admit(rate, may_be_swapped, now, &mut sifted))
         {
@@ -94,6 +108,15 @@ impl Rates {
             }
             sifted.impossible += usize::from(record.is_suspect);
             record.sampling_rate = router.sampling_rate.or(record.sampling_rate);
+            if is_scaled {
+                self.scaling.undo(record);
+            }
+            record.is_sampled_whole =
+                router.sampling.map_or(record.is_sampled_whole, |it| it == Sampling::Flows)
+                    && record.sampling_rate != Some(NonZeroU32::MIN);
+            if record.is_sampled_whole {
+                self.sampled_flows_at = now;
+            }
             if record.sampling_rate != last || last.is_none() {
                 record.sampling_rate =
                     record.sampling_rate.filter(|rate| self.admit(*rate, may_be_swapped, now, &mut sifted));
@@ -136,9 +159,11 @@ impl Rates {
         rates
     }
 
-    /// Why its records are not being counted at their true rate.
+    /// Why its records are not being counted at their true rate, or prove less than they count.
     pub(crate) fn fault(&self, now: Ms) -> Option<String> {
         const REMEDY: &str = "its records are not counted until it does, or sampling_rate is set for it";
+        const WHOLE_FLOWS: &str = "samples whole flows, so a flood of long flows is blocked only if those that it \
+            exports are over the limit by themselves: have it sample packets, or export every flow";
         let (higher, doubted_at) = self.ambiguous;
         if now - doubted_at < SHOWN / 12 {
             let lower = higher & 0x3fff;
@@ -147,9 +172,10 @@ impl Rates {
             ))
         } else if now - self.absurd.1 < SHOWN / 12 {
             Some(format!("announces 1 in {} and no believable sampling rate: {REMEDY}", self.absurd.0))
+        } else if now - self.unknown_at < SHOWN / 12 {
+            Some(format!("has not announced its sampling rate: {REMEDY}"))
         } else {
-            (now - self.unknown_at < SHOWN / 12)
-                .then(|| format!("has not announced its sampling rate: {REMEDY}"))
+            (now - self.sampled_flows_at < SHOWN / 12).then(|| WHOLE_FLOWS.to_owned())
         }
     }
 

@@ -86,6 +86,7 @@ pub(crate) mod id {
     pub(crate) const OBSERVED_MICROSECONDS: u16 = 324;
     pub(crate) const OBSERVED_NANOSECONDS: u16 = 325;
     pub(crate) const LAYER2_BYTES: u16 = 352;
+    pub(crate) const FLOW_SELECTOR_ALGORITHM: u16 = 390;
     pub(crate) const SECTION_OFFSET: u16 = 409;
     /// What Cisco's firewalls sent in v9 before field 233 existed.
     pub(crate) const OLD_FIREWALL_EVENT: u16 = 40_005;

@@ -259,6 +259,7 @@ impl FlowLayout {
                 input: self.input.read(fields) as u32,
                 output: self.output.read(fields) as u32,
                 is_reverse: false,
+                is_sampled_whole: false,
                 is_suspect: false,
             }
         }));

@@ -32,6 +32,7 @@ pub(crate) struct OptionsLayout {
     /// The selectors of that sequence, in order.
     stages: Vec<Number>,
     algorithm: Number,
+    flow_algorithm: Number,
     rate: Option<RateFields>,
     active_timeout: Number,
     idle_timeout: Number,
@@ -51,6 +52,7 @@ impl OptionsLayout {
             sequence: scopes.number(id::SELECTION_SEQUENCE),
             stages: all.numbers(id::SELECTOR).collect(),
             algorithm: all.number(id::SELECTOR_ALGORITHM),
+            flow_algorithm: all.number(id::FLOW_SELECTOR_ALGORITHM),
             rate: RateFields::new(all),
             active_timeout: all.number(id::ACTIVE_TIMEOUT),
             idle_timeout: all.number(id::IDLE_TIMEOUT),
@@ -77,8 +79,10 @@ impl OptionsLayout {
 
         let old = announced.rates.get(sampler, scope);
         let new_rate = self.rate.is_some_and(|rate| {
+            let of_flows = (self.flow_algorithm.read(record) != 0).then_some(NonZeroU32::MIN);
             (pass == Pass::First || old.is_none())
                 && announced.rates.announce(sampler, scope, rate.read(record))
+                    | announced.rates.announce(None, Scope::Flows, of_flows)
         });
         let has_lapsed = pass == Pass::First
             && self.rate.is_some()

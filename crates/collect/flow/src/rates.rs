@@ -95,6 +95,8 @@ pub(crate) enum Scope {
     Stage(u64),
     /// The sampler only picks packets by their contents, and keeps all that match.
     Filter,
+    /// The session's latest rate is one of flows, and not of packets. The "rate" here is one.
+    Flows,
 }
 
 /// What a flow record offers for finding its rate.
@@ -145,6 +147,10 @@ impl Rates {
 
     pub(crate) fn vary_by_interface(&self) -> bool {
         self.by_interface
+    }
+
+    pub(crate) fn are_of_flows(&self) -> bool {
+        self.announced.contains_key(&(None, Scope::Flows))
     }
 
     pub(crate) fn get(&self, sampler: Option<u64>, scope: Scope) -> Option<NonZeroU32> {

@@ -28,6 +28,9 @@ pub struct Record {
     pub bytes: u64,
     /// One packet in this many was sampled. `None` while the exporter has not said, or has said zero.
     pub sampling_rate: Option<NonZeroU32>,
+    /// The rate is one of flows, and `packets` are all of this one's (RFC 7014).
+    #[serde(skip)]
+    pub is_sampled_whole: bool,
     pub times: FlowTimes,
     pub direction: Direction,
     /// The SNMP index of the interface by which the traffic came in, or zero if unknown.
@@ -60,6 +63,7 @@ impl Default for Record {
             input: 0,
             output: 0,
             is_reverse: false,
+            is_sampled_whole: false,
             is_suspect: false,
         }
     }

@@ -36,7 +36,9 @@ pub(crate) fn decode(
             let (announced, found) = (&session.announced, session.found_rates());
             let (by_interface, look_up) =
                 (announced.rates.vary_by_interface(), |selection| announced.rates.find(selection));
-            let rates = RateFinder { look_up, found, template: id, domain: key.domain, by_interface };
+            let of_flows = announced.rates.are_of_flows();
+            let rates =
+                RateFinder { look_up, found, template: id, domain: key.domain, by_interface, of_flows };
             flows(template, layout, rates, body, scratch, out)
                 .unwrap_or_else(|reason| out.skips.add(reason, 1));
             sets = rest;
@@ -184,6 +186,7 @@ impl Reader<'_> {
                     template: id,
                     domain: self.key.domain,
                     by_interface,
+                    of_flows: announcements().any(|announced| announced.rates.are_of_flows()),
                 };
                 flows(template, layout, rates, body, self.scratch, self.out)
             }
@@ -237,6 +240,9 @@ fn flows(
     if let Some(reverse) = layout.reverse {
         reverse.append(&rows, &mut out.records);
     }
+    if rates.of_flows {
+        out.records[before..].iter_mut().for_each(|record| record.is_sampled_whole = true);
+    }
     if result.is_err() {
         out.misfits.push(before..out.records.len());
     }
@@ -251,6 +257,7 @@ struct RateFinder<'a, F> {
     template: u16,
     domain: u32,
     by_interface: bool,
+    of_flows: bool,
 }
 
 impl<F: Fn(Selection) -> Option<NonZeroU32>> RateFinder<'_, F> {

@@ -67,6 +67,7 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         sampling_rate,
         direction: Direction::Unknown,
         is_reverse: false,
+        is_sampled_whole: false,
         is_suspect: false,
     }
 }

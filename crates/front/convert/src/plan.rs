@@ -46,6 +46,7 @@ fn router(old: &frozen::Router) -> Router {
     Router {
         address: old.address,
         sampling_rate: old.sampling_rate,
+        sampling: None,
         path_delay_ms: old.path_delay_ms,
         active_timeout_s: old.active_timeout_s,
         external_interfaces: old.external_interfaces.clone(),

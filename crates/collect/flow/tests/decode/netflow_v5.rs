@@ -27,6 +27,7 @@ fn a_record_and_its_header_are_read_whole() {
         input: 3,
         output: 4,
         is_reverse: false,
+        is_sampled_whole: false,
         is_suspect: false,
         variant: 0,
         protocol_unknown: false,

@@ -1,0 +1,40 @@
+# What one sample is
+
+## The problem
+
+The test of chance takes each exported packet for an independent draw, whose weight is the sampling rate. Three real
+exporters break that, and each got an innocent host blocked in 0.5.0. A host's limit was 200,000 packets a second.
+
+| export | true rate | 0.5.0 | now |
+| --- | --- | --- | --- |
+| Counters that the router has multiplied, with `sampling_rate = 10000` | 150,000 | 1,663,333,333, blocked | 166,333, no rule |
+| The same with `sampling_rate = 1` | 150,000 | 149,000, blocked by chance | 149,000, no rule |
+| One flow in 20 exported whole | 20,000 | 400,000, blocked | 400,000, no rule |
+| sFlow that samples a packet on its way in and on its way out | 150,000 | 300,000, blocked | 150,000, no rule |
+
+The first two are sampled at random, about 450 samples each, which is why they miss 150,000.
+
+## Scaled counters
+
+| option | verdict |
+| --- | --- |
+| Only a setting | Both settings that an operator would try first would still block, so the default would be unsafe. |
+| Knowing Open vSwitch by its template | It covers one program, and gives no rate to a router that is set to 1. |
+| Dividing every router's counters by their common factor | A router that always reports four packets at 1 in 1,000 would read as 1 in 4, and its floods would pass. |
+| That factor, only for IPFIX with no announced rate, where the configured rate divides it or is 1 | Chosen. With a rate of 1 the counts do not change at all, and only the evidence weakens. |
+
+Only the last was built. Its cost is a plain router that announces nothing, and whose every record so far has a multiple of
+its rate in both packets and bytes. That sends the same bytes, and counts too low until its first other record.
+A scaling router that changes to a rate with no factor in common with the old one looks plain from then on, and
+`sampling = "scaled"` settles that.
+
+## Whole flows
+
+The first idea was to make each flow one sample, whose weight is its packets times the rate. It fails on paper: a
+sampler that hashes the flow's key exports the same flow at every timeout. One flow at a tenth of the limit, at 1 in 20
+and a timeout of a second, is then twice the limit at a worth of 0.5, which passes the test of chance after 56 s. A cap
+on a flow's weight only moves that fault to lower limits.
+
+So a longer flow proves only its own packets. A flow of one packet keeps its full weight, so floods from forged sources are
+blocked as before. The price is that a flood of long flows must be the rate times its limit. The counts stay scaled,
+since that is right on average, and the unproved part holds a rule that is already in force.
