@@ -47,14 +47,20 @@ fn main() {
         replicated: Default::default(),
         silent: Vec::new(),
         windows: vec![(START.epoch(), None)],
+        ..Beat::default()
     };
-    let copy =
-        WindowCopy { complete: true, revised: false, streams: Vec::new(), sources: Default::default() };
+    let copy = WindowCopy {
+        complete: true,
+        settled: true,
+        revised: false,
+        streams: Vec::new(),
+        sources: Default::default(),
+    };
     let messages = [
         Message::Replica(Exchange::Beat(beat)),
         Message::Replica(Exchange::Window(START.epoch(), Some((copy, sketch.clone()).into()))),
-        Message::Delta(delta(sketch.clone())),
-        Message::Delta(delta(sketch)),
+        Message::Delta(delta(sketch.clone()).into()),
+        Message::Delta(delta(sketch).into()),
         Message::Alarm(alarms()[0].clone()),
         Message::Alarm(alarms()[1].clone()),
     ];
@@ -98,6 +104,7 @@ fn delta(sketch: Sketch) -> Delta {
     Delta {
         incarnation: 1,
         sequence: 0,
+        kept: Default::default(),
         read_at: START,
         first_window: START.epoch(),
         seen_through: START,

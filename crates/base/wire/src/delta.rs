@@ -1,6 +1,7 @@
 //! The counting lane: from a collector to the replicas of a shard, and back.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use floodwall_model::{Count, Epoch, Time, Volume};
 use floodwall_sketch::Sketch;
@@ -22,6 +23,7 @@ pub struct Delta {
     pub incarnation: Incarnation,
     /// Counts from zero for each incarnation and shard.
     pub sequence: u64,
+    pub kept: Kept,
     /// When the newest datagram in it arrived, or when the socket was last found empty. A resent delta
     /// keeps its time.
     pub read_at: Time,
@@ -39,6 +41,15 @@ pub struct Delta {
     pub outlook: Vec<(Epoch, Vec<Gap>)>,
     pub closes: Vec<Close>,
     pub attributions: Vec<Attribution>,
+}
+
+/// The deltas that a collector could send a shard again, as it made one more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    /// How many of its stream's, straight before that one.
+    pub count: u64,
+    /// It has some of an earlier incarnation's too.
+    pub has_earlier: bool,
 }
 
 impl Delta {
@@ -90,7 +101,7 @@ pub struct Detail {
 pub const DELTA_OVERHEAD_BYTES: usize = 4096;
 
 /// A replica's receipt for deltas of one stream. Sent a few times a second.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub incarnation: Incarnation,
     /// Each run of merged deltas that one has come for since the last receipt, be it a repeat.
@@ -98,4 +109,8 @@ pub struct Ack {
     pub shared: Vec<Shared>,
     /// The collector may resend until it has used up this many bytes, overheads included.
     pub credit_bytes: usize,
+    /// Deltas to send again, though an earlier life of the replica may have acknowledged them.
+    pub wanted: RangeSet<u64>,
+    /// Deltas older than this hold nothing of a minute that has yet to be saved.
+    pub keep_for: Duration,
 }

@@ -29,7 +29,7 @@ pub enum Message {
     ToController(link::ToController),
     FromController(link::FromController),
 
-    Delta(delta::Delta),
+    Delta(Box<delta::Delta>),
     Ack(delta::Ack),
 
     Replica(replica::Exchange),

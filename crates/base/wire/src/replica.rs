@@ -25,9 +25,11 @@ pub enum Exchange {
 }
 
 /// Sent five times a second, and as soon as a window is complete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub caught_up: bool,
+    /// The second in which it started.
+    pub started: Epoch,
     /// Of windows from this one on, it has not forgotten that they were replicated.
     pub remembers_from: Epoch,
     /// The collectors that the sender does not hear.
@@ -38,6 +40,8 @@ pub struct Beat {
     pub complete: RangeSet<Epoch>,
     /// Those that it knows to have been complete on two replicas.
     pub replicated: RangeSet<Epoch>,
+    /// Those that it knows to have been complete on none, as of a moment ago.
+    pub never_complete: RangeSet<Epoch>,
 }
 
 /// How much of a window a replica has. The greater is the better copy.
@@ -54,9 +58,11 @@ pub struct CopyStanding {
 }
 
 /// Which deltas are in a window's counts.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WindowCopy {
     pub complete: bool,
+    /// It is no longer open.
+    pub settled: bool,
     pub revised: bool,
     pub streams: Vec<StreamCopy>,
     /// Each source that may be in it, with the collector whose copy that is.

@@ -7,6 +7,7 @@ use floodwall_model::{Instant, Plan, Role};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::alarm::SLICE_MS;
+use floodwall_wire::delta::Delta;
 use rand::Rng;
 
 use crate::collector::Collector;
@@ -212,7 +213,8 @@ impl<S: Socket> Driver<S> {
     fn send_deltas(&mut self, now: Instant) {
         while let Some((shard, delta)) = self.collector.poll_delta() {
             let id = DeltaId { shard, incarnation: delta.incarnation, sequence: delta.sequence };
-            let frame = Frame::new(&Message::Delta(delta));
+            let frame =
+                Frame::new(&Message::Delta(Delta { kept: self.outbox.kept_before(id), ..delta }.into()));
             // A replica that is down gets it when it is up again.
             for replica in self.outbox.replicas(shard) {
                 self.uplink.env.net.send_bulk(replica, &frame);

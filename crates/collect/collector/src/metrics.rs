@@ -107,7 +107,7 @@ impl Metrics {
         raise_to(&self.resent, outbox.resent);
         raise_to(&self.abandoned, outbox.abandoned);
         self.templates.set(decoder.templates() as i64);
-        self.unacknowledged.set(outbox.bytes as i64);
+        self.unacknowledged.set(outbox.owed_bytes as i64);
         self.spooled.set(outbox.spooled_bytes as i64);
 
         let health = exporters.health();
@@ -115,7 +115,7 @@ impl Metrics {
             exporters: &health,
             datagrams: self.datagrams.get(),
             socket_drops: self.socket_drops.get(),
-            unacknowledged_bytes: outbox.bytes,
+            unacknowledged_bytes: outbox.owed_bytes,
         });
         *self.exporters.0.lock().unwrap() = health;
     }

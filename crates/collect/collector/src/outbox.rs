@@ -1,10 +1,12 @@
-//! Deltas that some replica has not acknowledged.
+//! Deltas that some replica has not acknowledged, or whose minute is not saved yet.
 //!
 //! A fresh delta goes to all its replicas at once, whatever they are still owed. What a replica missed
 //! follows when it is back. The replica sets the pace:
 //! each acknowledgement says how many bytes of resends it has room for.
 //!
-//! Memory holds every owed delta, within a bound. The disk is only for surviving a crash of this process,
+//! Replicas hold windows only in memory. If all three restart, they ask again for deltas that they had acknowledged.
+//!
+//! Memory holds all these deltas, within a bound. The disk is only for surviving a crash of this process,
 //! so it gets a delta only if a majority of its replicas still lack it after a second. A healthy cluster,
 //! or one with a replica down, writes nothing.
 
@@ -14,11 +16,12 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, NodeName, Plans, ShardId};
 use floodwall_node::Frame;
-use floodwall_wire::delta::{Ack, DELTA_OVERHEAD_BYTES, Incarnation};
+use floodwall_wire::delta::{self, Ack, DELTA_OVERHEAD_BYTES, Incarnation};
 use rangemap::RangeSet;
 
-/// Past this, deltas that a majority has are dropped first, and then the oldest.
-const MAX_BYTES: usize = 24 << 20;
+/// Past this, the deltas that most replicas have are dropped first, and of those the oldest. It is two minutes of a
+/// carrier's collector whose routers all export twice.
+const MAX_BYTES: usize = 160 << 20;
 /// What the bookkeeping for one delta costs.
 const OVERHEAD_BYTES: usize = 128;
 /// By this age a delta's windows are gone from the aggregators.
@@ -48,6 +51,8 @@ pub(crate) struct SpoolChanges {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OutboxStats {
     pub(crate) bytes: usize,
+    /// Of the deltas that some replica has not acknowledged.
+    pub(crate) owed_bytes: usize,
     pub(crate) spooled_bytes: usize,
     pub(crate) resent: u64,
     /// Deltas given up before a majority had them.
@@ -76,6 +81,8 @@ struct Ledger {
 struct ShardOutbox {
     kept: BTreeMap<u64, Kept>,
     debts: BTreeMap<NodeName, Debt>,
+    /// Deltas made after this are kept though nobody is owed them. `None` for an earlier incarnation's stream.
+    unsaved_after: Option<Instant>,
 }
 
 struct Kept {
@@ -118,11 +125,34 @@ impl Outbox {
     }
 
     pub(crate) fn stats(&self) -> OutboxStats {
-        self.ledger.stats
+        let owed_bytes = |stream: &ShardOutbox| {
+            let owed: RangeSet<_> =
+                stream.debts.values().flat_map(|debt| debt.owed.iter().cloned()).collect();
+            owed.into_iter()
+                .flat_map(|range| stream.kept.range(range))
+                .map(|(_, kept)| kept.frame.0.len())
+                .sum::<usize>()
+        };
+        OutboxStats { owed_bytes: self.streams.values().map(owed_bytes).sum(), ..self.ledger.stats }
+    }
+
+    /// What a new delta should say of those before it.
+    pub(crate) fn kept_before(&self, DeltaId { shard, incarnation, sequence }: DeltaId) -> delta::Kept {
+        let first = self.streams.get(&(shard, incarnation)).and_then(|stream| stream.kept.keys().next());
+        let mut streams = self.streams.range((shard, Incarnation::MIN)..=(shard, Incarnation::MAX));
+        delta::Kept {
+            count: first.map_or(0, |first| sequence - first),
+            has_earlier: streams.any(|((_, other), _)| *other != incarnation),
+        }
     }
 
     /// Keeps a delta that the caller is sending to its replicas now.
     pub(crate) fn keep(&mut self, id: DeltaId, frame: Frame, now: Instant) {
+        self.streams
+            .entry((id.shard, id.incarnation))
+            .or_default()
+            .unsaved_after
+            .get_or_insert(Instant(i64::MIN));
         self.insert(id, Kept { frame, made: now, spooled: false });
     }
 
@@ -173,6 +203,15 @@ impl Outbox {
             {
                 debt.to_resend = debt.owed.clone();
             }
+            if key.1 == ack.incarnation {
+                let news = Vec::from_iter(ack.wanted.iter().flat_map(|wanted| debt.owed.gaps(wanted)));
+                for (&sequence, _) in news.into_iter().flat_map(|range| stream.kept.range(range)) {
+                    debt.owed.insert(only(sequence));
+                    debt.to_resend.insert(only(sequence));
+                }
+                let saved_through = Instant(now.0.saturating_sub((Instant(0) + ack.keep_for).0));
+                stream.unsaved_after = stream.unsaved_after.map(|known| known.max(saved_through));
+            }
             for range in paid {
                 stream.forget_paid(key, range, &mut self.ledger);
             }
@@ -206,16 +245,17 @@ impl Outbox {
             let oldest = self.streams.iter().filter_map(|(key, stream)| {
                 let (sequence, kept) = stream.kept.first_key_value()?;
                 (full || now - kept.made > MAX_AGE)
-                    .then(|| (stream.lacks_majority(*sequence), kept.made, *key, *sequence))
+                    .then(|| (stream.owed_to(*sequence), kept.made, *key, *sequence))
             });
-            let Some((lacks_majority, _, key, sequence)) = oldest.min() else { break };
-            self.ledger.stats.abandoned += u64::from(lacks_majority);
+            let Some((.., key, sequence)) = oldest.min() else { break };
             let stream = self.streams.get_mut(&key).expect("the key was just found");
+            self.ledger.stats.abandoned += u64::from(stream.lacks_majority(sequence));
             for debt in stream.debts.values_mut() {
                 debt.owed.remove(only(sequence));
                 debt.to_resend.remove(only(sequence));
             }
             stream.forget_paid(key, only(sequence), &mut self.ledger);
+            stream.forget(sequence, &mut self.ledger);
         }
         self.streams.retain(|_, stream| !stream.kept.is_empty());
     }
@@ -253,8 +293,12 @@ impl Outbox {
 }
 
 impl ShardOutbox {
+    fn owed_to(&self, sequence: u64) -> usize {
+        self.debts.values().filter(|debt| debt.owed.contains(&sequence)).count()
+    }
+
     fn lacks_majority(&self, sequence: u64) -> bool {
-        2 * self.debts.values().filter(|debt| debt.owed.contains(&sequence)).count() >= self.debts.len()
+        2 * self.owed_to(sequence) >= self.debts.len()
     }
 
     /// Every delta for which `lacks_majority` holds. That can change only where some debt starts or ends.
@@ -266,22 +310,31 @@ impl ShardOutbox {
         edges.windows(2).filter(|pair| self.lacks_majority(pair[0])).map(|pair| pair[0]..pair[1]).collect()
     }
 
-    /// Drops the deltas in `range` that no replica is owed.
+    /// Takes the deltas in `range` that no replica is owed off the disk. They leave memory in order, once they are saved.
     fn forget_paid(
         &mut self,
         (shard, incarnation): (ShardId, Incarnation),
         range: Range<u64>,
         ledger: &mut Ledger,
     ) {
-        let paid =
-            |sequence: &u64, _: &mut Kept| !self.debts.values().any(|debt| debt.owed.contains(sequence));
-        for (sequence, kept) in self.kept.extract_if(range, paid) {
-            ledger.stats.bytes -= kept.frame.0.len() + OVERHEAD_BYTES;
-            if kept.spooled {
+        for (&sequence, kept) in self.kept.range_mut(range).filter(|(_, kept)| kept.spooled) {
+            if !self.debts.values().any(|debt| debt.owed.contains(&sequence)) {
+                kept.spooled = false;
                 ledger.stats.spooled_bytes -= kept.frame.0.len();
                 ledger.changes.remove.push(DeltaId { shard, incarnation, sequence });
             }
         }
+        while let Some((&sequence, kept)) = self.kept.first_key_value()
+            && self.unsaved_after.is_none_or(|after| kept.made <= after)
+            && self.owed_to(sequence) == 0
+        {
+            self.forget(sequence, ledger);
+        }
+    }
+
+    fn forget(&mut self, sequence: u64, ledger: &mut Ledger) {
+        ledger.stats.bytes -=
+            self.kept.remove(&sequence).map_or(0, |kept| kept.frame.0.len() + OVERHEAD_BYTES);
     }
 }
 
@@ -321,7 +374,7 @@ mod tests {
     fn ack(outbox: &mut Outbox, replica: &str, incarnation: Incarnation, merged: Range<u64>, now: Instant) {
         outbox.handle_ack(
             replica,
-            &Ack { incarnation, merged: [merged].into(), shared: Vec::new(), credit_bytes: CREDIT_BYTES },
+            &Ack { incarnation, merged: [merged].into(), credit_bytes: CREDIT_BYTES, ..Ack::default() },
             now,
         );
     }
@@ -347,6 +400,31 @@ mod tests {
     }
 
     #[test]
+    fn acknowledged_deltas_are_kept_until_their_minute_is_saved_and_sent_once_to_a_replica_that_asks() {
+        let mut outbox = outbox();
+        (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(10 * sequence)));
+        let receipt = Ack { credit_bytes: CREDIT_BYTES, keep_for: Duration::from_secs(35), ..Ack::default() };
+        for replica in REPLICAS {
+            outbox.handle_ack(
+                replica,
+                &Ack { merged: RangeSet::from_iter(Some(0..6)), ..receipt.clone() },
+                at(50),
+            );
+        }
+        assert_eq!(outbox.kept_before(DeltaId { shard: 0, incarnation: 0, sequence: 6 }).count, 4);
+        for expected in [&[2, 3, 4, 5][..], &[]] {
+            outbox.handle_ack(
+                "a",
+                &Ack { wanted: RangeSet::from_iter(Some(0..9)), ..receipt.clone() },
+                at(51),
+            );
+            assert_eq!(resent(&mut outbox, at(51)), expected);
+        }
+        ack(&mut outbox, "a", 0, 2..6, at(52));
+        assert_eq!(outbox.stats().bytes, 0);
+    }
+
+    #[test]
     fn a_replica_that_answers_but_skips_a_delta_is_sent_it_again_now_and_then() {
         let mut outbox = outbox();
         (0..2).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
@@ -361,12 +439,7 @@ mod tests {
     fn a_replica_that_is_behind_is_resent_nothing_and_then_one_credit_for_each_acknowledgement() {
         let mut outbox = outbox();
         (0..6).for_each(|sequence| keep(&mut outbox, 0, sequence, CREDIT_BYTES / 2, at(0)));
-        let behind = Ack {
-            incarnation: 0,
-            merged: RangeSet::from_iter([only(5)]),
-            shared: Vec::new(),
-            credit_bytes: 0,
-        };
+        let behind = Ack { incarnation: 0, merged: RangeSet::from_iter([only(5)]), ..Ack::default() };
         outbox.handle_ack("a", &behind, at(10));
         assert!(resent(&mut outbox, at(10)).is_empty());
         for credit in [[0, 1], [2, 3]] {
@@ -413,8 +486,8 @@ mod tests {
     #[test]
     fn when_full_it_drops_what_a_majority_has_before_older_deltas_that_nobody_has() {
         let mut outbox = outbox();
-        (0..10).for_each(|sequence| keep(&mut outbox, 0, sequence, 1 << 20, at(0)));
-        (0..30).for_each(|sequence| keep(&mut outbox, 1, sequence, 1 << 20, at(1)));
+        (0..10).for_each(|sequence| keep(&mut outbox, 0, sequence, MAX_BYTES / 24, at(0)));
+        (0..30).for_each(|sequence| keep(&mut outbox, 1, sequence, MAX_BYTES / 24, at(1)));
         ["x", "y"].into_iter().for_each(|replica| ack(&mut outbox, replica, 1, 0..30, at(1)));
         outbox.enforce_bounds(at(1));
         assert!(outbox.stats().bytes <= MAX_BYTES && outbox.stats().abandoned == 0);

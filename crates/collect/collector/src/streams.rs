@@ -166,6 +166,7 @@ impl Streams {
             let delta = Delta {
                 incarnation: self.incarnation,
                 sequence: stream.sequence - 1,
+                kept: Default::default(),
                 read_at: progress.read_at,
                 first_window: self.first_window,
                 seen_through: progress.seen_through,

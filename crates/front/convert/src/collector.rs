@@ -93,6 +93,7 @@ fn frame(old: SketchDelta) -> Vec<u8> {
     let delta = Delta {
         incarnation: old.head.incarnation,
         sequence: old.head.sequence,
+        kept: Default::default(),
         read_at: old.head.read_at,
         first_window: old.head.first_window,
         seen_through: old.head.seen_through,
@@ -104,7 +105,7 @@ fn frame(old: SketchDelta) -> Vec<u8> {
         closes: old.closes.into_iter().map(close).collect(),
         attributions: old.attributions.into_iter().map(attribution).collect(),
     };
-    Frame::new(&Message::Delta(delta)).0.into()
+    Frame::new(&Message::Delta(delta.into())).0.into()
 }
 
 /// A delta of 0.3.0. Its attributions follow, and are not read.

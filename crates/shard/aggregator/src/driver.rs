@@ -210,6 +210,7 @@ impl Driver {
     }
 
     fn tick(&mut self) {
+        self.replica.set_saved(self.archive.recently_saved());
         self.replica.handle_tick(self.now());
         self.flush();
         if Arc::strong_count(&self.summarising) == 1 {
@@ -244,7 +245,7 @@ impl Driver {
             Input::Message(peer, Message::Awaited(awaited)) => {
                 self.replica.handle_awaited(&peer.name, awaited)
             }
-            Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, delta, now),
+            Input::Message(peer, Message::Delta(delta)) => self.replica.handle_delta(&peer.name, *delta, now),
             Input::Message(peer, Message::Replica(exchange)) => {
                 self.replica.handle_sibling(&peer.name, exchange, now)
             }

@@ -28,12 +28,15 @@ const START_WAIT: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A sibling that is short of processor time may not be heard for this long.
 const SLOWEST_BEAT: Duration = Duration::from_secs(10);
+/// What a sibling says of the collectors' deltas is at most this old.
+const WORD_LAGS_BY: Duration = Duration::from_secs(3);
 /// The most copies on their way from one sibling: enough to keep a link between sites busy.
 const MAX_FETCHES: usize = 8;
 
 struct Sibling {
     heard_at: Instant,
     caught_up: bool,
+    started: Epoch,
     remembers_from: Epoch,
     silent: Vec<NodeName>,
     windows: BTreeMap<Epoch, Option<CopyStanding>>,
@@ -49,6 +52,8 @@ pub(crate) struct Siblings {
     uncopied: BTreeSet<Epoch>,
     /// The oldest window that both siblings have remembered, while this replica heard them.
     remember_from: Epoch,
+    /// Windows that a sibling has known to be complete nowhere, since this replica's last life ended.
+    never_complete: RangeSet<Epoch>,
     /// Whom each copy is awaited from, and since when.
     fetching: BTreeMap<Epoch, (NodeName, Instant)>,
     /// The standings that have been copied, so that a copy which did not help is not fetched for ever.
@@ -63,6 +68,7 @@ impl Siblings {
             caught_up: false,
             uncopied: BTreeSet::new(),
             remember_from: Epoch::MAX,
+            never_complete: RangeSet::new(),
             fetching: BTreeMap::new(),
             tried: BTreeMap::new(),
         }
@@ -145,9 +151,20 @@ impl Siblings {
                 window.back(Backing::Replicated);
             }
         }
-        let Beat { caught_up, remembers_from, silent, replicated, .. } = beat;
-        let sibling =
-            Sibling { heard_at: now.instant, caught_up, remembers_from, silent, windows: held, replicated };
+        if now.instant - self.started >= WORD_LAGS_BY {
+            self.never_complete.extend(beat.never_complete);
+            self.never_complete.remove(Epoch::MIN..windows.horizon());
+        }
+        let Beat { caught_up, started, remembers_from, silent, replicated, .. } = beat;
+        let sibling = Sibling {
+            heard_at: now.instant,
+            caught_up,
+            started,
+            remembers_from,
+            silent,
+            windows: held,
+            replicated,
+        };
         self.members.insert(from.clone(), Some(sibling));
         let each =
             self.members.values().map(|sibling| sibling.as_ref().map_or(Epoch::MAX, |it| it.remembers_from));
@@ -163,6 +180,22 @@ impl Siblings {
     /// Whether a sibling has run since this second, or has learned of it from those that have.
     pub(crate) fn any_remembers(&self, epoch: Epoch) -> bool {
         self.members.values().flatten().any(|sibling| sibling.remembers_from <= epoch)
+    }
+
+    /// The second in which the first of the live ones started.
+    pub(crate) fn first_start(&self, now: Instant) -> Epoch {
+        self.live(now).map(|(_, sibling)| sibling.started).min().unwrap_or(Epoch::MAX)
+    }
+
+    /// When both had last listed a window with this standing, if they remembered it then.
+    pub(crate) fn alike_at(&self, epoch: Epoch, standing: CopyStanding) -> Option<Instant> {
+        let is_alike =
+            |it: &&Sibling| it.remembers_from <= epoch && it.windows.get(&epoch) == Some(&Some(standing));
+        self.members.values().map(|sibling| Some(sibling.as_ref().filter(is_alike)?.heard_at)).min()?
+    }
+
+    pub(crate) fn know_never_complete(&self, epoch: Epoch) -> bool {
+        self.never_complete.contains(&epoch)
     }
 
     pub(crate) fn handle_down(&mut self, name: &NodeName) {

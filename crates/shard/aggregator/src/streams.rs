@@ -3,8 +3,9 @@
 //! A delta's identity is its collector, incarnation and sequence number. Each stream keeps the set of numbers
 //! merged, as ranges, so deltas may come in any order and any number of times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName, Time};
@@ -14,7 +15,8 @@ use floodwall_wire::dual::{Clues, Source};
 use floodwall_wire::gap::Awaited;
 use rangemap::RangeSet;
 
-use crate::Now;
+use crate::windows::{AHEAD_SECONDS, first_horizon};
+use crate::{Now, minute_of};
 
 /// A collector sends at least two deltas a second. After this long without a new one it counts as dead.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
@@ -49,6 +51,8 @@ pub(crate) enum Unclosed {
 
 struct DeltaStream {
     merged: RangeSet<u64>,
+    /// The deltas that its collector could send again.
+    kept: Range<u64>,
     first_window: Epoch,
     closed_through: Epoch,
     read_at: Time,
@@ -74,6 +78,13 @@ impl DeltaStream {
         self.read_at.ms_since(self.seen_through) > SLOW_EXPORT_MS
     }
 
+    /// See [`Ack::keep_for`].
+    fn keep_for(&self, saved: &RangeSet<Epoch>, now: Now) -> Duration {
+        let first = minute_of(self.first_window).max(first_horizon(now));
+        let unsaved = saved.get(&first).map_or(first, |run| run.end).min(minute_of(now.time.epoch()));
+        now.instant - now.instant_of(Time::start_of(unsaved - AHEAD_SECONDS))
+    }
+
     fn expects_resend(&self, now: Instant) -> bool {
         self.merged.len() > 1 && self.hole_opened_at.is_some_and(|at| now - at < RESEND_WAIT)
     }
@@ -83,6 +94,8 @@ struct Collector {
     name: NodeName,
     streams: BTreeMap<Incarnation, DeltaStream>,
     heard_at: Option<Instant>,
+    /// Since then its deltas have come promptly and in order, and it has had no others to send.
+    unbroken_since: Instant,
     awaited: Vec<Awaited>,
     exporters: BTreeMap<Source, IpAddr>,
 }
@@ -105,6 +118,7 @@ impl Streams {
             name: name.clone(),
             streams: BTreeMap::new(),
             heard_at: None,
+            unbroken_since: Instant::default(),
             awaited,
             exporters: BTreeMap::new(),
         });
@@ -145,10 +159,17 @@ impl Streams {
     /// Notes a delta. Returns false if it has been seen before.
     pub(crate) fn admit(&mut self, id: CollectorId, delta: &Delta, now: Now) -> bool {
         let Some(after) = delta.sequence.checked_add(1) else { return false };
+        let is_unbroken = self.is_next((id, delta.incarnation), delta.sequence)
+            && self.is_current(id, now.instant)
+            && !delta.kept.has_earlier;
         let collector = &mut self.collectors[usize::from(id)];
+        if !is_unbroken {
+            collector.unbroken_since = now.instant;
+        }
         collector.heard_at = Some(now.instant);
         let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| DeltaStream {
             merged: RangeSet::new(),
+            kept: 0..0,
             first_window: delta.first_window,
             closed_through: Epoch::MIN,
             read_at: delta.read_at,
@@ -170,6 +191,7 @@ impl Streams {
         }
         if delta.sequence >= next {
             stream.advanced_at = now.instant;
+            stream.kept = delta.sequence.saturating_sub(delta.kept.count)..after;
             stream.current_at = now.instant_of(delta.read_at);
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
@@ -205,6 +227,21 @@ impl Streams {
 
     fn live(&self, id: CollectorId, now: Instant) -> impl Iterator<Item = &DeltaStream> {
         self.collectors[usize::from(id)].streams.values().filter(move |stream| stream.is_live(now))
+    }
+
+    /// Whether its newest delta is from a moment ago.
+    pub(crate) fn is_current(&self, id: CollectorId, now: Instant) -> bool {
+        self.live(id, now).any(|stream| now - stream.current_at <= CURRENT)
+    }
+
+    /// Since when this replica has had all that a collector has sent to any. `None` if that may not be so now.
+    pub(crate) fn unbroken_since(&self, id: CollectorId, now: Instant) -> Option<Instant> {
+        self.is_current(id, now).then_some(self.collectors[usize::from(id)].unbroken_since)
+    }
+
+    /// Whether it could send deltas that this replica has not merged.
+    pub(crate) fn keeps_more(&self, id: CollectorId, now: Instant) -> bool {
+        self.live(id, now).any(|stream| stream.merged.gaps(&stream.kept).next().is_some())
     }
 
     pub(crate) fn is_silent(&self, id: CollectorId, now: Instant) -> bool {
@@ -263,15 +300,24 @@ impl Streams {
         &mut self,
         mut shared: BTreeMap<CollectorId, Vec<Shared>>,
         credit_bytes: usize,
+        replays: BTreeSet<CollectorId>,
+        saved: &RangeSet<Epoch>,
+        now: Now,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
             let shared = shared.remove(&id).unwrap_or_default();
+            let wants_replay = replays.contains(&id);
             let due = streams.iter_mut().filter(|(_, stream)| !stream.unanswered.is_empty());
             due.map(move |(&incarnation, stream)| {
                 let unanswered = std::mem::take(&mut stream.unanswered);
                 let merged =
                     unanswered.iter().filter_map(|run| stream.merged.get(&run.start).cloned()).collect();
-                (name.clone(), Ack { incarnation, merged, shared: shared.clone(), credit_bytes })
+                let wanted = stream.merged.gaps(&stream.kept).filter(|_| wants_replay).collect();
+                let keep_for = stream.keep_for(saved, now);
+                (
+                    name.clone(),
+                    Ack { incarnation, merged, shared: shared.clone(), credit_bytes, wanted, keep_for },
+                )
             })
         })
     }

@@ -148,6 +148,8 @@ pub(crate) struct Window {
     pub(crate) was_shown_complete: bool,
     /// It was complete under a plan that had been replaced. A sibling that has yet to learn that still says so.
     pub(crate) was_taken_back: bool,
+    /// When both siblings last said that they had just as much of it, and had never known it complete.
+    pub(crate) alike_at: Option<Instant>,
     /// Until when it is shown as open, if it is neither partial nor replicated. `None` while a slow exporter holds it.
     open_until: Option<Instant>,
     pub(crate) lacks: Vec<Lack>,
@@ -173,6 +175,7 @@ impl Window {
             backing: Backing::Unknown,
             was_shown_complete: false,
             was_taken_back: false,
+            alike_at: None,
             open_until: Some(ends_at + GRACE),
             lacks: Vec::new(),
             changed_at: now,

@@ -13,6 +13,7 @@ use floodwall_wire::Message;
 use floodwall_wire::minutes::{Exchange, Life};
 use floodwall_wire::query::{MAX_MINUTES, Part, Piece, Reply, Saving, Status, Subject, minutes_in};
 use prometheus_client::metrics::gauge::Gauge;
+use rangemap::RangeSet;
 use tokio::sync::{mpsc, watch};
 
 use crate::Error;
@@ -167,6 +168,12 @@ impl Archive {
         if self.inputs.capacity() > QUEUE / 2 {
             self.tell(Input::Sibling(from, exchange));
         }
+    }
+
+    /// The saved minutes from the outlook's horizon on.
+    pub fn recently_saved(&self) -> RangeSet<Epoch> {
+        let from = self.outlook.as_ref().map_or(Epoch::MAX - 1, |outlook| outlook.horizon);
+        self.view.borrow().inventory.saved.overlapping(from..Epoch::MAX).cloned().collect()
     }
 
     pub fn health(&self) -> Health {

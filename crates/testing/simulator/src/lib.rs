@@ -16,6 +16,8 @@ mod nemesis;
 #[cfg(test)]
 mod old_folders;
 mod record;
+#[cfg(test)]
+mod restarts;
 mod routers;
 mod script;
 mod siege;

@@ -315,11 +315,11 @@ async fn take_notes(mut env: Env, notes: Arc<Mutex<Notes>>) {
                 &Message::Ack(Ack {
                     incarnation,
                     merged: merged.clone(),
-                    shared: Vec::new(),
                     credit_bytes: 1 << 20,
+                    ..Ack::default()
                 }),
             );
-            notes.lock().unwrap().0.push(delta);
+            notes.lock().unwrap().0.push(*delta);
         }
     }
 }

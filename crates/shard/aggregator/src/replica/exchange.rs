@@ -1,11 +1,13 @@
 //! What a replica tells the other two, and what it copies from them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
 use floodwall_sketch::Sketch;
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
+use rangemap::RangeSet;
 
 use super::{Output, Replica};
 use crate::Now;
@@ -92,10 +94,38 @@ impl Replica {
             .extend(self.siblings.names().map(|name| Output::Sibling(name.clone(), exchange.clone())));
     }
 
+    /// The windows that all three replicas once lacked alike, and for which no collector has sent anything since. Two siblings
+    /// that restart together cannot otherwise know that they had not completed them just before.
+    fn never_complete(&mut self, now: Now) -> RangeSet<Epoch> {
+        let unbroken_since = |ids: &[_]| {
+            ids.iter().try_fold(self.started.instant, |all, id| {
+                Some(all.max(self.streams.unbroken_since(*id, now.instant)?))
+            })
+        };
+        let by_plan: BTreeMap<_, _> =
+            self.collectors.iter().map(|(plan, ids)| (*plan, unbroken_since(ids))).collect();
+        let (mut never, takes_resends) = (RangeSet::new(), self.resend_credit(1) > 0);
+        for (&epoch, window) in self
+            .windows
+            .ledgers
+            .iter_mut()
+            .filter(|(_, it)| it.status == Status::Partial && it.backing == Backing::Unknown)
+        {
+            window.alike_at = window.alike_at.max(self.siblings.alike_at(epoch, window.standing()));
+            let since = by_plan[&self.plans.at(epoch).version].filter(|_| takes_resends);
+            if since.is_some_and(|since| Some(since.max(window.changed_at)) <= window.alike_at) {
+                never.insert(epoch..epoch + 1);
+            }
+        }
+        never
+    }
+
     /// Acknowledges deltas, and tells the siblings what is here.
     pub(super) fn beat(&mut self, now: Now) {
+        let (never_complete, replays) = (self.never_complete(now), self.replays_wanted(now));
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
-        let acks = self.streams.take_acks(self.arbiter.shared(), self.resend_credit(collectors.len()));
+        let credit_bytes = self.resend_credit(collectors.len());
+        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &self.saved, now);
         self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
@@ -113,11 +143,13 @@ impl Replica {
         };
         let beat = Beat {
             caught_up: self.is_caught_up(),
+            started: self.started.time.epoch(),
             remembers_from: self.remembers_from(),
             silent,
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),
             replicated: those(|window| window.backing >= Backing::Replicated),
+            never_complete,
         };
         self.tell_siblings(&Exchange::Beat(beat));
     }

@@ -99,7 +99,7 @@ impl Replica {
         minutes.filter(|start| self.has_copied(*start) && !self.drafted.contains_key(start)).collect()
     }
 
-    /// A sibling's partial minute waits only for slow exporters, and not for this replica to find the time.
+    /// A sibling's partial minute waits only for slow exporters and replays, and not for this replica to find the time.
     pub fn outlook(&self, now: Now) -> Outlook {
         let is_held = |window: &Window| {
             let waits = |lack: &Lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting));
@@ -109,11 +109,13 @@ impl Replica {
         held_open.retain(|start| {
             self.windows.ledgers.range(*start..start + 60).any(|(_, window)| is_held(window))
         });
+        let earlier = (first_horizon(now)..=self.started.time.epoch()).step_by(60);
+        held_open.extend(earlier.filter(|start| self.awaits_replay(*start, now)));
         Outlook { held_open, horizon: self.windows.horizon().min(first_horizon(now)) }
     }
 
-    /// The recent minutes that a collector has closed, and whose windows went as all the replicas restarted. They are saved
-    /// empty and partial, so that the other shards' parts need not wait.
+    /// The recent minutes that a collector has closed, and whose windows went as all the replicas restarted. If no collector has kept
+    /// them, they are saved empty and partial, so that the other shards' parts need not wait.
     fn minutes_lost(&self, now: Now) -> impl Iterator<Item = Epoch> {
         let is_lost = move |start: &Epoch| {
             let (last, plan) = (start + 59, self.plans.at(start + 59));
@@ -162,6 +164,7 @@ impl Replica {
                 continue;
             }
             if self.waits_for_time(start, now)
+                || self.awaits_replay(start, now)
                 || self.windows.may_be_ahead(start, now.instant)
                 || (self.drafted.contains_key(&start) && self.is_being_mended(start, now))
             {

@@ -6,6 +6,7 @@ mod exchange;
 mod minutes;
 mod outdated;
 mod queries;
+mod replay;
 mod tick;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use floodwall_wire::delta::Ack;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
 use ipnet::IpNet;
+use rangemap::RangeSet;
 
 use crate::dual::Arbiter;
 use crate::readings::Readings;
@@ -79,6 +81,8 @@ pub struct Replica {
     summed_at: Instant,
     /// For each minute, the sum of its windows' versions when it last went to the archive, and when that was.
     drafted: BTreeMap<Epoch, (u64, Instant)>,
+    /// The recent minutes that are saved.
+    saved: RangeSet<Epoch>,
     /// For each minute and collector, when the newest of its late records was read.
     late: BTreeMap<(Epoch, CollectorId), Time>,
     /// When a delta last came that was not new.
@@ -113,6 +117,7 @@ impl Replica {
             behind_at: None,
             summed_at: now.instant,
             drafted: BTreeMap::new(),
+            saved: RangeSet::new(),
             late: BTreeMap::new(),
             resent_at: now.instant,
             started: now,

@@ -67,7 +67,7 @@ impl Replica {
             let window = &self.windows.ledgers[&epoch];
             // Resends can bring back a part of a window that the replicas' earlier lives had whole.
             let is_known = epoch >= self.remembers_from() || window.backing >= Backing::Replicated;
-            if !is_known && !window.was_never_complete() {
+            if !is_known && !window.was_never_complete() && !self.siblings.know_never_complete(epoch) {
                 return unavailable("it has restarted since, and the window may have been complete");
             }
             let mut standing = self.describe(epoch, window, status);

@@ -37,6 +37,7 @@ impl Windows {
         };
         let copy = WindowCopy {
             complete: window.status == Status::Complete,
+            settled: window.status != Status::Open,
             revised: window.revised,
             streams: window.contributions.iter().map(copy_stream).collect(),
             sources: sources.into_iter().map(|(source, id)| (source, streams.name(id).clone())).collect(),
@@ -93,6 +94,9 @@ impl Windows {
             if copy.complete {
                 own.status = Status::Complete;
                 own.back(Backing::Replicated);
+            } else if copy.settled && has_restarted {
+                // Its earlier life may have shown it so.
+                own.status = Status::Partial;
             }
             own.touch(now.instant);
             let plan = plan_of(&self.plans, epoch, own);

@@ -31,7 +31,7 @@ const KEEP_AT_MOST: Duration = Duration::from_secs(35 * 60);
 /// A step ahead is believed once it has stood for this long.
 const STEP_STANDS_AFTER: Duration = Duration::from_secs(60);
 /// How far ahead of this replica's time a sketch may be.
-const AHEAD_SECONDS: Epoch = 10;
+pub(crate) const AHEAD_SECONDS: Epoch = 10;
 /// A window's sketches are added up once no more have come for this long. While it is open, they must also take more
 /// memory than their sum will.
 const LULL: Duration = Duration::from_millis(300);

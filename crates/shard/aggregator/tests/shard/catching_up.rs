@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwall_fakes::{Conditions, DiskImage};
 use floodwall_model::Epoch;
-use floodwall_wire::query::{Backing, Reply, Status};
+use floodwall_wire::query::{Backing, Reply, Request, Status};
 
 use crate::harness::{BACKGROUND, REPLICAS, Shard, minute_of, packets, window_of};
 use crate::windows::assert_complete;
@@ -93,8 +93,7 @@ async fn resends_for_windows_that_were_copied_complete_count_once() {
 
 /// The collector comes back from a silence with a backlog, and so looks like one with slow exporters.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "open again")]
-async fn known_issue_a_window_that_has_settled_is_not_open_at_a_replica_that_restarts() {
+async fn a_window_that_has_settled_is_not_open_at_a_replica_that_restarts() {
     let mut shard = Shard::start().await;
     shard.run(5.0).await;
     let epoch = shard.epoch() + 1;
@@ -105,4 +104,30 @@ async fn known_issue_a_window_that_has_settled_is_not_open_at_a_replica_that_res
     shard.run(2.0).await;
     assert_eq!(shard.part("b", window_of(epoch)).await.status, Status::Partial);
     assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial, "open again");
+}
+
+/// A collector restarts, and later `a` and `b` do together. What does `a` then say of a window that the collector missed?
+async fn standing_after_two_restarts(meanwhile: fn(&mut Shard)) -> Reply {
+    let mut shard = Shard::start().await;
+    let epoch = shard.epoch() + 2;
+    shard.collectors[0].running = false;
+    shard.run(6.0).await;
+    shard.restart_collector(0);
+    shard.run(5.0).await;
+    meanwhile(&mut shard);
+    ["a", "b"].into_iter().for_each(|name| shard.restart(name));
+    shard.run(5.0).await;
+    shard.ask("a", Request::Standing(epoch)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_window_is_served_after_two_replicas_have_restarted_together() {
+    let reply = standing_after_two_restarts(|_| {}).await;
+    assert!(matches!(&reply, Reply::Standing(standing) if standing.status == Status::Partial), "{reply:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_does_not_hear_a_collector_cannot_say_that_its_siblings_completed_nothing() {
+    let reply = standing_after_two_restarts(|shard| shard.collectors[0].reaches = vec!["a", "b"]).await;
+    assert!(matches!(reply, Reply::Unavailable(_)), "{reply:?}");
 }

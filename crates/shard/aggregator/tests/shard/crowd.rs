@@ -30,6 +30,7 @@ fn delta(sequence: u64) -> Delta {
     Delta {
         incarnation: 0,
         sequence,
+        kept: Default::default(),
         read_at,
         first_window: START.epoch(),
         seen_through: read_at,

@@ -101,15 +101,3 @@ async fn minutes_that_wait_for_the_siblings_outlast_a_restart_of_all_three() {
         assert_eq!((part.saved, packets(&part)), (true, 60 * BACKGROUND));
     }
 }
-
-/// Windows are only in memory, and collectors keep none that the replicas have confirmed.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "seconds are lost")]
-async fn known_issue_the_minute_in_progress_outlasts_a_restart_of_all_three() {
-    let mut shard = Shard::start().await;
-    let start = shard.run_into_next_minute(30).await;
-    REPLICAS.into_iter().for_each(|name| shard.kill(name));
-    REPLICAS.into_iter().for_each(|name| shard.restart(name));
-    shard.run(60.0).await;
-    assert_eq!(packets(&shard.part("a", minute_of(start)).await), 60 * BACKGROUND, "seconds are lost");
-}

@@ -194,7 +194,9 @@ impl Collector {
 
     /// Sends what an earlier incarnation left in its spool.
     pub(crate) fn send_spool(&self, spool: &[Delta]) {
-        spool.iter().for_each(|delta| self.env.net.broadcast(REPLICAS, &Message::Delta(delta.clone())));
+        spool
+            .iter()
+            .for_each(|delta| self.env.net.broadcast(REPLICAS, &Message::Delta(delta.clone().into())));
     }
 
     fn step(&mut self, now: Time) {
@@ -260,6 +262,7 @@ impl Collector {
         let mut delta = Delta {
             incarnation: self.incarnation,
             sequence: self.sent.len() as u64,
+            kept: Default::default(),
             read_at: now,
             first_window: self.first_window,
             seen_through: now.plus_ms(-1000 * (self.wait - 1)),
@@ -291,7 +294,7 @@ impl Collector {
                 lags.map(|(router, lag)| Awaited { exporter: Some(router), from: now.epoch() - lag, lag });
             self.env.net.broadcast(self.reaches.iter().copied(), &Message::Awaited(awaited.collect()));
         }
-        self.env.net.broadcast(self.reaches.iter().copied(), &Message::Delta(delta.clone()));
+        self.env.net.broadcast(self.reaches.iter().copied(), &Message::Delta(delta.clone().into()));
         self.sent.push(delta);
     }
 }

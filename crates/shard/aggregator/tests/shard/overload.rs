@@ -89,6 +89,7 @@ impl Rig {
         Delta {
             incarnation: 0,
             sequence: self.sent - 1,
+            kept: Default::default(),
             read_at: time,
             first_window: START,
             seen_through: time,
@@ -112,6 +113,7 @@ impl Rig {
             windows: self.better_elsewhere.iter().map(|epoch| (*epoch, Some(standing))).collect(),
             complete: Default::default(),
             replicated: Default::default(),
+            ..Beat::default()
         }
     }
 
@@ -133,8 +135,13 @@ impl Rig {
                     Output::Ack(_, ack) => self.ack = Some(ack),
                     Output::Sibling(sibling, Exchange::FetchWindow(epoch)) => {
                         self.fetches += 1;
-                        let copy =
-                            WindowCopy { complete: false, revised: false, streams: vec![], sources: vec![] };
+                        let copy = WindowCopy {
+                            complete: false,
+                            settled: true,
+                            revised: false,
+                            streams: vec![],
+                            sources: vec![],
+                        };
                         let empty = Sketch::default();
                         self.replica.handle_sibling(
                             &sibling,
@@ -290,6 +297,7 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
             windows,
             complete: Default::default(),
             replicated: Default::default(),
+            ..Beat::default()
         })
     };
     for (name, beat) in [

@@ -207,14 +207,14 @@ fn lacks_only_true_time(record: &Record, shown: &Shown) -> bool {
 }
 
 /// When a window's records leave steady routers.
-fn exporting(script: &Script, epoch: Epoch) -> Span {
+pub(super) fn exporting(script: &Script, epoch: Epoch) -> Span {
     let lag_ms = script.traffic.scenario().routers.longest_lag_ms() + script.longest_flow_ms();
     Span::at(Time::start_of(epoch)).widened(0, 1000 + lag_ms)
 }
 
 /// Whether a window overlaps a disturbance, or the seconds in which a collector learns its routers. It may then be
 /// partial, and hold records that belong next door.
-fn is_in_doubt(script: &Script, record: &Record, epoch: Epoch) -> bool {
+pub(super) fn is_in_doubt(script: &Script, record: &Record, epoch: Epoch) -> bool {
     let exported = exporting(script, epoch).widened(SLACK_MS, SLACK_MS);
     let learning = exporting(script, epoch).widened(LEARNING_MS, SLACK_MS);
     // A collector that waits for true time has not begun to read. Each lost datagram may have been its templates.

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use floodwall_api::Error;
-use floodwall_model::{Epoch, NodeName, Role, Time};
+use floodwall_model::{Count, Epoch, NodeName, Role, Time};
 use floodwall_traffic::Bounds;
 use floodwall_wire::query::Status;
 
-use super::p2_counts::{describe, state, wrong_count};
+use super::p2_counts::{describe, exporting, is_in_doubt, state, wrong_count};
 use crate::Outcome;
 use crate::fault::Fault;
 use crate::record::{Period, Record, Shown, Span, seconds};
@@ -37,6 +37,7 @@ pub(super) fn check(script: &Script, record: &Record, outcome: &mut Outcome) {
             (None, Some(shown)) => {
                 saved.insert(*epoch, (call.span.to, shown));
                 is_right(script, record, call, shown, outcome);
+                outlasts_restarts(script, record, call, shown, outcome);
             }
             _ => {}
         }
@@ -132,6 +133,35 @@ fn is_right(script: &Script, record: &Record, call: &Period, shown: &Shown, outc
     outcome.require("P4: a complete minute keeps the bound", is_exact && wrong.is_none(), || {
         format!("{}: {:?} for {truth:?}; {wrong:?}", describe("minute", call), shown.total)
     });
+}
+
+/// While the collectors run and nothing is cut off, no crash of any number of other nodes costs a minute its counts.
+fn outlasts_restarts(script: &Script, record: &Record, call: &Period, shown: &Shown, outcome: &mut Outcome) {
+    let unsaved = Span { from: Time::start_of(shown.epoch), to: call.span.to };
+    let crashes = |fault: &Fault, role| record.with_role(role).filter(|it| fault.disables(&it.name)).count();
+    let is_harmless = |fault: &Fault| match fault {
+        Fault::Crash { .. } => crashes(fault, Role::Collector) == 0,
+        fault => matches!(fault, Fault::FullDisk(_) | Fault::SlowDisk(..) | Fault::ClockDrift(..)),
+    };
+    if !record.faults_in(unsaved).all(is_harmless) {
+        return;
+    }
+    let totals = record.truth.totals(&script.traffic);
+    let lost_some = |epoch| {
+        record.lost.iter().any(|(at, _)| exporting(script, epoch).widened(1000, 1000).overlaps(Span::at(*at)))
+    };
+    let sure = totals
+        .range(shown.epoch..shown.epoch + 60)
+        .filter(|(epoch, _)| !is_in_doubt(script, record, **epoch) && !lost_some(**epoch));
+    let least: Count = sure.map(|(_, truth)| truth.low).sum();
+    outcome.require(
+        "P4: a minute has all that running collectors counted",
+        least.within(shown.total),
+        || format!("{}: {:?} of {least:?}; {}", describe("minute", call), shown.total, state(&call.answer.1)),
+    );
+    if record.faults_in(unsaved).any(|fault| crashes(fault, Role::Aggregator) >= 3) {
+        outcome.count("P4: minutes that outlasted a crash of all three replicas");
+    }
 }
 
 fn is_kept(record: &Record, call: &Period, since: Time, first: &Shown, outcome: &mut Outcome) {
