@@ -1,7 +1,7 @@
 """At a full FlowSpec edge, the route that spares a never-block address is withdrawn before its successor is sent.
 
 Input: budget = 10, `never_block` 198.18.0.52, and operators' rules that take ten routes, one of them on that /24. A reload
-adds the neighbour .53, so the two share a /31 route. The router is asked after each update. With --control a route is free.
+adds the neighbour .53, so its routes change. The router is asked after each update. With --control a route is free.
 
 Right: no rule touches a never-block destination (R19), so the router lets .52 pass at every moment.
 """
@@ -19,7 +19,9 @@ _, router = cluster.gobgp()
 with cluster:
     need(lambda: router.is_up, 20, "the session")
     cluster.add("198.18.0.0/24")
-    for host in range(8 - CONTROL):
+    need(cluster.filters, 10, "the first rule")
+    time.sleep(1)
+    for host in range(10 - len(router.flows()) - CONTROL):
         cluster.add(f"198.18.1.{host}")
     need(lambda: len(router.flows()) == 10 - CONTROL, 10, "the routes")
     dropped.clear()

@@ -29,6 +29,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn digest(&self) -> u64 {
+        let hash = floodwall_keys::sha256(format!("{self:?}").as_bytes());
+        u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
+    }
+
     /// What it takes charge of on its machine.
     pub fn device(&self) -> Option<Device> {
         match self {

@@ -48,6 +48,7 @@ impl Node {
             http: format!("{scheme}://{}", self.authority(self.http_port)),
             shard: self.shard,
             key_generation: self.key_generation,
+            edge: (self.role == Role::Enforcer).then(|| self.edge.clone().unwrap_or_default().digest()),
         }
     }
 

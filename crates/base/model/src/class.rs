@@ -25,6 +25,11 @@ impl Protocol {
         ["tcp", "udp", "icmp", "gre", "esp", "other"][self as usize]
     }
 
+    /// Its number in the IP header. Each address family has its own ICMP, and the other's number is `Other` there.
+    pub const fn number(self, is_v4: bool) -> Option<u8> {
+        [Some(6), Some(17), Some(if is_v4 { 1 } else { 58 }), Some(47), Some(50), None][self as usize]
+    }
+
     /// The class of this protocol's traffic that has no signature.
     pub const fn plain(self) -> Class {
         [Class::Tcp, Class::Udp, Class::Icmp, Class::Gre, Class::Esp, Class::Other][self as usize]
@@ -125,6 +130,13 @@ impl Class {
         Self::Snmp,
         Self::WsDiscovery,
     ];
+
+    /// The protocol number by which a flow is classified. ICMPv6 over IPv4 and ICMP over IPv6 are `Other`: no host
+    /// answers them, and some routers cannot match them as ICMP.
+    #[inline]
+    pub fn number_in_family(ip_protocol: u8, is_v4: bool) -> u8 {
+        select_unpredictable(ip_protocol == select_unpredictable(is_v4, 58, 1), u8::MAX, ip_protocol)
+    }
 
     /// Classifies a flow. `later_fragment` is true for fragments after the first.
     ///

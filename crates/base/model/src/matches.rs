@@ -51,6 +51,45 @@ impl Selector {
         }
     }
 
+    /// Whether no packet can meet all of its fields.
+    pub fn is_empty(self) -> bool {
+        let has_ports = self.src_port.or(self.dst_port).is_some();
+        [self.src_port, self.dst_port, self.length].into_iter().flatten().any(|(first, last)| first > last)
+            || (has_ports && (self.fragment || !matches!(self.protocol, Protocol::Tcp | Protocol::Udp)))
+            || (self.tcp_flags)
+                .is_some_and(|it| it.set & it.clear != 0 || self.fragment || self.protocol != Protocol::Tcp)
+    }
+
+    /// The packets that both hit, if there are any.
+    pub fn and(self, other: Self) -> Option<Self> {
+        let range = |own: Option<(u16, u16)>, other| {
+            own.into_iter().chain(other).reduce(|own, other| (own.0.max(other.0), own.1.min(other.1)))
+        };
+        let sources = || self.src.into_iter().chain(other.src);
+        let both = Self {
+            protocol: self.protocol,
+            src: sources().max_by_key(IpNet::prefix_len),
+            src_port: range(self.src_port, other.src_port),
+            dst_port: range(self.dst_port, other.dst_port),
+            length: range(self.length, other.length),
+            tcp_flags: (self.tcp_flags.into_iter().chain(other.tcp_flags))
+                .reduce(|own, other| TcpFlags { set: own.set | other.set, clear: own.clear | other.clear }),
+            fragment: self.fragment || other.fragment,
+        };
+        let do_sources_nest = both.src.is_none_or(|narrower| sources().all(|it| it.contains(&narrower)));
+        (self.protocol == other.protocol && do_sources_nest && !both.is_empty()).then_some(both)
+    }
+
+    /// The signature that it lies within, or else every class of its protocol.
+    pub fn classes(self) -> ClassSet {
+        let all = self.protocol.classes();
+        if self == Self::whole(self.protocol) {
+            return all;
+        }
+        let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.and(self) == Some(self));
+        all.without(self.protocol.plain().into()).iter().find(holds).map_or(all, ClassSet::from)
+    }
+
     /// The selectors, with no packet in common, that hit what an edge drops for these classes.
     pub fn for_classes(classes: ClassSet) -> impl Iterator<Item = Self> {
         let signatures = classes.signatures().flat_map(|class| {

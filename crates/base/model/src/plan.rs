@@ -45,6 +45,8 @@ pub struct Member {
     pub shard: Option<ShardId>,
     /// How often its key has been replaced. A certificate of an earlier generation is refused.
     pub key_generation: u32,
+    /// The digest of an enforcer's edge settings, by which it can tell whether its own files are stale.
+    pub edge: Option<u64>,
 }
 
 /// What is counted, and what may be blocked.

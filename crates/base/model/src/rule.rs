@@ -3,7 +3,7 @@
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, ClassLimit, ClassSet, Level, Match, Mitigation, Selector, Time, Volume};
+use crate::{Class, ClassLimit, ClassSet, Level, Match, Mitigation, Selector, Seniority, Time, Volume};
 
 /// A rule's name for life.
 pub type RuleId = std::sync::Arc<str>;
@@ -16,6 +16,13 @@ pub enum Action {
     Drop,
     /// Each edge lets this many bits a second through.
     RateLimit { bps: u64 },
+}
+
+impl Action {
+    /// The bits a second that it lets through.
+    pub fn allowed_bps(self) -> u64 {
+        if let Self::RateLimit { bps } = self { bps } else { 0 }
+    }
 }
 
 /// An aggregator's proof, from lower bounds, that a target crossed a limit.
@@ -55,6 +62,7 @@ pub struct Filter {
     pub action: Action,
     /// The step that the rule has reached. An edge that cannot take that step goes on filtering.
     pub mitigation: Mitigation,
+    pub seniority: Seniority,
 }
 
 impl Filter {

@@ -63,20 +63,22 @@ impl Guard {
         let except = outermost(
             spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
         );
-        let diverts_none =
-            || remainder(target, &[&except[..], &self.undiverted(target, &except)].concat()).is_empty();
         let is_accepted = terms(row).escalation.threshold(filter.mitigation) != Threshold::Never
-            && !(filter.mitigation == Mitigation::Divert && diverts_none());
+            && !(filter.mitigation == Mitigation::Divert && self.diverted(target, &except).is_empty());
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
         let is_changed = except != filter.except || mitigation != filter.mitigation;
         Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
     }
 
-    /// The rows inside a target that a rule filters even while it diverts the rest, because they have not opted in.
-    /// Those that it spares altogether are left out.
-    pub fn undiverted(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
+    /// The pieces of a target that a diversion takes. The rows inside that have not opted in are only filtered.
+    pub fn diverted(&self, target: IpNet, spared: &[IpNet]) -> Vec<IpNet> {
         let rows = self.rows_at(target).1.filter(|row| !self.terms[row.terms as usize].is_diverted());
-        outermost(rows.map(|row| row.prefix).filter(|prefix| !remainder(*prefix, spared).is_empty()))
+        remainder(target, &outermost(rows.map(|row| row.prefix).chain(spared.iter().copied())))
+    }
+
+    /// The prefixes of the rows that are narrower than a target and inside it.
+    pub fn rows_inside(&self, target: IpNet) -> impl Iterator<Item = IpNet> {
+        self.rows_at(target).1.map(|row| row.prefix)
     }
 
     /// Whether a route may divert a whole prefix: it holds no never-block address, and none whose row has not opted in.
@@ -147,6 +149,7 @@ mod tests {
             except: Vec::new(),
             action: Action::Drop,
             mitigation,
+            seniority: Default::default(),
         };
         Guard::new(&plan).correct(&filter).unwrap()
     }
@@ -197,7 +200,7 @@ mod tests {
             let customers = rows.collect::<Vec<_>>().into();
             let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
-            let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation };
+            let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default() };
             let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes, None, Abilities::ALL));
             prop_assert_eq!(Guard::new(&plan).correct(&asked).map(|it| it.unwrap_or(asked)), allowed);
         }

@@ -2,6 +2,7 @@
 
 mod grounds;
 mod guard;
+pub mod seniority;
 
 use floodwall_model::{
     Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
@@ -56,6 +57,7 @@ impl Permit<'_> {
             except: self.except.clone(),
             action,
             mitigation: first,
+            seniority: Default::default(),
         }
     }
 }

@@ -90,11 +90,9 @@ pub struct Reached {
     pub plan: u64,
 }
 
-/// From a controller that is in touch with a majority, to an edge that doubts its set or is short of routes.
+/// From a controller that is in touch with a majority, to an edge that doubts its set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
     /// A set of this version or a later one is current.
     pub version: u64,
-    /// The targets of the rules that may take the last tenth of the budget.
-    pub large: Vec<IpNet>,
 }

@@ -65,7 +65,7 @@ impl Sink {
                 let sample = Sample {
                     dst: record.dst,
                     class: Class::of(
-                        record.protocol,
+                        Class::number_in_family(record.protocol, record.dst.is_ipv4()),
                         record.src_port,
                         record.tcp_flags,
                         record.later_fragment,

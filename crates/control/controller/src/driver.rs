@@ -16,6 +16,7 @@ use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::link::{Floor, ToController};
+use floodwall_wire::rules::Advice;
 use futures_util::FutureExt;
 use rand::Rng;
 use tokio::sync::watch;
@@ -392,7 +393,7 @@ impl Driver {
                     let speaks = self.leadership.is_some() || self.stands_in_for(&report);
                     let (net, is_current) = (&self.downlink.env.net, || self.handle.0.consensus.is_current());
                     if speaks && report.wants_advice && !context.is_tentative && is_current() {
-                        net.send(&enforcer, &Message::Advice(decider.advice(context)));
+                        net.send(&enforcer, &Message::Advice(Advice { version: context.ledger.version() }));
                     }
                 }
             });

@@ -66,6 +66,7 @@ impl Machine for State {
 
     fn apply(&mut self, Proposal { at, change }: Proposal) -> Outcome {
         let before = self.registry.meaning;
+        let room = self.registry.newest().map(|plan| (plan.policy.budget, plan.policy.trusted.len()));
         let mut outcome = Outcome::Nothing;
         match change {
             Change::Rules(commands) => outcome = self.command(&commands, at),
@@ -87,6 +88,11 @@ impl Machine for State {
         }
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
+            if room.is_some_and(|(budget, trusted)| {
+                plan.policy.budget < budget || plan.policy.trusted.len() > trusted
+            }) {
+                self.ledger.favour_large_floods(at);
+            }
         }
         if let Some(plans) = &self.registry.plans {
             self.ledger.follow_plans(plans, self.registry.meaning != before, at);

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_model::{Filter, Instant, NodeName, Plan, Role, Time};
+use floodwall_config::edge::Settings;
+use floodwall_model::{Instant, NodeName, Plan, Role, Time};
 use floodwall_node::{DiskError, Env, Input, Offloaded, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks};
@@ -14,7 +15,7 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
 use crate::Handle;
-use crate::binding::{Binding, EdgeFiles};
+use crate::binding::Binding;
 use crate::edge::{Keeper, holds};
 use crate::installed::Installed;
 use crate::metrics::Metrics;
@@ -34,21 +35,16 @@ const SAVE_GAP: Duration = Duration::from_secs(1);
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
     env: Env,
-    files: EdgeFiles,
+    in_files: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
-    let (store, saved, before) = Store::open(&env.disk).await?;
-    let mut binding = before.clone();
-    let unfollowed = binding.follow(files).err();
-    let settings = binding.files.settings.clone();
-    let mut installed = Installed::new(settings.clone());
-    installed.unfollowed = unfollowed;
+    let (store, saved, bound) = Store::open(&env.disk).await?;
+    let mut installed = Installed::new(Binding::new(bound.clone(), in_files));
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
-            if let Some(at) = installed_at.filter(|_| holds(&settings, filter)) {
+            if let Some(at) = installed_at.filter(|_| holds(&installed.binding.settings, filter)) {
                 installed.insert(Arc::new(filter.clone()), at);
             }
         }
-        installed.fitted = saved.fitted.into_iter().map(|filter| (filter.target, Arc::new(filter))).collect();
         let put = saved.filters.into_iter().map(|(filter, _)| filter).collect();
         RuleUpdate { version: saved.version, put, vetoes: saved.vetoes, ..RuleUpdate::default() }
     });
@@ -56,9 +52,8 @@ pub async fn start(
         installed: Arc::new(Mutex::new(installed)),
         clock: env.clock.clone(),
         metrics: Metrics::register(&env.monitor),
-        settings: Arc::new(settings),
     };
-    Ok((handle.clone(), run(env, handle, store, saved, (binding != before).then_some(binding))))
+    Ok((handle.clone(), run(env, handle, store, saved, bound)))
 }
 
 async fn run(
@@ -66,14 +61,15 @@ async fn run(
     handle: Handle,
     store: Store,
     saved: Option<RuleUpdate>,
-    new_binding: Option<Binding>,
+    bound: Option<Settings>,
 ) -> Infallible {
     let mut uplink = Uplink::start(env).await;
     let wanted = Wanted::new(uplink.env.me.name.clone(), uplink.plans().newest(), saved);
+    follow_plan(&handle, &uplink.env.me.name, uplink.plans().newest());
     uplink.forget_customers();
     let (orders, for_edge) = mpsc::unbounded_channel();
     let (done, news) = watch::channel(());
-    let binding = bind(handle.clone(), store.clone(), new_binding, news.clone());
+    let binding = bind(handle.clone(), store.clone(), bound, news.clone());
     let driver = Driver {
         is_saved: true,
         report_gap: report_gap(uplink.plans().newest()),
@@ -98,19 +94,25 @@ async fn run(
     }
 }
 
-/// Saves a new binding once its device has answered. One that never does may be a mistake in the settings.
+fn follow_plan(handle: &Handle, me: &NodeName, plan: &Plan) {
+    let me = plan.members.iter().find(|member| member.name == *me);
+    handle.installed().binding.handle_plan(me.and_then(|me| me.edge));
+}
+
+/// Saves the settings once their device has answered. One that never does may be a mistake in them.
 async fn bind(
     handle: Handle,
     store: Store,
-    new: Option<Binding>,
+    mut saved: Option<Settings>,
     mut news: watch::Receiver<()>,
 ) -> Infallible {
-    while let Some(binding) = &new
-        && news.changed().await.is_ok()
-    {
-        let has_answered = handle.installed().has_answered;
-        if has_answered && store.save_binding(binding).await.is_ok() {
-            break;
+    while news.changed().await.is_ok() {
+        let settings =
+            Some(handle.installed()).filter(|it| it.has_answered).map(|it| it.binding.settings.clone());
+        if let Some(new) = settings.filter(|it| saved.as_ref() != Some(it))
+            && store.save_binding(&new).await.is_ok()
+        {
+            saved = Some(new);
         }
     }
     std::future::pending().await
@@ -162,6 +164,7 @@ impl Driver {
         match input {
             Input::Plans(plans) => {
                 self.report_gap = report_gap(plans.newest());
+                follow_plan(&self.handle, &self.uplink.env.me.name, plans.newest());
                 self.wanted.handle_plan(plans.newest());
                 self.uplink.forget_customers();
             }
@@ -209,7 +212,6 @@ impl Driver {
         if now.epoch() != self.reported.1.epoch() || (has_news && instant >= news_due) {
             self.report(instant, now);
         }
-        self.is_saved &= !std::mem::take(&mut self.handle.installed().is_fitted_new);
         self.save(instant);
 
         let next_second =
@@ -224,7 +226,7 @@ impl Driver {
         let mut installed = self.handle.installed();
         let refusal = refused.first_key_value().map(|(target, why)| format!("refused {target}: {why}"));
         let shortfall = installed.shortfall.as_ref().map(|shortfall| shortfall.trouble.clone());
-        let trouble = [installed.failure.clone().or(refusal).or(shortfall), installed.unfollowed.clone()];
+        let trouble = [installed.failure.clone().or(refusal).or(shortfall), installed.binding.trouble()];
         let trouble = trouble.into_iter().flatten().reduce(|first, second| format!("{first}; it {second}"));
 
         let filters = installed.entries.values().filter(|entry| entry.carried.is_some()).count();
@@ -246,11 +248,7 @@ impl Driver {
         if let Lacks::Only(targets) = &mut report.lacks {
             targets.extend(refused.keys());
         }
-        // An edge must know which filters to keep before a new plan leaves it short of routes, and floods grow at any time.
-        let may_run_short = report.free_routes.is_some() && !installed.entries.is_empty();
-        report.wants_advice = self.wanted.authority() == Authority::Heard
-            || report.room_for.is_some()
-            || (is_new_second && may_run_short);
+        report.wants_advice = self.wanted.authority() == Authority::Heard;
         env.net.broadcast_role(Role::Controller, &Message::Edge(Box::new(report)));
         self.uplink.set_rules_floor(self.wanted.floor());
         self.uplink.report_health();
@@ -274,8 +272,7 @@ impl Driver {
         let filters = self.wanted.committed().map(|filter| {
             (filter.clone(), installed.entries.get(&filter.target).map(|entry| entry.installed_at))
         });
-        let fitted = installed.fitted.values().map(|filter| Filter::clone(filter)).collect();
-        Saved { version, filters: filters.collect(), vetoes: self.wanted.vetoes().clone(), fitted }
+        Saved { version, filters: filters.collect(), vetoes: self.wanted.vetoes().clone() }
     }
 
     fn handle_saved(&mut self, result: Result<(), DiskError>) {

@@ -2,31 +2,33 @@
 //!
 //! A real edge changes behind our back: it reboots, its BGP speaker restarts, someone flushes a table. So it
 //! is read every second and the order is applied again to what was found. A new order is applied at once to
-//! what was last known, without waiting for a reading.
+//! what was last known, without waiting for a reading. But only a reading makes a filter count as installed.
 
 mod bgp;
 mod nftables;
-mod room;
+#[cfg(test)]
+mod specimens;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Filter, Mitigation, Volume};
-use floodwall_policy::Guard;
+use floodwall_model::{ClassSet, Filter, Match, Mitigation, Volume};
+use floodwall_policy::{Guard, seniority};
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
-use self::room::Room;
 use crate::Handle;
 use crate::installed::Shortfall;
-use crate::wanted::{Authority, Filters, Order};
+use crate::wanted::{Authority, Budget, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
 /// An edge that takes longer than this to be read and set has failed.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// What is not committed yet takes its turn after all that is, as if its versions began here.
+const UNCOMMITTED: u64 = 1 << 63;
 
 #[derive(Debug, thiserror::Error)]
 enum EdgeError {
@@ -47,45 +49,55 @@ enum EdgeError {
 
 /// A real edge, with what was last known of it.
 trait Edge {
-    /// Reads what the edge holds. Returns what its filters have dropped since the last time.
-    async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError>;
+    /// Reads what the edge holds, and returns what its filters have dropped since the last time. Cancelling it loses nothing.
+    async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError>;
+
+    /// Whether it has been read since it was last changed.
+    fn is_read(&self) -> bool;
+
+    /// Works out what the edge should hold for these filters.
+    fn compile(&mut self, filters: &Filters, terms: Terms<'_>);
 
     /// Whether it holds nothing of ours.
     fn is_empty(&self) -> bool;
 
-    /// Whether it holds anything of a filter.
-    fn has(&self, filter: &Filter, terms: Terms<'_>) -> bool;
-
-    /// Whether it is known to hold all that these filters call for.
-    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool;
-
-    /// The filters that take up its budget, as far as a reading tells them, or else what it was last `given`.
-    fn found(&self, _wanted: &Filters, _given: &Filters) -> Filters {
-        Filters::new()
+    /// Whether it seems to have been given all that was compiled.
+    fn seems_to_agree(&self) -> bool {
+        false
     }
 
-    /// How much of the budget a filter takes here.
-    fn routes(&self, _filter: &Filter, _beside: &Filters, _terms: Terms<'_>) -> usize {
-        0
-    }
+    /// Installs what is lacking or different.
+    async fn apply(&mut self, terms: Terms<'_>) -> Result<(), EdgeError>;
 
-    /// Why a filter lacks some or all of its effect, although it is applied.
-    fn obstacle(&self, _filter: &Filter, _terms: Terms<'_>) -> Option<String> {
+    /// The filters that are not wholly in effect, by the last reading.
+    fn lacks(&self, filters: &Filters, terms: Terms<'_>) -> BTreeMap<IpNet, Lack>;
+
+    /// How many routes the filters call for, and how many they may take, if the edge counts routes.
+    fn routes(&self) -> Option<(usize, usize)> {
         None
-    }
-
-    /// The part of an applied filter that is in effect.
-    fn carried(&self, filter: &Arc<Filter>, _terms: Terms<'_>) -> Option<Arc<Filter>> {
-        Some(filter.clone())
     }
 
     /// Fails if the edge took the filters, and can give effect to none.
     fn check(&self) -> Result<(), EdgeError> {
         Ok(())
     }
+}
 
-    /// Installs what is lacking or different.
-    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError>;
+/// What one of a filter's counters has grown by.
+#[derive(Debug, PartialEq)]
+struct Counted {
+    target: IpNet,
+    classes: ClassSet,
+    /// `None` for anywhere in the target.
+    cell: Option<IpNet>,
+    dropped: Volume,
+}
+
+/// How an edge falls short of a filter.
+struct Lack {
+    why: String,
+    /// The part that is in effect at some router.
+    carried: Option<Arc<Filter>>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,8 +105,7 @@ struct Terms<'a> {
     /// Sources that every filter spares.
     trusted: &'a [IpNet],
     guard: &'a Guard,
-    /// The most routes that the edge may hold at any moment.
-    budget: usize,
+    budget: Budget,
     /// Whatever else is ours is removed.
     prune: bool,
 }
@@ -102,8 +113,24 @@ struct Terms<'a> {
 impl<'a> Terms<'a> {
     fn of(order: &'a Order) -> Self {
         let prune = order.authority == Authority::Current;
-        Self { trusted: &order.trusted, guard: &order.guard, budget: order.budget.all, prune }
+        Self { trusted: &order.trusted, guard: &order.guard, budget: order.budget, prune }
     }
+
+    /// The trusted sources that can send to a destination.
+    fn trusted_by(self, destination: IpNet) -> impl Iterator<Item = IpNet> {
+        self.trusted
+            .iter()
+            .copied()
+            .filter(move |source| source.addr().is_ipv4() == destination.addr().is_ipv4())
+    }
+}
+
+/// A filter's matches, less those that can hit no packet which it may touch.
+fn matches_of(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Match> {
+    let is_possible = |src: IpNet| {
+        src.addr().is_ipv4() == filter.target.addr().is_ipv4() && !trusted.iter().any(|it| it.contains(&src))
+    };
+    filter.matches().filter(move |it| !it.selector.is_empty() && it.selector.src.is_none_or(is_possible))
 }
 
 /// A back end's ties to the rest of the enforcer.
@@ -118,14 +145,16 @@ pub(crate) struct Keeper {
     filters: Filters,
     /// The filters that this kind of edge can do nothing for.
     beyond: Filters,
-    /// The targets that may take the last tenth of the budget.
-    large: BTreeSet<IpNet>,
+    /// How many filters have come, if the edge counts routes.
+    arrivals: u64,
+    /// Drops that were read before their filters had been listed as installed.
+    early_drops: Vec<Counted>,
     /// The targets on which the edge may not have followed yet.
     changed: BTreeSet<IpNet>,
     /// The last order, less its changes.
     order: Option<Order>,
-    /// The authority with which this process last set the edge. Until it has pruned, only the edge can tell what it holds.
-    applied: Option<Authority>,
+    /// This process has begun to set the edge.
+    has_applied: bool,
 }
 
 /// Whether a kind of edge does anything for a filter.
@@ -158,21 +187,37 @@ impl Keeper {
         done: watch::Sender<()>,
     ) -> Self {
         let changed = handle.installed().entries.keys().copied().collect();
-        let (filters, beyond, large) = Default::default();
-        let settings = Settings::clone(&handle.settings);
-        Self { orders, handle, settings, done, filters, beyond, large, changed, order: None, applied: None }
+        let (filters, beyond, arrivals, early_drops) = Default::default();
+        let settings = handle.installed().binding.settings.clone();
+        Self {
+            orders,
+            handle,
+            settings,
+            done,
+            filters,
+            beyond,
+            arrivals,
+            early_drops,
+            changed,
+            order: None,
+            has_applied: false,
+        }
     }
 
     pub(crate) async fn run(mut self) -> Infallible {
-        match self.settings.clone() {
-            Settings::Simulated { .. } => self.simulate().await,
-            Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
-            Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
+        loop {
+            match self.settings.clone() {
+                Settings::Simulated { .. } => return self.simulate().await,
+                Settings::Nftables {} => self.keep(nftables::Nftables::default()).await,
+                Settings::Bgp(settings) => self.keep(bgp::Speaker::new(settings)).await,
+            }
+            self.settings = self.handle.installed().binding.settings.clone();
+            let all = std::mem::take(&mut self.filters).into_iter().chain(std::mem::take(&mut self.beyond));
+            (self.filters, self.beyond) = all.partition(|(_, filter)| holds(&self.settings, filter));
         }
-        std::future::pending().await
     }
 
-    async fn simulate(mut self) {
+    async fn simulate(mut self) -> Infallible {
         while let Some(order) = self.orders.recv().await {
             let version = order.version;
             self.handle_order(order);
@@ -181,16 +226,19 @@ impl Keeper {
             installed.handle_installed(&self.filters, changed, version, now);
             self.done.send_replace(());
         }
+        std::future::pending().await
     }
 
+    /// Returns when the settings have changed.
     async fn keep(&mut self, mut edge: impl Edge) {
         let mut ticker = self.handle.clock.ticker(INSPECT_EVERY);
         let mut is_known = false;
-        loop {
+        while self.handle.installed().binding.settings == self.settings {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => is_known = false,
                 Some(order) = self.orders.recv() => self.handle_order(order),
+                () = async {}, if is_known && !edge.is_read() => {}
             }
             self.take_orders();
             let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
@@ -215,72 +263,71 @@ impl Keeper {
 
     async fn reconcile(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<(), EdgeError> {
         if !is_known {
-            self.handle.count_drops(edge.inspect().await?);
+            self.count(edge.inspect().await?);
             self.handle.installed().has_answered = true;
         }
         self.take_orders();
-        let Some(order) = &self.order else { return Ok(()) };
-        let (terms, held) = (Terms::of(order), self.handle.installed().filters());
-        let has_pruned = self.applied == Some(Authority::Current);
-        let (filters, free) = {
-            let routes = |filter: &Filter, beside: &Filters| edge.routes(filter, beside, terms);
-            let room = Room { budget: order.budget, large: &self.large, routes };
-            let found = if has_pruned {
-                Filters::new()
-            } else {
-                let given = self.handle.installed().fitted.clone();
-                let found = edge.found(&self.filters, &given);
-                if found.is_empty() { given } else { room.widen_redirects(found, &self.filters, &given) }
-            };
-            let standing = if found.is_empty() { &held } else { &found };
-            (room.fit(&self.filters, standing), room.free(&self.filters, order.rules))
-        };
-        let may_apply = order.authority > Authority::Saved
-            || self.applied.is_some()
-            || edge.is_empty()
-            || edge.agrees_with(&filters, terms);
-        if !may_apply {
-            let carried = |it: &Arc<Filter>| edge.carried(it, terms).filter(|_| edge.has(it, terms));
-            let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
-            installed.handle_installed(&filters, filters.keys().copied().collect(), None, now);
-            installed.handle_carried(carried, now);
-            return edge.check();
+        let Some(order) = self.order.clone() else { return Ok(()) };
+        edge.compile(&self.filters, Terms::of(&order));
+        self.has_applied |= order.authority > Authority::Saved || edge.is_empty() || edge.seems_to_agree();
+        if self.has_applied {
+            edge.apply(Terms::of(&order)).await?;
         }
-        edge.apply(&filters, terms).await?;
-        let prune = terms.prune;
-        self.applied = Some(order.authority);
-
-        // What was not pruned still drops, so it stays listed and its rule has not ended here.
-        let gone: Vec<_> = held.keys().filter(|target| !filters.contains_key(target)).collect();
-        let version = order.version.filter(|_| prune || gone.is_empty());
-        let changed = filters.keys().chain(gone.into_iter().filter(|_| prune)).copied().collect();
-        self.changed.clear();
-        let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
-        installed.handle_installed(&filters, changed, version, now);
-        installed.handle_carried(|filter| edge.carried(filter, terms), now);
-
-        let is_whole = |filter: &Arc<Filter>| {
-            installed.entries.get(&filter.target).is_some_and(|entry| entry.carried.as_ref() == Some(filter))
-        };
-        let lacking = self.filters.values().filter(|filter| !is_whole(filter)).chain(self.beyond.values());
-        let targets: BTreeSet<_> = lacking.map(|filter| filter.target).collect();
-        let shortfall = targets.first().copied().map(|first| {
-            let why = match self.filters.get(&first) {
-                None => "this edge has no `flowspec`, and the rule is not diverted or blackholed".into(),
-                Some(filter) => (edge.obstacle(filter, terms)).unwrap_or_else(|| {
-                    format!("the budget of {} FlowSpec routes is spent", order.budget.all)
-                }),
-            };
-            let trouble = format!("lacks {first} (1 of {}): {why}", targets.len());
-            Shortfall { targets, trouble, room_for: free.err() }
-        });
-        installed.handle_shortfall(shortfall);
-        let counts_routes = matches!(&self.settings, Settings::Bgp(bgp) if bgp.flowspec.is_some());
-        installed.free_routes = counts_routes.then(|| free.unwrap_or(0));
-        if counts_routes && installed.fitted != filters {
-            (installed.fitted, installed.is_fitted_new) = (filters, true);
+        if !edge.is_read() {
+            // The next block need not wait for this reading, except once a second.
+            tokio::select! {
+                biased;
+                Some(order) = self.orders.recv(), if is_known => {
+                    self.handle_order(order);
+                    return Ok(());
+                }
+                drops = edge.inspect() => self.count(drops?),
+            }
         }
+        self.note_what_is_installed(edge, &order);
+        let early = std::mem::take(&mut self.early_drops);
+        self.pass_on(early);
         edge.check()
+    }
+
+    fn count(&mut self, drops: Vec<Counted>) {
+        let (early, due): (Vec<_>, _) = {
+            let listed = &self.handle.installed().entries;
+            drops
+                .into_iter()
+                .partition(|it| self.filters.contains_key(&it.target) && !listed.contains_key(&it.target))
+        };
+        self.early_drops.extend(early.into_iter().filter(|it| it.dropped != Volume::ZERO));
+        self.pass_on(due);
+    }
+
+    fn pass_on(&self, drops: Vec<Counted>) {
+        self.handle.count_drops(drops.into_iter().map(|it| (it.target, it.dropped)));
+    }
+
+    fn note_what_is_installed(&mut self, edge: &impl Edge, order: &Order) {
+        let (terms, filters) = (Terms::of(order), &self.filters);
+        let mut lacks = edge.lacks(filters, terms);
+        let (mut installed, now) = (self.handle.installed(), self.handle.clock.now());
+        // What was not pruned still drops, so it stays listed and its rule has not ended here.
+        let gone: Vec<_> = installed.entries.keys().copied().filter(|it| !filters.contains_key(it)).collect();
+        let version = order.version.filter(|_| self.has_applied && (terms.prune || gone.is_empty()));
+        let changed = filters.keys().copied().chain(gone.into_iter().filter(|_| terms.prune)).collect();
+        self.changed.clear();
+        installed.handle_installed(filters, changed, version, now);
+        let carried =
+            |it: &Arc<Filter>| lacks.get(&it.target).map_or(Some(it), |lack| lack.carried.as_ref()).cloned();
+        installed.handle_carried(carried, now);
+
+        let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";
+        lacks.extend(self.beyond.keys().map(|target| (*target, Lack { why: why.into(), carried: None })));
+        let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
+        installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
+            targets: lacks.keys().copied().collect(),
+            trouble: format!("lacks {first} (1 of {}): {why}", lacks.len()),
+            room_for: short.map(|(needed, allowed)| (order.rules * allowed / needed) as u32),
+        }));
+        installed.free_routes = edge.routes().map(|(needed, allowed)| allowed.saturating_sub(needed) as u32);
     }
 
     fn take_orders(&mut self) {
@@ -290,19 +337,37 @@ impl Keeper {
     }
 
     fn handle_order(&mut self, mut order: Order) {
+        let counts_routes = matches!(&self.settings, Settings::Bgp(_));
         for (target, filter) in std::mem::take(&mut order.changes) {
-            self.filters.remove(&target);
+            let old = self.filters.remove(&target);
             self.beyond.remove(&target);
             match filter.filter(|filter| !filter.classes.is_empty()) {
-                Some(filter) if holds(&self.settings, &filter) => drop(self.filters.insert(target, filter)),
-                Some(filter) => drop(self.beyond.insert(target, filter)),
-                None => drop(self.large.remove(&target)),
+                Some(mut filter) if holds(&self.settings, &filter) => {
+                    if counts_routes {
+                        self.queue(&mut filter, old.as_deref());
+                    }
+                    self.filters.insert(target, filter);
+                }
+                filter => self.beyond.extend(filter.map(|filter| (target, filter))),
             }
             self.changed.insert(target);
         }
-        let is_wanted =
-            |target: &IpNet| self.filters.contains_key(target) || self.beyond.contains_key(target);
-        self.large.extend(order.large.drain(..).filter(is_wanted));
+        for target in order.large.drain(..).filter(|_| counts_routes) {
+            if let Some(filter) = self.filters.get_mut(&target) {
+                seniority::begin(Arc::make_mut(filter), [], UNCOMMITTED + self.arrivals, true);
+            }
+        }
         self.order = Some(order);
+    }
+
+    /// Gives what is provisional in a filter a turn for routes, in the order in which it came.
+    fn queue(&mut self, filter: &mut Arc<Filter>, old: Option<&Filter>) {
+        let filter = Arc::make_mut(filter);
+        if let Some(old) = old.filter(|old| old.rule_id == filter.rule_id).map(|old| &old.seniority) {
+            let provisional = old.grants.iter().filter(|grant| grant.version > UNCOMMITTED);
+            provisional.for_each(|grant| filter.seniority.grant(*grant));
+        }
+        self.arrivals += 1;
+        seniority::begin(filter, [], UNCOMMITTED + self.arrivals, false);
     }
 }

@@ -8,7 +8,6 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use floodwall_config::edge::Settings;
 use floodwall_model::{Action, Class, Filter, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
 use ipnet::IpNet;
@@ -25,7 +24,6 @@ pub struct Handle {
     pub(crate) installed: Arc<Mutex<Installed>>,
     pub(crate) clock: Clock,
     pub(crate) metrics: Metrics,
-    pub(crate) settings: Arc<Settings>,
 }
 
 /// A filter that the edge holds.
@@ -42,7 +40,7 @@ impl Handle {
     pub fn filters(&self) -> Vec<InstalledFilter> {
         let installed = self.installed();
         let filters = installed.entries.values().filter_map(|entry| {
-            let filter = effect(&installed.settings, entry.carried.as_ref()?);
+            let filter = effect(&installed.binding.settings, entry.carried.as_ref()?);
             Some(InstalledFilter { filter, installed_at: entry.installed_at, dropped: entry.meter.total })
         });
         filters.collect()
@@ -51,13 +49,33 @@ impl Handle {
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
     pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.installed().posted_at = Some(self.clock.instant());
-        self.count_drops(drops)
+        self.count_drops(self.by_filter(drops))
     }
 
     /// The same for what the scrubbing centre has dropped of diverted traffic.
     pub fn add_scrubbed(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.installed().scrubber_posted_at = Some(self.clock.instant());
-        self.count_drops(drops)
+        self.count_drops(self.by_filter(drops))
+    }
+
+    /// Routers count by route, so drops may be posted for one of the pieces that a target was cut into.
+    fn by_filter(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> Vec<(IpNet, Volume)> {
+        let Installed { entries, binding, .. } = &*self.installed();
+        if binding.settings.device().is_none() {
+            return drops.into_iter().collect();
+        }
+        let target = |posted: IpNet| {
+            let is_cut_there = |filter: &Filter| {
+                let mut holes = filter.except.iter();
+                holes.clone().all(|hole| !hole.contains(&posted))
+                    && (filter.step() == Mitigation::Divert
+                        || posted.supernet().is_some_and(|pair| holes.any(|hole| pair.contains(hole))))
+            };
+            let mut around = std::iter::successors(Some(posted), IpNet::supernet);
+            around
+                .find(|it| entries.get(it).is_some_and(|entry| *it == posted || is_cut_there(&entry.filter)))
+        };
+        drops.into_iter().map(|(posted, dropped)| (target(posted).unwrap_or(posted), dropped)).collect()
     }
 
     /// The same for the back end's own readings.
@@ -146,7 +164,7 @@ async fn drops(State(handle): State<Handle>, body: Bytes) -> Response {
     let refuse =
         |status: StatusCode, error: String| (status, Json(json!({ "error": error }))).into_response();
     // Reports from outside would count twice.
-    if handle.settings.has_counters() {
+    if handle.installed().binding.settings.has_counters() {
         return refuse(StatusCode::CONFLICT, "this edge reads its own drop counters".into());
     }
     let DropsBody { drops, scrubber } = match serde_json::from_slice(&body) {

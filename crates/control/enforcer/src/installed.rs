@@ -9,6 +9,7 @@ use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
 use floodwall_wire::edge::{Counting, Dropped, Drops, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
+use crate::binding::Binding;
 use crate::meter::Meter;
 use crate::wanted::Filters;
 
@@ -47,8 +48,7 @@ pub(crate) struct Installed {
     versions: VecDeque<(u64, Time)>,
     /// How many of them were installed since the last report.
     unreported: usize,
-    /// Those by which the edge is driven now.
-    pub(crate) settings: Settings,
+    pub(crate) binding: Binding,
     /// When the routers' counters were last posted, and the scrubbing centre's.
     pub(crate) posted_at: Option<Instant>,
     pub(crate) scrubber_posted_at: Option<Instant>,
@@ -60,11 +60,6 @@ pub(crate) struct Installed {
     pub(crate) has_answered: bool,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
-    /// What such an edge was last given, by this process or an earlier one.
-    pub(crate) fitted: Filters,
-    pub(crate) is_fitted_new: bool,
-    /// Why the edge is not driven as the enforcer's files say.
-    pub(crate) unfollowed: Option<String>,
     /// The second whose drops are being gathered.
     second: Option<Epoch>,
     /// This process has run since that second began.
@@ -72,8 +67,13 @@ pub(crate) struct Installed {
 }
 
 impl Installed {
-    pub(crate) fn new(settings: Settings) -> Self {
-        Self { settings, ..Self::default() }
+    pub(crate) fn new(binding: Binding) -> Self {
+        Self { binding, ..Self::default() }
+    }
+
+    /// Whether nothing can be said of what the edge holds or drops.
+    fn is_unknown(&self) -> bool {
+        self.failure.is_some() || self.binding.is_stand_in()
     }
 
     /// The version of the rule set that the edge holds.
@@ -119,10 +119,6 @@ impl Installed {
                 entry.installed_at = now;
             }
         }
-    }
-
-    pub(crate) fn filters(&self) -> Filters {
-        self.entries.iter().map(|(target, entry)| (*target, entry.filter.clone())).collect()
     }
 
     pub(crate) fn handle_shortfall(&mut self, shortfall: Option<Shortfall>) {
@@ -175,10 +171,10 @@ impl Installed {
         let installed = self.versions.range(reported..).copied().collect();
         let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
         let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));
-        let drops = ended.filter(|_| self.failure.is_none()).map(|epoch| self.drops(epoch, instant, rule_of));
+        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| self.drops(epoch, instant, rule_of));
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
-        let lacks = if self.failure.is_some() || self.versions.is_empty() {
+        let lacks = if self.is_unknown() || self.versions.is_empty() {
             Lacks::All
         } else {
             Lacks::Only(self.shortfall.iter().flat_map(|it| &it.targets).copied().collect())
@@ -188,9 +184,9 @@ impl Installed {
             lacks,
             free_routes: self.free_routes,
             drops,
-            counting: counting(&self.settings),
+            counting: counting(&self.binding.settings),
             room_for,
-            abilities: self.settings.abilities(),
+            abilities: self.binding.settings.abilities(),
             ..EdgeReport::default()
         }
     }
@@ -198,8 +194,8 @@ impl Installed {
     /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
     fn drops(&mut self, epoch: Epoch, instant: Instant, rule_of: impl Fn(&Filter) -> IpNet) -> Drops {
         let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops = self.settings.hides_drops() && is_old(self.posted_at);
-        let hides_diverted = self.settings.hides_diverted() && is_old(self.scrubber_posted_at);
+        let hides_drops = self.binding.settings.hides_drops() && is_old(self.posted_at);
+        let hides_diverted = self.binding.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let is_hidden =
             |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);
         let rule = |entry: &Entry| rule_of(&entry.filter);

@@ -14,6 +14,5 @@ mod provisional;
 mod store;
 mod wanted;
 
-pub use binding::EdgeFiles;
 pub use driver::start;
 pub use handle::{Handle, InstalledFilter};

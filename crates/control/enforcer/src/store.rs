@@ -1,8 +1,9 @@
 //! The last committed set, on disk, so that the edge keeps its rules while no controller answers; and the
-//! enforcer's binding to its edge.
+//! settings of the real edge that the enforcer is bound to.
 
 use std::sync::Arc;
 
+use floodwall_config::edge::Settings;
 use floodwall_model::{Filter, Time};
 use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
 use floodwall_wire::veto::Vetoes;
@@ -10,12 +11,8 @@ use redb::{Database, ReadableDatabase, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::binding::Binding;
-
 const FORMAT: u32 = 2;
 const SAVED: Table = TableDefinition::new("rules");
-/// What a FlowSpec edge had room for, which a GoBGP that restarts with the enforcer cannot tell.
-const FITTED: Table = TableDefinition::new("fitted");
 /// As JSON.
 const BINDING: Table = TableDefinition::new("binding");
 
@@ -27,9 +24,6 @@ pub(crate) struct Saved {
     /// Each committed filter, and when this edge installed it, if it has.
     pub(crate) filters: Vec<(Filter, Option<Time>)>,
     pub(crate) vetoes: Vetoes,
-    /// It has a table of its own.
-    #[serde(skip)]
-    pub(crate) fitted: Vec<Filter>,
 }
 
 #[derive(Clone)]
@@ -37,13 +31,13 @@ pub(crate) struct Store(Arc<ReopeningDatabase>);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
-    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Binding), DiskError> {
+    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Option<Settings>), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
-        let both = |database: &Database| Ok((read_rules(database)?, read_binding(database)?));
+        let both = |database: &Database| Ok((read(database, SAVED)?, read_binding(database)?));
         let (saved, binding) = match file.load(both).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (None, Binding::default())
+                (None, None)
             }
             saved => saved?,
         };
@@ -51,30 +45,21 @@ impl Store {
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
-        self.0.write(move |database| write_rules(database, &saved))
+        self.0.write(move |database| write(database, SAVED, &saved))
     }
 
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
-        self.0.write_last(|database| write_rules(database, saved))
+        self.0.write_last(|database| write(database, SAVED, saved))
     }
 
-    pub(crate) fn save_binding(&self, binding: &Binding) -> Offloaded<Result<(), DiskError>> {
+    pub(crate) fn save_binding(&self, binding: &Settings) -> Offloaded<Result<(), DiskError>> {
         let json = serde_json::to_string(binding).expect("settings have a JSON form");
-        self.0.write(move |database| write(database, [(BINDING, bytes(&json))]))
+        self.0.write(move |database| write(database, BINDING, &json))
     }
 }
 
-fn read_rules(database: &Database) -> Result<Option<Saved>, redb::Error> {
-    let fitted = read(database, FITTED)?.unwrap_or_default();
-    Ok(read(database, SAVED)?.map(|saved| Saved { fitted, ..saved }))
-}
-
-fn write_rules(database: &Database, saved: &Saved) -> Result<(), redb::Error> {
-    write(database, [(SAVED, bytes(saved)), (FITTED, bytes(&saved.fitted))])
-}
-
-fn read_binding(database: &Database) -> Result<Binding, redb::Error> {
-    let Some(json) = read::<String>(database, BINDING)? else { return Ok(Binding::default()) };
+fn read_binding(database: &Database) -> Result<Option<Settings>, redb::Error> {
+    let Some(json) = read::<String>(database, BINDING)? else { return Ok(None) };
     serde_json::from_str(&json).map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
@@ -87,14 +72,9 @@ fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option
     saved.map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
-fn bytes(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("all that is saved has a postcard form")
-}
-
-fn write(database: &Database, tables: impl IntoIterator<Item = (Table, Vec<u8>)>) -> Result<(), redb::Error> {
+fn write(database: &Database, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
+    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
     let transaction = database.begin_write()?;
-    for (table, bytes) in tables {
-        transaction.open_table(table)?.insert((), &*bytes)?;
-    }
+    transaction.open_table(table)?.insert((), &*bytes)?;
     Ok(transaction.commit()?)
 }

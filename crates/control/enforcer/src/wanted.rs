@@ -39,17 +39,8 @@ pub(crate) struct Budget {
 }
 
 /// Whether a wider filter stops these classes of traffic to a target inside it.
-pub(crate) fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
+fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
     classes.without(wider.classes).is_empty() && !wider.except.iter().any(|spared| spared.contains(&target))
-}
-
-/// The filters that are wider than a target and hold it, the narrowest first.
-pub(crate) fn around(target: IpNet, among: &Filters) -> impl Iterator<Item = &Arc<Filter>> {
-    std::iter::successors(target.supernet(), IpNet::supernet).filter_map(|net| among.get(&net))
-}
-
-pub(crate) fn cover_of(target: IpNet, classes: ClassSet, among: &Filters) -> Option<&Arc<Filter>> {
-    around(target, among).find(|cover| covers(cover, target, classes))
 }
 
 fn narrowest_cover(filter: &Filter, among: &ByTarget<Arc<Filter>>) -> Option<IpNet> {
@@ -224,11 +215,10 @@ impl Wanted {
             || (Some(judged) < self.version && (has_lost_its_rule() || is_needless()))
     }
 
-    pub(crate) fn handle_advice(&mut self, Advice { version, large }: Advice) {
+    pub(crate) fn handle_advice(&mut self, Advice { version }: Advice) {
         if self.authority == Authority::Heard && self.version >= Some(version) {
             self.authority = Authority::Current;
         }
-        self.large.extend(large);
         self.changed = true;
     }
 

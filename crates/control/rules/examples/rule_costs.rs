@@ -48,6 +48,7 @@ fn plan() -> Plan {
         http: String::new(),
         shard: None,
         key_generation: 0,
+        edge: None,
     };
     let members = (0..400).map(edge).collect();
     Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members, policy: Policy::default() }

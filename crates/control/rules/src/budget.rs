@@ -7,13 +7,13 @@
 //! never past its row or the widest rule allowed.
 //!
 //! A FlowSpec edge counts routes against the budget, and a rule may take several. Only the edge knows how many,
-//! so when it is full it says how many rules it has room for, and covers are made in the same way.
+//! so when it is full it says how many rules it has room for, and covers are made in the same way. There a cover takes
+//! routes for every piece that is left around what it spares, so it is made only if the pieces that it adds have room.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use floodwall_model::{ClassSet, Mitigation, Plan, RuleId, Time, subnet_of};
-use floodwall_wire::rules::Advice;
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -22,7 +22,10 @@ pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
 use crate::rule::add_crossed;
-use crate::{Context, Decider, Decision, Floods, Ledger, Rule, account};
+use crate::{Command, Context, Decider, Decision, Floods, Ledger, Rule, account};
+
+/// Keeps an entry of the log small.
+const ENLARGED_AT_ONCE: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Allotment {
@@ -46,6 +49,13 @@ impl<'a> Claim<'a> {
         match self {
             Self::Rule(rule) => rule.target(),
             Self::Flood(flood) => flood.target(),
+        }
+    }
+
+    fn classes(self) -> ClassSet {
+        match self {
+            Self::Rule(rule) => rule.filter.classes,
+            Self::Flood(flood) => flood.classes,
         }
     }
 
@@ -110,7 +120,8 @@ pub(crate) fn allot(
     let ordinary = ledger.rules().len().clamp(places(&context.plan.policy, false), budget);
     let large = floods.iter().filter(|flood| flood.is_large()).count();
     let is_wanted = |cover: &Permit<'_>, inside: &[Claim<'_>]| {
-        !ledger.is_paused() && free_routes.is_none_or(|free| has_routes_for(cover, inside, free as usize))
+        !ledger.is_paused()
+            && free_routes.is_none_or(|free| added_routes(cover, inside, context.plan) <= free as usize)
     };
     let mut groups = group(floods, budget.min(ordinary + large), is_wanted, context);
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
@@ -151,19 +162,24 @@ pub(crate) fn fit(room_for: usize, context: Context<'_>) -> Vec<Decision> {
     if ledger.is_paused() || ledger.rules().len() <= room_for {
         return Vec::new();
     }
-    let groups = group(&[], room_for, |cover, inside| has_routes_for(cover, inside, 0), context);
+    // One that is cut into pieces saves nothing that a cover inside each piece does not, unless it has a rule already.
+    let saves =
+        |cover: &Permit<'_>, _: &[Claim<'_>]| cover.except.is_empty() || ledger.rule(cover.target).is_some();
+    let groups = group(&[], room_for, saves, context);
     groups.iter().filter_map(|group| group.decide(&BTreeMap::new(), context)).collect()
 }
 
-/// Whether an edge with `free` routes can take a cover. Each range that it spares beyond those of the rules inside takes
-/// one. It may use those that it frees, if one is left over.
-fn has_routes_for(cover: &Permit<'_>, inside: &[Claim<'_>], free: usize) -> bool {
-    let filters = || inside.iter().filter_map(|claim| claim.rule()).map(|rule| &rule.filter);
-    let added = cover.except.len().saturating_sub(filters().map(|filter| filter.except.len()).sum());
-    // Smaller covers come first, so only two rules may be left to merge.
-    let shared = filters().fold(ClassSet::ALL, |shared, filter| shared & filter.classes);
-    let freed = if filters().count() > 1 { routes(shared) } else { 0 };
-    added <= free || added < free + freed
+/// The routes that a cover takes for its pieces which hold none of the claims inside it.
+fn added_routes(cover: &Permit<'_>, inside: &[Claim<'_>], plan: &Plan) -> usize {
+    if cover.except.is_empty() {
+        return 0;
+    }
+    let is_added = |piece: &&IpNet| {
+        inside.iter().all(|claim| !piece.contains(&claim.target()) && !claim.target().contains(*piece))
+    };
+    let classes = inside.iter().fold(ClassSet::NONE, |all, claim| all | claim.classes());
+    let each = routes(classes.as_matched()) + plan.policy.trusted.len();
+    policy::remainder(cover.target, &cover.except).iter().filter(is_added).count() * each
 }
 
 /// The fewest FlowSpec routes that match these classes. The signatures with a port share one.
@@ -176,17 +192,18 @@ fn routes(classes: ClassSet) -> usize {
 }
 
 impl Decider {
-    /// The answer to an edge that asks for advice.
-    pub fn advice(&self, Context { ledger, plan, .. }: Context<'_>) -> Advice {
-        // A flood is proved as it passes its limit, so only the export and the drops since then show how large it is.
+    /// A flood is proved as it passes its limit, so only the export and the drops since then show how large it is.
+    pub(crate) fn enlargements(&self, Context { ledger, plan, instant, .. }: Context<'_>) -> Option<Command> {
+        self.edges.free_routes(instant)?;
         let is_large = |rule: &Rule| {
             let seen = self.watch_of(rule).map(|watch| watch.tally.seen.1).unwrap_or_default();
-            !rule.is_automatic()
-                || rule.crossed.iter().any(|crossed| crossed.limit.load(rule.peak) >= LARGE)
+            rule.has_proved_large()
                 || account::overall_limit(rule, plan).is_some_and(|limit| limit.load(seen) >= LARGE)
         };
-        let large = ledger.rules().filter(|rule| is_large(rule)).map(|rule| rule.target());
-        Advice { version: ledger.version(), large: large.collect() }
+        let grown = ledger.rules().filter(|rule| !rule.filter.seniority.is_large() && is_large(rule));
+        let grown: Vec<_> =
+            grown.map(|rule| (rule.target(), rule.id().clone())).take(ENLARGED_AT_ONCE).collect();
+        (!grown.is_empty()).then_some(Command::Enlarge(grown))
     }
 }
 

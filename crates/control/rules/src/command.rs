@@ -48,6 +48,8 @@ pub enum Command {
     Restore(Vec<(IpNet, RuleId, u64)>),
     /// The edges have dropped this much for these rules in a second, which a controller that restarts must know.
     Peaked(Vec<(IpNet, RuleId, Volume)>),
+    /// These rules' floods have grown so large that they may take the last tenth of an edge's routes.
+    Enlarge(Vec<(IpNet, RuleId)>),
     /// Moves rules to another step, as their floods grow or shrink.
     Escalate(Vec<StepTo>),
     /// What the edges can do beyond filtering has changed.

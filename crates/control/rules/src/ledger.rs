@@ -11,6 +11,7 @@ mod escalation;
 mod hooks;
 mod notes;
 mod operator;
+mod seniority;
 mod vetoes;
 
 pub use attacks::Attacks;
@@ -94,6 +95,7 @@ impl Ledger {
             Command::Escalate(steps) | Command::StepDown(steps) => self.escalate(steps, at, plan),
             Command::Abilities(abilities) => self.abilities = *abilities,
             Command::SealWith(key) => _ = self.tail.seal_key.get_or_insert(*key),
+            Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Shared(rules) => self.shared(rules),
@@ -311,6 +313,7 @@ impl Ledger {
         self.end_alert(target, at, EndedBy::Replaced(rule.id().clone()));
         self.version += 1;
         (rule.first_version, rule.version) = (self.version, self.version);
+        rule.queue(None);
         self.touch(target, at);
         let rule = Arc::new(rule);
         self.journal.record(EventKind::Start, at, &rule);
@@ -329,8 +332,10 @@ impl Ledger {
         let shared = self.rules.get_mut(&target)?;
         self.version += 1;
         let rule = Arc::make_mut(shared);
+        let before = rule.filter.clone();
         edit(rule);
         rule.version = self.version;
+        rule.queue(Some(&before));
         rule.note(at, change);
         self.journal.record(EventKind::Change, at, shared);
         let changed = shared.clone();

@@ -30,6 +30,7 @@ impl Decider {
                 Self::peaks,
                 Self::shares,
                 Self::abilities,
+                Self::enlargements,
                 Self::narrowings,
                 Self::answered_alerts,
             ];

@@ -14,8 +14,5 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
         // A version's high bits told of the last change that could forbid a block, which may have been a pause.
         let vetoes = Vetoes { paused_in: Some(version & !0xffff), ..Vetoes::default() };
         Ok(encode(&(version, Vec::from_iter(filters), vetoes)))
-    })?;
-    rewrite::<()>(transaction, "fitted", |bytes| {
-        Ok(encode(&Vec::from_iter(decode::<Vec<frozen::Filter>>(bytes)?.iter().map(ledger::filter))))
     })
 }

@@ -90,8 +90,11 @@ fn event(old: &frozen::Event) -> Event {
 }
 
 pub(crate) fn rule(old: &frozen::Rule) -> Rule {
+    // Releases did not record when a rule was widened, so all of it dates from its start.
+    let mut filter = filter(&old.filter);
+    floodwall_rules::policy::seniority::begin(&mut filter, [], old.first_version, old.hold_seconds.is_none());
     Rule {
-        filter: filter(&old.filter),
+        filter,
         customer: old.customer.clone(),
         origin: same(&old.origin),
         evidence: old.evidence.as_ref().map(crossing),
@@ -118,6 +121,7 @@ pub(crate) fn filter(old: &frozen::Filter) -> Filter {
         except: old.except.clone(),
         action: same(&old.action),
         mitigation: same(&old.mitigation),
+        seniority: Default::default(),
     }
 }
 

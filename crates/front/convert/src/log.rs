@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Access, Draft, Registry, Revision, Route};
-use floodwall_model::{Plans, Time};
+use floodwall_model::{Plan, Plans, Role, Time};
 use redb::WriteTransaction;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,7 +59,8 @@ pub(crate) fn state(old: &frozen::State) -> impl serde::Serialize {
 
 fn registry(old: &frozen::Registry) -> Registry {
     // A plan's meaning is the digest of its bytes, and files that have not changed must still have it.
-    let meaning = |newest| Draft::new(plan::as_in_files(newest).into(), Route::Start).meaning();
+    let meaning =
+        |newest| Draft::new(with_edges(plan::as_in_files(newest), old).into(), Route::Start).meaning();
     assemble! {
         plans: old.plans.as_ref().and_then(plans),
         meaning: old.newest().map_or(0, |newest| meaning(newest)),
@@ -68,6 +70,17 @@ fn registry(old: &frozen::Registry) -> Registry {
         retired: &old.retired,
         tenure: &old.tenure,
     }
+}
+
+/// Old plans do not have the edges, but their files do. Where those were not kept, the edges are taken to be simulated.
+fn with_edges(mut plan: Plan, old: &frozen::Registry) -> Plan {
+    let text = old.revisions.iter().next_back().and_then(|newest| Some(revision(newest).texts?.config()));
+    let config = text.and_then(|text| Config::parse(SourceFile { path: "plan".into(), text }).ok());
+    for member in plan.members.iter_mut().filter(|member| member.role == Role::Enforcer) {
+        let edge = config.as_ref().and_then(|config| config.node(&member.name).ok()?.edge.clone());
+        member.edge = Some(edge.unwrap_or_default().digest());
+    }
+    plan
 }
 
 fn plans(old: &frozen::Plans) -> Option<Plans> {

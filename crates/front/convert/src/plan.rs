@@ -1,7 +1,7 @@
 //! Plans, and a node's cache of them.
 
 use floodwall_model::routers::{Router, Settings};
-use floodwall_model::{Plan, Policy, Row};
+use floodwall_model::{Member, Plan, Policy, Row};
 use floodwall_node::seam::encode_plan;
 use redb::WriteTransaction;
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,7 +25,7 @@ pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
         from: old.from,
         customers: old.customers.rows().iter().map(same).collect::<Vec<Row>>().into(),
         shards: old.shards,
-        members: same(&old.members),
+        members: old.members.iter().map(member).collect(),
         policy: Policy {
             never_block: policy.never_block.clone(),
             trusted: policy.trusted.clone(),
@@ -39,6 +39,18 @@ pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
                 routers: policy.exporters.routers.iter().map(router).collect(),
             },
         },
+    }
+}
+
+fn member(old: &frozen::Member) -> Member {
+    Member {
+        name: old.name.clone(),
+        role: same(&old.role),
+        peer: old.peer.clone(),
+        http: old.http.clone(),
+        shard: old.shard,
+        key_generation: old.key_generation,
+        edge: None,
     }
 }
 

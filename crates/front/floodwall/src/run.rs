@@ -102,9 +102,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
         }
 
         Role::Enforcer => {
-            let settings = node.edge.clone().unwrap_or_default();
-            let files = floodwall_enforcer::EdgeFiles { settings, base: config.base() };
-            let (edge, run) = floodwall_enforcer::start(env, files).await?;
+            let (edge, run) = floodwall_enforcer::start(env, node.edge.clone().unwrap_or_default()).await?;
             let tokens = tokens(config, node)?.0.with_own(&config.secrets().edge_token(node)?);
             serve_http(tokens.protect(edge.routes())).await?;
             // The runtime polls its sockets once more each time that it wakes a future which is not a task.

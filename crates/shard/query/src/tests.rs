@@ -57,6 +57,7 @@ impl Aggregators for Script {
             http: String::new(),
             shard: name[..1].parse().ok(),
             key_generation: 0,
+            edge: None,
         };
         let text = "customer,prefix\nc0,10.0.0.0/24\nc1,10.0.1.0/24\nidle,10.0.0.128/28".into();
         let customers = SourceFile { path: "customers.csv".into(), text };

@@ -100,6 +100,7 @@ fn plans(rng: &mut StdRng) -> Vec<Arc<Plan>> {
         http: String::new(),
         shard: Some(shard),
         key_generation: 0,
+        edge: None,
     };
     let mut owners = ROWS.map(|_| CUSTOMERS.choose(rng).copied());
     let plan = |second: i64| {

@@ -51,6 +51,7 @@ pub fn member(name: &str, role: Role, shard: Option<ShardId>) -> Member {
         http: format!("http://{name}:2"),
         shard,
         key_generation: 0,
+        edge: None,
     }
 }
 

@@ -206,6 +206,7 @@ mod frame_tests {
             except: Vec::new(),
             action: Action::Drop,
             mitigation: Default::default(),
+            seniority: Default::default(),
         };
         let update = RuleUpdate { put: (0..20_000).map(filter).collect(), ..RuleUpdate::default() };
         let frame = Frame::new(&Message::Rules(update.clone()));

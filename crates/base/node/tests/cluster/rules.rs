@@ -21,6 +21,7 @@ fn history(rng: &mut StdRng, versions: u64) -> Vec<RuleSet> {
             except: Vec::new(),
             action: Action::RateLimit { bps: version },
             mitigation: Default::default(),
+            seniority: Default::default(),
         };
         if set.filters.remove(&filter.rule_id).is_none() || rng.random() {
             set.filters.insert(filter.rule_id.clone(), filter);

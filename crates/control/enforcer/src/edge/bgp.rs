@@ -1,51 +1,59 @@
 //! FlowSpec, diversion and blackhole routes, announced through a GoBGP daemon on this machine.
 //!
+//! `room` chooses what fits, `flows` and `routes` make the routes, `changes` leads to them within the budget, and
+//! `delivery` says which the routers were sent.
+//!
 //! GoBGP forgets injected routes when it restarts, and others may inject routes too. Ours carry a path
 //! identifier of their own, so a listing tells which are ours without any memory, and a foreign route for
-//! the same traffic is neither replaced nor withdrawn. GoBGP advertises only its best route for that traffic, so a
-//! filter whose route has lost is not installed.
+//! the same traffic is neither replaced nor withdrawn.
 
 mod attributes;
 mod changes;
+mod delivery;
+mod flows;
 mod gobgp;
 mod nlri;
+mod room;
 mod routes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwall_config::edge::Bgp;
-use floodwall_model::{ClassSet, Filter, Mitigation, Volume};
+use floodwall_model::{ClassSet, Filter, Mitigation};
+use floodwall_policy::{outermost, remainder};
 use ipnet::IpNet;
+use tokio::time::Instant;
 
-use self::changes::Change;
+use self::delivery::{Delivery, Hindrance};
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
-use self::routes::Routes;
-use super::{Edge, EdgeError, Terms};
-use crate::wanted::{Filters, around, cover_of};
+use self::room::Fitted;
+use self::routes::{Job, Route, Routes};
+use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms};
+use crate::wanted::Filters;
 
 pub(super) struct Speaker {
     settings: Bgp,
     gobgp: Gobgp,
+    fitted: Fitted,
+    wanted: Routes,
     /// Our routes in GoBGP's table. One that this process did not announce has no attributes here.
     held: Routes,
-    /// The routes for which the budget had no room.
+    /// The last reading, and whether no route has changed since.
+    delivery: Delivery,
+    is_read: bool,
+    /// The wanted routes that have no room beside old ones which may not go yet.
     unsent: BTreeSet<Key>,
-    /// Where the last listing showed another's route as the best, or lacked one that we had announced. Only after
-    /// announcing one of these is the table read again at once, since a reading delays the next block.
-    in_doubt: BTreeSet<Key>,
-    /// The routes that GoBGP has been seen to keep to itself. A route that it lost in a restart is not among them.
-    withheld: BTreeSet<Key>,
-    /// Those that it did not even take.
-    rejected: BTreeSet<Key>,
-    /// Those that an export policy kept back when they were last in its table. A redirect leaves the table if its
-    /// filter needs the place, and is tried again once the policy lets out another of these.
-    unexported: BTreeSet<Key>,
+    /// The destinations whose redirect reached no router. At a full edge it then leaves the table, so that only a change
+    /// of the sessions or the policy has it tried again.
+    withheld: BTreeSet<IpNet>,
+    /// When a destination with no action last had an unwanted block around it.
+    sheltered_at: Option<Instant>,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
-    /// The AFIs and SAFIs that some router takes. GoBGP keeps routes of other kinds to itself.
-    negotiated: BTreeSet<(u8, u8)>,
 }
 
 impl Speaker {
@@ -53,176 +61,183 @@ impl Speaker {
         Self {
             gobgp: Gobgp::new(settings.api),
             settings,
+            fitted: Fitted::default(),
+            wanted: Routes::new(),
             held: Routes::new(),
+            delivery: Delivery::default(),
+            is_read: false,
             unsent: BTreeSet::new(),
-            in_doubt: BTreeSet::new(),
             withheld: BTreeSet::new(),
-            rejected: BTreeSet::new(),
-            unexported: BTreeSet::new(),
+            sheltered_at: None,
             has_unicast: true,
-            negotiated: BTreeSet::new(),
         }
     }
 
-    async fn update(&mut self, changes: Vec<Change>) -> Result<(), EdgeError> {
-        if changes.is_empty() {
-            return Ok(());
-        }
-        // If the call fails, only the next listing can say what became of these.
-        changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
-        self.gobgp.update(&changes).await?;
-        let is_in_doubt = changes.iter().any(|(key, route)| route.is_some() && self.in_doubt.contains(key));
-        let announced: Routes = changes.into_iter().filter_map(|(key, route)| Some((key, route?))).collect();
-        let checked: Vec<_> = announced.keys().filter(|_| is_in_doubt).cloned().collect();
-        self.held.extend(announced);
-        if is_in_doubt {
-            self.read_table(&checked).await?;
-        }
-        Ok(())
-    }
-
-    /// Why a route does not reach the routers.
-    fn hindrance(&self, key: &Key) -> Option<String> {
-        let family = || {
-            let kind = if key.safi == UNICAST { "unicast" } else { "flowspec" };
-            format!("ipv{}-{kind}", if key.afi == 1 { 4 } else { 6 })
+    /// The destinations whose routes must stay for now. GoBGP may be found with a wide block, and a route with no action
+    /// that spares part of it. Withdrawals that are sent together can pass each other, so that route goes a second later.
+    fn sheltered(&mut self) -> BTreeSet<IpNet> {
+        let spares =
+            |(key, route): &(&Key, &Route)| route.job == Job::Spare && **key == Key::to(route.destination);
+        let unwanted =
+            || self.held.iter().filter(|(key, _)| key.safi == FLOWSPEC && !self.wanted.contains_key(key));
+        let spared: BTreeSet<_> = unwanted().filter(spares).map(|(_, route)| route.destination).collect();
+        let is_around = |block: IpNet| {
+            spared.range(block..).find(|it| **it != block).is_some_and(|it| block.contains(it))
         };
-        if !self.negotiated.contains(&(key.afi, key.safi)) {
-            Some(format!("no BGP session with a router has {}", family()))
-        } else if self.in_doubt.contains(key) {
-            let why = "another is the best, or a policy rejects it";
-            Some(format!("GoBGP does not advertise its {} route: {why}", family()))
+        if unwanted().any(|(_, route)| {
+            route.job != Job::Spare && !spared.contains(&route.destination) && is_around(route.destination)
+        }) {
+            self.sheltered_at = Some(Instant::now());
+        }
+        if self.sheltered_at.is_some_and(|at| at.elapsed() < INSPECT_EVERY) {
+            spared
         } else {
-            self.unsent.contains(key).then(|| "the budget of FlowSpec routes is spent".into())
+            BTreeSet::new()
         }
     }
 
-    /// Notes which routes are in doubt, and returns those of ours that GoBGP has. Some have just been `announced`.
-    async fn read_table(&mut self, announced: &[Key]) -> Result<Routes, EdgeError> {
-        let table =
-            self.gobgp.list(if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] }).await?;
-        self.rejected.extend(announced.iter().cloned());
-        self.rejected.retain(|key| !table.ours.contains_key(key));
-        let unexported = self.gobgp.unexported(&table.ours).await;
-        if self.unexported.difference(&unexported).any(|key| table.ours.contains_key(key)) {
-            self.unexported.clear();
+    /// `None` if every router has been sent all that the filter calls for.
+    fn lack(&self, filter: &Arc<Filter>, gaps: &Gaps, terms: Terms<'_>) -> Option<Lack> {
+        let flowspec = self.settings.flowspec.as_ref();
+        let pieces = flowspec.map(|_| remainder(filter.target, &filter.except)).unwrap_or_default();
+        let redirected = flowspec.into_iter().flat_map(|it| room::redirected(filter, terms, it));
+        let announced = routes::prefixes(filter, terms.guard, &self.settings).into_iter();
+        let steps: Vec<_> =
+            announced.map(|it| (UNICAST, it)).chain(redirected.map(|it| (FLOWSPEC, it))).collect();
+        let at = |(safi, destination)| {
+            [None, Some(filter.target)]
+                .into_iter()
+                .filter_map(move |of| gaps.get(&(of, safi, destination)))
+                .flatten()
+        };
+        let stopped = |job: &Job| {
+            if let Job::Filter(classes) = job { *classes & filter.classes } else { ClassSet::NONE }
+        };
+
+        let in_step = || steps.iter().copied().flat_map(at).filter(|(job, _)| !matches!(job, Job::Filter(_)));
+        let mut in_filter = pieces.iter().flat_map(|piece| at((FLOWSPEC, *piece)));
+        let (_, first) = match steps.is_empty() {
+            true => in_filter.find(|(job, _)| *job == Job::Spare || !stopped(job).is_empty())?,
+            false => in_step().next()?,
+        };
+        let why = first.why.clone();
+        if !steps.is_empty() && in_step().all(|(job, gap)| *job == Job::Spare || gap.reaches_some) {
+            return Some(Lack { why, carried: Some(filter.clone()) });
         }
-        self.unexported.extend(unexported);
-        self.withheld = &(&table.others_best | &self.rejected) | &self.unexported;
-        self.in_doubt.clone_from(&self.withheld);
-        self.in_doubt.extend(self.held.keys().filter(|key| !table.ours.contains_key(key)).cloned());
-        Ok(table.ours)
+        // A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
+        let left = |piece: &IpNet| {
+            let lost = at((FLOWSPEC, *piece)).filter(|(_, gap)| !gap.reaches_some);
+            lost.fold(filter.classes, |left, (job, _)| left.without(stopped(job)))
+        };
+        let classes = pieces.iter().map(left).fold(ClassSet::NONE, |all, more| all | more);
+        let open = pieces.iter().filter(|piece| left(piece).is_empty());
+        let (except, mitigation) = (outermost(open.chain(&filter.except).copied()), Mitigation::Filter);
+        let carried = Filter { classes, except, mitigation, ..Filter::clone(filter) };
+        Some(Lack { why, carried: (!classes.is_empty()).then(|| Arc::new(carried)) })
     }
 }
 
+/// What does not reach every router, by its SAFI and destination, and first by its filter's target if it is one filter's alone.
+type Gaps = BTreeMap<(Option<IpNet>, u8, IpNet), Vec<(Job, Hindrance)>>;
+
 impl Edge for Speaker {
     /// BGP carries no counters.
-    async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
-        self.negotiated = self.gobgp.negotiated().await?;
-        let ours = self.read_table(&[]).await?;
+    async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError> {
+        let safis: &[u8] = if self.has_unicast { &[FLOWSPEC, UNICAST] } else { &[FLOWSPEC] };
+        let delivery = Delivery::read(&mut self.gobgp, safis).await?;
+        if !delivery.has_terms_of(&self.delivery) {
+            self.withheld.clear();
+        }
+        for (key, route) in
+            self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && route.job == Job::Step)
+        {
+            if delivery.hindrance(key, route).is_none_or(|it| it.reaches_some) {
+                self.withheld.remove(&route.destination);
+            } else if delivery.could_send(key) && (!self.is_read || delivery.is_in_table(key, route)) {
+                self.withheld.insert(route.destination);
+            }
+        }
         let mut known = std::mem::take(&mut self.held);
-        self.held =
-            ours.into_iter().map(|(key, listed)| known.remove_entry(&key).unwrap_or((key, listed))).collect();
+        for (key, actions) in &delivery.table.ours {
+            let job = if key.safi == FLOWSPEC && actions.is_empty() {
+                Job::Spare
+            } else {
+                Job::Filter(ClassSet::ALL)
+            };
+            let listed = || Some(Route { attributes: Vec::new(), destination: key.destination()?, job });
+            let route = known.remove(key).filter(|route| delivery.is_in_table(key, route)).or_else(listed);
+            self.held.extend(route.map(|route| (key.clone(), route)));
+        }
+        (self.delivery, self.is_read) = (delivery, true);
         self.has_unicast = self.settings.blackhole.is_some()
             || self.settings.divert.is_some()
             || self.held.keys().any(|key| key.safi == UNICAST);
         Ok(Vec::new())
     }
 
+    fn is_read(&self) -> bool {
+        self.is_read
+    }
+
+    fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
+        self.wanted = routes::unicast(filters, terms.guard, &self.settings);
+        let Some(flowspec) = &self.settings.flowspec else { return };
+        let is_filtered = |piece: &IpNet| {
+            std::iter::successors(Some(*piece), IpNet::supernet).any(|target| filters.contains_key(&target))
+        };
+        self.withheld.retain(is_filtered);
+        let rivals = self.delivery.table.others_best.iter();
+        let outranked = rivals.filter_map(|key| key.destination().filter(|it| *key == Key::to(*it)));
+        let withheld = self.withheld.iter().copied().chain(outranked).collect();
+        self.fitted = room::fit(filters, terms, flowspec, &withheld);
+        self.wanted.append(&mut routes::flowspec(&self.fitted.flows, terms, flowspec));
+    }
+
     fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
 
-    fn has(&self, filter: &Filter, terms: Terms<'_>) -> bool {
-        routes::essential(filter, &self.settings, terms.guard).iter().any(|key| self.held.contains_key(key))
+    async fn apply(&mut self, terms: Terms<'_>) -> Result<(), EdgeError> {
+        let sheltered = self.sheltered();
+        let may_go = |route: &Route| terms.prune && !sheltered.contains(&route.destination);
+        let changes = changes::between(&self.held, &self.wanted, terms.budget.all, may_go);
+        if !changes.is_empty() {
+            // If the call fails, only the next listing can say what became of these.
+            changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
+            self.is_read = false;
+            self.gobgp.update(&changes).await?;
+            self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+        }
+        self.unsent = self.wanted.keys().filter(|key| !self.held.contains_key(key)).cloned().collect();
+        Ok(())
     }
 
-    /// A listing does not tell the routes' actions.
-    fn agrees_with(&self, _filters: &Filters, _terms: Terms<'_>) -> bool {
-        false
-    }
-
-    /// Routes tell a filter's target and classes. The rest is that of its rule, or of the cover that replaced it.
-    fn found(&self, wanted: &Filters, given: &Filters) -> Filters {
-        let Some(flowspec) = &self.settings.flowspec else { return Filters::new() };
-        let mut matched = BTreeMap::<IpNet, ClassSet>::new();
-        for (key, _) in self.held.iter().filter(|(key, route)| key.safi == FLOWSPEC && !route.spares) {
-            if let Some(target) = key.destination() {
-                let classes = matched.entry(target).or_default();
-                *classes = *classes | key.classes(target, flowspec.single_protocols);
+    fn lacks(&self, filters: &Filters, terms: Terms<'_>) -> BTreeMap<IpNet, Lack> {
+        let spent = || Hindrance {
+            why: format!("the budget of {} FlowSpec routes is spent", terms.budget.all),
+            reaches_some: false,
+        };
+        let mut gaps = Gaps::new();
+        for (key, route) in &self.wanted {
+            if let Some(gap) =
+                self.unsent.contains(key).then(spent).or_else(|| self.delivery.hindrance(key, route))
+            {
+                gaps.entry((None, key.safi, route.destination)).or_default().push((route.job, gap));
             }
         }
-        // A redirect matches all traffic, whatever its filter's classes. If nothing tells those, it has the classes of one
-        // route, so that it stays and displaces nothing. It is then widened if there is room.
-        let redirected = |target: IpNet| {
-            let is_diverted =
-                |it: &&Arc<Filter>| flowspec.redirect.is_some() && it.step() == Mitigation::Divert;
-            let saved = given.get(&target).filter(is_diverted).map(|it| it.classes);
-            let saved = saved.filter(|classes| match wanted.get(&target) {
-                Some(own) => !(own.classes & *classes).is_empty(),
-                None => cover_of(target, *classes, wanted).is_some(),
-            });
-            saved.or_else(|| {
-                let cover = cover_of(target, ClassSet::NONE, wanted);
-                let waiting = cover.filter(|cover| !matched.contains_key(&cover.target));
-                let rule = wanted.get(&target).or(waiting).filter(is_diverted)?;
-                Some(routes::matching(rule, flowspec).first()?.0)
-            })
-        };
-        let filter = |(&target, &classes): (&IpNet, &ClassSet)| {
-            let may_be_redirected = classes == ClassSet::ALL;
-            let classes = may_be_redirected.then(|| redirected(target)).flatten().unwrap_or(classes);
-            let filter = match wanted.get(&target) {
-                Some(own) => Filter { classes: classes & own.classes, ..Filter::clone(own) },
-                None => {
-                    let cover = cover_of(target, classes, wanted)?;
-                    let except = cover.except.iter().copied().filter(|it| target.contains(it)).collect();
-                    Filter { target, classes, except, ..Filter::clone(cover) }
-                }
-            };
-            let mitigation = if may_be_redirected { filter.mitigation } else { Mitigation::Filter };
-            (!filter.classes.is_empty()).then(|| (target, Arc::new(Filter { mitigation, ..filter })))
-        };
-        matched.iter().filter_map(filter).collect()
-    }
-
-    /// Diversions and blackholes are ordinary routes, of which routers hold a million.
-    fn routes(&self, filter: &Filter, beside: &Filters, terms: Terms<'_>) -> usize {
-        self.settings
-            .flowspec
-            .as_ref()
-            .map_or(0, |flowspec| routes::flowspec_count(filter, beside, terms, flowspec))
-    }
-
-    fn obstacle(&self, filter: &Filter, terms: Terms<'_>) -> Option<String> {
-        routes::essential(filter, &self.settings, terms.guard).iter().find_map(|key| self.hindrance(key))
-    }
-
-    /// A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
-    fn carried(&self, filter: &Arc<Filter>, terms: Terms<'_>) -> Option<Arc<Filter>> {
-        if self.obstacle(filter, terms).is_none() {
-            return Some(filter.clone());
+        for (target, piece, part) in &self.fitted.waiting {
+            let job = if part.redirects { Job::Step } else { Job::Filter(part.classes()) };
+            gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push((job, spent()));
         }
-        let matching = routes::matching(filter, self.settings.flowspec.as_ref()?);
-        let hindered = matching.iter().filter(|(_, key)| self.hindrance(key).is_some());
-        let classes =
-            filter.classes.without(hindered.fold(ClassSet::NONE, |all, (classes, _)| all | *classes));
-        (!classes.is_empty())
-            .then(|| Arc::new(Filter { classes, mitigation: Mitigation::Filter, ..Filter::clone(filter) }))
+        let in_doubt = filters.iter().filter(|_| !gaps.is_empty());
+        in_doubt.filter_map(|(target, filter)| Some((*target, self.lack(filter, &gaps, terms)?))).collect()
+    }
+
+    fn routes(&self) -> Option<(usize, usize)> {
+        self.settings.flowspec.as_ref().map(|_| (self.fitted.needed, self.fitted.allowed))
     }
 
     fn check(&self) -> Result<(), EdgeError> {
-        if self.negotiated.is_empty() { Err(EdgeError::NoSession) } else { Ok(()) }
-    }
-
-    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let is_filtered = |target| filters.contains_key(&target) || around(target, filters).next().is_some();
-        let is_of_use = |key: &Key| key.safi == FLOWSPEC && key.destination().is_some_and(is_filtered);
-        self.rejected.retain(is_of_use);
-        self.unexported.retain(is_of_use);
-        let wanted = routes::routes(filters, terms, &self.settings, &self.withheld);
-        self.update(changes::between(&self.held, &wanted, terms.budget, |_| terms.prune)).await?;
-        self.unsent = wanted.into_keys().filter(|key| !self.held.contains_key(key)).collect();
-        Ok(())
+        if self.delivery.sessions.is_empty() { Err(EdgeError::NoSession) } else { Ok(()) }
     }
 }

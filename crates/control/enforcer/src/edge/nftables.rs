@@ -1,259 +1,244 @@
 //! The Linux packet filter, through the `nft` program.
 //!
-//! Everything lives in the table `inet floodwall`. Each filter has a chain and a counter named after its
-//! target. The base chain finds them with one verdict map for each prefix length, the longest first, so a
-//! packet costs a few lookups however many filters there are. It runs ahead of connection tracking and
-//! reassembly, which a flood would otherwise exhaust.
+//! Everything lives in the table `inet floodwall`, ahead of connection tracking and reassembly, which a flood would
+//! otherwise exhaust. Each filter has a chain named after its target, and `chains` writes their text.
 //!
-//! Every rule's comment is a digest of its chain's text. A listing therefore tells which chains are as they
-//! should be, even to an enforcer that has just started, and only the others are rewritten, in one atomic
-//! batch. Counters are kept through a rewrite. A table that holds anything of another form is replaced whole.
+//! nft lists a rule in other words than it was given. So what this process has written is listed at once, and must look
+//! the same in every later listing. Whatever does not, or was written by anyone else, is rewritten in one atomic batch.
+//! Counters are kept through that. A table that holds anything of another form is replaced whole.
 
-use std::cmp::Reverse;
+mod chains;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
 
-use floodwall_model::{Action, Class, ClassSet, Filter, Protocol, Volume};
+use floodwall_model::Volume;
 use ipnet::IpNet;
-use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Edge, EdgeError, Terms};
+use self::chains::{Chain, MOST_CELLS, chain_name, scope_of, target_of};
+use super::{Counted, Edge, EdgeError, Lack, Terms, matches_of};
 use crate::wanted::Filters;
 
 const TABLE: &str = "inet floodwall";
 const BASE: &str = "prerouting";
 const PRIORITY: i64 = -450;
-const NAMED_PROTOCOLS: [u8; 6] = [1, 6, 17, 47, 50, 58];
-/// IPv6 finds its neighbours by ICMP, so dropping this would cut a target off for every protocol. Only a packet
-/// from the link itself can have that hop limit (RFC 4861).
-const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Nftables {
+    /// The filters' chains, by name.
+    wanted: BTreeMap<String, Chain>,
+    table: Known,
+    has_written: bool,
+}
+
+/// The table as it was last listed, with the changes since.
+#[derive(Debug, Default)]
+struct Known {
     /// Each chain's rules, by their comments.
     chains: BTreeMap<String, Vec<String>>,
     counters: BTreeMap<String, Volume>,
     limits: BTreeSet<String>,
+    /// The chains and limits that are as this process wrote them, each with a digest of its listing if it has had one.
+    genuine: BTreeMap<String, Option<u64>>,
+    /// The counters that no rule uses, each with whether its last count has been read.
+    idle: BTreeMap<String, bool>,
     /// The kernel's number for the table, which changes when a ruleset is loaded.
     handle: Option<u64>,
     /// It holds something that no enforcer would have made.
     is_tampered_with: bool,
+    has_changed: bool,
 }
 
 impl Edge for Nftables {
-    async fn inspect(&mut self) -> Result<Vec<(IpNet, Volume)>, EdgeError> {
+    async fn inspect(&mut self) -> Result<Vec<Counted>, EdgeError> {
         // This makes the table if it is gone, and wakes it if it is dormant. The JSON of nft 1.0.6 cannot tell
         // which tables are dormant: it has stray memory in place of their flags.
         nft(&["add", "table", "inet", "floodwall"], "").await?;
         let json = nft(&["--json", "list", "table", "inet", "floodwall"], "").await?;
-        Ok(self.read(serde_json::from_slice(&json)?))
+        Ok(self.table.read(serde_json::from_slice(&json)?))
+    }
+
+    fn is_read(&self) -> bool {
+        !self.table.has_changed
+    }
+
+    fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
+        let chains = filters.iter().map(|(&target, filter)| {
+            let narrower = filters.range(target..).skip(1).map(|(inner, _)| *inner);
+            let cells =
+                narrower.take_while(|inner| target.contains(inner)).chain(terms.guard.rows_inside(target));
+            let is_spared = |cell: &IpNet| {
+                let before = &filter.except[..filter.except.partition_point(|spared| spared <= cell)];
+                before.last().is_some_and(|spared| spared.contains(cell))
+            };
+            let cells: Vec<_> = cells.filter(|cell| !is_spared(cell)).take(MOST_CELLS + 1).collect();
+            let matches = matches_of(filter, terms.trusted).collect();
+            (chain_name(target), Chain::filter(target, &filter.except, matches, &cells))
+        });
+        self.wanted = chains.collect();
     }
 
     fn is_empty(&self) -> bool {
-        self.chains.iter().all(|(name, rules)| target_of(name).is_none() || rules.is_empty())
+        self.table.chains.iter().all(|(name, rules)| target_of(name).is_none() || rules.is_empty())
     }
 
-    fn has(&self, filter: &Filter, _: Terms<'_>) -> bool {
-        [BASE, &name_of(filter.target)].iter().all(|it| self.chains.get(*it).is_some_and(|it| !it.is_empty()))
+    fn seems_to_agree(&self) -> bool {
+        self.wanted.iter().all(|(name, chain)| self.table.has_comments_of(name, chain))
     }
 
-    fn agrees_with(&self, filters: &Filters, terms: Terms<'_>) -> bool {
-        self.clone().script(filters, terms.trusted, false).is_empty()
-    }
-
-    async fn apply(&mut self, filters: &Filters, terms: Terms<'_>) -> Result<(), EdgeError> {
-        let script = self.script(filters, terms.trusted, terms.prune);
+    async fn apply(&mut self, terms: Terms<'_>) -> Result<(), EdgeError> {
+        let script = self.table.script(&self.wanted, terms.trusted, terms.prune);
+        self.has_written = true;
         if !script.is_empty() {
+            self.table.has_changed = true;
+            // Unless the batch is known to have succeeded, nothing may pass for what it was to write.
+            let genuine = std::mem::take(&mut self.table.genuine);
             nft(&["--file", "-"], &script.join("\n")).await?;
+            self.table.genuine = genuine;
         }
         Ok(())
     }
+
+    fn lacks(&self, filters: &Filters, _: Terms<'_>) -> BTreeMap<IpNet, Lack> {
+        let has = |name: &str| match self.has_written {
+            true => self.table.genuine.contains_key(name),
+            false => self.table.chains.get(name).is_some_and(|rules| !rules.is_empty()),
+        };
+        let lacking = filters.keys().filter(|target| !has(BASE) || !has(&chain_name(**target)));
+        lacking
+            .map(|target| (*target, Lack { why: "the kernel does not have it".into(), carried: None }))
+            .collect()
+    }
 }
 
-impl Nftables {
+impl Known {
     /// Takes a listing as what is known, and returns how the counters have grown.
-    fn read(&mut self, listing: Listing) -> Vec<(IpNet, Volume)> {
+    fn read(&mut self, listing: Listing) -> Vec<Counted> {
         let before = std::mem::take(self);
-        let mut drops = Vec::new();
+        let (mut drops, mut digests) = (Vec::new(), BTreeMap::<String, u64>::new());
+        let mut digest = |name: &str, text: &str| {
+            let digest = digests.entry(name.into()).or_default();
+            *digest = xxh3_64_with_seed(text.as_bytes(), *digest);
+        };
+        let mut is_same_table = false;
         for object in listing.nftables {
             self.is_tampered_with |= !object.is_of_our_form();
             if let Some(table) = object.table {
                 self.handle = Some(table.handle);
+                is_same_table = before.handle.is_none_or(|handle| handle == table.handle);
             } else if let Some(chain) = object.chain {
                 self.chains.entry(chain.name).or_default();
             } else if let Some(rule) = object.rule {
+                digest(&rule.chain, rule.expr.get());
                 self.chains.entry(rule.chain).or_default().push(rule.comment);
             } else if let Some(limit) = object.limit {
+                digest(&limit.name, &limit.terms.to_string());
                 self.limits.insert(limit.name);
             } else if let Some(Counter { name, packets, bytes }) = object.counter {
                 let now = Volume { packets, bytes };
                 // What a counter held when this process first saw it was dropped nobody knows when. The same goes for
                 // one that has fallen, or came with a saved ruleset.
-                let grown = before
-                    .counters
-                    .get(&name)
-                    .filter(|_| before.handle == self.handle)
-                    .map(|old| now.zip(*old, u64::saturating_sub));
-                drops.extend(target_of(&name).zip(grown));
+                if let Some(old) = before.counters.get(&name).filter(|_| is_same_table)
+                    && let Some((target, classes, cell)) = scope_of(&name)
+                {
+                    drops.push(Counted {
+                        target,
+                        classes,
+                        cell,
+                        dropped: now.zip(*old, u64::saturating_sub),
+                    });
+                }
                 self.counters.insert(name, now);
             }
         }
+        let is_genuine = |(name, digest): &(String, u64)| {
+            is_same_table && before.genuine.get(name).is_some_and(|old| old.is_none_or(|old| old == *digest))
+        };
+        self.genuine =
+            digests.into_iter().filter(is_genuine).map(|(name, digest)| (name, Some(digest))).collect();
+        self.idle = before.idle.into_keys().map(|name| (name, true)).collect();
         drops
     }
 
     /// The commands that bring the table into line. It is taken that they will succeed.
-    fn script(&mut self, filters: &Filters, trusted: &[IpNet], prune: bool) -> Vec<String> {
+    fn script(&mut self, wanted: &BTreeMap<String, Chain>, trusted: &[IpNet], prune: bool) -> Vec<String> {
         let mut script = Vec::new();
         if prune && self.is_tampered_with {
             *self = Self::default();
             script.extend(["delete", "add"].map(|verb| format!("{verb} table {TABLE}")));
         }
-        for filter in filters.values() {
-            self.write_filter(filter, &mut script);
+        for (name, chain) in wanted {
+            self.write(name, chain, "", &mut script);
         }
-        let is_unwanted = |name: &String| {
-            prune && name != BASE && target_of(name).is_none_or(|it| !filters.contains_key(&it))
-        };
+        let is_unwanted = |name: &String| prune && name != BASE && !wanted.contains_key(name);
         let targets = self.chains.keys().filter(|name| !is_unwanted(name)).filter_map(|name| target_of(name));
-        let base = commented(base_rules(targets, trusted), "");
-        if !self.holds(BASE, &base) {
-            script.push(format!(
-                "add chain {TABLE} {BASE} {{ type filter hook prerouting priority {PRIORITY}; }}"
-            ));
-            script.push(format!("flush chain {TABLE} {BASE}"));
-            self.add_rules(BASE, base, &mut script);
+        let hook = format!("{{ type filter hook prerouting priority {PRIORITY}; }}");
+        self.write(BASE, &Chain::base(targets, trusted), &hook, &mut script);
+        if !prune {
+            return script;
         }
         // A chain cannot be deleted while another jumps to it.
         let unwanted: Vec<_> = self.chains.extract_if(.., |name, _| is_unwanted(name)).collect();
         for verb in ["flush", "delete"] {
             script.extend(unwanted.iter().map(|(name, _)| format!("{verb} chain {TABLE} {name}")));
         }
-        let counters = self.counters.extract_if(.., |name, _| is_unwanted(name));
-        script.extend(counters.map(|(name, _)| format!("delete counter {TABLE} {name}")));
-        script.extend(
-            self.limits.extract_if(.., is_unwanted).map(|name| format!("delete limit {TABLE} {name}")),
-        );
+        let used: BTreeSet<_> =
+            wanted.values().flat_map(|it| it.counters.iter().chain(it.limits.keys())).collect();
+        let limits = self.limits.extract_if(.., |name| !used.contains(name));
+        script.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
+        let idle = std::mem::take(&mut self.idle);
+        let spent =
+            self.counters.extract_if(.., |name, _| !used.contains(name) && idle.get(name) == Some(&true));
+        script.extend(spent.map(|(name, _)| format!("delete counter {TABLE} {name}")));
+        self.idle =
+            self.counters.keys().filter(|it| !used.contains(it)).map(|it| (it.clone(), false)).collect();
         script
     }
 
-    fn write_filter(&mut self, filter: &Filter, script: &mut Vec<String>) {
-        let name = name_of(filter.target);
-        let rules = commented(filter_rules(filter, &name), &format!("{:?}", filter.action));
-        if self.holds(&name, &rules) {
+    fn write(&mut self, name: &str, chain: &Chain, hook: &str, script: &mut Vec<String>) {
+        let mut parts = chain.limits.keys().map(String::as_str).chain([name]);
+        if self.has_comments_of(name, chain) && parts.all(|part| self.genuine.contains_key(part)) {
             return;
         }
-        script
-            .extend(["add chain", "flush chain", "add counter"].map(|verb| format!("{verb} {TABLE} {name}")));
-        self.counters.entry(name.clone()).or_default();
-        if self.limits.remove(&name) {
-            script.push(format!("delete limit {TABLE} {name}"));
+        script.extend([format!("add chain {TABLE} {name} {hook}"), format!("flush chain {TABLE} {name}")]);
+        for counter in &chain.counters {
+            self.counters.entry(counter.clone()).or_insert_with(|| {
+                script.push(format!("add counter {TABLE} {counter}"));
+                Volume::ZERO
+            });
         }
-        if let Action::RateLimit { bps } = filter.action {
+        for (limit, bps) in &chain.limits {
+            // A new limit lets a second's worth through at once, so a genuine one is kept.
+            let is_there = !self.limits.insert(limit.clone());
+            if is_there && self.genuine.contains_key(limit) {
+                continue;
+            }
+            script.extend(is_there.then(|| format!("delete limit {TABLE} {limit}")));
             // The kernel multiplies the rate by a second's nanoseconds, which must fit in 64 bits.
             let bytes = (bps / 8).clamp(1, u64::MAX / 1_000_000_000);
-            script.push(format!("add limit {TABLE} {name} {{ rate over {bytes} bytes/second; }}"));
-            self.limits.insert(name.clone());
+            script.push(format!("add limit {TABLE} {limit} {{ rate over {bytes} bytes/second; }}"));
+            self.genuine.insert(limit.clone(), None);
         }
-        self.add_rules(&name, rules, script);
+        let Chain { rules, digest, .. } = chain;
+        script
+            .extend(rules.iter().map(|rule| format!("add rule {TABLE} {name} {rule} comment \"{digest}\"")));
+        self.chains.insert(name.into(), vec![digest.clone(); rules.len()]);
+        self.genuine.insert(name.into(), None);
     }
 
-    fn holds(&self, chain: &str, rules: &Commented) -> bool {
-        self.chains.get(chain).is_some_and(|comments| {
-            comments.len() == rules.rules.len() && comments.iter().all(|comment| *comment == rules.digest)
+    fn has_comments_of(&self, name: &str, chain: &Chain) -> bool {
+        self.chains.get(name).is_some_and(|comments| {
+            comments.len() == chain.rules.len() && comments.iter().all(|comment| *comment == chain.digest)
         })
     }
-
-    fn add_rules(&mut self, chain: &str, Commented { rules, digest }: Commented, script: &mut Vec<String>) {
-        script
-            .extend(rules.iter().map(|rule| format!("add rule {TABLE} {chain} {rule} comment \"{digest}\"")));
-        self.chains.insert(chain.to_owned(), vec![digest; rules.len()]);
-    }
-}
-
-struct Commented {
-    rules: Vec<String>,
-    digest: String,
-}
-
-/// `unwritten` is whatever else the chain's behaviour depends on.
-fn commented(rules: Vec<String>, unwritten: &str) -> Commented {
-    Commented { digest: format!("{:016x}", xxh3_64((rules.concat() + unwritten).as_bytes())), rules }
-}
-
-fn base_rules(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet]) -> Vec<String> {
-    let mut by_length = BTreeMap::<_, Vec<_>>::new();
-    for target in targets {
-        let jump = format!("{} : jump {}", target.addr(), name_of(target));
-        by_length.entry((family(target), Reverse(target.netmask()))).or_default().push(jump);
-    }
-    let spared = trusted.iter().chunk_by(|source| family(**source));
-    let spared = spared
-        .into_iter()
-        .map(|(family, mut sources)| format!("{family} saddr {{ {} }} return", sources.join(", ")));
-    let jumps = by_length.into_iter().map(|((family, Reverse(mask)), jumps)| {
-        format!("{family} daddr & {mask} vmap {{ {} }}", jumps.join(", "))
-    });
-    [NEIGHBOUR_DISCOVERY.into()].into_iter().chain(spared).chain(jumps).collect()
-}
-
-fn filter_rules(filter: &Filter, name: &str) -> Vec<String> {
-    let (family, classes) = (family(filter.target), filter.classes);
-    let mut matches = Vec::new();
-    if classes == ClassSet::ALL {
-        matches.push(String::new());
-    } else {
-        // A set for each rule would cost the kernel seconds in a large batch.
-        for protocol in classes.whole_protocols() {
-            let numbers = NAMED_PROTOCOLS.iter();
-            if protocol == Protocol::Other {
-                let none_in = |field| numbers.clone().map(|number| format!("{field} != {number}")).join(" ");
-                matches.push(none_in("meta l4proto"));
-                // The kernel finds no protocol in a later fragment of an extension header.
-                matches.extend((family == "ip6").then(|| none_in("frag nexthdr") + " frag frag-off != 0"));
-            } else {
-                let own = numbers.filter(|number| Class::of(**number, 0, 0, false).protocol() == protocol);
-                matches.extend(own.map(|number| format!("meta l4proto {number}")));
-            }
-        }
-        matches.extend(
-            classes.signatures().filter_map(Class::matched_port).map(|port| format!("udp sport {port}")),
-        );
-        matches.extend(classes.signatures().filter_map(|class| match class {
-            Class::Syn => Some("tcp flags & (syn | ack) == syn".into()),
-            Class::Fragment if family == "ip" => Some("ip protocol 17 ip frag-off & 0x1fff != 0".into()),
-            Class::Fragment => Some("frag nexthdr 17 frag frag-off != 0".into()),
-            _ => None,
-        }));
-    }
-    let drop = format!("counter name \"{name}\" drop");
-    let verdicts = match filter.action {
-        Action::Drop => vec![drop],
-        // What a rate limit lets through goes on to the wider filters.
-        Action::RateLimit { .. } => vec![format!("limit name \"{name}\" {drop}"), "return".into()],
-    };
-    let spared = (!filter.except.is_empty())
-        .then(|| format!("{family} daddr {{ {} }} return", filter.except.iter().join(", ")));
-    let rules =
-        matches.iter().cartesian_product(&verdicts).map(|(matched, verdict)| format!("{matched} {verdict}"));
-    spared.into_iter().chain(rules).collect()
-}
-
-fn family(net: IpNet) -> &'static str {
-    if net.addr().is_ipv4() { "ip" } else { "ip6" }
-}
-
-/// Names cannot hold colons.
-fn name_of(target: IpNet) -> String {
-    format!("to_{target}").replace(':', "-")
-}
-
-fn target_of(name: &str) -> Option<IpNet> {
-    name.strip_prefix("to_")?.replace('-', ":").parse().ok()
 }
 
 async fn nft(arguments: &[&str], input: &str) -> Result<Vec<u8>, EdgeError> {
@@ -281,18 +266,18 @@ struct Listing {
 struct Object {
     metainfo: Option<IgnoredAny>,
     table: Option<Table>,
-    chain: Option<Chain>,
+    chain: Option<ListedChain>,
     rule: Option<Rule>,
     counter: Option<Counter>,
-    limit: Option<Named>,
+    limit: Option<Limit>,
 }
 
 impl Object {
     fn is_of_our_form(&self) -> bool {
-        if let Some(Chain { name, hook, prio, policy }) = &self.chain {
+        if let Some(ListedChain { name, hook, prio, policy }) = &self.chain {
             return match (hook.as_deref(), prio, policy.as_deref()) {
                 (Some("prerouting"), Some(PRIORITY), Some("accept")) => name == BASE,
-                (None, ..) => target_of(name).is_some(),
+                (None, ..) => target_of(name).is_some_and(|target| chain_name(target) == *name),
                 _ => false,
             };
         }
@@ -310,7 +295,7 @@ struct Table {
 }
 
 #[derive(Deserialize)]
-struct Chain {
+struct ListedChain {
     name: String,
     hook: Option<String>,
     prio: Option<i64>,
@@ -318,13 +303,16 @@ struct Chain {
 }
 
 #[derive(Deserialize)]
-struct Named {
+struct Limit {
     name: String,
+    #[serde(flatten)]
+    terms: serde_json::Value,
 }
 
 #[derive(Deserialize)]
 struct Rule {
     chain: String,
+    expr: Box<RawValue>,
     #[serde(default)]
     comment: String,
 }
@@ -334,33 +322,4 @@ struct Counter {
     name: String,
     packets: u64,
     bytes: u64,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn many_rules_need_no_sets() {
-        let filter = Filter {
-            rule_id: "r1".into(),
-            target: "10.0.0.7/32".parse().unwrap(),
-            classes: Protocol::Icmp.classes() | Protocol::Other.classes(),
-            except: Vec::new(),
-            action: Action::Drop,
-            mitigation: Default::default(),
-        };
-        let rules = filter_rules(&filter, "name");
-        assert!(rules.len() == 3 && rules.iter().all(|rule| !rule.contains('{')), "{rules:?}");
-    }
-
-    #[test]
-    fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
-        let (mut edge, name) = (Nftables::default(), name_of("10.0.0.7/32".parse().unwrap()));
-        let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {
-            let listing = serde_json::json!({ "nftables": [{ "counter": { "name": name, "packets": packets, "bytes": 0 } }] });
-            edge.read(serde_json::from_value(listing).unwrap()).iter().map(|(_, grown)| grown.packets).sum::<u64>()
-        });
-        assert_eq!(grown, [0, 6000, 0, 2000]);
-    }
 }

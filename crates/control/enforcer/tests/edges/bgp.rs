@@ -39,14 +39,12 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
     ];
     let v4_routes = [
         ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
-        ("flow4 { dst 10.0.0.7/32; proto 58; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; sport 0,123,11211; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 6; tcp flags 0x2/0x2 && !0x10/0x10; }", DISCARD),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),
-        ("flow4 { dst 10.0.1.0/24; }", DISCARD),
-        ("flow4 { dst 10.0.1.128/25; }", ""),
+        ("flow4 { dst 10.0.1.0/25; }", DISCARD),
         (
-            "flow4 { dst 10.0.2.0/24; proto 0,2..5,7..16,18..46,48..49,51..57,59..255; }",
+            "flow4 { dst 10.0.2.0/24; proto 0,2..5,7..16,18..46,48..49,51..255; }",
             "ext_community: (generic, 0x80060000, 0x49742400)",
         ),
     ];
@@ -55,7 +53,7 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
     rig.replan(|policy| policy.trusted = vec![net("fd00::/8")]);
     rig.install(2, &[shared, filter("10.0.1.128/25", &[]), v6]).await;
     let changed = [
-        ("flow4 { dst 10.0.1.0/24; }", DISCARD),
+        ("flow4 { dst 10.0.1.0/25; }", DISCARD),
         ("flow4 { dst 10.0.1.128/25; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; src fd00::/8; }", ""),
     ];

@@ -48,17 +48,15 @@ async fn a_filter_that_has_lost_one_route_to_a_rival_still_has_its_drops_counted
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn the_drops_of_filters_that_stand_in_for_a_waiting_cover_are_the_covers() {
+async fn drops_that_are_posted_for_the_pieces_of_a_target_are_its_rules() {
     let _speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
-    rig.replan(|policy| policy.budget = 2);
-    let (members, cover) = (["10.0.0.6/32", "10.0.0.7/32"], "10.0.0.4/30");
-    rig.install(1, &members.map(|member| filter(member, &[Class::Udp]))).await;
-    rig.commit(2, &[filter(cover, &[Class::Udp, Class::Tcp, Class::Gre])]);
-    until(Some(vec![cover.to_owned()]), || uncounted(&rig)).await;
-    assert_eq!(rig.targets(), members);
+    rig.replan(|policy| policy.never_block = vec![net("10.0.0.4/32")]);
+    let (pieces, cover) = (["10.0.0.5/32", "10.0.0.6/31"], "10.0.0.4/30");
+    rig.install(1, &[filter(cover, &[Class::Udp])]).await;
 
-    rig.handle.add_drops(members.map(|member| (net(member), Volume { packets: 1000, bytes: 0 })));
+    let posted = [pieces[0], pieces[1], "10.0.0.4/32", "10.0.0.7/32"];
+    assert_eq!(rig.handle.add_drops(posted.map(|piece| (net(piece), Volume { packets: 1000, bytes: 0 }))), 2);
     let added = || {
         let reports = rig.reports.lock().unwrap();
         let each = reports.iter().flat_map(|report| &report.drops).flat_map(|drops| &drops.filters);

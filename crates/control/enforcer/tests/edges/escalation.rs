@@ -20,7 +20,6 @@ fn at(mitigation: Mitigation, target: &str) -> Filter {
 async fn a_redirect_takes_the_place_of_the_filter_and_spares_what_it_spared() {
     let speakers = Speakers::start();
     let mut rig = Rig::start(&format!("{BGP}\nflowspec.redirect = '64500:100'")).await;
-    let spared = ("flow4 { dst 10.0.1.128/25; }", "");
     rig.install(1, &[at(Mitigation::Divert, "10.0.1.0/24")]).await;
     for (target, community) in [
         ("64500:100", "0x8008fbf4, 0x64"),
@@ -29,11 +28,11 @@ async fn a_redirect_takes_the_place_of_the_filter_and_spares_what_it_spared() {
     ] {
         rig.move_to(&format!("{BGP}\nflowspec.redirect = '{target}'")).await;
         let redirect = format!("ext_community: (generic, {community})");
-        expect(&speakers, &[("flow4 { dst 10.0.1.0/24; }", &redirect), spared]).await;
+        expect(&speakers, &[("flow4 { dst 10.0.1.0/25; }", &redirect)]).await;
     }
     // This edge has no blackhole, so that step is a filter here.
     rig.install(2, &[at(Mitigation::Blackhole, "10.0.1.0/24")]).await;
-    expect(&speakers, &[("flow4 { dst 10.0.1.0/24; proto 17; }", DISCARD), spared]).await;
+    expect(&speakers, &[("flow4 { dst 10.0.1.0/25; proto 17; }", DISCARD)]).await;
     assert_eq!(rig.handle.filters()[0].filter.stopped(), floodwall_model::Protocol::Udp.classes());
 }
 

@@ -1,6 +1,7 @@
 //! GoBGP 4's API, which Debian does not package.
 //!
 //! A mock takes calls as `proto/api/gobgp.proto` of version 4 defines them, and has a real GoBGP 3 carry them out.
+//! It cannot list policies, so the enforcer has to ask what each neighbour is sent.
 
 use std::convert::Infallible;
 
@@ -17,7 +18,7 @@ use crate::bgp::{DISCARD, expect};
 use crate::rig::*;
 use crate::vendors::RIB;
 
-const TABLE_TYPE_GLOBAL: i32 = 1;
+const TABLE_TYPE_UNSPECIFIED: i32 = 0;
 
 /// Declares a message with the fields that the mock needs.
 macro_rules! message {
@@ -30,6 +31,7 @@ macro_rules! message {
 // `ListPathRequest` has its family in field 3, and `AddPathStreamRequest` its paths.
 message!(Call {
     table_type: i32 = (int32, tag = "1"),
+    neighbour: String = (string, tag = "2"),
     subjects: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "3"),
     enable_only_binary: bool = (bool, tag = "9")
 });
@@ -41,9 +43,11 @@ message!(Path {
     best: bool = (bool, tag = "4"),
     neighbor_ip: String = (string, tag = "15"),
     identifier: u32 = (uint32, tag = "18"),
-    nlri_binary: Vec<u8> = (bytes = "vec", tag = "20")
+    nlri_binary: Vec<u8> = (bytes = "vec", tag = "20"),
+    pattrs_binary: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "21")
 });
 message!(PeerState {
+    neighbor_address: String = (string, tag = "5"),
     session_state: i32 = (int32, tag = "13"),
     remote_cap: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "18"),
     local_cap: Vec<Vec<u8>> = (bytes = "vec", repeated, tag = "19")
@@ -87,9 +91,10 @@ fn translate(method: &str, item: &[u8]) -> Vec<u8> {
 async fn carry_out(method: String, calls: Streaming<Call>) -> Result<Vec<Answer>, Status> {
     let mut calls: Vec<_> = calls.collect::<Result<_, _>>().await?;
     for call in calls.iter_mut().filter(|_| method != "ListPeer") {
-        if std::mem::take(&mut call.table_type) != TABLE_TYPE_GLOBAL {
+        if call.table_type == TABLE_TYPE_UNSPECIFIED {
             return Err(Status::unknown("unsupported resource: TABLE_TYPE_UNSPECIFIED"));
         }
+        call.table_type -= 1;
     }
     let mut gobgp = tonic::client::Grpc::new(Channel::from_static("http://127.0.0.1:50051").connect_lazy());
     gobgp.ready().await.unwrap();

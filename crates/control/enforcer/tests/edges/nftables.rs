@@ -228,3 +228,38 @@ async fn later_fragments_of_an_extension_header_are_other_traffic() {
     }
     until(2, || rig.handle.filters()[0].dropped.packets).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn edits_that_keep_the_comments_are_undone_even_if_the_enforcer_was_stopped_for_them() {
+    let mut rig = start().await;
+    let limited = Filter { action: Action::RateLimit { bps: 8000 }, ..filter("10.0.0.8/32", &[Class::Udp]) };
+    rig.install(1, &[filter("10.0.0.7/32", &[Class::Udp]), limited]).await;
+    let listing = || {
+        itertools::sorted(shell("nft --stateless list ruleset").lines().map(String::from)).collect::<Vec<_>>()
+    };
+    let right = listing();
+    for (first, edit, is_stopped) in [
+        ("flush ruleset", "s/ drop / accept /", false),
+        ("flush ruleset", "s/over 1000 bytes/over 9000 bytes/", false),
+        ("flush table inet floodwall", "s/10.0.0.7 : jump/10.0.0.9 : jump/", false),
+        (
+            "flush table inet floodwall; delete limit inet floodwall limit_10.0.0.8/32_8000",
+            "s/over 1000/over 9/",
+            false,
+        ),
+        ("flush table inet floodwall", "s/ drop / accept /", true),
+    ] {
+        let edit = || {
+            shell(&format!("saved=$(nft list ruleset | sed '{edit}'); echo \"{first}; $saved\" | nft -f -"))
+        };
+        if is_stopped {
+            rig.restart(|_| drop(edit())).await
+        } else {
+            drop(edit())
+        }
+        until(right.clone(), listing).await;
+        until(2, || rig.targets().len()).await;
+        wait_ms(1100).await;
+    }
+}

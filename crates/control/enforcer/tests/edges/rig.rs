@@ -3,10 +3,12 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwall_enforcer::{EdgeFiles, Handle};
+use floodwall_config::edge::Settings;
+use floodwall_enforcer::Handle;
 use floodwall_fakes::{World, member};
 use floodwall_model::*;
 use floodwall_node::{Downlink, Event, RuleSet};
+use floodwall_policy::seniority;
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks, Orphan};
 use floodwall_wire::rules::{Advice, Provisional, ProvisionalFilter, Removal, RuleUpdate};
@@ -33,6 +35,7 @@ pub(crate) fn filter(target: &str, classes: &[Class]) -> Filter {
         except: vec![],
         action: Action::Drop,
         mitigation: Default::default(),
+        seniority: Default::default(),
     }
 }
 
@@ -64,7 +67,9 @@ pub(crate) struct Rig {
     pub(crate) handle: Handle,
     /// What the first controller has heard.
     pub(crate) reports: Arc<Mutex<Vec<EdgeReport>>>,
-    pub(crate) files: EdgeFiles,
+    settings: Settings,
+    /// The last set that was published.
+    committed: Mutex<Vec<Filter>>,
     pub(crate) plan: Plan,
     controllers: Vec<mpsc::UnboundedSender<Script>>,
     enforcer: JoinHandle<std::convert::Infallible>,
@@ -102,10 +107,19 @@ impl Rig {
             let heard = if name == CONTROLLERS[0] { reports.clone() } else { Arc::default() };
             spawn_controller(Downlink::new(world.env(name)), heard)
         });
-        let files = EdgeFiles { settings: toml::from_str(settings).unwrap(), base: None };
-        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), files.clone()).await.unwrap();
+        let settings: Settings = toml::from_str(settings).unwrap();
+        let (handle, run) = floodwall_enforcer::start(world.env(ENFORCER), settings.clone()).await.unwrap();
         let (controllers, enforcer) = (controllers.into(), tokio::spawn(run));
-        let mut rig = Self { world, handle, reports, files, plan, controllers, enforcer };
+        let mut rig = Self {
+            world,
+            handle,
+            reports,
+            settings,
+            committed: Mutex::default(),
+            plan,
+            controllers,
+            enforcer,
+        };
         rig.replan(|_| {});
         rig
     }
@@ -117,7 +131,7 @@ impl Rig {
         (&mut self.enforcer).await.unwrap_err();
         meanwhile(&self.world);
         let (handle, run) =
-            floodwall_enforcer::start(self.world.env(ENFORCER), self.files.clone()).await.unwrap();
+            floodwall_enforcer::start(self.world.env(ENFORCER), self.settings.clone()).await.unwrap();
         (self.handle, self.enforcer) = (handle, tokio::spawn(run));
     }
 
@@ -132,12 +146,18 @@ impl Rig {
     /// Restarts the enforcer with another edge, once it has had time to save.
     pub(crate) async fn move_to(&mut self, settings: &str) {
         wait_ms(2500).await;
-        self.files.settings = toml::from_str(settings).unwrap();
+        self.settings = toml::from_str(settings).unwrap();
         self.restart(|_| {}).await;
     }
 
     pub(crate) fn replan(&mut self, edit: impl FnOnce(&mut Policy)) {
         edit(&mut self.plan.policy);
+        self.publish_plan();
+    }
+
+    /// The plan gives the enforcer these settings.
+    pub(crate) fn plan_edge(&mut self, settings: &str) {
+        self.plan.members[3].edge = Some(toml::from_str::<Settings>(settings).unwrap().digest());
         self.publish_plan();
     }
 
@@ -159,9 +179,28 @@ impl Rig {
     }
 
     pub(crate) fn publish(&self, controller: usize, version: u64, filters: &[Filter]) {
+        let filters = self.with_seniority(version, filters);
         let filters = filters.iter().map(|filter| (filter.rule_id.clone(), filter.clone())).collect();
         let set = RuleSet { version, filters, ..RuleSet::default() };
         self.controllers[controller].send(Box::new(|downlink| downlink.publish_rules(set))).unwrap();
+    }
+
+    /// Dates the filters as the ledger does, for an edge that can run short of routes.
+    fn with_seniority(&self, version: u64, filters: &[Filter]) -> Vec<Filter> {
+        let (mut committed, mut dated) = (self.committed.lock().unwrap(), filters.to_vec());
+        for filter in dated.iter_mut().filter(|_| matches!(self.settings, Settings::Bgp(_))) {
+            let (target, is_large) = (filter.target, filter.seniority.is_large());
+            match committed.iter().find(|old| old.target == target) {
+                Some(old) => seniority::succeed(filter, old, version),
+                None => seniority::begin(filter, [], version, is_large),
+            }
+            let has_ended = |old: &&Filter| filters.iter().all(|new| new.target != old.target);
+            let members = committed.iter().filter(|old| target.contains(&old.target)).filter(has_ended);
+            members.for_each(|member| seniority::inherit(filter, member));
+            seniority::begin(filter, [], version, is_large);
+        }
+        committed.clone_from(&dated);
+        dated
     }
 
     /// Every controller sends a change, in which the `ended` targets' rules end.
@@ -236,9 +275,9 @@ impl Rig {
         (report.installed.last().map(|(version, _)| *version), report.lacks)
     }
 
-    /// The second controller vouches for a version, and names the large floods.
-    pub(crate) fn advise(&self, version: u64, large: &[&str]) {
-        self.tell(Message::Advice(Advice { version, large: large.iter().map(|it| net(it)).collect() }));
+    /// The second controller vouches for a version.
+    pub(crate) fn advise(&self, version: u64) {
+        self.tell(Message::Advice(Advice { version }));
     }
 
     pub(crate) async fn install(&self, version: u64, filters: &[Filter]) {

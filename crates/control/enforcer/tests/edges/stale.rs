@@ -47,13 +47,13 @@ async fn neither_a_simulated_edge_nor_one_that_never_answered_binds_an_enforcer(
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn settings_that_were_replaced_return_only_with_newer_files() {
+async fn a_gobgp_is_driven_by_its_saved_settings_until_the_plan_has_the_new_ones() {
     const WITHOUT: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'
 blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
     let speakers = Speakers::start();
-    let mut rig = Rig::start(WITHOUT).await;
-    rig.install(1, &[]).await;
-    rig.move_to(&format!("{WITHOUT}\nflowspec = {{}}")).await;
+    let with = format!("{WITHOUT}\nflowspec = {{}}");
+    let mut rig = Rig::start(&with).await;
+    rig.plan_edge(&with);
     let filters = ["10.0.0.7/32", "10.0.0.8/32", "10.0.0.9/32"].map(|target| filter(target, &[]));
     rig.install(2, &filters[..1]).await;
 
@@ -62,10 +62,9 @@ blackhole = { next_hop_v4 = '192.0.2.66', next_hop_v6 = '100::1' }";
         rig.move_to(WITHOUT).await;
         rig.commit(version, &filters[..count]);
         until((count, (Some(version), Lacks::default())), || (speakers.received().len(), rig.lacks())).await;
-        assert!(has_trouble(&rig, "files that it had replaced"));
+        assert!(has_trouble(&rig, "than the plan in force"));
     }
-    rig.files.base = Some(2);
-    rig.move_to(WITHOUT).await;
+    rig.plan_edge(WITHOUT);
     until(0, || speakers.received().len()).await;
     until(Lacks::Only(filters[..2].iter().map(|it| it.target).collect()), || rig.lacks().1).await;
 }

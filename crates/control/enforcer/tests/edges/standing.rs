@@ -57,7 +57,9 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
     let members = ["10.0.8.1/32", "10.0.8.6/32"].map(|host| filter(host, &[Class::Udp]));
     rig.install(1, &[&udp_hosts(2)[..], &members, std::slice::from_ref(&last)].concat()).await;
     until(6, || routes(&speakers).len()).await;
-    let before = routes(&speakers);
+    // Each member's place goes to the piece of the cover that holds it.
+    let as_pieces = |route: &String| route.replace("8.1/32", "8.0/31").replace("8.6/32", "8.6/31");
+    let before: Vec<_> = routes(&speakers).iter().map(as_pieces).collect();
 
     let widened = filter("10.0.4.0/32", &[Class::Udp, Class::Tcp]);
     let except = ["10.0.8.2/32", "10.0.8.4/32"].map(net).into();
@@ -69,13 +71,13 @@ async fn a_restart_at_a_full_edge_changes_no_route_with_or_without_a_disk() {
         rig.commit(version, &filters);
         until((Some(version), waiting.clone()), || rig.lacks()).await;
         restart_under(&mut rig, version + 1, &filters, is_wiped).await;
-        assert_eq!((routes(&speakers), rig.targets().len()), (before.clone(), 5));
+        assert_eq!((routes(&speakers), rig.targets().len()), (before.clone(), 4));
     }
 }
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn a_restart_changes_no_route_while_the_widening_or_the_cover_of_a_redirect_waits() {
+async fn neither_the_widening_or_cover_of_a_redirect_nor_a_restart_displaces_a_route() {
     let speakers = Speakers::start();
     let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;
     rig.replan(|policy| policy.budget = 4);
@@ -83,14 +85,14 @@ async fn a_restart_changes_no_route_while_the_widening_or_the_cover_of_a_redirec
     let redirects = ["10.0.4.1/32", "10.0.4.6/32"].map(|host| at(Mitigation::Divert, host));
     rig.install(1, &[redirects, plain.clone()].concat()).await;
     until(4, || routes(&speakers).len()).await;
-    let before = speakers.received();
+    let as_cover = |(route, action): (String, _)| (route.replace("4.6/32", "4.6/31"), action);
+    let before = speakers.received().into_iter().map(as_cover).collect();
 
-    let waiting = ["10.0.4.1/32", "10.0.4.6/31"];
-    let wider = waiting.map(|target| Filter {
+    let wider = ["10.0.4.1/32", "10.0.4.6/31"].map(|target| Filter {
         mitigation: Mitigation::Divert,
         ..filter(target, &[Class::Udp, Class::Tcp, Class::Gre])
     });
-    let (filters, waiting) = ([wider, plain].concat(), Lacks::Only(waiting.map(net).into()));
+    let (filters, waiting) = ([wider, plain].concat(), Lacks::default());
     for (version, is_wiped) in [(2, false), (4, true)] {
         rig.commit(version, &filters);
         until((Some(version), waiting.clone()), || rig.lacks()).await;
@@ -134,8 +136,7 @@ async fn a_reboot_at_a_full_edge_brings_back_the_routes_that_it_had() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-#[should_panic(expected = "a working filter is gone")]
-async fn known_issue_a_reboot_with_a_lost_disk_brings_back_the_routes_of_a_full_edge() {
+async fn a_reboot_with_a_lost_disk_brings_back_the_routes_of_a_full_edge() {
     assert_a_reboot_changes_no_route(true).await;
 }
 
@@ -156,17 +157,21 @@ async fn a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing() 
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn redirects_inside_a_wider_rule_leave_no_block_without_what_it_spares() {
+async fn redirects_inside_a_wider_rule_give_way_to_its_pieces_and_are_filtered() {
     let speakers = Speakers::start();
     let mut rig = Rig::start("kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec.redirect = '64500:100'").await;
     rig.replan(|policy| policy.budget = 7);
     let divert = |host| Filter { mitigation: Mitigation::Divert, ..host };
     let mut filters: Vec<_> = udp_hosts(3).into_iter().map(divert).collect();
-    filters.push(filter("10.0.4.0/24", &[Class::Udp]));
     rig.install(1, &filters).await;
+    filters.push(filter("10.0.4.0/24", &[Class::Udp]));
+    rig.install(2, &filters).await;
     until(7, || routes(&speakers).len()).await;
     rig.replan(|policy| policy.never_block = vec![net("10.0.4.53/32")]);
-    until((only("10.0.4.0/24"), 3), || (rig.lacks().1, routes(&speakers).len())).await;
+    let kept = ["0/32", "1/32", "2/32", "0/27", "32/28", "64/26", "128/25"];
+    let kept = kept.map(|end| format!("flow4 {{ dst 10.0.4.{end}; proto 17; }}"));
+    expect(&speakers, &kept.each_ref().map(|route| (route.as_str(), DISCARD))).await;
+    until(Lacks::Only(filters.iter().map(|it| it.target).collect()), || rig.lacks().1).await;
 }
 
 #[tokio::test]
@@ -190,7 +195,7 @@ async fn without_a_session_gobgp_keeps_every_block_for_the_routers_return() {
     rig.install(1, &[filter("10.0.1.0/24", &[]), filter(HOST, &[])]).await;
     speakers.bird = None;
     until(0, || rig.targets().len()).await;
-    assert_eq!(["10.0.1.0/24", "10.0.1.128/25", HOST].map(|it| rib().contains(it)), [true; 3]);
+    assert_eq!(["10.0.1.0/25", HOST].map(|it| rib().contains(it)), [true; 2]);
 }
 
 #[tokio::test]
@@ -199,11 +204,13 @@ async fn an_enforcer_that_restarts_alone_repairs_what_it_found() {
     Network::enter();
     let mut rig = Rig::start("kind = 'nftables'").await;
     rig.install(1, &[filter(HOST, &[]), filter("10.0.0.8/32", &[])]).await;
+    let drops = || shell("nft list ruleset").matches(" drop ").count();
+    let before = drops();
     restart_alone(&mut rig).await;
     for damage in ["table inet floodwall", "chain inet floodwall to_10.0.0.7/32"] {
         wait_ms(1500).await;
         shell(&format!("nft flush {damage}"));
-        until(2, || shell("nft list ruleset").matches(" drop ").count()).await;
+        until(before, drops).await;
     }
 }
 

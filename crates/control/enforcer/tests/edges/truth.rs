@@ -53,9 +53,10 @@ async fn the_last_tenth_of_the_routes_waits_for_a_large_flood() {
     rig.replan(|policy| (policy.budget, policy.trusted) = (20, vec![net("192.0.2.0/24")]));
     rig.commit(1, &hosts(2, 11));
     until((Some(1), only(&["10.0.2.9/32", "10.0.2.10/32"])), || rig.lacks()).await;
-    assert!(rig.reports.lock().unwrap().last().unwrap().wants_advice);
-    rig.advise(1, &["10.0.2.10/32"]);
-    until(((Some(1), only(&["10.0.2.9/32"])), 20), || (rig.lacks(), speakers.received().len())).await;
+    let mut grown = hosts(2, 11);
+    floodwall_policy::seniority::begin(&mut grown[10], [], 2, true);
+    rig.commit(2, &grown);
+    until(((Some(2), only(&["10.0.2.9/32"])), 20), || (rig.lacks(), speakers.received().len())).await;
 }
 
 #[tokio::test]
@@ -84,7 +85,7 @@ async fn a_filter_that_has_lost_one_route_to_a_rival_is_listed_with_what_it_stil
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn a_route_that_spares_or_limits_hides_no_wider_drop() {
+async fn a_filter_that_spares_or_limits_hides_no_wider_drop() {
     let speakers = Speakers::start();
     let rig = Rig::start(FLOWSPEC).await;
     let limited = Filter {
@@ -99,9 +100,7 @@ async fn a_route_that_spares_or_limits_hides_no_wider_drop() {
             ("flow4 { dst 10.0.4.0/23; proto 17; }", DISCARD),
             ("flow4 { dst 10.0.4.7/32; proto 17; }", DISCARD),
             ("flow4 { dst 10.0.4.7/32; proto 47; }", "ext_community: (generic, 0x80060000, 0x49742400)"),
-            ("flow4 { dst 10.0.5.0/24; proto 6; }", DISCARD),
-            ("flow4 { dst 10.0.5.0/25; }", ""),
-            ("flow4 { dst 10.0.5.0/25; proto 17; }", DISCARD),
+            ("flow4 { dst 10.0.5.128/25; proto 6; }", DISCARD),
         ],
     )
     .await;
@@ -119,19 +118,20 @@ async fn a_filter_that_may_not_be_removed_yet_stays_listed_until_one_current_con
     rig.commit(2, &[]);
     wait_ms(2000).await;
     assert_eq!((in_nftables(), rig.targets().len()), (1, 1));
-    rig.advise(2, &[]);
+    rig.advise(2);
     until((0, 0), || (in_nftables(), rig.targets().len())).await;
 }
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn neighbouring_spared_ranges_share_a_route() {
+async fn neighbouring_spared_ranges_make_one_hole() {
     let speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
     rig.replan(|policy| policy.budget = 10);
     let except = hosts(4, 16).iter().map(|host| host.target).collect();
     rig.install(1, &[Filter { except, ..filter("10.0.4.0/24", &[]) }]).await;
-    expect(&speakers, &[("flow4 { dst 10.0.4.0/24; }", DISCARD), ("flow4 { dst 10.0.4.0/28; }", "")]).await;
+    let pieces = ["16/28", "32/27", "64/26", "128/25"].map(|end| format!("flow4 {{ dst 10.0.4.{end}; }}"));
+    expect(&speakers, &pieces.each_ref().map(|piece| (piece.as_str(), DISCARD))).await;
 }
 
 #[tokio::test]

@@ -17,8 +17,6 @@ async fn each_protocol_has_a_route_of_its_own_so_that_widening_replaces_none() {
     let both = |classes| ["10.0.0.7/32", "2001:db8::7/128"].map(|target| filter(target, classes));
     let mut routes = vec![
         ("flow4 { dst 10.0.0.7/32; proto 1; }", DISCARD),
-        ("flow4 { dst 10.0.0.7/32; proto 58; }", DISCARD),
-        ("flow6 { dst 2001:db8::7/128; next header 1; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; next header 58; }", DISCARD),
     ];
     rig.install(1, &both(&[Class::Icmp])).await;
@@ -39,7 +37,7 @@ async fn with_single_protocols_no_route_has_a_list_or_a_range_of_them() {
     let speakers = Speakers::start();
     let rig = Rig::start(&FLOWSPEC.replace("{}", "{ single_protocols = true }")).await;
     rig.install(1, &[filter("10.0.0.7/32", &[Class::Other])]).await;
-    let others = (0..=255).filter(|number| ![1, 6, 17, 47, 50, 58].contains(number));
+    let others = (0..=255).filter(|number| ![1, 6, 17, 47, 50].contains(number));
     let routes =
         others.map(|number| (format!("flow4 {{ dst 10.0.0.7/32; proto {number}; }}"), DISCARD.into()));
     until(routes.collect(), || speakers.received()).await;
@@ -116,8 +114,7 @@ async fn a_route_is_installed_just_while_an_export_policy_lets_it_out() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-#[should_panic(expected = "it is called installed")]
-async fn known_issue_a_route_that_an_export_policy_withholds_is_never_called_installed() {
+async fn a_route_that_an_export_policy_withholds_is_never_called_installed() {
     let _speakers = Speakers::with(&format!(
         "{GOBGP}\n[global.apply-policy.config]\ndefault-export-policy = 'reject-route'"
     ));
@@ -159,4 +156,36 @@ async fn an_unexported_redirect_at_a_full_edge_waits_until_the_policy_changes() 
     }
     until(true, || speakers.received().contains_key("flow4 { dst 10.0.0.1/32; }")).await;
     until((Some(2), None), || rig.reported()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_session_that_is_sent_nothing_of_the_global_table_carries_no_rule() {
+    let vrf = "[[vrfs]]\nconfig = { name = 'red', id = 1, rd = '64500:1', both-rt-list = ['64500:1'] }";
+    for (settings, why) in [
+        (format!("{GOBGP}\nroute-server.config.route-server-client = true"), "a route server's client"),
+        (format!("{}\n{vrf}", GOBGP.replace("peer-as", "vrf = 'red', peer-as")), "in a VRF"),
+    ] {
+        let speakers = Speakers::with(&settings);
+        let mut rig = Rig::start(FLOWSPEC).await;
+        rig.commit(1, &[filter("10.0.0.7/32", &[])]);
+        until(true, || rig.reported().1.is_some_and(|trouble| trouble.contains(why))).await;
+        wait_ms(1000).await;
+        assert_eq!((rig.reported().0, rig.targets().len(), speakers.received().len()), (None, 0, 0));
+        rig.stop().await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, gobgpd and bird2"]
+async fn a_route_whose_action_is_changed_by_hand_is_announced_again() {
+    let speakers = Speakers::start();
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
+    shell(&format!(
+        "{RIB} -a ipv4-flowspec add match destination 10.0.0.7/32 then accept identifier {}",
+        0xf100d
+    ));
+    wait_ms(500).await;
+    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
 }

@@ -88,6 +88,7 @@ impl Rig {
             except: Vec::new(),
             action: Action::Drop,
             mitigation: Default::default(),
+            seniority: Default::default(),
         };
         let rules: Vec<_> = replaced.iter().map(|target| target.parse().unwrap()).collect();
         let floods = Floods { is_cover: !rules.is_empty(), rules, ..Floods::default() };
@@ -266,6 +267,7 @@ fn a_hook_loses_its_place_once_no_controller_has_it() {
         http: String::new(),
         shard: None,
         key_generation: 0,
+        edge: None,
     };
     rig.plan.members = ["a", "b"].map(controller).into();
     rig.apply(Command::Delivered(Progress { hooks: [("old".into(), 0)].into(), others: 0 }));

@@ -156,6 +156,7 @@ impl Ledger {
     /// Ends the rules and alerts for which rule `id` now stands. Edges see that and the rule's own change as one.
     fn take_on(&mut self, floods: &Floods, cover: IpNet, id: &RuleId, at: Time) {
         for target in &floods.rules {
+            self.pass_places(*target, cover);
             self.bequeath(*target, cover);
             self.end(*target, at, EndedBy::Replaced(id.clone()));
         }
@@ -201,6 +202,7 @@ impl Ledger {
             except: Vec::new(),
             action: Default::default(),
             mitigation: Default::default(),
+            seniority: Default::default(),
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);

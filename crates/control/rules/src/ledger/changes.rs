@@ -60,7 +60,7 @@ impl Ledger {
         let rules = targets.into_iter().filter_map(|target| self.rule(target));
         RuleUpdate {
             since: Some(since),
-            put: rules.filter(|rule| rule.version > since).map(|rule| at_edges(rule)).collect(),
+            put: rules.filter(|rule| rule.last_sent() > since).map(|rule| at_edges(rule)).collect(),
             remove: touches()
                 .filter_map(|it| Some(Removal { target: it.target, id: it.ended.clone()? }))
                 .collect(),

@@ -29,8 +29,9 @@ impl Ledger {
         origin: &Origin,
     ) -> Filter {
         let mitigation = escalation::nearest(escalation::steps(permit.row, origin, self.abilities), step);
+        let seniority = filter.seniority.clone();
         let filter = permit.filter(filter.rule_id.clone(), filter.classes, origin.action(), self.abilities);
         let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };
-        Filter { mitigation, action, ..filter }
+        Filter { mitigation, action, seniority, ..filter }
     }
 }

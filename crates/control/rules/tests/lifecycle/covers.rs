@@ -1,6 +1,6 @@
 //! A cover blocks no more than it must, and stands for as long as its floods' own rules would.
 
-use floodwall_model::{Class, ClassSet, Crossing, Level};
+use floodwall_model::{Class, ClassSet, Crossing, Filter, Level};
 use floodwall_rules::{Command, Progress};
 
 use crate::budget::with_budget;
@@ -72,15 +72,18 @@ fn hosts_that_are_each_seen_to_be_under_their_limit_hold_no_cover() {
 }
 
 #[test]
-fn a_full_edge_gets_a_cover_that_spares_a_range_if_that_frees_routes() {
-    for (classes, targets) in [(&[Class::Udp][..], 2), (&[Class::Udp, Class::Tcp, Class::Gre], 1)] {
+fn a_full_edge_gets_a_cover_only_if_that_frees_routes_and_it_has_its_members_places() {
+    for (never, grants) in [("10.0.0.3/32", 1), ("10.0.0.9/32", 2)] {
         let mut rig = Rig::new();
-        rig.replan(|plan| plan.policy.never_block = vec![net("10.0.0.3/32")]);
-        for host in ["10.0.0.1/32", "10.0.0.6/32"] {
-            classes.iter().for_each(|class| rig.flood(host, *class));
-        }
+        rig.replan(|plan| plan.policy.never_block = vec![net(never)]);
+        let started = [("10.0.0.1/32", Class::Udp), ("10.0.0.6/32", Class::Gre)].map(|(host, class)| {
+            rig.flood(host, class);
+            rig.rule(host).version
+        });
         rig.pass(2, &Second { room_for: Some(1), ..Second::quiet() });
-        assert_eq!(rig.targets().len(), targets, "{classes:?}");
+        let versions =
+            |it: Filter| Vec::from_iter(it.seniority.grants.iter().take(grants).map(|it| it.version));
+        assert!(rig.ledger.filters().map(versions).eq(started.chunks(grants)), "{never}");
     }
 }
 

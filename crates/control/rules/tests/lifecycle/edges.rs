@@ -68,12 +68,12 @@ fn a_flood_waits_with_an_alert_if_the_only_cover_spares_more_than_an_edge_has_ro
 }
 
 #[test]
-fn edges_are_advised_of_operators_rules_and_of_floods_that_have_grown_large() {
+fn edges_are_told_of_operators_rules_and_of_floods_that_have_grown_large() {
     let mut rig = Rig::flooded();
     rig.apply(block(OTHER)).unwrap();
-    assert_eq!(rig.advice(), [net(OTHER)]);
-    rig.pass(4, &Second::seen(&[(Class::Udp, 10 * LIMIT)]));
-    assert_eq!(rig.advice(), [net(VICTIM), net(OTHER)]);
+    assert_eq!(rig.large(), [net(OTHER)]);
+    rig.pass(4, &Second { free_routes: Some(9), ..Second::seen(&[(Class::Udp, 10 * LIMIT)]) });
+    assert_eq!(rig.large(), [net(VICTIM), net(OTHER)]);
 }
 
 #[test]

@@ -60,7 +60,11 @@ fn a_filter_that_hides_its_flood_is_committed_however_late_while_edges_drop_for_
             }
         }
         rig.lead();
-        assert_eq!(rig.ledger.filters().collect::<Vec<_>>(), if starts { ahead } else { vec![] });
+        let undated = |it| floodwall_model::Filter { seniority: Default::default(), ..it };
+        assert_eq!(
+            rig.ledger.filters().map(undated).collect::<Vec<_>>(),
+            if starts { ahead } else { vec![] }
+        );
     }
 }
 

@@ -69,6 +69,7 @@ pub(crate) struct Second {
     pub(crate) stuck_at: Option<u64>,
     /// The edges are full, with room for this many rules.
     pub(crate) room_for: Option<u32>,
+    pub(crate) free_routes: Option<u32>,
     pub(crate) abilities: Abilities,
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
@@ -103,6 +104,7 @@ impl Second {
             uncounted: false,
             stuck_at: None,
             room_for: None,
+            free_routes: None,
             abilities: Abilities::ALL,
             backlog: 0,
             counting: Default::default(),
@@ -160,6 +162,7 @@ impl Rig {
             http: String::new(),
             shard: None,
             key_generation: 0,
+            edge: None,
         };
         let members = vec![edge("edge-0"), edge("edge-1")];
         let plan = Plan {
@@ -452,8 +455,8 @@ impl Rig {
         self.decider.handle_edge(&edge.into(), &EdgeReport::default(), context!(self));
     }
 
-    pub(crate) fn advice(&self) -> Vec<IpNet> {
-        self.decider.advice(context!(self)).large
+    pub(crate) fn large(&self) -> Vec<IpNet> {
+        self.ledger.filters().filter(|it| it.seniority.is_large()).map(|it| it.target).collect()
     }
 
     pub(crate) fn report_installation(&mut self, edge: &str) {
@@ -485,6 +488,7 @@ impl Rig {
                 drops,
                 counting: second.counting[index],
                 room_for: second.room_for,
+                free_routes: second.free_routes,
                 abilities: second.abilities,
                 ..EdgeReport::default()
             };

@@ -87,7 +87,10 @@ fn a_provisional_filter_is_sent_once_and_is_the_one_committed() {
     assert_eq!(rig.provisional(), []);
     rig.apply(block("10.0.9.9/32")).unwrap();
     rig.lead();
-    assert_eq!(ahead, [rig.rule(VICTIM).filter.clone()]);
+    assert_eq!(
+        ahead,
+        [floodwall_model::Filter { seniority: Default::default(), ..rig.rule(VICTIM).filter.clone() }]
+    );
 }
 
 #[test]

@@ -86,6 +86,8 @@ fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
     let [keyless, keyed] = ledgers.each_ref().map(ledger::ledger);
     assert_eq!(keyless, Default::default());
     assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
-    assert!(filters.len() == 2 && keyed.filters().eq(filters.iter().map(ledger::filter)));
+    assert!(keyed.rules().all(|rule| rule.filter.seniority.grants[0].version == rule.first_version));
+    let undated = |it| floodwall_model::Filter { seniority: Default::default(), ..it };
+    assert!(filters.len() == 2 && keyed.filters().map(undated).eq(filters.iter().map(ledger::filter)));
     assert_eq!((keyed.alerts().len(), keyed.history().count()), (1, 1));
 }

@@ -457,6 +457,7 @@ impl Shard {
             except: Vec::new(),
             action: Action::Drop,
             mitigation: Default::default(),
+            seniority: Default::default(),
         };
         let filters = targets.map(filter).map(|filter| (filter.rule_id.clone(), filter)).collect();
         self.controller.publish_rules(RuleSet { version, filters, ..RuleSet::default() });

@@ -23,7 +23,7 @@ pub(crate) fn row(prefix: IpNet, limits: [u64; 3]) -> Row {
 pub(crate) fn plans(rows: Vec<Row>, shards: ShardId) -> Plans {
     let member = |shard: ShardId| {
         let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
-        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0, edge: None }
     };
     let (customers, members) = (rows.into(), (0..shards).map(member).collect());
     Plans::new(Arc::new(Plan { version: 1, from: 0, customers, shards, members, policy: Policy::default() }))

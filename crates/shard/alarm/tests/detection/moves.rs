@@ -15,7 +15,7 @@ const ROW: &str = "10.1.0.0/16";
 fn plans(moves: &[(Epoch, ShardId)]) -> Plans {
     let member = |shard: ShardId| {
         let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
-        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0, edge: None }
     };
     let plan = |version, from, shard| {
         let (customers, members) = (vec![row(ROW, [100, 1000, 4000])].into(), (0..3).map(member).collect());

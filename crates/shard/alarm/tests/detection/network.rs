@@ -159,7 +159,15 @@ impl Network {
     fn plans(&self) -> Plans {
         let member = |shard: ShardId| {
             let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
-            Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+            Member {
+                name,
+                role: Role::Aggregator,
+                peer,
+                http,
+                shard: Some(shard),
+                key_generation: 0,
+                edge: None,
+            }
         };
         let (customers, members) = (vec![self.row.clone()].into(), (0..self.shards).map(member).collect());
         let policy = Policy { never_block: self.never_block.clone(), ..Policy::default() };

@@ -20,7 +20,7 @@ struct Outcome {
 fn play(hosts: &[IpAddr], per_second: usize) -> Outcome {
     let member = |shard: ShardId| {
         let (name, peer, http) = (shard.to_string().into(), String::new(), String::new());
-        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0 }
+        Member { name, role: Role::Aggregator, peer, http, shard: Some(shard), key_generation: 0, edge: None }
     };
     let (customers, members) =
         (vec![row("10.0.0.0/16", [100, 1000, 4000])].into(), (0..3).map(member).collect());

@@ -102,8 +102,15 @@ impl Shard {
 
     pub(crate) fn with_collectors(rows: Vec<Row>, collectors: usize) -> Self {
         let (name, peer, http) = ("a".into(), String::new(), String::new());
-        let members =
-            vec![Member { name, role: Role::Aggregator, peer, http, shard: Some(0), key_generation: 0 }];
+        let members = vec![Member {
+            name,
+            role: Role::Aggregator,
+            peer,
+            http,
+            shard: Some(0),
+            key_generation: 0,
+            edge: None,
+        }];
         let plan = Plan {
             version: 1,
             from: 0,

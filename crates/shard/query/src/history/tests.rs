@@ -65,6 +65,7 @@ impl Aggregators for Script {
             http: String::new(),
             shard: name[..1].parse().ok(),
             key_generation: 0,
+            edge: None,
         };
         let plan = |version, from, shards| {
             let members = ["0a", "0b", "0c", "1a", "1b", "1c"].map(member).into();

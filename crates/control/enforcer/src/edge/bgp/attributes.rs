@@ -3,7 +3,6 @@
 use std::net::IpAddr;
 
 use floodwall_config::edge::{Community, RouteTarget};
-use floodwall_model::Action;
 
 use super::nlri::octets;
 
@@ -39,12 +38,9 @@ pub(super) fn common(next_hop: IpAddr, communities: &[Community]) -> Vec<Vec<u8>
 }
 
 /// A rate of zero bytes a second discards.
-pub(super) fn traffic_rate(action: Action) -> Vec<u8> {
+pub(super) fn traffic_rate(bps: u64) -> Vec<u8> {
     const TRAFFIC_RATE_BYTES: [u8; 4] = [0x80, 0x06, 0, 0];
-    let bytes = match action {
-        Action::Drop => 0.0,
-        Action::RateLimit { bps } => bps as f32 / 8.0,
-    };
+    let bytes = bps as f32 / 8.0;
     attribute(OPTIONAL, EXTENDED_COMMUNITIES, &[TRAFFIC_RATE_BYTES, bytes.to_be_bytes()].concat())
 }
 
@@ -65,9 +61,13 @@ pub(super) fn redirect(to: RouteTarget) -> Vec<u8> {
     attribute(OPTIONAL, EXTENDED_COMMUNITIES, &value)
 }
 
-/// Whether an attribute is the one that says what a FlowSpec route does.
-pub(super) fn is_action(attribute: &[u8]) -> bool {
-    attribute.get(1) == Some(&EXTENDED_COMMUNITIES)
+/// The extended communities that say what a FlowSpec route does.
+pub(super) type Actions = Vec<[u8; 8]>;
+
+pub(super) fn actions(attributes: &[Vec<u8>]) -> Actions {
+    let extended = attributes.iter().filter(|attribute| attribute.get(1) == Some(&EXTENDED_COMMUNITIES));
+    let communities = extended.flat_map(|attribute| attribute.as_rchunks().1).copied();
+    communities.filter(|community: &[u8; 8]| matches!(community, [0x80..=0x82, ..])).collect()
 }
 
 fn attribute(flags: u8, kind: u8, value: &[u8]) -> Vec<u8> {

@@ -1,15 +1,15 @@
 //! The order in which routes are announced and withdrawn.
 //!
-//! Routers act on each as it comes. A block must never stand without the routes that spare part of it, and a cover
-//! should come before the rules that it replaces go. So nested targets change together, one nest at a time, and the nests
-//! that free the most routes go first. Whenever the next route would pass the budget, the next withdrawal comes before it.
+//! No order can make a block too wide, but a poor one passes the budget or lets a flood through for a moment. So routes
+//! with nested destinations change together, the new before the old, and the nests that free the most places go first.
+//! Whenever the next route would pass the budget, the next withdrawal comes before it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use floodwall_policy as policy;
 
 use super::nlri::{FLOWSPEC, Key};
-use super::routes::{Route, Routes};
+use super::routes::{Job, Route, Routes};
 
 /// A route to announce, or `None` to withdraw it.
 pub(super) type Change = (Key, Option<Route>);
@@ -49,17 +49,21 @@ pub(super) fn between(
 }
 
 fn in_order(announce: Vec<(&Key, &Route)>, withdraw: Vec<(&Key, &Route)>) -> VecDeque<Change> {
-    let nests = policy::outermost(announce.iter().chain(&withdraw).map(|(_, route)| route.target));
-    let nest_of = |route: &Route| nests.partition_point(|nest| *nest <= route.target);
+    let nests = policy::outermost(announce.iter().chain(&withdraw).map(|(_, route)| route.destination));
+    let nest_of = |route: &Route| nests.partition_point(|nest| *nest <= route.destination);
 
     let (mut steps, mut growth) = (Vec::new(), BTreeMap::<usize, isize>::new());
     for (key, route) in announce {
         *growth.entry(nest_of(route)).or_default() += 1;
-        steps.push((nest_of(route), if route.spares { 0 } else { 1 }, (key.clone(), Some(route.clone()))));
+        steps.push((
+            nest_of(route),
+            if route.job == Job::Spare { 0 } else { 1 },
+            (key.clone(), Some(route.clone())),
+        ));
     }
     for (key, route) in withdraw {
         *growth.entry(nest_of(route)).or_default() -= 1;
-        steps.push((nest_of(route), if route.spares { 3 } else { 2 }, (key.clone(), None)));
+        steps.push((nest_of(route), if route.job == Job::Spare { 3 } else { 2 }, (key.clone(), None)));
     }
     steps.sort_by_key(|(nest, phase, _)| (growth[nest], *nest, *phase));
     steps.into_iter().map(|(.., change)| change).collect()
@@ -74,8 +78,11 @@ mod tests {
         let each =
             targets.iter().flat_map(|target| ["block"].iter().chain(sources).map(move |what| (what, target)));
         each.map(|(what, target)| {
-            let route =
-                Route { attributes: Vec::new(), spares: *what != "block", target: target.parse().unwrap() };
+            let route = Route {
+                attributes: Vec::new(),
+                job: if *what == "block" { Job::Step } else { Job::Spare },
+                destination: target.parse().unwrap(),
+            };
             (Key { afi: 1, safi: FLOWSPEC, nlri: format!("{what} {target}").into() }, route)
         })
         .collect()

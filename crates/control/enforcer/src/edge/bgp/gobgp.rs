@@ -3,7 +3,7 @@
 //! Routes cross in BGP's own encoding, so only a few fields of a few messages matter, and they are declared
 //! here by their numbers in `gobgp.proto`. Both versions number those fields alike.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use prost::Message;
@@ -14,10 +14,9 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
-use super::attributes;
+use super::attributes::{self, Actions};
 use super::changes::Change;
-use super::nlri::{FLOWSPEC, Key};
-use super::routes::{Route, Routes};
+use super::nlri::Key;
 
 /// Marks a route as floodwall's.
 const PATH_IDENTIFIER: u32 = 0xf100d;
@@ -44,15 +43,22 @@ const V4: Version =
 pub(super) struct Gobgp {
     client: Grpc<Channel>,
     version: Version,
-    /// The address of each established session, and the kinds of route that it takes.
-    sessions: Vec<(String, BTreeSet<(u8, u8)>)>,
+}
+
+/// An established BGP session.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Session {
+    pub(super) neighbour: String,
+    /// The kinds of route, as AFI and SAFI, that both ends have agreed to exchange.
+    pub(super) families: BTreeSet<(u8, u8)>,
+    /// Why it is sent nothing of the global table.
+    pub(super) bar: Option<&'static str>,
 }
 
 /// What the global table holds.
 #[derive(Default)]
 pub(super) struct Table {
-    /// Without their attributes.
-    pub(super) ours: Routes,
+    pub(super) ours: BTreeMap<Key, Actions>,
     /// Where the best route, which alone is advertised, is not ours.
     pub(super) others_best: BTreeSet<Key>,
 }
@@ -61,12 +67,11 @@ impl Gobgp {
     /// Connects when first used, and again after a failure.
     pub(super) fn new(api: SocketAddr) -> Self {
         let endpoint = Endpoint::from_shared(format!("http://{api}")).expect("an address makes a valid URL");
-        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3, sessions: Vec::new() }
+        Self { client: Grpc::new(endpoint.connect_lazy()), version: V3 }
     }
 
-    /// The kinds of route, as AFI and SAFI, that both ends of some established session have agreed to exchange.
     /// This call also finds the daemon's version, which may have changed with its last restart.
-    pub(super) async fn negotiated(&mut self) -> Result<BTreeSet<(u8, u8)>, Status> {
+    pub(super) async fn sessions(&mut self) -> Result<Vec<Session>, Status> {
         let mut stream = match self.stream::<_, ListPeerResponse>("ListPeer", ()).await {
             Err(status) if status.code() == Code::Unimplemented => {
                 self.version = if self.version == V3 { V4 } else { V3 };
@@ -74,50 +79,37 @@ impl Gobgp {
             }
             stream => stream?,
         };
-        self.sessions.clear();
+        let mut sessions = Vec::new();
         while let Some(response) = stream.message().await? {
-            let state = response.peer.and_then(|peer| peer.state);
-            if let Some(state) = state.filter(|state| state.session_state == ESTABLISHED) {
-                self.sessions.push((
-                    state.neighbor_address,
-                    &families(&state.local_cap) & &families(&state.remote_cap),
-                ));
-            }
+            sessions.extend(response.peer.and_then(Peer::session));
         }
-        Ok(self.sessions.iter().flat_map(|(_, families)| families).copied().collect())
+        sessions.sort();
+        Ok(sessions)
     }
 
-    /// Those of these routes that some session could take, and that an export policy keeps from all. A daemon that
-    /// cannot say is taken to keep none.
-    pub(super) async fn unexported(&mut self, routes: &Routes) -> BTreeSet<Key> {
-        let is_taken = |key: &&Key| self.sessions.iter().any(|(_, it)| it.contains(&(key.afi, key.safi)));
-        let mut left: BTreeSet<_> = routes.keys().filter(is_taken).cloned().collect();
-        if left.is_empty() || !self.has_export_policy().await.unwrap_or(false) {
-            return BTreeSet::new();
-        }
-        for (neighbour, families) in self.sessions.clone() {
-            for (afi, safi) in families {
-                if left.iter().any(|key| (key.afi, key.safi) == (afi, safi)) {
-                    let Ok(sent) = self.paths(self.version.outbound_table, &neighbour, afi, safi).await
-                    else {
-                        return BTreeSet::new();
-                    };
-                    sent.into_iter()
-                        .for_each(|path| _ = left.remove(&Key { afi, safi, nlri: path.nlri_binary }));
-                }
-            }
-        }
-        left
+    /// The routes of one kind that the policies let out to a neighbour.
+    pub(super) async fn sent(
+        &mut self,
+        neighbour: &str,
+        (afi, safi): (u8, u8),
+    ) -> Result<BTreeMap<Key, Actions>, Status> {
+        let paths = self.paths(self.version.outbound_table, neighbour, afi, safi).await?.into_iter();
+        Ok(paths
+            .map(|it| (Key { afi, safi, nlri: it.nlri_binary }, attributes::actions(&it.pattrs_binary)))
+            .collect())
     }
 
-    async fn has_export_policy(&mut self) -> Result<bool, Status> {
+    /// The bytes of the export policy, if there is one.
+    pub(super) async fn export_policy(&mut self) -> Result<Option<Vec<u8>>, Status> {
         const EXPORT: i32 = 2;
         const REJECT: i32 = 2;
         let request = ListPolicyAssignmentRequest { name: "global".into(), direction: EXPORT };
         let mut stream =
             self.stream::<_, ListPolicyAssignmentResponse>("ListPolicyAssignment", request).await?;
         let assignment = stream.message().await?.and_then(|response| response.assignment);
-        Ok(assignment.is_some_and(|it| !it.policies.is_empty() || it.default_action == REJECT))
+        Ok(assignment
+            .filter(|it| !it.policies.is_empty() || it.default_action == REJECT)
+            .map(|it| it.encode_to_vec()))
     }
 
     /// The routes of these kinds.
@@ -138,10 +130,7 @@ impl Gobgp {
         for path in self.paths(global_table, "", afi, safi).await? {
             let key = Key { afi, safi, nlri: path.nlri_binary };
             if path.identifier == PATH_IDENTIFIER && path.neighbor_ip == no_neighbour {
-                let spares =
-                    safi == FLOWSPEC && !path.pattrs_binary.iter().any(|it| attributes::is_action(it));
-                let route = key.destination().map(|target| Route { attributes: Vec::new(), spares, target });
-                table.ours.extend(route.map(|route| (key, route)));
+                table.ours.insert(key, attributes::actions(&path.pattrs_binary));
             } else if path.best {
                 table.others_best.insert(key);
             }
@@ -324,8 +313,50 @@ struct ListPeerResponse {
 
 #[derive(Clone, PartialEq, Message)]
 struct Peer {
+    #[prost(message, optional, tag = "2")]
+    conf: Option<PeerConf>,
     #[prost(message, optional, tag = "5")]
     state: Option<PeerState>,
+    #[prost(message, optional, tag = "8")]
+    route_server: Option<RouteServer>,
+    #[prost(message, optional, tag = "9")]
+    graceful_restart: Option<GracefulRestart>,
+}
+
+impl Peer {
+    fn session(self) -> Option<Session> {
+        let state = self.state.filter(|state| state.session_state == ESTABLISHED)?;
+        let bar = if self.route_server.is_some_and(|it| it.route_server_client) {
+            Some("that neighbour is a route server's client")
+        } else if self.conf.is_some_and(|it| !it.vrf.is_empty()) {
+            Some("that neighbour is in a VRF")
+        } else if self.graceful_restart.is_some_and(|it| it.local_restarting) {
+            // It lists the routes as sent all the same.
+            Some("it is deferring its updates after a graceful restart")
+        } else {
+            None
+        };
+        let families = &families(&state.local_cap) & &families(&state.remote_cap);
+        Some(Session { neighbour: state.neighbor_address, families, bar })
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct PeerConf {
+    #[prost(string, tag = "12")]
+    vrf: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct RouteServer {
+    #[prost(bool, tag = "1")]
+    route_server_client: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct GracefulRestart {
+    #[prost(bool, tag = "10")]
+    local_restarting: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

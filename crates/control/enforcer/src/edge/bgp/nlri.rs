@@ -1,12 +1,10 @@
 //! What a route matches, in BGP's own encoding (RFC 4271, 8955, 8956).
 //!
-//! The components of a FlowSpec route must all match, so a filter takes a route for each whole protocol, and one each
-//! for SYNs, reflection ports and fragments. Named protocols never share a route, because Nokia SR OS refuses most
-//! lists of them.
+//! Named protocols never share a route, because Nokia SR OS refuses most lists of them.
 
 use std::net::IpAddr;
 
-use floodwall_model::{Class, ClassSet, Protocol};
+use floodwall_model::{Protocol, Selector, TcpFlags};
 use ipnet::IpNet;
 use itertools::Itertools;
 
@@ -26,8 +24,10 @@ mod component {
     pub(super) const DESTINATION: u8 = 1;
     pub(super) const SOURCE: u8 = 2;
     pub(super) const PROTOCOL: u8 = 3;
+    pub(super) const DESTINATION_PORT: u8 = 5;
     pub(super) const SOURCE_PORT: u8 = 6;
     pub(super) const TCP_FLAGS: u8 = 9;
+    pub(super) const LENGTH: u8 = 10;
     pub(super) const FRAGMENT: u8 = 12;
 }
 
@@ -77,90 +77,71 @@ impl Key {
         IpNet::new(address, length).ok()
     }
 
-    /// The classes that a FlowSpec route to this target was made for.
-    pub(super) fn classes(&self, target: IpNet, single_protocols: bool) -> ClassSet {
-        let is_for = |classes: &ClassSet| {
-            matching(target, *classes, single_protocols).iter().any(|(_, key)| key == self)
-        };
-        let start = flowspec_key(target, &of(17, vec![component::SOURCE_PORT])).nlri;
-        let Some(mut terms) = self.nlri[1..].strip_prefix(&start[1..]) else {
-            let signatures = [Class::Syn.into(), Class::Fragment.into(), ClassSet::ALL];
-            let mut kinds = Protocol::ALL.map(Protocol::classes).into_iter().chain(signatures);
-            return kinds.find(is_for).unwrap_or_default();
-        };
-        let mut ports = Vec::new();
-        while let [operator, rest @ ..] = terms
-            && let Some((port, rest)) =
-                rest.split_at_checked(1 + usize::from(operator & operator::TWO_BYTES != 0))
-        {
-            ports.push(port.iter().fold(0, |port, byte| port << 8 | u16::from(*byte)));
-            terms = rest;
-        }
-        ClassSet::ALL
-            .iter()
-            .filter(|class| class.matched_port().is_some_and(|it| ports.contains(&it)))
-            .collect()
+    pub(super) fn family(&self) -> (u8, u8) {
+        (self.afi, self.safi)
     }
 }
 
-/// The FlowSpec routes that together match these classes of traffic to a target, each with the classes that it is for.
-pub(super) fn matching(target: IpNet, classes: ClassSet, single_protocols: bool) -> Vec<(ClassSet, Key)> {
-    use operator::{ALL_SET, AND, EQUAL, NOT};
-    const SYN: u16 = 0x02;
-    const ACK: u16 = 0x10;
+/// The FlowSpec routes for selectors that differ only in their source ports, or for all traffic if there is none.
+pub(super) fn matching(destination: IpNet, selectors: &[Selector], single_protocols: bool) -> Vec<Key> {
+    use operator::{ALL_SET, AND, NOT};
     const LATER_FRAGMENT: u16 = 0x02;
 
-    if classes == ClassSet::ALL {
-        return vec![(classes, Key::to(target))];
-    }
-    let mut matches = Vec::new();
-    for protocol in classes.whole_protocols() {
-        let numbers =
-            (0..=u8::MAX).filter(|number| Class::of(*number, 0, 0, false) == Class::Other).map(u16::from);
-        let each = match protocol {
-            Protocol::Tcp => vec![of(6, Vec::new())],
-            Protocol::Udp => vec![of(17, Vec::new())],
-            Protocol::Icmp => vec![of(if target.addr().is_ipv4() { 1 } else { 58 }, Vec::new())],
-            Protocol::Gre => vec![of(47, Vec::new())],
-            Protocol::Esp => vec![of(50, Vec::new())],
-            Protocol::Other if single_protocols => numbers.map(|number| of(number, Vec::new())).collect(),
-            Protocol::Other => vec![terms(component::PROTOCOL, &ranges(numbers))],
-        };
-        matches.extend(each.into_iter().map(|rest| (protocol.classes(), rest)));
-    }
-    let signatures: ClassSet = classes.signatures().collect();
-    let by_port: ClassSet = signatures.iter().filter(|class| class.matched_port().is_some()).collect();
-    let ports: Vec<_> =
-        by_port.iter().filter_map(Class::matched_port).sorted().map(|port| (EQUAL, port)).collect();
-    if !ports.is_empty() {
-        matches.push((by_port, of(17, terms(component::SOURCE_PORT, &ports))));
-    }
-    let syn = of(6, terms(component::TCP_FLAGS, &[(ALL_SET, SYN), (AND | NOT | ALL_SET, ACK)]));
-    let fragment = of(17, terms(component::FRAGMENT, &[(ALL_SET, LATER_FRAGMENT)]));
-    for (class, rest) in [(Class::Syn, syn), (Class::Fragment, fragment)] {
-        matches.extend(signatures.contains(class).then(|| ([class].into_iter().collect(), rest)));
-    }
-    matches.iter().map(|(classes, rest)| (*classes, flowspec_key(target, rest))).collect()
+    let Some(&Selector { protocol, src, dst_port, length, tcp_flags, fragment, .. }) = selectors.first()
+    else {
+        return vec![Key::to(destination)];
+    };
+    let TcpFlags { set, clear } = tcp_flags.unwrap_or(TcpFlags { set: 0, clear: 0 });
+    let each_clear = (0..8).map(|bit| (NOT | ALL_SET, clear & 1 << bit));
+    let flags = [(ALL_SET, set)].into_iter().chain(each_clear).filter(|(_, mask)| *mask != 0).enumerate();
+    let flags =
+        flags.map(|(place, (operator, mask))| (operator | if place > 0 { AND } else { 0 }, mask.into()));
+    let source = src.map(|src| flowspec_prefix(component::SOURCE, src.trunc())).unwrap_or_default();
+    let rest = [
+        terms(component::DESTINATION_PORT, &ranges(dst_port)),
+        terms(component::SOURCE_PORT, &ranges(selectors.iter().filter_map(|it| it.src_port))),
+        terms(component::TCP_FLAGS, &flags.collect_vec()),
+        terms(component::LENGTH, &ranges(length)),
+        terms(component::FRAGMENT, fragment.then_some((ALL_SET, LATER_FRAGMENT)).as_slice()),
+    ]
+    .concat();
+    let key = |numbers: Vec<_>| {
+        flowspec_key(
+            destination,
+            &[&source[..], &terms(component::PROTOCOL, &ranges(numbers)), &rest].concat(),
+        )
+    };
+    numbers(destination, protocol, single_protocols).into_iter().map(key).collect()
 }
 
-/// The route for ICMPv6 over IPv4, or ICMP over IPv6, if these classes call for one. No host answers such packets, but
-/// a flood can be made of them, and they count as `icmp`.
-pub(super) fn misplaced_icmp(target: IpNet, classes: ClassSet) -> Option<Key> {
-    let is_due = classes != ClassSet::ALL && classes.contains(Class::Icmp);
-    is_due.then(|| flowspec_key(target, &of(if target.addr().is_ipv4() { 58 } else { 1 }, Vec::new())))
+/// How many routes [`matching`] makes.
+pub(super) fn count(destination: IpNet, selectors: &[Selector], single_protocols: bool) -> usize {
+    selectors
+        .first()
+        .filter(|_| single_protocols)
+        .map_or(1, |it| numbers(destination, it.protocol, true).len())
 }
 
-/// The components that match a protocol, followed by the `rest`.
-fn of(protocol: u16, rest: Vec<u8>) -> Vec<u8> {
-    [terms(component::PROTOCOL, &[(operator::EQUAL, protocol)]), rest].concat()
-}
-
-/// The terms that match these rising numbers, as values and ranges.
-fn ranges(numbers: impl Iterator<Item = u16>) -> Vec<(u8, u16)> {
-    use operator::{AND, EQUAL, GREATER, LESS};
-    let ranges = numbers.map(|number| (number, number)).coalesce(|left, right| {
+/// The ranges of protocol numbers in each of a protocol's routes.
+fn numbers(destination: IpNet, protocol: Protocol, single_protocols: bool) -> Vec<Vec<(u16, u16)>> {
+    let (is_v4, range) = (destination.addr().is_ipv4(), |number: u8| (u16::from(number), u16::from(number)));
+    if let Some(number) = protocol.number(is_v4) {
+        return vec![vec![range(number)]];
+    }
+    let named = Protocol::ALL.map(|it| it.number(is_v4));
+    let others = (0..=u8::MAX).filter(|number| !named.contains(&Some(*number))).map(range);
+    if single_protocols {
+        return others.map(|one| vec![one]).collect();
+    }
+    let join = |left: (u16, u16), right: (u16, u16)| {
         if left.1 + 1 == right.0 { Ok((left.0, right.1)) } else { Err((left, right)) }
-    });
+    };
+    vec![others.coalesce(join).collect()]
+}
+
+/// The terms that match any of these ranges.
+fn ranges(ranges: impl IntoIterator<Item = (u16, u16)>) -> Vec<(u8, u16)> {
+    use operator::{AND, EQUAL, GREATER, LESS};
     let range_terms = |(first, last)| {
         if first == last {
             vec![(EQUAL, first)]
@@ -168,11 +149,12 @@ fn ranges(numbers: impl Iterator<Item = u16>) -> Vec<(u8, u16)> {
             vec![(GREATER | EQUAL, first), (AND | LESS | EQUAL, last)]
         }
     };
-    ranges.flat_map(range_terms).collect()
+    ranges.into_iter().flat_map(range_terms).collect()
 }
 
+/// A component with no terms is left out.
 fn terms(component: u8, terms: &[(u8, u16)]) -> Vec<u8> {
-    let mut bytes = vec![component];
+    let mut bytes = Vec::from_iter(terms.first().map(|_| component));
     for (index, (operator, value)) in terms.iter().enumerate() {
         let operator = if index + 1 == terms.len() { operator | operator::END } else { *operator };
         match value.to_be_bytes() {
@@ -207,25 +189,4 @@ pub(super) fn octets(address: IpAddr) -> Vec<u8> {
 
 pub(super) fn afi(net: IpNet) -> u8 {
     if net.addr().is_ipv4() { 1 } else { 2 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_routes_for_any_two_classes_tell_those_classes() {
-        for (target, single_protocols) in [("10.0.0.7/32", false), ("2001:db8::/47", true)] {
-            let target = target.parse().unwrap();
-            for (first, second) in ClassSet::ALL.iter().cartesian_product(ClassSet::ALL.iter().collect_vec())
-            {
-                let classes = ClassSet::from_iter([first, second]).as_matched();
-                let routes =
-                    matching(target, classes, single_protocols).into_iter().dedup_by(|a, b| a.0 == b.0);
-                let told =
-                    routes.fold(ClassSet::NONE, |all, (_, key)| all | key.classes(target, single_protocols));
-                assert_eq!(told, classes);
-            }
-        }
-    }
 }

@@ -1,0 +1,56 @@
+//! A filter's place in the queue for an edge's routes.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::ClassSet;
+
+/// When each part of a filter was committed. An edge that is short of routes takes the oldest parts, so its choice
+/// follows from the rule set alone, and a new flood never lets an old one through.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seniority {
+    /// Oldest first. A part that none of them touches is not committed yet.
+    pub grants: Vec<Grant>,
+    /// Its grants from before this version go ahead of other filters', because it was large when routes became scarcer.
+    pub favoured_before: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    /// That of the rule set.
+    pub version: u64,
+    pub range: IpNet,
+    pub classes: ClassSet,
+    /// It may take the last tenth of the budget.
+    pub is_large: bool,
+}
+
+impl Seniority {
+    /// Adds a grant, unless one that is no younger holds all of it.
+    pub fn grant(&mut self, new: Grant) {
+        let holds = |outer: &Grant, inner: &Grant| {
+            outer.version <= inner.version
+                && outer.is_large >= inner.is_large
+                && outer.range.contains(&inner.range)
+                && inner.classes.without(outer.classes).is_empty()
+        };
+        if !self.grants.iter().any(|old| holds(old, &new)) {
+            self.grants.retain(|old| old.version == new.version || !holds(&new, old));
+            self.grants.reserve_exact(1);
+            self.grants.insert(self.grants.partition_point(|old| old.version <= new.version), new);
+        }
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.grants.iter().any(|grant| grant.is_large)
+    }
+
+    /// The place among the grants of the oldest large or ordinary one that has some of this traffic.
+    pub fn oldest(&self, range: IpNet, classes: ClassSet, is_large: bool) -> Option<usize> {
+        self.grants.iter().position(|grant| {
+            grant.is_large == is_large
+                && (grant.range.contains(&range) || range.contains(&grant.range))
+                && !(grant.classes & classes).is_empty()
+        })
+    }
+}

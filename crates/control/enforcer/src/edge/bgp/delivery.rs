@@ -1,0 +1,105 @@
+//! Whether GoBGP has sent a route to the routers.
+//!
+//! Having a route in its table is not enough. It advertises only its best route for some traffic, only where a policy
+//! allows, and to some kinds of neighbour nothing of that table at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tonic::Status;
+
+use super::attributes::{self, Actions};
+use super::gobgp::{Gobgp, Session, Table};
+use super::nlri::{FLOWSPEC, Key, UNICAST};
+use super::routes::Route;
+
+/// The AFI and SAFI by which a neighbour asks for only some routes (RFC 4684).
+const ROUTE_TARGET_CONSTRAINT: (u8, u8) = (1, 132);
+
+#[derive(Default)]
+pub(super) struct Delivery {
+    pub(super) sessions: Vec<Session>,
+    /// `None` if there is known to be no export policy.
+    policy: Option<Vec<u8>>,
+    pub(super) table: Table,
+    /// Our routes that are not among what a session is sent, each with those sessions' places in `sessions`.
+    unexported: BTreeMap<Key, BTreeSet<usize>>,
+}
+
+/// Why a route does not reach every router that it should.
+pub(super) struct Hindrance {
+    pub(super) why: String,
+    pub(super) reaches_some: bool,
+}
+
+impl Delivery {
+    pub(super) async fn read(gobgp: &mut Gobgp, safis: &[u8]) -> Result<Self, Status> {
+        let sessions = gobgp.sessions().await?;
+        let (table, policy) =
+            (gobgp.list(safis).await?, gobgp.export_policy().await.unwrap_or(Some(Vec::new())));
+        let families: BTreeSet<_> = table.ours.keys().map(Key::family).collect();
+        let is_selective = |it: &Session| policy.is_some() || it.families.contains(&ROUTE_TARGET_CONSTRAINT);
+        let mut unexported = BTreeMap::<_, BTreeSet<_>>::new();
+        for (place, session) in
+            sessions.iter().enumerate().filter(|(_, it)| it.bar.is_none() && is_selective(it))
+        {
+            for family in session.families.intersection(&families) {
+                // What GoBGP will not list is not known to have been sent.
+                let sent = gobgp.sent(&session.neighbour, *family).await.unwrap_or_default();
+                for (key, actions) in table.ours.iter().filter(|(key, _)| key.family() == *family) {
+                    if !has(&sent, key, actions) {
+                        unexported.entry(key.clone()).or_default().insert(place);
+                    }
+                }
+            }
+        }
+        Ok(Self { sessions, policy, table, unexported })
+    }
+
+    /// Whether the sessions and the export policy are the same.
+    pub(super) fn has_terms_of(&self, other: &Self) -> bool {
+        (&self.sessions, &self.policy) == (&other.sessions, &other.policy)
+    }
+
+    /// Whether some session is open to routes of this kind.
+    pub(super) fn could_send(&self, key: &Key) -> bool {
+        self.sessions.iter().any(|session| session.bar.is_none() && session.families.contains(&key.family()))
+    }
+
+    pub(super) fn is_in_table(&self, key: &Key, route: &Route) -> bool {
+        has(&self.table.ours, key, &attributes::actions(&route.attributes))
+    }
+
+    /// A FlowSpec route must go to every router that takes its family. A policy may keep a unicast route from some, since
+    /// blackholes and diversions are often meant for different neighbours.
+    pub(super) fn hindrance(&self, key: &Key, route: &Route) -> Option<Hindrance> {
+        let family = || {
+            let kind = if key.safi == UNICAST { "unicast" } else { "flowspec" };
+            format!("ipv{}-{kind}", if key.afi == 1 { 4 } else { 6 })
+        };
+        let takers =
+            || self.sessions.iter().enumerate().filter(|(_, it)| it.families.contains(&key.family()));
+        let everywhere = |why| Some(Hindrance { why, reaches_some: false });
+        if takers().next().is_none() {
+            return everywhere(format!("no BGP session with a router has {}", family()));
+        }
+        if !self.is_in_table(key, route) || self.table.others_best.contains(key) {
+            let why = "another is the best, or a policy rejects it";
+            return everywhere(format!("GoBGP does not advertise its {} route: {why}", family()));
+        }
+        let is_kept = |place: &usize| self.unexported.get(key).is_some_and(|places| places.contains(place));
+        let reaches_some = takers().any(|(place, session)| session.bar.is_none() && !is_kept(&place));
+        let (neighbour, why) = takers().find_map(|(place, session)| {
+            let is_missed = is_kept(&place) && (key.safi == FLOWSPEC || !reaches_some);
+            let why = session
+                .bar
+                .or(is_missed.then_some("a policy rejects it, or GoBGP cannot list what it sends"));
+            Some((&session.neighbour, why?))
+        })?;
+        let why = format!("GoBGP does not send its {} route to {neighbour}: {why}", family());
+        Some(Hindrance { why, reaches_some })
+    }
+}
+
+fn has(routes: &BTreeMap<Key, Actions>, key: &Key, actions: &Actions) -> bool {
+    routes.get(key).is_some_and(|listed| actions.iter().all(|action| listed.contains(action)))
+}

@@ -1,0 +1,137 @@
+//! The FlowSpec routes of one destination.
+//!
+//! Where matches overlap the stricter must win, but a router obeys the first route that matches (RFC 8955, section 5.1).
+//! It tries the longer destination first, and of two routes that agree in all the fields that both have, the one with more.
+//! So a lenient route is cut until it agrees with each stricter match in those fields, and what it has in common with that
+//! match gets a route of its own. No route ever acts on a packet more strictly than some match does, so any subset is safe.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Action, ClassSet, Match, Protocol, Selector, TcpFlags};
+use itertools::Itertools;
+
+/// A match, or one action for all six protocols.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Part {
+    /// `None` stands for all traffic.
+    pub(super) selector: Option<Selector>,
+    pub(super) action: Action,
+    /// It sends the traffic to the scrubbing centre. Its `action` is then the strictest of its filter's.
+    pub(super) redirects: bool,
+}
+
+/// What a route does. The stricter is the less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Verb {
+    /// It lets so many bits a second through.
+    Allow(u64),
+    Redirect,
+}
+
+/// One route, less its destination.
+#[derive(Debug)]
+pub(super) struct Flow {
+    /// None for all traffic. Several differ only in their source ports.
+    pub(super) selectors: Vec<Selector>,
+    pub(super) verb: Verb,
+}
+
+impl Part {
+    pub(super) fn all_of(matches: impl Iterator<Item = Match>) -> Vec<Self> {
+        let part = |Match { selector, action }| Self { selector: Some(selector), action, redirects: false };
+        let mut parts: Vec<_> = matches.map(part).collect();
+        let whole = |action| Protocol::ALL.map(|it| part(Match { selector: Selector::whole(it), action }));
+        let is_for_all = |action: &Action| whole(*action).iter().all(|it| parts.contains(it));
+        if let Some(action) = parts.iter().map(|it| it.action).find(is_for_all) {
+            parts.retain(|it| it.action != action);
+            parts.insert(0, Self { selector: None, action, redirects: false });
+        }
+        parts
+    }
+
+    pub(super) fn classes(self) -> ClassSet {
+        self.selector.map_or(ClassSet::ALL, Selector::classes)
+    }
+
+    /// Whether it lets traffic through that a wider route might stop.
+    pub(super) fn is_lenient(self) -> bool {
+        self.verb() != Verb::Allow(0)
+    }
+
+    fn verb(self) -> Verb {
+        if self.redirects { Verb::Redirect } else { Verb::Allow(self.action.allowed_bps()) }
+    }
+
+    fn is_stricter_than(self, other: Self) -> bool {
+        self.verb() < other.verb()
+            && (self.action == Action::Drop || self.action.allowed_bps() < other.action.allowed_bps())
+    }
+
+    /// The part of it that another hits too.
+    fn within(self, other: Self) -> Option<Self> {
+        let selector = match (self.selector, other.selector) {
+            (Some(own), Some(other)) => Some(own.and(other)?),
+            (own, other) => own.or(other),
+        };
+        Some(Self { selector, ..self })
+    }
+}
+
+/// The routes for a destination's `own` parts, which lie inside the destinations of the `wider` ones.
+pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
+    // Each with whether a stricter route must come ahead of it.
+    let mut routes = BTreeMap::<Option<Selector>, (Verb, bool)>::new();
+    let mut open = own.to_vec();
+    while let Some(part) = open.pop() {
+        if routes.get(&part.selector).is_some_and(|(verb, _)| *verb <= part.verb()) {
+            continue;
+        }
+        let stricter = own.iter().chain(wider).filter(|other| other.is_stricter_than(part));
+        let shared: Vec<_> = stricter.filter_map(|other| other.within(part)).collect();
+        if let Some(whole) = shared.iter().find(|shared| shared.selector == part.selector) {
+            open.push(*whole);
+        } else if let Some(pieces) = shared.iter().find_map(|shared| cut(part.selector?, shared.selector?)) {
+            open.extend(pieces.map(|piece| Part { selector: Some(piece), ..part }));
+        } else {
+            routes.insert(part.selector, (part.verb(), !shared.is_empty()));
+            open.extend(shared);
+        }
+    }
+    let is_port = |it: &Selector| {
+        it.src_port.is_some_and(|(first, last)| first == last)
+            && Selector { src_port: None, ..*it } == Selector::whole(Protocol::Udp)
+    };
+    let (mut flows, mut ports) = (Vec::new(), BTreeMap::<Verb, Vec<_>>::new());
+    for (selector, (verb, yields)) in routes {
+        match selector.filter(|it| is_port(it) && !yields) {
+            Some(port) => ports.entry(verb).or_default().push(port),
+            None => flows.push(Flow { selectors: selector.into_iter().collect_vec(), verb }),
+        }
+    }
+    flows.extend(ports.into_iter().map(|(verb, selectors)| Flow { selectors, verb }));
+    flows
+}
+
+/// Cuts a selector in two, in a field that it has and in which `inner` is narrower. A longer source comes first anyway.
+fn cut(outer: Selector, inner: Selector) -> Option<[Selector; 2]> {
+    let halves = |field: fn(&mut Selector) -> &mut Option<(u16, u16)>| {
+        let (whole, part) = ((*field(&mut { outer }))?, (*field(&mut { inner }))?);
+        let last = if whole.0 < part.0 { part.0 - 1 } else { part.1 };
+        (whole != part).then(|| {
+            [(whole.0, last), (last + 1, whole.1)].map(|range| {
+                let mut half = outer;
+                *field(&mut half) = Some(range);
+                half
+            })
+        })
+    };
+    let by_flag = || {
+        let (TcpFlags { set, clear }, part) = outer.tcp_flags.zip(inner.tcp_flags)?;
+        let flag = 1 << ((part.set | part.clear) & !(set | clear)).checked_ilog2()?;
+        let both = [TcpFlags { set: set | flag, clear }, TcpFlags { set, clear: clear | flag }];
+        Some(both.map(|flags| Selector { tcp_flags: Some(flags), ..outer }))
+    };
+    (halves(|it| &mut it.src_port).or_else(|| halves(|it| &mut it.dst_port)))
+        .or_else(|| halves(|it| &mut it.length))
+        .or_else(by_flag)
+}

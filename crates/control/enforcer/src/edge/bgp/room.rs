@@ -1,0 +1,244 @@
+//! Which FlowSpec routes an edge holds: a function of the filters and the plan, and of nothing that it held before.
+//!
+//! A filter's target is cut into the prefixes that are left around what it spares. Each piece and each match is a *claim*,
+//! and claims are granted in the order of their commits until the budget is spent. Later claims cannot overtake one that
+//! waits, so neither a new filter nor the end of an old one takes a route away.
+//!
+//! Two kinds of claim only use what is left over, and give it back to any other. One is a redirect, whose filter still
+//! stops the flood. The other is whatever a single commit asks for beyond a tenth of the budget, so that one prefix with
+//! many holes cannot shut every later flood out. Its widest pieces come first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_config::edge::Flowspec;
+use floodwall_model::{Class, Filter, Grant, Mitigation};
+use floodwall_policy::remainder;
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use super::flows::{Flow, Part, flows};
+use super::nlri;
+use crate::edge::{Terms, matches_of};
+use crate::wanted::Filters;
+
+/// A commit may keep this many routes even of a small budget.
+const LEAST_SHARE: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Fitted {
+    pub(super) flows: Vec<(IpNet, Vec<Flow>)>,
+    /// The target, piece and part of each claim that has no room.
+    pub(super) waiting: Vec<(IpNet, IpNet, Part)>,
+    /// The routes that the filters call for, and how many they may take. A filter that would not fit by itself is left
+    /// out, since no cover can make room for it.
+    pub(super) needed: usize,
+    pub(super) allowed: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Claim {
+    /// The lowest goes first: whether it is not favoured, its version, its filter's target, and its grant's place there.
+    rank: (bool, u64, IpNet, usize),
+    piece: IpNet,
+    /// The first of its classes in that grant, which orders a piece's claims alike before and after a widening.
+    first: Option<Class>,
+    part: Part,
+    is_large: bool,
+}
+
+impl Claim {
+    fn target(&self) -> IpNet {
+        self.rank.2
+    }
+}
+
+/// The pieces of a target that a filter redirects, if the edge does that for it.
+pub(super) fn redirected(filter: &Filter, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<IpNet> {
+    let is_redirected = flowspec.redirect.is_some() && filter.step() == Mitigation::Divert;
+    if is_redirected { terms.guard.diverted(filter.target, &filter.except) } else { Vec::new() }
+}
+
+/// A redirect to a destination that is `withheld` reaches no router, so it does not replace its filter.
+pub(super) fn fit(
+    filters: &Filters,
+    terms: Terms<'_>,
+    flowspec: &Flowspec,
+    withheld: &BTreeSet<IpNet>,
+) -> Fitted {
+    let (mut spare, firm): (Vec<_>, Vec<_>) =
+        claims(filters, terms, flowspec).into_iter().partition(|claim| claim.part.redirects);
+    let mut table = Table { terms, flowspec, withheld, stacks: BTreeMap::new(), lenient: BTreeSet::new() };
+    // By ordinary claims, and by large ones.
+    let mut used = [0, 0];
+    let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
+        let free = terms.budget.all - ordinary - large;
+        if claim.is_large { free } else { free.min(terms.budget.ordinary - ordinary) }
+    };
+    let share = LEAST_SHARE.max(terms.budget.all - terms.budget.ordinary);
+    let mut refused = Vec::new();
+    for commit in firm.chunk_by(|one, next| one.rank == next.rank) {
+        let mut left = share;
+        for claim in commit {
+            let room = room(used, claim);
+            let (Ok(cost) | Err(cost)) = table.add(claim, room.min(left));
+            if cost > left {
+                spare.push(*claim);
+                continue;
+            }
+            // One that waits keeps the places that are free, or it would have to take them back from later claims.
+            left -= cost;
+            used[usize::from(claim.is_large)] += cost.min(room);
+            refused.extend((cost > room).then_some(claim));
+        }
+    }
+    for claim in &spare {
+        match table.add(claim, room(used, claim)) {
+            Ok(cost) => used[usize::from(claim.is_large)] += cost,
+            Err(_) => refused.push(claim),
+        }
+    }
+
+    let flows = table.stacks.keys().map(|piece| (*piece, table.flows(*piece, true))).collect();
+    let mut fitted = Fitted { flows, allowed: terms.budget.ordinary, ..Fitted::default() };
+    for claim in refused {
+        if !table.has(claim) {
+            fitted.waiting.push((claim.target(), claim.piece, claim.part));
+            _ = table.add(claim, usize::MAX);
+        }
+    }
+    let mut costs = BTreeMap::<IpNet, usize>::new();
+    for (claim, cost) in table.stacks.values().flat_map(|stack| &stack.claims) {
+        *costs.entry(claim.target()).or_default() += if table.is_withheld(claim) { 0 } else { *cost };
+    }
+    for (target, cost) in costs.into_iter().filter(|(_, cost)| *cost <= terms.budget.all) {
+        fitted.needed += cost;
+        if filters[&target].seniority.is_large() {
+            fitted.allowed = terms.budget.all.min(fitted.allowed + cost);
+        }
+    }
+    fitted
+}
+
+fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim> {
+    let mut claims = Vec::new();
+    for filter in filters.values() {
+        let (parts, seniority) = (Part::all_of(matches_of(filter, terms.trusted)), &filter.seniority);
+        let strictest = parts.iter().map(|part| part.action).min_by_key(|action| action.allowed_bps());
+        let redirect = Part { selector: None, action: strictest.unwrap_or_default(), redirects: true };
+        let filtering = remainder(filter.target, &filter.except).into_iter();
+        let filtering = filtering.flat_map(|piece| parts.iter().map(move |part| (piece, *part)));
+        let redirecting = redirected(filter, terms, flowspec).into_iter().map(|piece| (piece, redirect));
+        for (piece, part) in filtering.chain(redirecting) {
+            for is_large in [false, true] {
+                let Some(grant) = seniority.oldest(piece, part.classes(), is_large) else { continue };
+                let Grant { version, classes, .. } = seniority.grants[grant];
+                let is_favoured = is_large && version < seniority.favoured_before;
+                claims.push(Claim {
+                    rank: (!is_favoured, version, filter.target, grant),
+                    piece,
+                    first: (classes & part.classes()).iter().next(),
+                    part,
+                    is_large,
+                });
+            }
+        }
+    }
+    claims.sort_by_key(|claim| (claim.rank, claim.piece.prefix_len(), claim.piece, claim.first));
+    claims
+}
+
+/// The claims that have been granted.
+struct Table<'a> {
+    terms: Terms<'a>,
+    flowspec: &'a Flowspec,
+    withheld: &'a BTreeSet<IpNet>,
+    stacks: BTreeMap<IpNet, Stack>,
+    /// The destinations whose routes depend on those of wider ones.
+    lenient: BTreeSet<IpNet>,
+}
+
+/// One destination's claims, each with the places that it took there and elsewhere.
+#[derive(Default)]
+struct Stack {
+    claims: Vec<(Claim, usize)>,
+    places: usize,
+}
+
+impl Table<'_> {
+    fn has(&self, claim: &Claim) -> bool {
+        self.at(claim.piece).any(|other| (other.target(), other.part) == (claim.target(), claim.part))
+    }
+
+    fn is_withheld(&self, claim: &Claim) -> bool {
+        claim.part.redirects && self.withheld.contains(&claim.piece)
+    }
+
+    fn at(&self, piece: IpNet) -> impl Iterator<Item = &Claim> + Clone {
+        self.stacks.get(&piece).into_iter().flat_map(|stack| &stack.claims).map(|(claim, _)| claim)
+    }
+
+    /// Grants a claim if it takes no more places than `room`. Either way, says how many it takes.
+    fn add(&mut self, claim: &Claim, room: usize) -> Result<usize, usize> {
+        if self.has(claim) {
+            return Ok(0);
+        }
+        let piece = claim.piece;
+        self.stacks.entry(piece).or_default().claims.push((*claim, 0));
+        let inside = self.lenient.range(piece..).take_while(|inner| piece.contains(*inner));
+        let touched = inside.copied().filter(|inner| *inner != piece).chain([piece]);
+        let added: Vec<_> =
+            touched.map(|it| (it, self.places(it).saturating_sub(self.stacks[&it].places))).collect();
+        let cost = added.iter().map(|(_, added)| added).sum();
+
+        let claims = &mut self.stacks.entry(piece).or_default().claims;
+        claims.pop();
+        if cost > room {
+            if claims.is_empty() {
+                self.stacks.remove(&piece);
+            }
+            return Err(cost);
+        }
+        claims.push((*claim, cost));
+        added.into_iter().for_each(|(it, added)| self.stacks.entry(it).or_default().places += added);
+        self.lenient.extend(claim.part.is_lenient().then_some(piece));
+        Ok(cost)
+    }
+
+    /// A redirected filter keeps its places, so that there is room for it to step back down. Filters that share a route
+    /// each keep one too, since they may part.
+    fn places(&self, piece: IpNet) -> usize {
+        let count = |flows: Vec<Flow>| -> usize {
+            let each =
+                flows.iter().map(|it| nlri::count(piece, &it.selectors, self.flowspec.single_protocols));
+            each.sum::<usize>() + self.terms.trusted_by(piece).count()
+        };
+        let alone = |target: IpNet| {
+            let own = self.at(piece).filter(|claim| claim.target() == target && !claim.part.redirects);
+            count(flows(&own.map(|claim| claim.part).collect_vec(), &[]))
+        };
+        let apart = self.at(piece).map(Claim::target).sorted().dedup().map(alone).sum();
+        let has_lenient = self.at(piece).any(|claim| claim.part.is_lenient());
+        let together =
+            [false, true].into_iter().filter(|_| has_lenient).map(|it| count(self.flows(piece, it)));
+        together.fold(apart, usize::max)
+    }
+
+    fn flows(&self, piece: IpNet, redirecting: bool) -> Vec<Flow> {
+        let around = piece.supernet().filter(|_| self.at(piece).any(|claim| claim.part.is_lenient()));
+        let wider: Vec<_> =
+            std::iter::successors(around, IpNet::supernet).flat_map(|it| self.at(it)).collect();
+        let own: Vec<_> = self.at(piece).collect();
+        let is_redirected = |target: IpNet| {
+            own.iter()
+                .chain(&wider)
+                .any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
+        };
+        let is_live = |claim: &&&Claim| match claim.part.redirects {
+            true => redirecting,
+            false => !(redirecting && is_redirected(claim.target())),
+        };
+        let [own, wider] =
+            [&own, &wider].map(|all| Vec::from_iter(all.iter().filter(is_live).map(|it| it.part)));
+        flows(&own, &wider)
+    }
+}

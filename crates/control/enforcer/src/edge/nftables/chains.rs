@@ -1,0 +1,196 @@
+//! The text of the chains.
+//!
+//! The base chain finds a packet's filters with one verdict map for each prefix length, the longest first, so a packet
+//! costs a few lookups however many filters there are. What a filter lets through goes on to the wider ones.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use floodwall_model::{Action, Class, ClassSet, Match, Protocol, Selector, TcpFlags};
+use ipnet::IpNet;
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// IPv6 finds its neighbours by ICMP, so dropping this would cut a target off for every protocol. Only a packet
+/// from the link itself can have that hop limit (RFC 4861).
+const NEIGHBOUR_DISCOVERY: &str = "ip6 hoplimit 255 icmpv6 type 133-136 return";
+/// A filter with more cells than this is counted as a whole, since every counter is listed each second.
+pub(super) const MOST_CELLS: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Chain {
+    pub(super) rules: Vec<String>,
+    /// That of the rules, which each of them has as its comment.
+    pub(super) digest: String,
+    pub(super) counters: BTreeSet<String>,
+    /// Each rate limit's name, and its bits a second.
+    pub(super) limits: BTreeMap<String, u64>,
+}
+
+impl Chain {
+    pub(super) fn base(targets: impl Iterator<Item = IpNet>, trusted: &[IpNet]) -> Self {
+        let mut by_length = BTreeMap::<_, Vec<_>>::new();
+        for target in targets {
+            let jump = format!("{} : jump {}", target.addr(), chain_name(target));
+            by_length.entry((family(target), Reverse(target.netmask()))).or_default().push(jump);
+        }
+        let spared = trusted.iter().chunk_by(|source| family(**source));
+        let spared = spared
+            .into_iter()
+            .map(|(family, mut sources)| format!("{family} saddr {{ {} }} return", sources.join(", ")));
+        let jumps = by_length.into_iter().map(|((family, Reverse(mask)), jumps)| {
+            format!("{family} daddr & {mask} vmap {{ {} }}", jumps.join(", "))
+        });
+        let rules = [NEIGHBOUR_DISCOVERY.into()].into_iter().chain(spared).chain(jumps).collect();
+        Self { rules, ..Self::default() }.sealed()
+    }
+
+    /// A filter's chain. It counts apart each match's classes, and each of the `cells` inside its target.
+    pub(super) fn filter(target: IpNet, except: &[IpNet], mut matches: Vec<Match>, cells: &[IpNet]) -> Self {
+        let mut chain = Self::default();
+        if !except.is_empty() {
+            chain.rules.push(format!("{} daddr {{ {} }} return", family(target), except.iter().join(", ")));
+        }
+        // SYNs have a limit of their own, which the rest of TCP must not seem to pass.
+        if let Some(at) = matches.iter().position(|it| it.selector == Selector::whole(Protocol::Tcp)) {
+            let selector = Selector { tcp_flags: Some(TcpFlags::SYN), ..matches[at].selector };
+            matches.insert(at, Match { selector, ..matches[at] });
+        }
+        matches.sort_by_key(|it| it.action.allowed_bps());
+        for Match { selector, action } in matches {
+            let is_rest = selector == Selector::whole(Protocol::Tcp);
+            let counter =
+                chain.count(target, if is_rest { Class::Tcp.into() } else { selector.classes() }, cells);
+            for test in tests(selector, target) {
+                match action {
+                    Action::Drop => chain.rules.push(format!("{test} {counter} drop")),
+                    Action::RateLimit { bps } => {
+                        let name = name(format!("limit_{target}_{bps}"));
+                        chain.rules.push(format!("{test} limit name \"{name}\" {counter} drop"));
+                        chain.rules.push(format!("{test} return"));
+                        chain.limits.insert(name, bps);
+                    }
+                }
+            }
+        }
+        chain.sealed()
+    }
+
+    /// The statement that counts a packet of these classes in its cell.
+    fn count(&mut self, target: IpNet, classes: ClassSet, cells: &[IpNet]) -> String {
+        let mut counter = |cell: Option<IpNet>| {
+            let cell = cell.map_or("any".into(), |cell| cell.to_string());
+            let name = name(format!("count_{target}_{}_{cell}", classes.iter().map(|it| it as u8).join(".")));
+            self.counters.insert(name.clone());
+            name
+        };
+        if cells.is_empty() || cells.len() > MOST_CELLS {
+            return format!("counter name \"{}\"", counter(cells.is_empty().then_some(target)));
+        }
+        // A map's ranges may not nest.
+        let span = |net: &IpNet| [net.network(), net.broadcast()].map(number);
+        let address = |it: u128| match target {
+            IpNet::V4(_) => IpAddr::from(Ipv4Addr::from(it as u32)),
+            IpNet::V6(_) => Ipv6Addr::from(it).into(),
+        };
+        let [start, end] = span(&target);
+        let starts =
+            cells.iter().map(span).flat_map(|[first, last]| [Some(first), (last < end).then(|| last + 1)]);
+        let starts: Vec<_> = starts.flatten().chain([start]).sorted().dedup().collect();
+        let ends = starts[1..].iter().map(|next| next - 1).chain([end]);
+        let mut ranges = starts.iter().zip(ends).map(|(first, last)| {
+            let [first, last] = [*first, last].map(address);
+            let cell =
+                cells.iter().copied().filter(|cell| cell.contains(&first)).max_by_key(IpNet::prefix_len);
+            let range = [first, last].into_iter().dedup().join("-");
+            format!("{range} : \"{}\"", counter(cell.or(Some(target))))
+        });
+        format!("counter name {} daddr map {{ {} }}", family(target), ranges.join(", "))
+    }
+
+    fn sealed(self) -> Self {
+        Self { digest: format!("{:016x}", xxh3_64(self.rules.concat().as_bytes())), ..self }
+    }
+}
+
+/// The tests of which a packet meets one if the selector hits it. A set in each would cost the kernel seconds in a
+/// large batch.
+fn tests(selector: Selector, target: IpNet) -> Vec<String> {
+    let Selector { protocol, src, src_port, dst_port, length, tcp_flags, fragment } = selector;
+    let (family, is_v4) = (family(target), target.addr().is_ipv4());
+    let of_protocol = |field: &str| match protocol.number(is_v4) {
+        Some(number) => format!("{field} {number}"),
+        None => Protocol::ALL
+            .iter()
+            .filter_map(|it| it.number(is_v4))
+            .map(|it| format!("{field} != {it}"))
+            .join(" "),
+    };
+    let has_header = src_port.or(dst_port).is_some() || tcp_flags.is_some();
+    let range = |field: &str, range: Option<(u16, u16)>| {
+        range.map(|(first, last)| format!("{field} {}", [first, last].into_iter().dedup().join("-")))
+    };
+    let rest = [
+        src.map(|src| format!("{family} saddr {}", src.trunc())),
+        range(&format!("{protocol} sport"), src_port),
+        range(&format!("{protocol} dport"), dst_port),
+        match length {
+            _ if is_v4 => range("ip length", length),
+            // This field leaves out the header's 40 bytes.
+            length => {
+                range("ip6 length", length.map(|it| (it.0.saturating_sub(40), it.1.saturating_sub(40))))
+            }
+        },
+        tcp_flags.map(|TcpFlags { set, clear }| format!("tcp flags & {:#x} == {set:#x}", set | clear)),
+    ];
+    let later_fragment = match is_v4 {
+        true => of_protocol("ip protocol") + " ip frag-off & 0x1fff != 0",
+        false => of_protocol("frag nexthdr") + " frag frag-off != 0",
+    };
+    let starts = match protocol {
+        _ if !is_v4 && length.is_some_and(|(_, last)| last < 40) => vec![],
+        _ if fragment => vec![Some(later_fragment)],
+        _ if has_header => vec![None],
+        // The kernel finds no protocol in a later fragment of an extension header.
+        Protocol::Other if !is_v4 => vec![Some(of_protocol("meta l4proto")), Some(later_fragment)],
+        _ => vec![Some(of_protocol("meta l4proto"))],
+    };
+    starts.iter().map(|start| start.iter().chain(rest.iter().flatten()).join(" ")).collect()
+}
+
+fn number(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
+
+fn family(net: IpNet) -> &'static str {
+    if net.addr().is_ipv4() { "ip" } else { "ip6" }
+}
+
+/// Names cannot hold colons.
+fn name(text: String) -> String {
+    text.replace(':', "-")
+}
+
+fn net(name: &str) -> Option<IpNet> {
+    name.replace('-', ":").parse().ok()
+}
+
+pub(super) fn chain_name(target: IpNet) -> String {
+    name(format!("to_{target}"))
+}
+
+/// The target of the filter that a chain, counter or limit is for.
+pub(super) fn target_of(name: &str) -> Option<IpNet> {
+    net(name.split('_').nth(1)?)
+}
+
+/// The target, classes and cell that a counter is for.
+pub(super) fn scope_of(counter: &str) -> Option<(IpNet, ClassSet, Option<IpNet>)> {
+    let ("count", target, classes, cell) = counter.split('_').collect_tuple()? else { return None };
+    let classes = classes.split('.').map(|place| Class::ALL.get(place.parse::<usize>().ok()?).copied());
+    Some((net(target)?, classes.collect::<Option<_>>()?, net(cell)))
+}

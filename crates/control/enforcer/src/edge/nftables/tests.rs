@@ -1,0 +1,137 @@
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use floodwall_model::{Action, Class, ClassSet, Match, Protocol, Selector};
+use floodwall_testkit::{Network, shell};
+use socket2::{Domain, Socket, Type};
+
+use super::*;
+use crate::edge::specimens::{Dice, Packet, net};
+
+fn dropping(protocols: &[Protocol]) -> Vec<Match> {
+    protocols.iter().map(|it| Match { selector: Selector::whole(*it), action: Action::Drop }).collect()
+}
+
+#[test]
+fn many_rules_need_no_sets() {
+    let Chain { rules, .. } =
+        Chain::filter(net("10.0.0.7/32"), &[], dropping(&[Protocol::Icmp, Protocol::Other]), &[]);
+    assert!(rules.len() == 2 && rules.iter().all(|rule| !rule.contains('{')), "{rules:?}");
+}
+
+#[test]
+fn a_counter_that_is_set_back_to_a_saved_value_has_not_grown_by_that_value() {
+    let chain = Chain::filter(net("10.0.0.7/32"), &[], dropping(&[Protocol::Udp]), &[]);
+    let (mut table, name) = (Known::default(), chain.counters.first());
+    let grown = [60_000, 66_000, 61_000, 63_000].map(|packets| {
+        let counter = serde_json::json!({ "name": name, "packets": packets, "bytes": 0 });
+        let listing =
+            serde_json::json!({ "nftables": [{ "table": { "handle": 1 } }, { "counter": counter }] });
+        table.read(serde_json::from_value(listing).unwrap()).iter().map(|it| it.dropped.packets).sum::<u64>()
+    });
+    assert_eq!(grown, [0, 6000, 0, 2000]);
+}
+
+/// The address itself, or one that stands for it in IPv6.
+fn mapped(address: IpAddr, is_v6: bool) -> IpAddr {
+    match address {
+        IpAddr::V4(v4) if is_v6 => Ipv6Addr::from(0x2001_0db8 << 96 | u128::from(v4.to_bits())).into(),
+        address => address,
+    }
+}
+
+fn mapped_net(net: IpNet, is_v6: bool) -> IpNet {
+    IpNet::new_assert(mapped(net.addr(), is_v6), net.prefix_len() + 96 * u8::from(is_v6))
+}
+
+fn send(packet: Packet, is_v6: bool) {
+    let (protocol, dst) = (packet.protocol.number(true).unwrap(), mapped(packet.dst, is_v6));
+    let offset = 200 * u8::from(packet.is_later_fragment);
+    let mut bytes = match (mapped(packet.src, is_v6), dst) {
+        (IpAddr::V4(src), IpAddr::V4(dst)) => {
+            [&[0x45, 0, 0, 0, 0, 7, 0, offset, 60, protocol, 0, 0][..], &src.octets(), &dst.octets()].concat()
+        }
+        (IpAddr::V6(src), IpAddr::V6(dst)) => {
+            let [high, low] = (packet.length - 40).to_be_bytes();
+            let fragment = [protocol, 0, 0, offset, 0, 0, 0, 7];
+            let (next, fragment) =
+                if packet.is_later_fragment { (44, &fragment[..]) } else { (protocol, &[][..]) };
+            [&[0x60, 0, 0, 0, high, low, next, 60][..], &src.octets(), &dst.octets(), fragment].concat()
+        }
+        _ => unreachable!(),
+    };
+    bytes.extend(
+        [packet.src_port, packet.dst_port, 0, 0, 0, 0, 0x5000 | u16::from(packet.flags)]
+            .map(u16::to_be_bytes)
+            .concat(),
+    );
+    bytes.resize(packet.length.into(), 0);
+    let to = SocketAddr::new(dst, 0);
+    Socket::new(Domain::for_address(to), Type::RAW, Some(255.into()))
+        .unwrap()
+        .send_to(&bytes, &to.into())
+        .unwrap();
+}
+
+async fn start() -> Nftables {
+    Network::enter();
+    shell("ip route add 10.0.0.0/8 dev lo; ip route add local 2001:db8::/32 dev lo");
+    let mut edge = Nftables::default();
+    edge.inspect().await.unwrap();
+    edge
+}
+
+async fn install(edge: &mut Nftables, target: IpNet, matches: Vec<Match>, cells: &[IpNet]) {
+    let wanted = [(chain_name(target), Chain::filter(target, &[], matches, cells))].into();
+    nft(&["--file", "-"], &edge.table.script(&wanted, &[], true).join("\n")).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn the_kernel_drops_just_the_packets_that_meet_every_field_of_a_match_that_drops() {
+    let (mut edge, mut dropped) = (start().await, 0);
+    for seed in 0..60 {
+        let (dice, is_v6) = (&mut Dice(seed), seed % 2 == 1);
+        let matches: Vec<_> = (0..6).map(|_| dice.any_match()).collect();
+        let in_family = matches.iter().map(|&Match { selector, action }| Match {
+            selector: Selector { src: selector.src.map(|it| mapped_net(it, is_v6)), ..selector },
+            action,
+        });
+        install(&mut edge, mapped_net(net("10.0.0.7/32"), is_v6), in_family.collect(), &[]).await;
+        let (hit, spared): (Vec<_>, _) =
+            (0..300).map(|_| dice.any_packet()).partition(|it| it.allowance(&matches) == Some(0));
+        for (due, packets) in [(hit.len() as u64, hit), (0, spared)] {
+            packets.into_iter().for_each(|packet| send(packet, is_v6));
+            let counted: u64 = edge.inspect().await.unwrap().iter().map(|it| it.dropped.packets).sum();
+            assert_eq!(counted, due, "seed {seed}: {matches:#?}");
+            dropped += counted;
+        }
+    }
+    assert!(dropped > 1000);
+}
+
+#[tokio::test]
+#[ignore = "needs root and nftables"]
+async fn drops_are_counted_by_cell_and_class_up_to_the_last_before_a_filter_goes() {
+    let mut edge = start().await;
+    for is_v6 in [false, true] {
+        let nets = ["10.0.0.0/16", "10.0.255.0/24", "10.0.255.7/32", "10.1.0.0/32"]
+            .map(|it| mapped_net(net(it), is_v6));
+        let [target, row, host, other] = nets;
+        install(&mut edge, target, dropping(&[Protocol::Tcp]), &[host, row]).await;
+        for (dst, flags, count) in
+            [("10.0.0.1", 0x10, 1), ("10.0.255.6", 2, 1), ("10.0.255.255", 2, 1), ("10.0.255.7", 0x12, 3)]
+        {
+            (0..count)
+                .for_each(|_| send(Packet { protocol: Protocol::Tcp, flags, ..Packet::to(dst) }, is_v6));
+        }
+        install(&mut edge, other, dropping(&[Protocol::Tcp]), &[]).await;
+        let counted = edge.inspect().await.unwrap().into_iter().filter(|it| it.dropped.packets > 0);
+        let counted: BTreeSet<_> =
+            counted.map(|it| (it.target, it.cell, it.classes, it.dropped.packets)).collect();
+        let due = [(target, Class::Tcp, 1), (row, Class::Syn, 2), (host, Class::Tcp, 3)];
+        assert_eq!(
+            counted,
+            due.map(|(cell, class, count)| (target, Some(cell), ClassSet::from(class), count)).into()
+        );
+    }
+}
