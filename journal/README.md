@@ -41,6 +41,7 @@ the sketch. The files follow the data's path.
 - [One write to the edges for each flood](fan-out.md)
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
+- [A restore is declared](restore.md)
 - [Counting quiet seconds](quiet-counting.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)

@@ -37,3 +37,30 @@ position of a hook that it does not know.
 
 **Prefixes and FastNetMon scripts.** The public ones that were read pass their first argument to a router or a
 mail. Given a /16, a blackholing script would take 65,536 addresses off the network, so wider rules are opt-in.
+
+## One reconciler
+
+Scripts that ban had come to be kept in line with a record of their calls, while all other hooks replayed a queue. The queue had
+three faults. Past 10,000 events it was thinned, so rules that came and went were never heard of. A late message from a dead leader
+reopened an incident for good. And it was sent as fast as the receiver answered: 100 posts to Slack in 0.3 s.
+
+Now one core works out every hook's calls, and one loop makes them. PagerDuty keeps a state just as a script does, so it got the same record,
+with the same repeats after a call whose end nobody saw. That also lets what is in force go first. At 120 events a minute, a storm of
+10,000 rules is nearly three hours of queue, and a new incident would have waited behind it.
+
+| for a hook that is far behind | why not |
+| --- | --- |
+| only compare what is wanted with what was told | It misses what came and went, and JSON hooks are promised every event, with the same bytes. |
+| read what came and went from the attack records | Records have no changes and no sequence numbers, alerts' records are capped, and each controller has its own copy. |
+| **keep older events in the ledger, compressed by the thousand** | Chosen. Every event stays as it was. Snapshots grow only while a hook is over 5,000 behind. |
+
+The ledger still needs a bound, which is a million events, or about 80 minutes of 10,000 floods that each start and end every
+100 s. Past it the hook gets a `sync`, and `status` says so. Incidents still end then, since their record does not depend on events.
+
+The core follows events to know which subjects to look at, so only a new leader goes through every rule. Covers' members are still
+worked out from the whole history, but only after an event that bears on a wide rule.
+
+**A subnet's rule and a script that takes only addresses.** Take two scripts, of which one mails its argument and the other
+blackholes it. They are configured alike and answer alike. For a carpet on a /24, the first should be called. Calling the second for 256
+addresses blackholes hosts that are each under their limit, and calling it for the network's address stops nothing. So neither is
+called, and `fastnetmon-cidr` is how an operator says which it is. Where no edge is real, `status` names the rule.

@@ -17,3 +17,5 @@ carries the generation and every old plan is read unchanged, with the same diges
 
 The plan alone left a hole: a starting node goes by its own file, and an old file names the old controller as a
 place to get the plan from. Nodes now keep their peers' generations in `peers.json`.
+
+A restore [replaces the authority](restore.md), so no revocation has to outlive one.

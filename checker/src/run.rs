@@ -127,7 +127,7 @@ impl Run {
     }
 
     fn watcher(&self, name: &str) -> Watcher {
-        let (api, node) = (Api::new(&self.cluster.token), self.cluster.node(name).clone());
+        let (api, node) = (self.api.another(), self.cluster.node(name).clone());
         Watcher {
             api,
             node,

@@ -20,6 +20,7 @@ with Cluster("customer,prefix\nacme,198.18.0.0/16\n") as cluster:
     cluster.kill(*cluster.nodes)
     for name in [] if CONTROL else cluster.role("controller"):
         shutil.rmtree(cluster.data_dir(name))
+    cluster.declare_restore()
     for name in cluster.nodes:
         cluster.start(name)
     cluster.wait_ready()

@@ -2,7 +2,7 @@
 
 Input: the cluster is backed up at plan 1, and bolt is added as plan 2. The collector is paused, standing for a site that
 is cut off. Every other node is stopped, restored by docs/backup.md and started. cask is added, which is plan 2 again.
-The collector goes on, and hears the controllers. One of cask's hosts gets three times its limit.
+The collector restarts with its new bundle, and hears the controllers. One of cask's hosts gets three times its limit.
 
 Right: the flood is blocked, and no complete window lacks it.
 With --control the collector goes on before cask is added.
@@ -20,19 +20,23 @@ def main():
         cluster.back_up_folder()
         cluster.back_up("controller-0")
         cluster.must("customer", "set", "bolt", "198.19.0.0/24", "host_pps=200k")
-        collector, others = cluster.processes["collector-0"], [name for name in cluster.nodes if name != "collector-0"]
+        collector, others = cluster.processes.pop("collector-0"), [name for name in cluster.nodes if name != "collector-0"]
         collector.send_signal(signal.SIGSTOP)
         cluster.stop(*others)
         cluster.restore_folder()
         cluster.restore("controller-0")
         cluster.wipe("controller-1", "controller-2")
+        cluster.declare_restore()
+        cluster.processes["collector-0"] = collector
         cluster.start(*others)
         cluster.wait_ready(*cluster.role("controller"))
         if CONTROL:
             collector.send_signal(signal.SIGCONT)
+            cluster.restart("collector-0")
             time.sleep(5)
         say(cluster.must("customer", "set", "cask", "198.19.7.0/24", "host_pps=200k").strip())
         collector.send_signal(signal.SIGCONT)
+        cluster.restart("collector-0")
         cluster.wait_ready()
         traffic = load_rig.Traffic(cluster, "198.18.1.1")
         time.sleep(10)

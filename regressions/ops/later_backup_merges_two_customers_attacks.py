@@ -1,7 +1,7 @@
 """After a whole restore, a controller from a later backup merges two customers' attacks that share an id.
 
 Input: a backup, then acme gets a flood of 3 Mpps (an alert), then a second backup. The controllers are restored from the first
-by docs/backup.md, while the other nodes run on. bolt gets a flood of 500 kpps, whose alert has the same id. One controller then
+by docs/backup.md. bolt gets a flood of 500 kpps, whose alert has the same id. One controller then
 loses its disk and gets the second backup ("An old copy of the folder is safe too").
 
 Right (docs/after-an-attack.md): bolt's record keeps its peak of 500 kpps. With --control it gets the first backup.
@@ -34,6 +34,8 @@ def main():
             cluster.stop(*names)
             cluster.wipe(*names)
             shutil.copytree(backup, cluster.data(NODE))
+            if len(names) > 1:
+                cluster.declare_restore()
             cluster.start(*names)
             cluster.wait_ready()
 

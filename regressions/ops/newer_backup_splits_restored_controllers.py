@@ -43,6 +43,7 @@ def main():
         cluster.stop_all()
         cluster.wipe(*controllers)
         shutil.copytree(first, cluster.data(NODE))
+        cluster.declare_restore()
         cluster.start(*cluster.nodes)
         cluster.wait_ready()
         wanted = [f"198.18.2.{n}/32" for n in (1, 2, 3)]

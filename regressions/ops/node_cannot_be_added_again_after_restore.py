@@ -40,6 +40,7 @@ def main():
         cluster.restore_folder()
         cluster.restore("controller-0")
         cluster.wipe("controller-1", "controller-2")
+        cluster.declare_restore()
         cluster.start(*controllers)
         cluster.wait_ready()
         time.sleep(3)

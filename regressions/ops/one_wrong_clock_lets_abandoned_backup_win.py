@@ -69,6 +69,7 @@ def attempt():
         cluster.stop_all()
         cluster.wipe(*controllers)
         shutil.copytree(monday, cluster.data(NODE))
+        cluster.declare_restore()
         cluster.ahead = -86_400 if BEHIND and not CONTROL else 0
         start_all()
         wanted = [f"198.18.2.{n}/32" for n in (1, 2, 3)]

@@ -45,6 +45,8 @@ def main():
             restore_folder(cluster)
             cluster.restore("controller-0")
             cluster.wipe("controller-1", "controller-2")
+            cluster.declare_restore()
+            shutil.copytree(cluster.dir + "/secrets", cluster.root + "/backup/folder/secrets", dirs_exist_ok=True)
             cluster.start(*cluster.role("controller"))
             cluster.wait_ready()
             time.sleep(3)

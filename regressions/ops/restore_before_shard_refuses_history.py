@@ -35,6 +35,7 @@ def main():
         cluster.restore_folder()
         cluster.restore("controller-0", "aggregator-0-0")
         cluster.wipe("controller-1", "controller-2")
+        cluster.declare_restore()
         cluster.start(*cluster.nodes)
         cluster.wait_ready()
         say(cluster.must("plan", "diff").strip())

@@ -68,6 +68,7 @@ class Aged(Cluster):
         self.restore_folder()
         self.restore("controller-0")
         self.wipe("controller-1", "controller-2")
+        self.declare_restore()
         self.start(*self.nodes)
         self.wait_ready()
         say(self.must("plan", "diff").strip())

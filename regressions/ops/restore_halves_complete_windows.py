@@ -59,6 +59,7 @@ def main():
         cluster.restore_folder()
         cluster.wipe(*controllers)
         cluster.restore("controller-0")
+        cluster.declare_restore()
         cluster.start(*controllers)
         cluster.wait_ready(*cluster.nodes)
         time.sleep(12)

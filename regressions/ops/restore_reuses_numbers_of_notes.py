@@ -2,7 +2,7 @@
 
 Input: a controller is backed up. Two reloads change only a note. A client downloads that plan. All nodes stop, the controllers are
 restored by docs/backup.md, and the others keep their folders. Customers are added. The client posts its download with its `based_on`.
-Right (changelog: "no plan number is used again if any node kept its folder"): the post gets 409, and the new customers stay.
+Right (docs/backup.md): the post gets 409, and the new customers stay.
 With --control the two reloads change a limit.
 """
 from ops_rig import *
@@ -23,6 +23,7 @@ def main():
         c.restore_folder()
         c.wipe(*controllers)
         c.restore("controller-0")
+        c.declare_restore()
         c.start(*c.nodes)
         c.wait_ready()
         time.sleep(12)

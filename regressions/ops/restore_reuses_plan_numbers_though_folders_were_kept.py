@@ -4,8 +4,7 @@ Input: backup at plan 1. A limit is changed (plan 2), and A downloads that custo
 are restored by docs/backup.md. Every other node keeps its folder, and step 4 starts it. B adds the customer bolt, and blocks one
 of its addresses. A edits the download, and posts it to /reload with its `based_on`.
 
-Right (docs/backup.md): "Nodes that ran on, or kept their folders, follow the restored cluster ... The restored plan gets a new number
-if they hold a later one. If none has kept its folder, plan numbers are used again". So A's file is refused, and bolt and its rule stay.
+Right (docs/backup.md): no plan number is used again. So A's file is refused, and bolt and its rule stay.
 With --control the other nodes run on through the restore.
 """
 
@@ -29,6 +28,7 @@ def main():
         cluster.restore_folder()
         cluster.wipe(*controllers)
         cluster.restore("controller-0")
+        cluster.declare_restore()
         cluster.start(*stopped)
         cluster.wait_ready()
         time.sleep(12)

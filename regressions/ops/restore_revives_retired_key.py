@@ -1,7 +1,7 @@
 """The manual's restore makes the key of a retired node valid again, and the manual does not say so.
 
 Input: three machines and a fourth with a collector. The cluster is backed up. The fourth machine's collector is retired,
-which docs/keys.md gives as the way to revoke its key. The backup is restored by the five steps of docs/backup.md, and
+which docs/keys.md gives as the way to revoke its key. The backup is restored by docs/backup.md, and
 the replicas keep their folders. The retired machine is started with its old bundle, and is sent a flood.
 
 Right: the retired collector stays refused, and starts no block.
@@ -11,7 +11,7 @@ With --control nothing is restored.
 import time
 
 import load_rig
-from ops_rig import CONTROL, Cluster, judge, machines, say, until
+from ops_rig import CONTROL, HOSTS, Cluster, judge, machines, say, until
 
 
 def main():
@@ -25,7 +25,7 @@ def main():
         if not CONTROL:
             cluster.restore_folder()
             cluster.restore("controller-0", "aggregator-0-0")
-            cluster.wipe("controller-1", "controller-2")
+            cluster.declare_restore("--from", "controller-0", hosts=HOSTS)
         cluster.start(*set(cluster.nodes) - {"collector-1"})
         cluster.wait_ready()
         say(cluster.cli("plan", "diff").stdout)

@@ -53,6 +53,7 @@ def main():
         nodes = dict(cluster.nodes)
         cluster.stop_all()
         cluster.restore_folder()
+        cluster.declare_restore()
         restored, cluster.nodes = list(cluster.nodes), nodes
         cluster.restore("controller-0", "aggregator-0-0")
         cluster.wipe("controller-1", "controller-2")

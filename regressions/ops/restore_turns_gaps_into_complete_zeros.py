@@ -43,6 +43,8 @@ def main():
             shutil.rmtree(cluster.dir + "/secrets")
             cluster.restore_folder()
             cluster.restore("controller-0")
+        if not CONTROL:
+            cluster.declare_restore()
         cluster.start(*controllers)
         cluster.wait_ready()
         if CONTROL:

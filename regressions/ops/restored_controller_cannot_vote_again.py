@@ -24,6 +24,8 @@ def main():
         if not CONTROL:
             cluster.restore("controller-0")
             cluster.wipe("controller-1", "controller-2")
+        if not CONTROL:
+            cluster.declare_restore()
         cluster.start(*controllers)
         cluster.wait_ready()
         cluster.must("rules", "add", "198.18.5.1")

@@ -3,17 +3,17 @@
 Input: the folder is backed up, and a collector is retired. All three controllers lose their disks, and the folder is
 restored. The other nodes run on. The retired collector starts with its old key.
 
-Right (docs/backup.md): "Keys and tokens that were revoked since stay revoked, once a node that kept its folder has connected."
+Right (docs/backup.md): no key from before a restore works after it.
 With --control a controller's backup of the same age is restored too.
 """
 
 import time
 
-from ops_rig import CONTROL, Cluster, judge, until
+from ops_rig import CONTROL, HOSTS, Cluster, judge, machines, until
 
 
 def main():
-    with Cluster(options=["--collectors", 2]) as cluster:
+    with Cluster(hosts=[*machines(), ("127.0.5.4", "collectors = 1")]) as cluster:
         cluster.back_up_folder()
         cluster.back_up("controller-0")
         cluster.must("retire", "collector-1")
@@ -23,6 +23,7 @@ def main():
         cluster.wipe("collector-1", *cluster.role("controller"))
         if CONTROL:
             cluster.restore("controller-0")
+        cluster.declare_restore(hosts=HOSTS)
         cluster.start(*cluster.role("controller"))
         cluster.wait_ready()
         time.sleep(20)

@@ -30,6 +30,7 @@ def main():
             cluster.wipe(*controllers)
             shutil.copytree(backup + "/folder", cluster.dir, dirs_exist_ok=True)
             shutil.copytree(backup + "/controller-0", cluster.data("controller-0"))
+            cluster.declare_restore()
             cluster.start(*controllers)
             cluster.wait_ready()
             time.sleep(10)

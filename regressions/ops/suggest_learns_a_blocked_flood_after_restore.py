@@ -30,6 +30,8 @@ def main():
         if not CONTROL:
             cluster.wipe(*controllers)
             cluster.restore("controller-0")
+        if not CONTROL:
+            cluster.declare_restore()
         cluster.start(*controllers)
         cluster.wait_ready()
         time.sleep(5)

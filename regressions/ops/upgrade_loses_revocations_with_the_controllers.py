@@ -5,7 +5,7 @@ which ends with new bundles and a restart of the controllers. The folder is back
 collector is retired, and the bundles are copied. All controllers lose their disks, and the folder is restored. The other nodes run on.
 The retired collector starts with its old key.
 
-Right (docs/backup.md): "Keys and tokens that were revoked since stay revoked, once a node that kept its folder has connected."
+Right (docs/backup.md): no key from before a restore works after it.
 With --control the cluster is made with this version.
 """
 
@@ -14,14 +14,14 @@ import shutil
 import sys
 import time
 
-from ops_rig import CONTROL, Cluster, NotJudged, judge, machines, say, until
+from ops_rig import CONTROL, HOSTS, Cluster, NotJudged, judge, machines, say, until
 
 
 def main():
     new, old = os.path.abspath(sys.argv[1]), os.environ.get("FLOODWALL_OLD") or shutil.which("floodwall-0.4.0")
     if not old:
         raise NotJudged("set FLOODWALL_OLD to the 0.4.0 program")
-    with Cluster(hosts=machines(collectors=(1, 1, 0)), program=new if CONTROL else old) as cluster:
+    with Cluster(hosts=[*machines(), ("127.0.5.4", "collectors = 1")], program=new if CONTROL else old) as cluster:
         controllers, gone = cluster.role("controller"), cluster.role("collector")[1]
         cluster.program = new
         cluster.must("check")
@@ -41,6 +41,7 @@ def main():
         cluster.stop(gone, *controllers)
         cluster.restore_folder()
         cluster.wipe(gone, *controllers)
+        cluster.declare_restore(hosts=HOSTS)
         cluster.start(*controllers)
         cluster.wait_ready()
         time.sleep(20)

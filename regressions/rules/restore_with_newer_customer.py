@@ -39,6 +39,7 @@ with Cluster() as cluster:
     for name in cluster.role("controller"):
         shutil.rmtree(cluster.data(name))
     shutil.copytree(cluster.root + "/backup", cluster.data("controller-0"))
+    cluster.declare_restore()
     for name in cluster.nodes:
         cluster.start(name)
     if wait_for(lambda: all(cluster.is_ready(name) for name in cluster.nodes if name != "enforcer-0"), 40) is None:

@@ -3,7 +3,7 @@
 Input: a controller is backed up, and then a host gets a rule. Every data folder is lost, the cluster is restored by
 docs/backup.md, and the host gets a rule again. With --control the backup is taken after the first rule, which is then withdrawn.
 
-Right: each `rule.start` is followed by its `rule.end` once the rule is gone, and two rules never have one id.
+Right: a `sync` event that lists no rule comes between the two starts, and two rules never have one id.
 """
 
 import json
@@ -20,6 +20,17 @@ def told(cluster: Cluster, kind: str) -> list[str]:
     with open(cluster.dir + "/events") as lines:
         events = {event["id"]: event for event in (json.loads(line) for line in lines if line.strip())}
     return [event["rule"]["id"] for event in events.values() if event["event"] == kind]
+
+
+def still_open(cluster: Cluster) -> set[str]:
+    ids = set()
+    with open(cluster.dir + "/events") as lines:
+        for event in (json.loads(line) for line in lines if line.strip()):
+            if event["event"] == "sync":
+                ids = {it["id"] for it in event["open"]}
+            else:
+                (ids.discard if event["event"].endswith(".end") else ids.add)(event["rule"]["id"])
+    return ids
 
 
 def back_up(cluster: Cluster) -> None:
@@ -47,13 +58,15 @@ with cluster:
         cluster.stop(name)
     shutil.rmtree(cluster.dir + "/data")
     shutil.copytree(cluster.root + "/backup", cluster.dir + "/data/controller-0")
+    cluster.declare_restore()
     for name in cluster.nodes:
         cluster.start(name)
     cluster.wait_ready()
     if CONTROL:
         cluster.withdraw(first)
-    wait_for(lambda: told(cluster, "rule.end"), 20, every=0.5)
+    wait_for(lambda: not still_open(cluster), 20, every=0.5)
+    left = still_open(cluster)
     cluster.add(HOST)
     wait_for(lambda: len(told(cluster, "rule.start")) == 2, 10)
-    starts, ends = told(cluster, "rule.start"), told(cluster, "rule.end")
-finish(len(set(starts)) == 2 and ends == starts[:1], f"the hook was told of the starts {starts} and the ends {ends}")
+    starts = told(cluster, "rule.start")
+finish(len(set(starts)) == 2 and not left, f"the hook was told of the starts {starts}, and between them took {left} to be in force")

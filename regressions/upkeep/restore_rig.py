@@ -54,6 +54,8 @@ def check_restore(kept: list[str], is_right: Callable[[set[str], set[str]], bool
             if name not in kept:
                 shutil.rmtree(f"{cluster.dir}/data/{name}")
         shutil.copytree(cluster.root + "/backup", cluster.dir + "/data/controller-0")
+        cluster.declare_restore()
+        open(cluster.dir + "/calls", "w").close()  # The manual's step of removing the script's bans.
         for name in cluster.nodes:
             cluster.start(name)
         cluster.wait_ready()

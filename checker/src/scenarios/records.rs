@@ -266,6 +266,9 @@ pub(super) fn restore(setting: &Setting) -> Result<Report> {
     names.iter().filter(|name| is_copied(name)).try_for_each(|name| run.cluster.copy_disk(name))?;
     run.at(copied + 2.0).operate(&format!("rules add {new}"))?;
     names.iter().try_for_each(|name| run.at(copied + 5.0).kill(name))?;
+    run.operate("restore --from controller-1")?;
+    run.cluster.token = run.operate("token")?.trim().into();
+    run.api.set_token(&run.cluster.token);
     for name in &names {
         let is_edge = name.starts_with("enforcer");
         run.restart(
@@ -291,7 +294,7 @@ pub(super) fn restore(setting: &Setting) -> Result<Report> {
         run.expect(holds, "a restore brings the saved minutes back", &name);
         let url = format!("{}/api/v1/whoami", run.cluster.node(&name).http);
         let (code, _) = Api::new(token.trim()).send("GET", &url, None)?;
-        run.expect(code == 200, "a restore brings the tokens back", format!("{name}: {code}"));
+        run.expect(code == 401, "no token from before a restore is taken", format!("{name}: {code}"));
     }
     run.finish()
 }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use floodwall_keys::generation;
-use floodwall_model::{NodeName, Role};
+use floodwall_model::{Lineage, NodeName, Role};
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, value};
 
 use crate::base::write_base;
@@ -90,10 +90,7 @@ impl Config {
         if self.nodes().all(|node| node.host != old) {
             return Err(Error::in_file(&self.source.path, format!("no node is on {old}")));
         }
-        // The file may be older than the last keys, and after a restore the whole folder is. The time is past them all.
-        let issued = |node| self.secrets().generation(node).unwrap_or(0).max(node.member().key_generation);
-        let known = self.nodes().filter(|node| node.host == old).map(issued).max().unwrap_or(0);
-        let next = generation_after(known).map_err(|cause| Error::in_file(&self.source.path, cause))?;
+        let next = self.next_generation(self.nodes().filter(|node| node.host == old))?;
         let config = self.edit_nodes(|tables| {
             for table in tables.iter_mut().filter(|table| has(table, "host", old)) {
                 if new.host != old {
@@ -108,6 +105,32 @@ impl Config {
         self.note_keys_in_force(old)?;
         self.forget_pulled_moves(old)?;
         config.save()
+    }
+
+    /// Begins a lineage: a new authority, a new key for every node, and new tokens. It can be repeated if it is interrupted.
+    pub fn restore(&self, from: Option<&str>) -> Result<Lineage, Error> {
+        self.refuse_bundle()?;
+        if let Some(node) =
+            from.map(|name| self.node(name)).transpose()?.filter(|it| it.role != Role::Controller)
+        {
+            return Err(Error::in_file(&self.source.path, format!("{} is not a controller", node.name)));
+        }
+        self.check_hooks()?;
+        self.plan()?;
+        // The backup's plan may ask for later keys than this folder knows of.
+        let generation = self.next_generation(self.nodes())?;
+        let lineage = self.secrets().begin_lineage(from.map(NodeName::from))?;
+        self.secrets()
+            .issue(&Vec::from_iter(self.nodes().map(|node| node.with_key_generation(generation))))?;
+        self.forget_keys_in_force();
+        Ok(lineage)
+    }
+
+    /// The file may be older than the last keys, and a restored folder as a whole is. The time is past them all.
+    fn next_generation<'a>(&self, nodes: impl Iterator<Item = &'a Node>) -> Result<u32, Error> {
+        let issued = |node| self.secrets().generation(node).unwrap_or(0).max(node.member().key_generation);
+        generation_after(nodes.map(issued).max().unwrap_or(0))
+            .map_err(|cause| Error::in_file(&self.source.path, cause))
     }
 
     /// Fails if the folder has a revoked key, another host's or none for one of its nodes. `in_force` has the cluster's generations.
@@ -146,13 +169,18 @@ impl Config {
         self.with_text(document.to_string())
     }
 
-    fn with_text(&self, text: String) -> Result<Self, Error> {
+    fn refuse_bundle(&self) -> Result<(), Error> {
         if self.dir.join(THIS_HOST).exists() {
             return Err(Error::in_file(
                 &self.dir,
                 "this is one host's bundle; change the folder that `init` wrote",
             ));
         }
+        Ok(())
+    }
+
+    fn with_text(&self, text: String) -> Result<Self, Error> {
+        self.refuse_bundle()?;
         Ok(Self {
             base: self.base.clone(),
             ..Self::parse(SourceFile { path: self.source.path.clone(), text })?

@@ -75,6 +75,11 @@ impl HookFormat {
 }
 
 impl Hook {
+    /// Whether it is a FastNetMon script.
+    pub fn bans(&self) -> bool {
+        matches!(&self.kind, HookKind::Script(script) if script.format.is_fastnetmon())
+    }
+
     pub(crate) fn secret_files(&self) -> Vec<&str> {
         let HookKind::Webhook(Webhook { url, token_file, .. }) = &self.kind else { return Vec::new() };
         let url_file = if let HookUrl::InFile(file) = url { Some(file) } else { None };

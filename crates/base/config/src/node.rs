@@ -52,6 +52,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn with_key_generation(&self, key_generation: u32) -> Self {
+        Self { key_generation, ..self.clone() }
+    }
+
     /// The `host:port` to which routers export, if this is a collector.
     pub fn flows(&self) -> Option<String> {
         self.flows_port.map(|port| self.authority(port))

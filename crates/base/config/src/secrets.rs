@@ -5,8 +5,8 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use floodwall_keys::{Authority, Credentials};
-use floodwall_model::Role;
+use floodwall_keys::{Authority, Credentials, Declaration};
+use floodwall_model::{Lineage, NodeName, Role};
 
 use crate::replace::{PRIVATE, replace_file};
 use crate::{Error, Node};
@@ -19,8 +19,6 @@ const READ_ONLY_TOKEN: &str = "read-only.token";
 const TOKEN_DIGESTS: &str = "token-digests";
 /// The digests of the tokens that renewals have replaced. A node keeps a copy with its data.
 const REVOKED_TOKENS: &str = "revoked-tokens";
-/// Only in the bundles of controllers' hosts.
-const REVOCATION_SECRET: &str = "revocation.secret";
 
 /// A cluster's or a host's secrets, which only their owner can read.
 #[derive(Clone, Debug)]
@@ -44,13 +42,6 @@ impl Secrets {
     /// A token that only one enforcer takes. It follows from that node's key, so its own host can tell it.
     pub fn edge_token(&self, enforcer: &Node) -> Result<String, Error> {
         Ok(floodwall_keys::token_digest(&format!("edge token of {}", self.credentials(enforcer)?.key_pem)))
-    }
-
-    /// What controllers seal revocations with. It follows from the authority's key, so every backup of the folder has the
-    /// same. A bundle that an earlier version wrote lacks it.
-    pub fn revocation_secret(&self) -> Option<String> {
-        let derived = |key| floodwall_keys::token_digest(&format!("revocations of {key}"));
-        self.token(AUTHORITY_KEY).map(derived).or_else(|_| self.token(REVOCATION_SECRET)).ok()
     }
 
     /// What a node's HTTP server checks tokens against: the digests of the operator's and of the read-only one.
@@ -98,8 +89,7 @@ impl Secrets {
         Ok(())
     }
 
-    /// Fails unless the folder has the tokens with these digests, or has renewed them. A restore can leave a folder with
-    /// tokens that nobody has revoked, and its bundles would put those in place of the ones in force.
+    /// Fails unless the folder has the tokens with these digests, or has renewed them. The controllers list no others.
     pub fn check_succeeds(&self, in_force: &[String]) -> Result<(), Error> {
         let known = Vec::from_iter(self.own_digests().chain(lines(&self.0.join(REVOKED_TOKENS))));
         if self.0.join(AUTHORITY_KEY).exists() && in_force.iter().any(|digest| !known.contains(digest)) {
@@ -132,7 +122,9 @@ impl Secrets {
     /// The generation of the key that a node has here.
     pub(crate) fn generation(&self, node: &Node) -> Result<u32, Error> {
         let [cert, _] = files_of(&node.name);
-        let holder = self.credentials(node)?.holder().ok().flatten();
+        let credentials = self.credentials(node)?;
+        credentials.check().map_err(|error| Error::in_file(&self.0.join(&cert), error))?;
+        let holder = credentials.holder().ok().flatten();
         Ok(holder
             .ok_or_else(|| Error::in_file(&self.0.join(cert), "it is no node's certificate"))?
             .key_generation)
@@ -141,6 +133,22 @@ impl Secrets {
     /// Makes a new authority and new tokens.
     pub(crate) fn generate(&self) -> Result<(), Error> {
         let authority = Authority::generate().map_err(|error| Error::in_file(&self.0, error))?;
+        self.start_with(&authority)
+    }
+
+    /// The same for a restore.
+    pub(crate) fn begin_lineage(&self, from: Option<NodeName>) -> Result<Lineage, Error> {
+        let next = self.declaration()?.next(from);
+        self.start_with(&Authority::declaring(&next).map_err(|error| Error::in_file(&self.0, error))?)?;
+        Ok(next.lineage)
+    }
+
+    fn declaration(&self) -> Result<Declaration, Error> {
+        Declaration::of(&self.authority_pem()?)
+            .map_err(|error| Error::in_file(&self.0.join(AUTHORITY_CERT), error))
+    }
+
+    fn start_with(&self, authority: &Authority) -> Result<(), Error> {
         self.write(AUTHORITY_CERT, &authority.cert_pem())?;
         self.write(AUTHORITY_KEY, &authority.key_pem())?;
         self.renew_tokens(&[])
@@ -176,10 +184,7 @@ impl Secrets {
         let [cert, key] = files_of(&node.name);
         let mut names = vec![AUTHORITY_CERT, &cert, &key];
         match node.role {
-            Role::Controller => {
-                names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]);
-                self.revocation_secret().map_or(Ok(()), |secret| to.write(REVOCATION_SECRET, &secret))?;
-            }
+            Role::Controller => names.extend([OPERATOR_TOKEN, READ_ONLY_TOKEN]),
             Role::Enforcer => to.write(TOKEN_DIGESTS, &self.digests()?)?,
             Role::Collector | Role::Aggregator => {}
         }
@@ -200,9 +205,7 @@ impl Secrets {
         let mut names: Vec<_> =
             gone.flat_map(|name| files_of(&name)).filter(|it| self.0.join(it).exists()).collect();
         if here.iter().all(|node| node.role != Role::Controller) {
-            names.extend(
-                controllers.chain([OPERATOR_TOKEN, READ_ONLY_TOKEN, REVOCATION_SECRET]).map(String::from),
-            );
+            names.extend(controllers.chain([OPERATOR_TOKEN, READ_ONLY_TOKEN]).map(String::from));
         }
         let mut paths = names.into_iter().map(|name| from.0.join(name)).filter(|path| path.exists());
         paths.try_for_each(|path| fs::remove_file(&path).map_err(|error| Error::in_file(&path, error)))
@@ -210,8 +213,7 @@ impl Secrets {
 
     /// Fails for a controller's data folder that another cluster has used, whose tokens and plan it would bring along.
     pub fn claim(&self, data_dir: &Path) -> Result<(), Error> {
-        let (path, own) =
-            (data_dir.join("cluster"), floodwall_keys::token_digest(self.authority_pem()?.trim()));
+        let (path, own) = (data_dir.join("cluster"), self.declaration()?.cluster);
         // Another cluster's digest has other digits nearly everywhere. Damage changes a few, or leaves no digits.
         let noted = fs::read(&path).unwrap_or_default();
         let others = noted.iter().zip(own.bytes()).filter(|(it, own)| it.is_ascii_hexdigit() && *it != own);
@@ -285,8 +287,8 @@ mod tests {
     fn a_damaged_claim_is_mended_and_another_clusters_is_still_refused() {
         let [own, other, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let [own, other] = [&own, &other].map(|folder| Secrets::of(folder.path()));
-        own.write(AUTHORITY_CERT, "one").unwrap();
-        other.write(AUTHORITY_CERT, "another").unwrap();
+        own.write(AUTHORITY_CERT, "-----BEGIN one").unwrap();
+        other.write(AUTHORITY_CERT, "-----BEGIN another").unwrap();
         own.claim(data.path()).unwrap();
         let path = data.path().join("cluster");
         let whole = fs::read(&path).unwrap();

@@ -14,7 +14,7 @@ pub struct Declaration {
     /// The digest of the authority that `init` made, which names the cluster through all its restores.
     pub cluster: String,
     pub lineage: Lineage,
-    /// The controller whose data the lineage goes on from. With none, it starts from the folder's files.
+    /// The controller whose data the lineage goes on from. With none, it is the one with the newest.
     pub restored_from: Option<NodeName>,
 }
 

@@ -16,7 +16,7 @@ use rcgen::{
     KeyUsagePurpose, SanType,
 };
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -39,6 +39,8 @@ pub enum CertError {
         "the lines that `floodwall restore` wrote above the authority's certificate are damaged; copy the file again"
     )]
     Declaration,
+    #[error("the node's certificate is not from the authority beside it; copy the whole bundle again")]
+    Unsigned,
 }
 
 /// The cluster's certificate authority.
@@ -113,6 +115,14 @@ impl Credentials {
     /// The node that the certificate names.
     pub fn holder(&self) -> Result<Option<Holder>, CertError> {
         Ok(holder(&self.certificate()?))
+    }
+
+    /// Fails unless the authority signed the certificate. A bundle that was copied only in part after a restore has not.
+    pub fn check(&self) -> Result<(), CertError> {
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots(&self.authority_pem)?, provider()).build()?;
+        let verified = verifier.verify_client_cert(&self.certificate()?, &[], UnixTime::now());
+        verified.map(drop).map_err(|_| CertError::Unsigned)
     }
 
     /// Whether HTTPS clients accept the certificate from this address or DNS name.

@@ -1,13 +1,13 @@
 //! The event loop of a controller: the other end of every node's [`Uplink`](crate::Uplink).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use bytes::Bytes;
 use floodwall_keys::signing::Signer;
-use floodwall_model::{Member, NodeName, Plan, Plans, Role, Time};
+use floodwall_model::{Instant, Member, NodeName, Plan, Plans, Role, Time};
 use floodwall_wire::Message;
-use floodwall_wire::link::{Floor, FromController, Health, Ping, Pong, ToController};
+use floodwall_wire::link::{FromController, Health, Ping, Pong, Seen, ToController};
 use floodwall_wire::rules::RuleUpdate;
 
 use crate::plans::{Membership, Missed, Publisher};
@@ -17,6 +17,7 @@ use crate::{Env, Event, Frame, Net, Peer, RuleSet};
 
 /// Enforcers come first: they are the ones that a block waits for.
 const NODES: [Role; 3] = [Role::Enforcer, Role::Aggregator, Role::Collector];
+const EVENTS_EVERY: Duration = Duration::from_secs(2);
 
 /// What a controller knows of a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +30,7 @@ pub struct NodeHealth {
     pub ready: bool,
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
-    floor: Floor,
+    seen: Seen,
     /// How far its wall clock is ahead of true time, give or take the network's delay.
     pub clock_error_ms: i64,
     /// The JSON that its role last gave to [`Monitor::set_detail`](crate::Monitor::set_detail).
@@ -49,9 +50,11 @@ impl Roster {
         self.0.lock().unwrap().get(name).cloned()
     }
 
-    /// The lowest versions that every node would take.
-    pub fn floor(&self) -> Floor {
-        self.0.lock().unwrap().values().map(|node| node.floor).fold(Floor::default(), Floor::max)
+    /// The connected nodes that have seen more than this.
+    pub fn beyond(&self, own: Seen) -> Vec<(NodeName, Seen)> {
+        let nodes = self.0.lock().unwrap();
+        let ahead = nodes.iter().filter(|(_, node)| node.up && node.seen.is_beyond(own));
+        ahead.map(|(name, node)| (name.clone(), node.seen)).collect()
     }
 
     /// The connected replicas that have a later plan than this version.
@@ -67,7 +70,7 @@ impl Roster {
             since,
             ready: false,
             plan: None,
-            floor: Floor::default(),
+            seen: Seen::default(),
             clock_error_ms: 0,
             detail: "{}".into(),
         };
@@ -76,8 +79,8 @@ impl Roster {
 
     fn handle_health(&self, name: &str, health: Health) {
         self.change(name, |node| {
-            (node.ready, node.plan, node.floor, node.detail) =
-                (health.ready, health.plan, health.floor, health.detail);
+            (node.ready, node.plan, node.seen, node.detail) =
+                (health.ready, health.plan, health.seen, health.detail);
         });
     }
 
@@ -102,7 +105,8 @@ pub struct Downlink {
     rules: Option<RuleSet>,
     /// The whole rule set, encoded for the first node that needed it.
     whole_rules: Option<Frame>,
-    revoked: BTreeSet<Bytes>,
+    changes: u64,
+    entries_sent: (u64, Instant),
 }
 
 impl Downlink {
@@ -123,7 +127,8 @@ impl Downlink {
             plans: None,
             rules: None,
             whole_rules: None,
-            revoked: BTreeSet::new(),
+            changes: 0,
+            entries_sent: Default::default(),
             env,
         }
     }
@@ -182,11 +187,12 @@ impl Downlink {
         }
     }
 
-    /// Has every node keep these sealed revocations. A node shows them again in a [`ToController::Revoked`].
-    pub fn publish_revocations(&mut self, sealed: impl Iterator<Item = Bytes>) {
-        let news = Vec::from_iter(sealed.filter(|it| self.revoked.insert(it.clone())));
-        if !news.is_empty() {
-            self.tell(&NODES, &Message::FromController(FromController::Revoked(news)));
+    /// Tells the replicas how many audit entries and events are committed. Each costs them a write, so events can wait.
+    pub fn publish_changes(&mut self, entries: u64, events: u64) {
+        let (now, (known, at)) = (self.env.clock.instant(), self.entries_sent);
+        if entries + events > self.changes && (entries > known || now - at >= EVENTS_EVERY) {
+            (self.changes, self.entries_sent) = (entries + events, (entries, now));
+            self.tell(&[Role::Aggregator], &Message::FromController(FromController::Changes(self.changes)));
         }
     }
 
@@ -269,15 +275,13 @@ impl Downlink {
             let whole = || Frame::new(&Message::Rules(rules.clone().into()));
             self.env.net.send_frame(&peer.name, self.whole_rules.get_or_insert_with(whole));
         }
-        if !self.revoked.is_empty() {
-            let all = FromController::Revoked(self.revoked.iter().cloned().collect());
-            self.env.net.send(&peer.name, &Message::FromController(all));
+        if self.changes > 0 && peer.role == Role::Aggregator {
+            self.env.net.send(&peer.name, &Message::FromController(FromController::Changes(self.changes)));
         }
     }
 
     fn handle_link(&mut self, from: Peer, message: ToController) -> Option<Event> {
         match message {
-            ToController::Revoked(_) => return Some(Event::Message(from, Message::ToController(message))),
             ToController::Ping(ping) => self.handle_ping(&from, &ping),
             ToController::Health(health) => self.roster.handle_health(&from.name, health),
             ToController::WantPlanAfter(_) => {}

@@ -134,7 +134,7 @@ impl Tokens {
     /// From each token's [`token_digest`].
     pub fn from_digests(operator: String, read_only: Vec<String>) -> Self {
         let read_only = read_only.into_iter().map(|digest| (digest, Privilege::Viewer));
-        Self(read_only.chain([(operator, Privilege::Admin)]).collect())
+        Self([(operator, Privilege::Admin)].into_iter().chain(read_only).collect())
     }
 
     /// Adds a token that may do everything on this server.
@@ -148,6 +148,7 @@ impl Tokens {
         routes.route_layer(middleware::from_fn_with_state(self.clone(), authorize))
     }
 
+    /// The operator's comes first.
     pub fn digests(&self) -> impl Iterator<Item = &String> {
         self.0.iter().map(|(digest, _)| digest).filter(|digest| !digest.is_empty())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwall_model::{Instant, NodeName, Role};
 use floodwall_wire::Message;
-use floodwall_wire::link::{Floor, Health, Ping, ToController};
+use floodwall_wire::link::{Health, Ping, Seen, ToController};
 use tokio::time::Sleep;
 
 use crate::{Clock, Env, Monitor, Net};
@@ -35,7 +35,7 @@ pub(crate) struct Reporter {
     health: Health,
     /// Pings say so, and a controller that has too few votes believes only those that do.
     pub(crate) has_had_true_time: bool,
-    pub(crate) floor: Floor,
+    pub(crate) seen: Seen,
 }
 
 impl Reporter {
@@ -49,14 +49,9 @@ impl Reporter {
             controllers: BTreeMap::new(),
             next_round: env.clock.instant(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            health: Health {
-                ready: false,
-                plan: None,
-                floor: Floor::default(),
-                detail: env.monitor.detail(),
-            },
+            health: Health { ready: false, plan: None, seen: Seen::default(), detail: env.monitor.detail() },
             has_had_true_time: false,
-            floor: Floor::default(),
+            seen: Seen::default(),
         }
     }
 
@@ -113,7 +108,7 @@ impl Reporter {
     /// Sends the node's health if it has changed.
     pub(crate) fn report_health(&mut self, plan: Option<u64>) {
         let health =
-            Health { ready: self.monitor.is_ready(), plan, floor: self.floor, detail: self.monitor.detail() };
+            Health { ready: self.monitor.is_ready(), plan, seen: self.seen, detail: self.monitor.detail() };
         if health != self.health {
             self.health = health.clone();
             self.net.broadcast(self.controllers.keys(), &Message::ToController(ToController::Health(health)));

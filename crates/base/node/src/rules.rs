@@ -93,7 +93,7 @@ impl RuleFeed {
         self.in_step.len() + self.behind.len()
     }
 
-    /// The node's [floor](floodwall_wire::link::Floor::rules).
+    /// The node's [`Seen::rules`](floodwall_wire::link::Seen::rules).
     pub fn floor(&self, held: Option<u64>) -> u64 {
         held.filter(|_| !self.behind.is_empty()).unwrap_or(0)
     }

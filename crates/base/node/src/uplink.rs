@@ -89,6 +89,7 @@ impl Uplink {
             ready: VecDeque::new(),
             env,
         };
+        uplink.report();
         // The time that a slow disk took over the cache was not spent listening to the controllers.
         let (give_up, mut warned) = (uplink.env.clock.instant() + PATIENCE, false);
         while uplink.plans.is_none() || !uplink.env.clock.is_synced() {
@@ -133,7 +134,7 @@ impl Uplink {
 
     /// For an enforcer, which keeps its own copy of the rule set: what its [`RuleFeed::floor`] is now.
     pub fn set_rules_floor(&mut self, floor: u64) {
-        self.reporter.floor.rules = floor;
+        self.reporter.seen.rules = floor;
     }
 
     /// Sends a change in the node's health now, and not with the next pings.
@@ -190,7 +191,6 @@ impl Uplink {
             Event::Up(peer) => {
                 if peer.role == Role::Controller {
                     self.reporter.handle_up(&peer.name);
-                    self.show_revocations(&peer.name);
                 } else if peer.role == Role::Collector {
                     self.relay.handle_up(&self.env.net, &peer.name);
                     self.fetcher.vouchers.messages().for_each(|it| _ = self.env.net.send(&peer.name, &it));
@@ -222,13 +222,6 @@ impl Uplink {
             }
             Event::Message(peer, Message::Note(note)) => self.witness(peer.name, note),
             Event::Message(peer, message) => self.ready.push_back(Input::Message(peer, message)),
-        }
-    }
-
-    fn show_revocations(&self, controller: &str) {
-        let revoked = Vec::from_iter(self.fetcher.cache.revoked().iter().cloned());
-        if !revoked.is_empty() {
-            self.env.net.send(controller, &Message::ToController(ToController::Revoked(revoked)));
         }
     }
 
@@ -279,7 +272,7 @@ impl Uplink {
                 self.poll_plans();
             }
             FromController::Plan(bytes) => self.fetcher.handle_plan(from, bytes),
-            FromController::Revoked(revocations) => self.fetcher.cache.keep_revoked(revocations),
+            FromController::Changes(changes) => self.fetcher.cache.note_changes(changes),
             FromController::Farewell(plan) => {
                 // A controller with an older plan has yet to learn that this node was added, and so it may have been
                 // since the farewell was sent, if another controller has admitted it.
@@ -304,7 +297,8 @@ impl Uplink {
             self.set_plans(plans);
         }
         self.relay.update(&self.env.net, |plans| self.fetcher.is_offered(plans));
-        self.reporter.floor.plan = self.fetcher.floor();
+        (self.reporter.seen.plan, self.reporter.seen.changes) =
+            (self.fetcher.seen(), self.fetcher.cache.changes);
         if let Some(plans) = &self.plans {
             self.membership.update(&self.env.net, plans, self.env.clock.now());
         }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::rustls::CommonState;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::rustls::{self, AlertDescription, CommonState};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
 use floodwall_keys::{CertError, Credentials};
 use floodwall_node::Peer;
@@ -27,6 +27,8 @@ const BACKLOG: u32 = 4096;
 const UNSENT_BYTES: u32 = 64 << 10;
 /// rustls alone would ask the kernel for 4 KiB at a time.
 const READ_BUFFER: usize = 16 << 10;
+/// A dialler offers its name after this as a second protocol, so that it can be named even if it has another authority.
+const CALLER: &str = "node/";
 
 /// Peers agree on the wire format's version as their application protocol, or the handshake fails.
 fn protocol() -> Vec<u8> {
@@ -41,7 +43,8 @@ pub(crate) struct Dialler {
 impl Dialler {
     pub(crate) fn new(credentials: &Credentials) -> Result<Self, CertError> {
         let mut config = credentials.peer_client()?;
-        config.alpn_protocols = vec![protocol()];
+        let name = credentials.holder()?.map(|holder| format!("{CALLER}{}", holder.name).into_bytes());
+        config.alpn_protocols = [protocol()].into_iter().chain(name).collect();
         Ok(Self { tls: Arc::new(config).into(), names: Names::default() })
     }
 
@@ -66,7 +69,12 @@ impl Dial for Dialler {
             let tcp = self.connect(address).await?;
             let name =
                 ServerName::try_from(floodwall_keys::SERVER_NAME).expect("the server name is a DNS name");
-            let stream = self.tls.connect(name, tune(tcp)?).await?;
+            let stream = self.tls.connect(name, tune(tcp)?).await.map_err(|error| match tls_error(&error) {
+                Some(rustls::Error::InvalidCertificate(_)) => invalid(
+                    "its key is from another authority; after `floodwall restore`, restart every node with its new bundle".into(),
+                ),
+                _ => error,
+            })?;
             let (found, key_generation) = identify(stream.get_ref().1)?;
             if found != *peer {
                 return Err(invalid(format!("the {} {} answers there", found.role, found.name)));
@@ -106,10 +114,27 @@ pub(crate) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mes
 }
 
 async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Mesh) -> io::Result<()> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(tune(tcp)?)).await??;
+    let accept = async {
+        let start = LazyConfigAcceptor::new(Default::default(), tune(tcp)?).await?;
+        let name_in = |offer| Some(str::from_utf8(offer).ok()?.strip_prefix(CALLER)?.to_owned());
+        let caller = start.client_hello().alpn().into_iter().flatten().find_map(name_in);
+        start.into_stream(acceptor.config().clone()).await.inspect_err(|error| {
+            use AlertDescription::{DecryptError, UnknownCA};
+            if let (Some(rustls::Error::AlertReceived(DecryptError | UnknownCA)), Some(name)) =
+                (tls_error(error), caller)
+            {
+                mesh.note_outsider(&name);
+            }
+        })
+    };
+    let stream = timeout(HANDSHAKE_TIMEOUT, accept).await??;
     let (peer, key_generation) = identify(stream.get_ref().1)?;
     mesh.accept(&peer, Verified { stream: Box::new(stream), key_generation });
     Ok(())
+}
+
+fn tls_error(error: &io::Error) -> Option<&rustls::Error> {
+    error.get_ref()?.downcast_ref()
 }
 
 fn tune(tcp: TcpStream) -> io::Result<BufReader<TcpStream>> {

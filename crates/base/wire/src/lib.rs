@@ -79,11 +79,6 @@ pub enum Message {
     WantVetoes(u64),
     /// The version that the replica has, if that is later, and those vetoes.
     Vetoes(u64, veto::Vetoes),
-
-    /// The controller knows of a whole restore, and asks for each [`Self::Vanished`] from the latest on.
-    Restored,
-    /// The rules that a whole set has taken from an enforcer without naming their ends.
-    Vanished(Vec<(ipnet::IpNet, floodwall_model::RuleId)>),
 }
 
 impl Message {
@@ -117,9 +112,7 @@ impl Message {
             Self::Assent(_) => (from, to) == (Controller, Controller),
             Self::WantVetoes(_) => (from, to) == (Controller, Aggregator),
             Self::Vetoes(..) => (from, to) == (Aggregator, Controller),
-
-            Self::Restored => (from, to) == (Controller, Enforcer),
-            Self::Edge(_) | Self::Vanished(_) => (from, to) == (Enforcer, Controller),
+            Self::Edge(_) => (from, to) == (Enforcer, Controller),
             Self::PassedEdge(..) | Self::FiltersSent(_) => (from, to) == (Controller, Controller),
             Self::Unheard(_) | Self::PassedEvidence(..) | Self::EdgesMet(_) => {
                 (from, to) == (Controller, Controller)

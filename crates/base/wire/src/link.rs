@@ -14,8 +14,6 @@ pub enum ToController {
     Health(Health),
     /// Asks for an offered plan.
     WantPlan(PlanDigest),
-    /// The sealed revocations that the node has been given. Sent on connecting, if there are any.
-    Revoked(Vec<Bytes>),
     /// From a controller that has no leader, to a replica: asks for the first plan after this version.
     WantPlanAfter(u64),
 }
@@ -31,8 +29,8 @@ pub enum FromController {
     /// The plan of this version lacks the enforcer, or see [`PLAN_IN_FORCE`] and [`SUCCEEDED`]. The transport gives
     /// this in place of a connection.
     Farewell(u64),
-    /// Sealed revocations of keys and tokens, for the node to keep.
-    Revoked(Vec<Bytes>),
+    /// See [`Seen::changes`]. Replicas are sent it on connecting, and as it rises.
+    Changes(u64),
     /// It goes with each offer to collectors and replicas, and replicas pass it on to collectors.
     Voucher(Voucher),
 }
@@ -42,7 +40,7 @@ pub enum FromController {
 pub struct Voucher {
     /// Each plan with the SHA-256 of its bytes, since a digest is easy to forge.
     pub plans: Vec<(PlanId, [u8; 32])>,
-    /// The controller draws it anew at each start, so no signature outlasts a restore.
+    /// The controller draws it anew at each start.
     pub key: [u8; 32],
     pub signature: Vec<u8>,
 }
@@ -104,24 +102,23 @@ pub struct Health {
     pub ready: bool,
     /// The version of the newest plan that it holds.
     pub plan: Option<u64>,
-    pub floor: Floor,
+    pub seen: Seen,
     /// JSON, whose shape is up to the role.
     pub detail: Arc<str>,
 }
 
-/// The lowest versions that a node would take from the controllers.
-///
-/// Controllers that were restored from a backup give numbers out again which nodes may still hold, with other contents.
-/// A leader that is below a node's floor knows that this has happened, and goes on from above it.
+/// How far a node knows the controllers of its lineage to have come. Controllers that are behind it have lost commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Floor {
+pub struct Seen {
     pub plan: u64,
     /// Zero unless a controller has sent a lower version than the node holds.
     pub rules: u64,
+    /// The entries of the audit log and the rules' events, together. Unlike the rule set, a replica keeps it on its disk.
+    pub changes: u64,
 }
 
-impl Floor {
-    pub fn max(self, other: Self) -> Self {
-        Self { plan: self.plan.max(other.plan), rules: self.rules.max(other.rules) }
+impl Seen {
+    pub fn is_beyond(self, other: Self) -> bool {
+        self.plan > other.plan || self.rules > other.rules || self.changes > other.changes
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Charter;
+use crate::descent::Descent;
 use crate::types::{Entry, LogId, SnapshotMeta, Vote, ballot, encode, position};
 
 pub(crate) const NAME: &str = "raft";
@@ -36,11 +37,13 @@ pub(crate) enum Change {
     Noted(BTreeMap<NodeName, Mark>),
     /// Removes the snapshot and every entry.
     Clear,
+    Descent(Descent),
 }
 
 /// Everything in the database. Snapshots keep the log short enough to hold in memory.
 #[derive(Clone, Default)]
 pub(crate) struct Contents {
+    pub(crate) descent: Descent,
     pub(crate) charter: Option<Charter>,
     pub(crate) vote: Option<Vote>,
     pub(crate) log: BTreeMap<u64, Entry>,
@@ -53,6 +56,7 @@ impl Contents {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
             Change::Charter(charter) => self.charter = Some(charter),
+            Change::Descent(descent) => self.descent = descent,
             Change::Vote(vote) => self.vote = Some(vote),
             Change::Append(entries) => {
                 self.log.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
@@ -72,6 +76,7 @@ impl Contents {
     pub(crate) fn as_changes(&self) -> Vec<Change> {
         let values = [
             Some(Change::Clear),
+            Some(Change::Descent(self.descent.clone())),
             self.charter.clone().map(Change::Charter),
             self.vote.map(Change::Vote),
             self.purged.map(Change::Purge),
@@ -184,6 +189,7 @@ pub(crate) fn write_in(transaction: &WriteTransaction, changes: &[Change]) -> Re
                 "purged"
             }
             Change::Charter(_) => "charter",
+            Change::Descent(_) => "descent",
             Change::Vote(_) => "vote",
             Change::Snapshot(..) => "snapshot",
             Change::Noted(_) => "noted",

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use floodwall_model::NodeName;
+use floodwall_model::{Lineage, NodeName};
 use floodwall_node::DiskError;
 use floodwall_wire::consensus::{Mark, Position};
 use futures_util::future::BoxFuture;
@@ -52,6 +51,11 @@ pub enum Stopped {
     Disk(#[from] DiskError),
     #[error("{0} is not one of the controllers that this cluster was first started with")]
     Stranger(NodeName),
+    #[error(
+        "this bundle is from before a restore that the data folder has been through; copy the newest bundle, or run \
+         `floodwall restore` if the cluster's folder is from a backup"
+    )]
+    StaleBundle,
     #[error("Raft stopped: {0}")]
     Raft(String),
 }
@@ -108,23 +112,37 @@ struct Inquiry<'a> {
 
 impl<M: Machine> Consensus<M> {
     async fn live(&self) -> Result<Infallible, Stopped> {
+        if self.0.store.contents().descent.earlier.contains(&self.0.lineage) {
+            return Err(Stopped::StaleBundle);
+        }
         let mut inquiry = Inquiry {
-            rejoin: Rejoin::new(self.0.me.clone(), self.account()),
+            rejoin: Rejoin::new(self.0.me.clone(), self.0.restored_from.clone(), self.account()),
             began: Instant::now(),
             asked: BTreeSet::new(),
             answers: FuturesUnordered::new(),
         };
         let mut complain_at = inquiry.began + COMPLAIN_EVERY;
         let witnesses_due = inquiry.began + WITNESSES_ANSWER_WITHIN;
+        let mut clear_at = inquiry.began;
         let admission = loop {
-            match inquiry.rejoin.poll_admission(self.0.clock.now()) {
+            match inquiry.rejoin.poll_admission() {
                 Some(admission) if admission.source == AdmissionSource::Witnesses => break admission,
                 Some(admission) if Instant::now() >= witnesses_due => break admission,
                 Some(_) => drop(timeout_at(witnesses_due, self.inquire(&mut inquiry)).await),
                 None => self.inquire(&mut inquiry).await,
             }
+            // Answers come at different moments, so one can seem to stand for an instant.
+            let obstacle = inquiry.rejoin.obstacle();
+            if obstacle.is_none() {
+                clear_at = Instant::now();
+            }
+            self.0.obstacle.send_replace(obstacle.filter(|_| clear_at.elapsed() >= ASK_TIMEOUT));
             if Instant::now() >= complain_at {
                 complain_at = Instant::now() + COMPLAIN_EVERY;
+                if let Some(obstacle) = obstacle {
+                    tracing::error!("not voting: {obstacle}");
+                    continue;
+                }
                 tracing::warn!(
                     waiting_for = inquiry.rejoin.unheard().join(", "),
                     "not voting yet: nothing proves that this disk is current, and some controllers are \
@@ -134,7 +152,7 @@ impl<M: Machine> Consensus<M> {
         };
         let (term, entry) = (admission.floor.ballot.term, admission.floor.log.index);
         tracing::info!(on_the_word_of = ?admission.source, term, entry, "rejoining the controllers");
-        self.0.refills_most.store(inquiry.rejoin.finds_most_empty(), Ordering::Relaxed);
+        self.0.obstacle.send_replace(None);
         let seat = self.take_seat(admission).await?;
         let catch_up = async {
             self.reach_floor(inquiry).await;
@@ -173,6 +191,7 @@ impl<M: Machine> Consensus<M> {
             Some(Answer::Testimony(mark)) => inquiry.rejoin.handle_testimony(node, mark),
             None => {}
         }
+        self.0.once_had.send_replace(inquiry.rejoin.once_had());
     }
 
     async fn ask(&self, node: &NodeName, is_controller: bool, may_ask_leader: bool) -> Option<Answer> {
@@ -198,7 +217,11 @@ impl<M: Machine> Consensus<M> {
         let id = charter.id_of(&shared.me).ok_or_else(|| Stopped::Stranger(shared.me.clone()))?;
         shared.floor.send_replace(Some((admission.floor, admission.source)));
         // Written and witnessed even if nothing changes: the last life may have ended between the two.
-        shared.store.write(|contents| opening_changes(contents, admission)).await.map_err(fatal)?;
+        shared
+            .store
+            .write(|contents| opening_changes(contents, admission, shared.lineage))
+            .await
+            .map_err(fatal)?;
 
         let applier = Applier::new(shared.state.clone(), shared.store.clone(), shared.disk.clone());
         let network = Network::new(shared.link.clone(), charter.clone());
@@ -217,7 +240,7 @@ impl<M: Machine> Consensus<M> {
         while !self.has_reached_floor() {
             self.inquire(&mut inquiry).await;
             if let Some(Admission { source: AdmissionSource::Everyone, floor: later, .. }) =
-                inquiry.rejoin.poll_admission(self.0.clock.now())
+                inquiry.rejoin.poll_admission()
             {
                 self.0.floor.send_modify(|floor| {
                     *floor = floor.map(|(first, _)| {
@@ -299,6 +322,7 @@ impl<M: Machine> Consensus<M> {
     pub(crate) async fn serve(&self, from: NodeName, request: Request) -> Response {
         let response = match (request, self.seat()) {
             (Request::Account, _) => Some(Response::Account(self.account())),
+            (Request::Note(_), _) if self.0.store.contents().descent.lineage != self.0.lineage => None,
             (Request::Note(mark), _) => self.0.store.note(from, mark).await.ok().map(|()| Response::Noted),
             (_, None) => None,
             (Request::Append(request), Some(seat)) => {
@@ -338,9 +362,14 @@ impl<M: Machine> Consensus<M> {
 }
 
 /// What a member writes before Raft reads its disk.
-fn opening_changes(contents: &Contents, admission: Admission) -> Vec<Change> {
-    let Admission { floor, charter, drops_log, mut noted, .. } = admission;
+fn opening_changes(contents: &Contents, admission: Admission, lineage: Lineage) -> Vec<Change> {
+    let Admission { floor, charter, is_heir, mut noted, .. } = admission;
+    let is_foreign = contents.descent.lineage != lineage;
+    let drops_log = is_foreign && !is_heir;
     let mut changes = Vec::from_iter(drops_log.then_some(Change::Clear));
+    if is_foreign {
+        changes.push(Change::Descent(contents.descent.then(lineage, is_heir.then_some(floor.log))));
+    }
     if drops_log || contents.last_log_id().is_none() {
         // Every member writes the same first entry, so none has to be chosen to found the cluster.
         let voters: BTreeSet<u64> = (0..charter.voters.len() as u64).collect();
@@ -349,10 +378,10 @@ fn opening_changes(contents: &Contents, admission: Admission) -> Vec<Change> {
             payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
         }]));
     }
-    if contents.vote.is_none() || contents.mark().ballot < floor.ballot {
+    if is_foreign || contents.vote.is_none() || contents.mark().ballot < floor.ballot {
         changes.push(Change::Vote(Vote::new(floor.ballot.term, floor.ballot.candidate)));
     }
-    for (other, mark) in &contents.noted {
+    for (other, mark) in contents.noted.iter().filter(|_| !is_foreign) {
         noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
     }
     changes.extend([Change::Noted(noted), Change::Charter(charter)]);

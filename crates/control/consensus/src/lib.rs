@@ -10,6 +10,7 @@
 mod calls;
 mod charter;
 mod database;
+mod descent;
 mod driver;
 mod inheritance;
 mod link;

@@ -1,14 +1,14 @@
 //! A member as its controller sees it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{NodeName, Role};
-use floodwall_node::{Clock, Disk, DiskError, Env, Event};
+use floodwall_model::{Lineage, NodeName, Role};
+use floodwall_node::{Disk, DiskError, Env, Event};
 use floodwall_wire::Message;
-use floodwall_wire::consensus::{Mark, Note};
+use floodwall_wire::consensus::{Mark, Note, Position};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use openraft::ReadPolicy;
@@ -18,13 +18,14 @@ use rand::Rng;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::descent::Backup;
 use crate::driver::{self, Seat, Stopped};
 use crate::link::{Link, Packet, Request, Response};
 use crate::outlook::Outlook;
 use crate::rejoin::{Account, AdmissionSource};
 use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LEADER_SILENCE, LeaderId, Runtime, encode};
-use crate::{Calls, Charter, Machine};
+use crate::{Calls, Charter, Machine, Trouble};
 
 /// How long a read or a proposal waits for a leader: by then a lost connection has been noticed.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -45,6 +46,8 @@ pub enum Unavailable {
     NoLeader,
     #[error("the leader was lost, or could not commit in time, so the change may or may not take effect")]
     Interrupted,
+    #[error(transparent)]
+    Halted(Trouble),
 }
 
 /// One unbroken stretch of this member's leading. Commands decided under it are refused once it has ended.
@@ -68,7 +71,6 @@ pub struct MemberStanding {
 
 pub(crate) struct Shared<M: Machine> {
     pub(crate) me: NodeName,
-    pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     pub(crate) link: Arc<Link>,
     pub(crate) store: Store,
@@ -83,7 +85,12 @@ pub(crate) struct Shared<M: Machine> {
     /// The leader that last sent entries or a heartbeat, and when.
     pub(crate) contact: watch::Sender<Option<(NodeName, Instant)>>,
     pub(crate) outlook: watch::Sender<Outlook>,
-    pub(crate) refills_most: AtomicBool,
+    pub(crate) lineage: Lineage,
+    pub(crate) restored_from: Option<NodeName>,
+    /// See [`Account::once_had`].
+    pub(crate) once_had: watch::Sender<Option<Position>>,
+    /// Why it will not be admitted until an operator acts.
+    pub(crate) obstacle: watch::Sender<Option<Trouble>>,
     requests: mpsc::Sender<(NodeName, u64, Request)>,
 }
 
@@ -109,7 +116,6 @@ impl<M: Machine> Consensus<M> {
         };
         let member = Self(Arc::new(Shared {
             me: env.me.name.clone(),
-            clock: env.clock.clone(),
             disk: env.disk.clone(),
             link: Arc::new(link),
             store,
@@ -121,7 +127,10 @@ impl<M: Machine> Consensus<M> {
             owed: watch::Sender::default(),
             contact: watch::Sender::default(),
             outlook: watch::Sender::default(),
-            refills_most: AtomicBool::new(false),
+            lineage: env.lineage,
+            restored_from: env.restored_from.clone(),
+            once_had: watch::Sender::default(),
+            obstacle: watch::Sender::default(),
             requests,
         }));
         let run = Runtime::scope(env.rng.random(), driver::run(member.clone(), writer, waiting));
@@ -177,11 +186,6 @@ impl<M: Machine> Consensus<M> {
         self.0.store.contents().charter.is_some()
     }
 
-    /// Whether it started with a log while most members had none. Commits may then have been lost.
-    pub fn refills_most(&self) -> bool {
-        self.0.refills_most.load(Ordering::Relaxed)
-    }
-
     /// The size of the commands that no snapshot has replaced yet.
     pub fn log_bytes(&self) -> usize {
         self.0.store.contents().log.values().map(command_bytes).sum()
@@ -233,7 +237,7 @@ impl<M: Machine> Consensus<M> {
             return Err(if self.0.standing.borrow().caught_up {
                 Unavailable::NoLeader
             } else {
-                Unavailable::Rejoining
+                self.0.obstacle.borrow().map_or(Unavailable::Rejoining, Unavailable::Halted)
             });
         }
         self.0.standing.send_if_modified(|standing| !std::mem::replace(&mut standing.caught_up, true));
@@ -308,14 +312,23 @@ impl<M: Machine> Consensus<M> {
 
     pub(crate) fn account(&self) -> Account {
         let contents = self.0.store.contents();
-        Account {
-            charter: contents.charter.as_ref().unwrap_or(&self.0.proposed).clone(),
-            chartered: contents.charter.is_some(),
-            is_admitted: self.0.floor.borrow().is_some(),
-            now: self.0.clock.now(),
-            mark: contents.mark(),
-            noted: contents.noted.clone(),
+        let is_own = contents.descent.lineage == self.0.lineage;
+        let empty = Account {
+            charter: self.0.proposed.clone(),
+            chartered: false,
+            backup: None,
+            is_founding: false,
+            once_had: *self.0.once_had.borrow(),
+            mark: Mark::default(),
+            noted: if is_own { contents.noted.clone() } else { Default::default() },
+        };
+        let (Some(charter), mark) = (contents.charter.clone(), contents.mark()) else { return empty };
+        if !is_own {
+            let backup = Backup { restores: contents.descent.earlier.len(), mark, charter };
+            return Account { backup: (mark.log.index > 0).then(|| backup.into()), ..empty };
         }
+        let is_founding = contents.descent.taken_at == Some(mark.log);
+        Account { charter, chartered: true, is_founding, mark, ..empty }
     }
 }
 

@@ -38,6 +38,16 @@ pub enum Trouble {
     Disk,
     #[error("changes are not being committed; check the other controllers and their disks")]
     Stalled,
+    #[error(
+        "the controllers have lost changes that were committed, as when their data comes from a backup; to go on from what \
+         they have, stop them and run `floodwall restore DIR`"
+    )]
+    Undeclared,
+    #[error(
+        "the controller that `floodwall restore` named has no backup in its data folder; put it there and restart that \
+         controller, or run the command again without `--from`"
+    )]
+    NoBackup,
 }
 
 impl<M: Machine> Consensus<M> {
@@ -50,7 +60,9 @@ impl<M: Machine> Consensus<M> {
     pub fn trouble(&self) -> Option<Trouble> {
         let is_stalled =
             self.0.outlook.borrow().waiting.is_some_and(|(_, since)| since.elapsed() >= STALLED_AFTER);
-        self.0.store.is_failing().then_some(Trouble::Disk).or(is_stalled.then_some(Trouble::Stalled))
+        let running =
+            self.0.store.is_failing().then_some(Trouble::Disk).or(is_stalled.then_some(Trouble::Stalled));
+        self.0.obstacle.borrow().or(running)
     }
 
     /// The state after every entry that this member's disk holds, committed or not. `None` if that cannot be read.

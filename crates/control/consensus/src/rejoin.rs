@@ -32,38 +32,25 @@
 //! The third is the best. A member must have its floor witnessed, and one that dies before its log has reached a floor
 //! from the others passes for an old copy in its next life.
 //!
-//! # Eras
-//!
-//! A restore of the whole cluster abandons a history, whose disks may still turn up as backups. If the new history used
-//! its terms again, Raft would take their entries for the same. So whenever all controllers start together, they begin a
-//! new *era* of terms, named by the median of their clocks. A member that has had no part in the era of another's last entry drops its own
-//! log and snapshot. That loses nothing, since a log with a later term holds all that was committed before.
-//! It first waits until a majority has such a log, unless the others are too few to bring that about.
-//!
 //! # Assumptions
 //!
 //! Fewer than half of the controllers have forgotten something and not yet caught up, at any one time;
-//! beyond that an entry may exist nowhere. Source 2 also needs the monotonic clocks of five members to run
-//! within a factor of two of each other. True time at a restore is later than when the abandoned era began.
+//! beyond that an entry may exist nowhere. Going on regardless is a [restore](crate::descent), which an operator must
+//! declare. So where most members are empty they wait for that, unless their witnesses show that the log which is left has
+//! all that they had. Source 2 also needs the monotonic clocks of five members to run within a factor of two of each other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::{NodeName, Time};
-use floodwall_wire::consensus::{Ballot, Mark};
+use floodwall_model::NodeName;
+use floodwall_wire::consensus::{Mark, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Charter;
+use crate::descent::Backup;
+use crate::{Charter, Trouble};
 
 /// A candidate ignores votes that come later than this after it first asked for one.
 pub(crate) const CAMPAIGN: Duration = Duration::from_secs(1);
-
-/// A term's bits above these are its era.
-const ERA_SHIFT: u32 = 20;
-
-fn era(ballot: Ballot) -> u64 {
-    ballot.term >> ERA_SHIFT
-}
 
 /// What a controller holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +58,11 @@ pub(crate) struct Account {
     pub(crate) charter: Charter,
     /// False if the disk is empty, and the charter is only what the controller's files propose.
     pub(crate) chartered: bool,
-    pub(crate) is_admitted: bool,
-    /// By a clock that may not have been compared with the others yet.
-    pub(crate) now: Time,
+    pub(crate) backup: Option<Box<Backup>>,
+    /// It has taken a backup over, and nothing has been added to that since.
+    pub(crate) is_founding: bool,
+    /// Where its log ended in its former lives, at the latest, if its witnesses can tell.
+    pub(crate) once_had: Option<Position>,
     pub(crate) mark: Mark,
     /// The marks that it has witnessed for other controllers.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
@@ -92,8 +81,8 @@ pub(crate) struct Admission {
     pub(crate) source: AdmissionSource,
     pub(crate) floor: Mark,
     pub(crate) charter: Charter,
-    /// The others have gone on in a later era, so this member's log may be of an abandoned history.
-    pub(crate) drops_log: bool,
+    /// This member's backup becomes the lineage's log.
+    pub(crate) is_heir: bool,
     /// What this member may have witnessed for the others, and forgotten.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
 }
@@ -101,6 +90,7 @@ pub(crate) struct Admission {
 /// The answers so far. The latest from each node counts.
 pub(crate) struct Rejoin {
     me: NodeName,
+    restored_from: Option<NodeName>,
     own: Account,
     accounts: BTreeMap<NodeName, Account>,
     leader: Option<NodeName>,
@@ -108,18 +98,20 @@ pub(crate) struct Rejoin {
 }
 
 impl Rejoin {
-    pub(crate) fn new(me: NodeName, own: Account) -> Self {
-        Self { me, own, accounts: BTreeMap::new(), leader: None, testimonies: BTreeMap::new() }
+    pub(crate) fn new(me: NodeName, restored_from: Option<NodeName>, own: Account) -> Self {
+        Self { me, restored_from, own, accounts: BTreeMap::new(), leader: None, testimonies: BTreeMap::new() }
     }
 
     /// `leads`: it confirmed its leadership for a request made at least twice [`CAMPAIGN`] after the start.
     pub(crate) fn handle_account(&mut self, from: NodeName, account: Account, leads: bool) {
         self.leader = leads.then(|| from.clone());
         self.accounts.insert(from, account);
+        self.own.once_had = self.once_had();
     }
 
     pub(crate) fn handle_testimony(&mut self, from: NodeName, mark: Mark) {
         self.testimonies.insert(from, mark);
+        self.own.once_had = self.once_had();
     }
 
     /// The cluster's charter if any controller has one, and else the one that this member's files propose.
@@ -133,7 +125,7 @@ impl Rejoin {
         self.charter().others(&self.me).filter(|other| self.account(other).is_none()).cloned().collect()
     }
 
-    pub(crate) fn poll_admission(&self, now: Time) -> Option<Admission> {
+    pub(crate) fn poll_admission(&self) -> Option<Admission> {
         let source = if self.forgot_nothing() {
             AdmissionSource::Witnesses
         } else if self.unheard().is_empty() {
@@ -141,7 +133,6 @@ impl Rejoin {
         } else {
             self.account(self.leader.as_ref()?).map(|_| AdmissionSource::Leader)?
         };
-        // After a restore the witnesses hold marks of an abandoned history. A later ballot covers them.
         let ballots = self.testimonies.values().map(|mark| mark.ballot);
         let mut floor = Mark { ballot: ballots.fold(self.own.mark.ballot, Ord::max), ..self.own.mark };
         let mut noted = self.own.noted.clone();
@@ -151,35 +142,57 @@ impl Rejoin {
                 noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
             }
         }
-        let drops_log = era(floor.log.ballot) > era(self.own.mark.ballot);
-        if drops_log && self.leader.is_none() && self.is_era_unsettled(era(floor.log.ballot)) {
+        let admission = Admission { source, floor, charter: self.charter().clone(), is_heir: false, noted };
+        match self.heir() {
+            _ if self.obstacle().is_some() => None,
+            Some((heir, Account { backup: Some(backup), .. })) if *heir == self.me => Some(Admission {
+                floor: floor.join(backup.mark),
+                charter: backup.charter.clone(),
+                is_heir: true,
+                ..admission
+            }),
+            Some(_) => None,
+            None => Some(admission),
+        }
+    }
+
+    /// What only an operator can mend.
+    pub(crate) fn obstacle(&self) -> Option<Trouble> {
+        if let Some((_, heir)) = self.heir() {
+            return heir.backup.is_none().then_some(Trouble::NoBackup);
+        }
+        let longest =
+            self.everyone()?.map(|(_, account)| account).max_by_key(|it| (it.mark.log, it.is_founding))?;
+        let may_have_had_more = |account: &Account| match account.once_had {
+            Some(end) => end.index > 0 && end > longest.mark.log,
+            None => longest.mark.log.index > 0 && !longest.is_founding,
+        };
+        let lost = self.everyone()?.filter(|(_, account)| !account.chartered && may_have_had_more(account));
+        (lost.count() > self.charter().voters.len() / 2).then_some(Trouble::Undeclared)
+    }
+
+    /// Where this member's log once ended, at the latest, if enough witnesses have said.
+    pub(crate) fn once_had(&self) -> Option<Position> {
+        let is_known =
+            self.charter().majorities(|witness| self.testimonies.contains_key(witness)).all(|most| most);
+        let noted = self.heard().filter_map(|(_, account)| account.noted.get(&self.me));
+        noted.chain(self.testimonies.values()).map(|mark| mark.log).max().filter(|_| is_known)
+    }
+
+    /// While no member has an entry of this lineage, the one whose backup is to found it.
+    fn heir(&self) -> Option<(&NodeName, &Account)> {
+        if self.everyone()?.any(|(_, account)| account.mark.log.index > 0) {
             return None;
         }
-        if source == AdmissionSource::Everyone && self.heard().all(|(_, account)| !account.is_admitted) {
-            let mut clocks = Vec::from_iter(self.heard().map(|(_, account)| account.now).chain([now]));
-            clocks.sort();
-            let second = clocks[clocks.len() / 2].epoch().clamp(0, u32::MAX.into()) as u64;
-            let term = second.max(era(floor.ballot) + 1) << ERA_SHIFT;
-            // A candidate that is shown a later ballot in its own name goes on with its old campaign, and can never lead.
-            floor.ballot = Ballot { term, candidate: self.charter().id_of(&self.me).unwrap_or_default() };
+        match &self.restored_from {
+            Some(named) => self.everyone()?.find(|(name, _)| *name == named),
+            None => (self.everyone()?.filter(|(_, account)| account.backup.is_some()))
+                .max_by_key(|(name, account)| (account.backup.as_ref().map(|it| it.rank()), *name)),
         }
-        Some(Admission { source, floor, charter: self.charter().clone(), drops_log, noted })
     }
 
-    /// Whether this member has entries and a majority has none, as after a restore from one backup.
-    pub(crate) fn finds_most_empty(&self) -> bool {
-        let empty = self.heard().filter(|(_, account)| account.mark.log.index == 0);
-        self.own.mark.log.index > 0 && empty.count() > self.charter().voters.len() / 2
-    }
-
-    /// Whether a majority has joined this era, and no majority has an entry of it yet. Those that have joined never wait
-    /// here, so they can settle it by themselves.
-    fn is_era_unsettled(&self, latest: u64) -> bool {
-        let most_have = |ballot: fn(Mark) -> Ballot| {
-            let have = self.heard().filter(|(_, account)| era(ballot(account.mark)) >= latest);
-            have.count() > self.charter().voters.len() / 2
-        };
-        most_have(|mark| mark.ballot) && !most_have(|mark| mark.log.ballot)
+    fn everyone(&self) -> Option<impl Iterator<Item = (&NodeName, &Account)>> {
+        self.unheard().is_empty().then(|| self.heard().chain([(&self.me, &self.own)]))
     }
 
     fn forgot_nothing(&self) -> bool {
@@ -205,7 +218,7 @@ impl Rejoin {
 
 #[cfg(test)]
 mod tests {
-    use floodwall_wire::consensus::Position;
+    use floodwall_wire::consensus::Ballot;
 
     use super::*;
 
@@ -226,8 +239,9 @@ mod tests {
         Account {
             charter: charter(),
             chartered: true,
-            is_admitted: true,
-            now: Time(0),
+            backup: None,
+            is_founding: false,
+            once_had: None,
             mark,
             noted: BTreeMap::new(),
         }
@@ -239,7 +253,7 @@ mod tests {
 
     /// Member `a`, which has heard from `b` and from the witnesses named, but not from `c`.
     fn beside_dead_c(own: Account, witnesses: &[&str], held: Mark) -> Rejoin {
-        let mut rejoin = Rejoin::new("a".into(), own);
+        let mut rejoin = Rejoin::new("a".into(), None, own);
         rejoin.handle_account("b".into(), account(mark(1, 3)), false);
         witnesses.iter().for_each(|witness| rejoin.handle_testimony((*witness).into(), held));
         rejoin
@@ -249,21 +263,20 @@ mod tests {
 
     #[test]
     fn intact_disk_is_admitted_by_most_replicas_of_every_shard() {
-        let admission =
-            beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission(Time(0)).unwrap();
+        let admission = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9)).poll_admission().unwrap();
         assert_eq!((admission.source, admission.floor), (AdmissionSource::Witnesses, mark(1, 9)));
     }
 
     #[test]
     fn intact_disk_waits_while_one_shard_cannot_testify() {
         let rejoin = beside_dead_c(account(mark(1, 9)), &["p", "q", "r", "x"], mark(1, 9));
-        assert_eq!(rejoin.poll_admission(Time(0)), None);
+        assert_eq!(rejoin.poll_admission(), None);
     }
 
     #[test]
     fn disk_that_forgot_an_entry_or_only_a_vote_or_everything_waits() {
         for own in [account(mark(2, 8)), account(mark(1, 9)), wiped()] {
-            assert_eq!(beside_dead_c(own, ENOUGH, mark(2, 9)).poll_admission(Time(0)), None);
+            assert_eq!(beside_dead_c(own, ENOUGH, mark(2, 9)).poll_admission(), None);
         }
     }
 
@@ -272,39 +285,25 @@ mod tests {
         let mut rejoin = beside_dead_c(account(mark(1, 9)), ENOUGH, mark(1, 9));
         let noted = BTreeMap::from([("a".into(), mark(1, 10))]);
         rejoin.handle_account("b".into(), Account { noted, ..account(mark(1, 3)) }, false);
-        assert_eq!(rejoin.poll_admission(Time(0)), None);
-    }
-
-    #[test]
-    fn the_ballot_that_begins_an_era_names_no_other_member() {
-        let starting = |mark: Mark| Account {
-            is_admitted: false,
-            ..account(Mark { ballot: Ballot { candidate: 2, ..mark.ballot }, ..mark })
-        };
-        let mut rejoin = Rejoin::new("b".into(), starting(mark(1, 1)));
-        ["a", "c"]
-            .into_iter()
-            .for_each(|other| rejoin.handle_account(other.into(), starting(mark(1, 9)), false));
-        let Ballot { term, candidate } = rejoin.poll_admission(Time(0)).unwrap().floor.ballot;
-        assert_eq!((term, candidate), (1 << ERA_SHIFT, 1));
+        assert_eq!(rejoin.poll_admission(), None);
     }
 
     #[test]
     fn floor_from_everyone_has_the_highest_ballot_and_the_longest_log() {
         let mut rejoin = beside_dead_c(wiped(), &[], Mark::default());
         rejoin.handle_account("c".into(), account(mark(5, 2)), false);
-        let admission = rejoin.poll_admission(Time(0)).unwrap();
+        let admission = rejoin.poll_admission().unwrap();
         assert_eq!((admission.source, admission.floor), (AdmissionSource::Everyone, mark(5, 3)));
     }
 
     #[test]
     fn first_start_waits_until_all_files_name_the_same_members() {
-        let mut rejoin = Rejoin::new("a".into(), wiped());
+        let mut rejoin = Rejoin::new("a".into(), None, wiped());
         rejoin.handle_account("b".into(), wiped(), false);
         let other = Charter { panels: Vec::new(), ..charter() };
         rejoin.handle_account("c".into(), Account { charter: other, ..wiped() }, false);
-        assert_eq!(rejoin.poll_admission(Time(0)), None);
+        assert_eq!(rejoin.poll_admission(), None);
         rejoin.handle_account("c".into(), wiped(), false);
-        assert_eq!(rejoin.poll_admission(Time(0)).unwrap().charter, charter());
+        assert_eq!(rejoin.poll_admission().unwrap().charter, charter());
     }
 }

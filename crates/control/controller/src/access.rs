@@ -28,6 +28,13 @@ pub struct Token {
     pub created_by: String,
 }
 
+/// The digests of a bundle's two tokens, and of all that its folder has renewed them from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FolderTokens {
+    pub digests: Vec<String>,
+    pub replaces: BTreeSet<String>,
+}
+
 /// What an operator asked for, as the audit log words it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deed {
@@ -67,7 +74,9 @@ pub struct Access {
     tokens: BTreeMap<String, Token>,
     pub(crate) log: AuditLog,
     /// The digests of the revoked tokens, the folder's included.
-    pub(crate) revoked: BTreeSet<String>,
+    revoked: BTreeSet<String>,
+    /// The digests of the folder's tokens. Like named ones, they are valid only while they are listed.
+    pub(crate) folder: Vec<String>,
 }
 
 impl Access {
@@ -109,15 +118,34 @@ impl Access {
     pub(crate) fn revoke(&mut self, name: String) -> Result<(), Denial> {
         let token = self.tokens().find(|token| token.name == name);
         let digest = token.map(|token| token.digest.clone()).ok_or(Denial::NoSuchToken(name))?;
-        self.revoke_digest(digest);
+        self.tokens.remove(&digest);
+        self.revoked.insert(digest);
         Ok(())
     }
 
-    /// Returns the named token that had this digest, if one did.
-    pub(crate) fn revoke_digest(&mut self, digest: String) -> Option<Token> {
-        let token = self.tokens.remove(&digest);
-        self.revoked.insert(digest);
-        token
+    /// Whether these are the first tokens of the folder, or a renewal of those that are listed.
+    pub(crate) fn would_list(&self, FolderTokens { digests, replaces }: &FolderTokens) -> bool {
+        !digests.is_empty()
+            && digests.iter().all(|digest| !self.revoked.contains(digest))
+            && self.folder.iter().all(|listed| replaces.contains(listed))
+    }
+
+    /// Says whether they replaced others.
+    pub(crate) fn list(&mut self, tokens: FolderTokens) -> bool {
+        if !self.would_list(&tokens) {
+            return false;
+        }
+        self.revoked.extend(tokens.replaces);
+        !std::mem::replace(&mut self.folder, tokens.digests).is_empty()
+    }
+
+    /// Returns the names of the named ones.
+    pub(crate) fn revoke_all(&mut self) -> Vec<String> {
+        self.revoked.extend(self.folder.drain(..).chain(self.tokens.keys().cloned()));
+        std::mem::take(&mut self.tokens)
+            .into_values()
+            .map(|it| format!("{} ({})", it.name, it.privilege.name()))
+            .collect()
     }
 
     pub(crate) fn record(&mut self, deed: Deed, at: Time) {

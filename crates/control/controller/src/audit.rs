@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use floodwall_model::Time;
+use floodwall_rules::Packed;
 use serde::{Deserialize, Serialize};
 
 use crate::Deed;
@@ -34,23 +34,19 @@ pub struct Entry {
     pub comment: String,
 }
 
-/// Entries, oldest first, in postcard form and compressed.
+/// Entries, oldest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
     latest: Time,
-    packed: Bytes,
+    packed: Packed<Arc<Entry>>,
 }
 
 impl Page {
     fn new(entries: &[Arc<Entry>]) -> Self {
-        let bytes = postcard::to_stdvec(entries).expect("entries have a postcard form");
-        let packed = zstd::encode_all(&*bytes, 0).expect("writing to memory cannot fail").into();
-        Self { latest: entries.iter().map(|entry| entry.at).max().unwrap_or_default(), packed }
-    }
-
-    fn entries(&self) -> Vec<Arc<Entry>> {
-        let bytes = zstd::decode_all(&*self.packed).expect("the log's checksums have passed");
-        postcard::from_bytes(&bytes).expect("it was packed from entries")
+        Self {
+            latest: entries.iter().map(|entry| entry.at).max().unwrap_or_default(),
+            packed: Packed::new(entries),
+        }
     }
 
     fn is_old(&self, now: Time) -> bool {
@@ -66,14 +62,19 @@ pub(crate) struct AuditLog {
 }
 
 impl AuditLog {
+    /// How many entries there have ever been.
+    pub(crate) fn count(&self) -> u64 {
+        self.recent.back().map_or(0, |last| last.number)
+    }
+
     pub(crate) fn record(&mut self, Deed { by, action, subject, comment }: Deed, at: Time) {
-        let number = self.recent.back().map_or(1, |last| last.number + 1);
+        let number = self.count() + 1;
         self.recent.push_back(Arc::new(Entry { number, at, by: by.name, action, subject, comment }));
         if self.recent.len() >= RECENT + PAGE_ENTRIES {
             self.pages.push_back(Page::new(&Vec::from_iter(self.recent.drain(..PAGE_ENTRIES))));
             let mut bytes = bytes_of(self.pages.iter());
             while let Some(page) = self.pages.pop_front_if(|it| bytes > MOST_PAGE_BYTES && it.is_old(at)) {
-                bytes -= page.packed.len();
+                bytes -= page.packed.bytes();
             }
         }
     }
@@ -86,12 +87,12 @@ impl AuditLog {
 
     /// A page is unpacked only when its turn comes.
     pub(crate) fn into_latest_first(self) -> impl Iterator<Item = Arc<Entry>> {
-        self.pages.into_iter().flat_map(|page| page.entries()).chain(self.recent).rev()
+        self.pages.into_iter().flat_map(|page| page.packed.unpack()).chain(self.recent).rev()
     }
 }
 
 fn bytes_of<'a>(pages: impl Iterator<Item = &'a Page>) -> usize {
-    pages.map(|page| page.packed.len()).sum()
+    pages.map(|page| page.packed.bytes()).sum()
 }
 
 #[cfg(test)]

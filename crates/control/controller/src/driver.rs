@@ -15,7 +15,6 @@ use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks};
-use floodwall_wire::link::{Floor, ToController};
 use floodwall_wire::rules::Advice;
 use futures_util::FutureExt;
 use rand::Rng;
@@ -28,9 +27,8 @@ use crate::metrics::{Detail, Metrics};
 use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
-use crate::revoking::Revoker;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, startup, strangers};
+use crate::{Base, Handle, PackedTexts, restore, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -57,6 +55,7 @@ pub(crate) async fn run(
     let clock = &handle.0.clock;
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
+    let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {
@@ -65,6 +64,7 @@ pub(crate) async fn run(
                 return stopped.unwrap_or_else(|panic| Stopped::Raft(panic.to_string()));
             }
             has_new_files = &mut report => driver.handle_started(has_new_files),
+            never = &mut nodes_ahead => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
@@ -110,11 +110,8 @@ struct Driver {
     propose_at: Instant,
     backlog: Backlog,
     relay: Relay,
-    revoker: Revoker,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
-    /// The lowest versions that every node would take, as of the last tick.
-    floor: Floor,
 }
 
 impl Driver {
@@ -139,9 +136,7 @@ impl Driver {
             propose_at: Instant::default(),
             backlog: Backlog::default(),
             relay: Relay::default(),
-            revoker: Revoker::default(),
             seal_key: SealKey(downlink.env.rng.random()),
-            floor: Floor::default(),
             handle,
             downlink,
         }
@@ -156,6 +151,7 @@ impl Driver {
     }
 
     fn handle_replayed(&mut self, state: Option<State>) -> bool {
+        let state = state.filter(|state| state.lineage == self.handle.0.lineage);
         let Some(plans) = state.as_ref().and_then(State::plans).filter(|_| !self.caught_up) else {
             self.tentative = (!self.caught_up).then(State::default);
             return false;
@@ -183,7 +179,7 @@ impl Driver {
         }
         self.metrics.observe(&state.ledger, newest);
         drop(state);
-        self.follow_revocations();
+        self.publish_changes();
         self.handle.decide(Decider::handle_commit);
         true
     }
@@ -212,13 +208,9 @@ impl Driver {
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
         self.follow_missed();
-        self.follow_revocations();
-        if self.caught_up && self.handle.refills_most() {
-            self.handle.note_restore();
-        }
+        self.publish_changes();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
-        self.floor = self.handle.0.roster.floor();
         self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
@@ -226,18 +218,12 @@ impl Driver {
         let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
         let plans = self.handle.0.plans.borrow();
         self.has_served |= plans.as_ref().is_some_and(|plans| !(self.has_new_files && is_imminent(plans)));
-        let trouble = consensus.trouble().map(|trouble| trouble.to_string());
+        let trouble = self.handle.trouble().map(|trouble| trouble.to_string());
         env.monitor.set_ready(self.has_served && trouble.is_none());
         env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up, trouble });
         plans.iter().for_each(|plans| self.relay.handle_tick(plans.newest(), &env.net));
         drop(plans);
         self.decide(Decider::handle_tick).is_some()
-    }
-
-    fn follow_revocations(&mut self) {
-        if self.caught_up {
-            self.revoker.poll(&self.handle, &mut self.downlink);
-        }
     }
 
     fn follow_touch(&mut self) {
@@ -263,6 +249,13 @@ impl Driver {
             self.own(|state| Some((state.reached(), state.others_needed()?)))??;
         let standing = Standing { reached, others_needed, is_best_informed };
         self.handle.authority().assented(standing, self.handle.0.clock.instant())
+    }
+
+    fn publish_changes(&mut self) {
+        let state = self.handle.0.state.borrow();
+        if self.caught_up {
+            self.downlink.publish_changes(state.access.log.count(), state.ledger.last_event());
+        }
     }
 
     fn follow_missed(&mut self) {
@@ -312,7 +305,6 @@ impl Driver {
                 let met = self.relay.handle_new_edge(&peer.name, net, now);
                 self.decide(|decider, context| decider.handle_edges_met(handle.name(), &met, context));
                 self.decide(Decider::handle_new_edge);
-                handle.ask_for_lost_rules(&peer.name);
             }
             Event::Up(peer) if peer.role == Role::Controller => {
                 self.relay.handle_new_controller(&peer.name, net, now);
@@ -332,10 +324,6 @@ impl Driver {
             Event::Message(_, Message::PassedEvidence(replica, evidence)) => {
                 self.backlog.push(Work::Evidence(replica, evidence))
             }
-            Event::Message(peer, Message::ToController(ToController::Revoked(copies))) => {
-                self.revoker.handle_shown(peer.name, copies)
-            }
-            Event::Message(_, Message::Vanished(rules)) => handle.note_vanished(rules),
             Event::Message(peer, Message::Assent(message)) => {
                 let own = self.caught_up.then(|| handle.0.state.borrow().reached());
                 match handle.authority().handle_message(peer.name.clone(), message, own, now) {
@@ -460,18 +448,7 @@ impl Driver {
 
     fn poll_change(&self) -> Option<Change> {
         self.handle.decide(|decider, context| {
-            // Nodes are ahead of the leader only if every controller has lost its disk, or was restored from a backup.
-            if self.floor.plan > context.plan.version {
-                return Some(Change::OutrankPlan(self.floor.plan));
-            }
-            if self.floor.rules > context.ledger.version() {
-                self.handle.note_restore();
-                return Some(Change::Rules(vec![Command::Outrank(self.floor.rules)]));
-            }
             let mut commands = decider.poll_commands(context);
-            if commands.iter().any(Command::raises_alerts) {
-                commands.insert(0, Command::DateAlerts);
-            }
             if context.ledger.seal_key().is_none() {
                 commands.push(Command::SealWith(self.seal_key));
             }

@@ -30,14 +30,14 @@ pub enum Route {
     Forced,
     /// The controllers moved rows between shards. The files are those of the plan before.
     Balanced,
-    /// The controllers revoked keys that a restore had brought back. The files are those of the plan before.
-    Revoked,
+    /// A restore began a lineage. The files are those of the plan before, which was the backup's last.
+    Restored,
 }
 
 impl Route {
     /// Whether the controllers made the plan from the files of the one before.
     pub fn keeps_files(self) -> bool {
-        matches!(self, Self::Balanced | Self::Revoked)
+        matches!(self, Self::Balanced | Self::Restored)
     }
 }
 

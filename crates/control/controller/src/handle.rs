@@ -1,13 +1,12 @@
 //! A running controller as the HTTP API sees it.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::{Calls, Consensus, Unavailable};
-use floodwall_model::{Instant, NodeName, Plan, Plans, Role, Time};
+use floodwall_model::{Instant, Lineage, NodeName, Plan, Plans, Role, Time};
 use floodwall_node::{Clock, Disk, Downlink, Net, Roster};
-use floodwall_rules::{ASSENT_HOLDS, Command, Context, Decider, Ledger, Refusal, Rule, SealKey};
+use floodwall_rules::{ASSENT_HOLDS, Command, Context, Decider, Ledger, Refusal, Rule};
 use floodwall_wire::Message;
 use floodwall_wire::query::{Query, Reply, Request};
 use rand::Rng;
@@ -16,10 +15,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::authority::{Authority, Following};
 use crate::missed::Missed;
-use crate::restore::Restore;
 use crate::startup::Started;
 use crate::state::{Change, Outcome, Proposal, State};
-use crate::{Denial, Rejection, Revocation};
+use crate::{Denial, FolderTokens, Rejection};
 
 /// How long a change waits for a controller that has just started to learn the time.
 const TIME_PATIENCE: Duration = Duration::from_millis(2500);
@@ -61,11 +59,9 @@ pub(crate) struct Shared {
     /// Set once they have been reported.
     pub(crate) started: watch::Sender<Option<Started>>,
     pub(crate) state: watch::Receiver<State>,
-    /// The revocations that it has learnt of, and that the state lacks.
-    pub(crate) unrecorded: Mutex<BTreeSet<Revocation>>,
-    /// Seals revocations too, since the ledger's key is lost with the last controller's disk.
-    pub(crate) folder_key: OnceLock<SealKey>,
-    pub(crate) restore: Mutex<Restore>,
+    pub(crate) lineage: Lineage,
+    pub(crate) own_tokens: OnceLock<FolderTokens>,
+    pub(crate) ahead: watch::Sender<Vec<NodeName>>,
     started_at: Instant,
     decider: Mutex<Decider>,
     authority: Mutex<Authority>,
@@ -92,9 +88,9 @@ impl Handle {
             configured,
             started: watch::Sender::default(),
             listener: Default::default(),
-            unrecorded: Mutex::default(),
-            folder_key: OnceLock::new(),
-            restore: Mutex::default(),
+            lineage: env.lineage,
+            own_tokens: OnceLock::new(),
+            ahead: watch::Sender::default(),
             started_at: env.clock.instant(),
             decider: Mutex::default(),
             authority: Mutex::new(Authority::new(env.rng.random())),
@@ -173,7 +169,7 @@ impl Handle {
     /// Reads rules, alerts or history that hold every change acknowledged before the call, on any
     /// controller. Evidence waits while `read` runs, so it should only copy.
     pub async fn read<T>(&self, read: impl FnOnce(&Decider, Context<'_>) -> T) -> Result<T, Error> {
-        self.0.consensus.barrier().await?;
+        self.barrier().await?;
         Ok(self.decide(|decider, context| read(decider, context)).ok_or(Unavailable::Rejoining)?)
     }
 
@@ -242,6 +238,7 @@ impl Handle {
 
     pub(crate) async fn propose(&self, change: Change) -> Result<Outcome, Unavailable> {
         self.await_true_time().await?;
+        self.may_commit()?;
         self.0.consensus.propose(|| Proposal { at: self.now(), change }).await
     }
 

@@ -21,7 +21,6 @@ mod plans;
 mod publisher;
 mod relay;
 mod restore;
-mod revoking;
 mod startup;
 mod state;
 mod strangers;
@@ -34,13 +33,12 @@ use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
-pub use access::{Access, Actor, Deed, Denial, Token};
+pub use access::{Access, Actor, Deed, Denial, FolderTokens, Token};
 pub use audit::Entry;
 pub use balance::balance;
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
 pub use plans::{Registry, Rejection, Reloaded, Revision};
-pub use revoking::Revocation;
 pub use tap::Tap;
 pub use tenure::Tenure;
 

@@ -8,7 +8,7 @@ use floodwall_rules::{Command, Rule};
 
 use crate::files::Draft;
 use crate::state::{Change, Outcome, Request};
-use crate::{Access, Deed, Denial, Error, Files, Handle, Registry, Rejection, Reloaded, Route, Token};
+use crate::{Access, Deed, Denial, Error, Files, FolderTokens, Handle, Registry, Reloaded, Route, Token};
 
 impl Handle {
     /// Commits an operator's command. For a block or a withdrawal, returns the rule.
@@ -31,9 +31,6 @@ impl Handle {
         // The log checks again. Asking first keeps a large plan that would be refused out of it.
         let registry = self.registry(Registry::clone);
         registry.admit(&draft, self.now())?;
-        if registry.newest().is_some() && registry.has_skipped(draft.base) && !registry.has(&draft) {
-            return Err(Rejection::Stale(registry.version()).into());
-        }
         match self.request(deed, Request::Reload(Box::new(draft))).await? {
             Outcome::Reloaded(outcome) => Ok(outcome?),
             _ => Err(Unavailable::Rejoining.into()),
@@ -54,6 +51,20 @@ impl Handle {
         charter.objection(plan).map_or(Ok(()), |why| Err(Error::Plan(why)))
     }
 
+    /// Gives the controller its bundle's tokens, before it runs.
+    pub fn offer_tokens(&self, tokens: FolderTokens) {
+        self.0.own_tokens.get_or_init(|| tokens);
+    }
+
+    /// The digests of the folder's tokens that are valid, as far as this controller knows. The operator's comes first.
+    pub fn folder_tokens(&self) -> Vec<String> {
+        let (own, has_begun) = (self.0.own_tokens.get(), self.has_begun());
+        self.access(|access| match own.filter(|own| !has_begun || access.would_list(own)) {
+            Some(own) => own.digests.clone(),
+            None => access.folder.clone(),
+        })
+    }
+
     pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {
         self.request(deed, Request::AddToken(token)).await.map(drop)
     }
@@ -64,7 +75,7 @@ impl Handle {
 
     /// Returns once this controller holds every change that was acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), Error> {
-        Ok(self.0.consensus.barrier().await.map(drop)?)
+        Ok(self.barrier().await?)
     }
 
     /// Looks at the plans as far as this controller has them. Commits wait meanwhile, so `look` should only copy.

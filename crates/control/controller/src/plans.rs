@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwall_keys::generation;
-use floodwall_model::{Epoch, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, Lineage, Member, NodeName, Place, Plan, Plans, Role, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Base, Draft, PackedTexts, Route};
@@ -159,19 +159,15 @@ impl Registry {
         self.plans.is_none() && base != Base::Faulty
             || match base {
                 Base::Version(version) => {
-                    let files = self.revisions.iter().rfind(|revision| !revision.route.keeps_files());
-                    (files.map_or(self.version(), |it| it.version)..=self.version()).contains(&version)
+                    // A number that a restore has abandoned can lie between two that have the same files.
+                    let files = self.revisions.iter().rposition(|revision| !revision.route.keeps_files());
+                    version == self.version()
+                        || self.revisions.range(files.unwrap_or(0)..).any(|it| it.version == version)
                 }
                 Base::Digest(digest) => digest == self.digest(),
                 Base::Any => true,
                 Base::Faulty => false,
             }
-    }
-
-    /// Whether a base is the number of a plan that a restore has abandoned. It can lie between two that have the same files.
-    pub(crate) fn has_skipped(&self, base: Base) -> bool {
-        matches!(base, Base::Version(version)
-            if version != self.version() && self.revisions.iter().all(|it| it.version != version))
     }
 
     /// Whether the newest plan has this meaning.
@@ -240,44 +236,6 @@ impl Registry {
         Ok(Reloaded { changed: true, ..self.in_force() })
     }
 
-    /// Each node that has revoked keys, and the generation of the last of them.
-    pub(crate) fn revoked_keys(&self) -> impl Iterator<Item = (&NodeName, u32)> {
-        let members = self.newest().into_iter().flat_map(|newest| &newest.members);
-        let replaced =
-            members.filter_map(|member| Some((&member.name, generation::previous(member.key_generation)?)));
-        replaced.chain(self.retired.iter().map(|(name, last)| (name, *last)))
-    }
-
-    /// Whether a node's keys up to this generation are refused. It must hold after [`Self::revoke_keys`], since a
-    /// revocation is proposed until it does.
-    pub(crate) fn has_revoked(&self, name: &NodeName, last: u32) -> bool {
-        let mut members = self.newest().into_iter().flat_map(|newest| &newest.members);
-        members.any(|member| member.name == *name && member.key_generation > last)
-            || self.retired.get(name).is_some_and(|known| *known >= last)
-    }
-
-    /// Revokes each node's keys up to a generation. Returns the members that had such a key, which takes a new plan.
-    pub(crate) fn revoke_keys(&mut self, mut keys: Retired, at: Time) -> Vec<NodeName> {
-        let (revision, version, mut locked_out) = (self.revision().cloned(), self.version() + 1, Vec::new());
-        let Some(plans) = &mut self.plans else { return locked_out };
-        let mut plan = Plan { version, ..Plan::clone(plans.newest()) };
-        for member in &mut plan.members {
-            if let Some(last) = keys.remove(&member.name).filter(|last| *last >= member.key_generation) {
-                member.key_generation = generation::next(last);
-                locked_out.push(member.name.clone());
-            }
-        }
-        if !locked_out.is_empty() {
-            push(plans, plan, RELOAD_LEAD_SECONDS, Queue::IfNear, at);
-            let (by, route) = (String::new(), Route::Revoked);
-            self.revisions.extend(revision.map(|files| Revision { version, at, by, route, ..files }));
-        }
-        for (name, last) in keys {
-            self.retired.entry(name).and_modify(|known| *known = last.max(*known)).or_insert(last);
-        }
-        locked_out
-    }
-
     pub(crate) fn reload(&mut self, draft: Draft, by: &str, at: Time) -> Result<Reloaded, Rejection> {
         self.admit(&draft, at)?;
         let changed = !self.has(&draft);
@@ -321,12 +279,14 @@ impl Registry {
         controllers.all(|member| self.edits.get(&member.name) == Some(&digest))
     }
 
-    /// Renumbers the newest plan above one that a node holds from controllers that have since lost every disk.
-    pub(crate) fn outrank(&mut self, held: u64) {
-        let version = self.version().max(held) + 1;
-        if let Some(plans) = self.plans.as_mut().filter(|plans| plans.newest().version < held) {
-            *plans = Plans::new(Arc::new(Plan { version, ..Plan::clone(plans.newest()) }));
-            self.revisions.back_mut().into_iter().for_each(|revision| revision.version = version);
+    /// Makes the newest plan the first of a new lineage, under a number that no earlier one has used.
+    pub(crate) fn begin_lineage(&mut self, at: Time) {
+        let (version, revision) = (Lineage::first_number(self.version(), at), self.revision().cloned());
+        let Some(plans) = &mut self.plans else { return };
+        *plans = Plans::new(Arc::new(Plan { version, from: at.epoch(), ..Plan::clone(plans.newest()) }));
+        self.edits.clear();
+        if let Some(files) = revision {
+            self.record(Revision { version, at, by: String::new(), route: Route::Restored, ..files });
         }
     }
 

@@ -1,70 +1,91 @@
-//! Learns from the enforcers which rules a whole restore has lost.
+//! Begins the lineage that a restore has declared, and refuses to go on after a restore that nobody declared.
 //!
-//! An edge drops such a rule when it is sent the restored set. A script that bans cannot be sent a set, so it must be told
-//! each target, and only the enforcers still know them. Nothing is asked or believed unless there has been a restore.
+//! Nodes remember how far the controllers have come. If one has seen more than is committed, commits have been lost, and their
+//! numbers would be given out again. Any node can be breached or have a stranger's data folder, so one's word only raises a
+//! problem. That of two replicas, which could make up floods in any case, stops the controllers from answering.
 
-use std::collections::{BTreeSet, HashSet};
-use std::sync::{MutexGuard, PoisonError};
+use std::convert::Infallible;
+use std::time::Duration;
 
-use floodwall_model::{Role, RuleId};
-use floodwall_wire::Message;
-use ipnet::IpNet;
+use floodwall_consensus::{Trouble, Unavailable};
+use floodwall_model::{NodeName, Role};
+use tokio::time::sleep;
 
 use crate::Handle;
+use crate::state::{Change, Proposal};
 
-/// An enforcer can name any target, so no more than these are believed.
-const MOST_LOST: usize = 100_000;
-
-#[derive(Default)]
-pub(crate) struct Restore {
-    is_known: bool,
-    /// In the order in which they were first named.
-    lost: Vec<IpNet>,
-    named: BTreeSet<IpNet>,
-}
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 impl Handle {
-    /// Whether most controllers started empty beside this one, so that its ledger may be a backup's.
-    pub fn refills_most(&self) -> bool {
-        self.0.consensus.refills_most()
+    /// The connected nodes that have seen changes which the controllers lack.
+    pub fn nodes_ahead(&self) -> Vec<NodeName> {
+        self.0.ahead.borrow().clone()
     }
 
-    /// The targets of rules that a restore has lost, but for the first `known` of them. The list only grows.
-    pub fn lost_targets(&self, known: usize) -> Vec<IpNet> {
-        self.restore().lost.get(known..).unwrap_or_default().to_vec()
+    /// The names under which nodes have lately called with another authority's keys.
+    pub fn outsiders(&self) -> Vec<NodeName> {
+        self.0.net.outsiders()
     }
 
-    pub(crate) fn note_restore(&self) {
-        if !std::mem::replace(&mut self.restore().is_known, true) {
-            self.0.net.broadcast_role(Role::Enforcer, &Message::Restored);
+    pub(crate) fn trouble(&self) -> Option<Trouble> {
+        self.has_lost_commits().then_some(Trouble::Undeclared).or(self.0.consensus.trouble())
+    }
+
+    /// Returns once the state holds all that this lineage has committed before the call.
+    pub(crate) async fn barrier(&self) -> Result<(), Unavailable> {
+        let seen = || self.0.state.borrow().seen();
+        let suspects = self.0.roster.beyond(seen());
+        self.0.consensus.barrier().await?;
+        let ahead = suspects.into_iter().filter(|(_, theirs)| theirs.is_beyond(seen()));
+        self.0.ahead.send_replace(ahead.map(|(name, _)| name).collect());
+        self.may_commit()
+    }
+
+    pub(crate) fn may_commit(&self) -> Result<(), Unavailable> {
+        if self.has_lost_commits() {
+            return Err(Unavailable::Halted(Trouble::Undeclared));
         }
+        self.has_begun().then_some(()).ok_or(Unavailable::Rejoining)
     }
 
-    pub(crate) fn ask_for_lost_rules(&self, enforcer: &str) {
-        if self.restore().is_known {
-            self.0.net.send(enforcer, &Message::Restored);
-        }
+    /// Until then the state is a backup's, with its tokens and its numbers.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.0.state.borrow().lineage == self.0.lineage
     }
 
-    /// A rule that the ledger knows of has only ended while its edge was away.
-    pub(crate) fn note_vanished(&self, mut rules: Vec<(IpNet, RuleId)>) {
-        let mut restore = self.restore();
-        rules.retain(|(target, _)| restore.is_known && !restore.named.contains(target));
-        if rules.is_empty() {
-            return;
-        }
-        self.peek(|ledger| {
-            let known: HashSet<_> = ledger.rules().chain(ledger.history()).map(|rule| rule.id()).collect();
-            rules.retain(|(_, id)| !known.contains(id));
-        });
-        for (target, _) in rules {
-            if restore.lost.len() < MOST_LOST && restore.named.insert(target.trunc()) {
-                restore.lost.push(target.trunc());
-            }
-        }
+    fn has_lost_commits(&self) -> bool {
+        let is_replica =
+            |name: &&NodeName| self.0.configured.with_role(Role::Aggregator).any(|it| it.name == **name);
+        self.0.ahead.borrow().iter().filter(is_replica).nth(1).is_some()
     }
+}
 
-    fn restore(&self) -> MutexGuard<'_, Restore> {
-        self.0.restore.lock().unwrap_or_else(PoisonError::into_inner)
+/// Returns once the controller has true time, and has caught up with a lineage that has begun.
+pub(crate) async fn catch_up(handle: &Handle) {
+    let shared = &handle.0;
+    while handle.barrier().await.is_err() || !shared.clock.is_synced() {
+        let is_due = shared.consensus.standing().borrow().caught_up && !handle.has_begun();
+        if is_due && shared.clock.is_synced() && !handle.has_lost_commits() {
+            let begin = || Proposal { at: handle.now(), change: Change::Begin(shared.lineage) };
+            drop(shared.consensus.propose(begin).await);
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+pub(crate) async fn watch_for_nodes_ahead(handle: &Handle) -> Infallible {
+    let mut reported = Vec::new();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let seen = handle.0.state.borrow().seen();
+        if handle.0.roster.beyond(seen).is_empty() {
+            handle.0.ahead.send_replace(Vec::new());
+        } else {
+            _ = handle.barrier().await;
+        }
+        if std::mem::replace(&mut reported, handle.nodes_ahead()) != reported && !reported.is_empty() {
+            tracing::error!(nodes = reported.join(", "), "by these nodes' word, {}", Trouble::Undeclared);
+        }
     }
 }

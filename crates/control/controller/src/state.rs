@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use floodwall_consensus::Machine;
-use floodwall_model::{NodeName, Place, Plans, Role, Time};
+use floodwall_model::{Lineage, NodeName, Place, Plans, Role, Time};
 use floodwall_rules::{Command, Ledger, Origin, Refusal, Rule};
+use floodwall_wire::link::Seen;
 use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
 
-use crate::Revocation;
-use crate::access::{Access, Actor, Deed, Denial, Token};
+use crate::access::{Access, Actor, Deed, Denial, FolderTokens, Token};
 use crate::files::Draft;
-use crate::plans::{Found, Registry, Rejection, Reloaded, Retired};
+use crate::plans::{Found, Registry, Rejection, Reloaded};
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,16 +24,16 @@ pub(crate) struct Proposal {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rules(Vec<Command>),
-    /// A node holds this version of the plan, from controllers that have since lost every disk.
-    OutrankPlan(u64),
+    /// The first change after a restore.
+    Begin(Lineage),
     /// An operator's request. If it succeeds, it enters the audit log in the same step.
     Asked(Deed, Request),
     /// New places for some rows of the plan with this version.
     MoveRows(u64, Vec<Place>),
     /// A controller has started.
     Started(NodeName, Found),
-    /// Revocations that were made outside this log: in a folder, or before a restore.
-    Revoke(Vec<Revocation>),
+    /// A controller has started with these.
+    Tokens(NodeName, FolderTokens),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ pub(crate) struct State {
     pub(crate) registry: Registry,
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,
+    pub(crate) lineage: Lineage,
 }
 
 impl Machine for State {
@@ -83,8 +84,13 @@ impl Machine for State {
             Change::MoveRows(version, places) => {
                 outcome = Outcome::Reloaded(self.registry.move_rows(version, places, at));
             }
-            Change::OutrankPlan(held) => self.registry.outrank(held),
-            Change::Revoke(revocations) => self.revoke(revocations, at),
+            Change::Begin(lineage) => self.begin(lineage, at),
+            Change::Tokens(controller, tokens) => {
+                if self.access.list(tokens) {
+                    self.access
+                        .record(Deed::new(&files_of(&controller), "renew-tokens", "operator, read-only"), at);
+                }
+            }
         }
         if let Some(plan) = self.registry.newest().filter(|_| self.registry.meaning != before) {
             self.ledger.apply_plan(plan, at);
@@ -116,37 +122,26 @@ impl State {
         Some(self.registry.newest()?.with_role(Role::Controller).count() / 2)
     }
 
-    pub(crate) fn revocations(&self) -> impl Iterator<Item = Revocation> {
-        let keys = self.registry.revoked_keys().map(|(name, last)| Revocation::Keys(name.clone(), last));
-        keys.chain(self.access.revoked().cloned().map(Revocation::Token))
+    pub(crate) fn seen(&self) -> Seen {
+        let Reached { rules, plan } = self.reached();
+        Seen { plan, rules, changes: self.access.log.count() + self.ledger.last_event() }
     }
 
-    /// Changes when there is a new revocation.
-    pub(crate) fn revocations_mark(&self) -> (u64, usize) {
-        (self.registry.version(), self.registry.retired.len() + self.access.revoked.len())
-    }
-
-    pub(crate) fn has_revoked(&self, revocation: &Revocation) -> bool {
-        match revocation {
-            Revocation::Token(digest) => self.access.revoked.contains(digest),
-            Revocation::Keys(name, last) => self.registry.has_revoked(name, *last),
+    fn begin(&mut self, lineage: Lineage, at: Time) {
+        if std::mem::replace(&mut self.lineage, lineage) == lineage {
+            return;
         }
-    }
-
-    fn revoke(&mut self, revocations: Vec<Revocation>, at: Time) {
-        let (mut keys, mut subjects) = (Retired::new(), Vec::new());
-        for revocation in revocations {
-            match revocation {
-                Revocation::Token(digest) => subjects
-                    .extend(self.access.revoke_digest(digest).map(|it| format!("the token {}", it.name))),
-                Revocation::Keys(name, last) => {
-                    keys.entry(name).and_modify(|it| *it = last.max(*it)).or_insert(last);
-                }
-            }
-        }
-        subjects.extend(self.registry.revoke_keys(keys, at).iter().map(|name| format!("the key of {name}")));
         let by = Actor { name: "the controllers".into(), digest: None };
-        subjects.iter().for_each(|subject| self.access.record(Deed::new(&by, "revoke-again", subject), at));
+        let subject = match self.registry.version() {
+            0 => format!("lineage {lineage}, with no backup"),
+            version => format!("lineage {lineage}, from a backup of plan {version}"),
+        };
+        self.access.record(Deed::new(&by, "restore", subject), at);
+        for token in self.access.revoke_all() {
+            self.access.record(Deed::new(&by, "revoke-token", token), at);
+        }
+        self.registry.begin_lineage(at);
+        self.ledger.begin_lineage(lineage, at);
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
@@ -158,8 +153,12 @@ impl State {
     fn handle_start(&mut self, controller: NodeName, at: Time, start: impl FnOnce(&mut Registry, NodeName)) {
         let before = self.registry.version();
         start(&mut self.registry, controller.clone());
+        if before == 0 && self.lineage != Lineage::FIRST {
+            self.registry.begin_lineage(at);
+            self.registry.revisions.retain(|revision| revision.version > 1);
+        }
         if self.registry.version() != before {
-            let by = Actor { name: format!("{controller} (files)"), digest: None };
+            let by = files_of(&controller);
             self.access.record(Deed::new(&by, "start", format!("plan {}", self.registry.version())), at);
         }
     }
@@ -203,6 +202,10 @@ impl State {
         self.access.record(deed, at);
         Ok(outcome)
     }
+}
+
+fn files_of(controller: &str) -> Actor {
+    Actor { name: format!("{controller} (files)"), digest: None }
 }
 
 /// A reload's outcome, and the plan that came of it, if one did.

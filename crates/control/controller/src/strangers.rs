@@ -1,7 +1,7 @@
 //! Tells an enforcer that is no member so, whatever plan it holds.
 //!
-//! After a restore, an enforcer that was added since the backup holds a later plan than the controllers do, just as if
-//! they had yet to hear of it. Only a controller that has caught up since the enforcer called can tell the two apart.
+//! After a restore, an enforcer that the restored plan lacks holds a plan that lists it, just as if the controllers had yet to
+//! hear of it. Only a controller that has caught up since the enforcer called can tell the two apart.
 
 use crate::Handle;
 

@@ -37,7 +37,7 @@ pub async fn start(
     env: Env,
     in_files: Settings,
 ) -> Result<(Handle, impl Future<Output = Infallible>), DiskError> {
-    let (store, saved, bound) = Store::open(&env.disk).await?;
+    let (store, saved, bound) = Store::open(&env.disk, env.lineage).await?;
     let mut installed = Installed::new(Binding::new(bound.clone(), in_files));
     let saved = saved.map(|saved| {
         for (filter, installed_at) in &saved.filters {
@@ -173,7 +173,6 @@ impl Driver {
                 self.wanted.handle_provisional(provisional, clock.now(), clock.instant());
                 committed.into_iter().for_each(|update| self.handle_rules(&peer.name, update));
             }
-            Input::Message(peer, Message::Restored) => self.wanted.handle_restored(peer.name),
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
@@ -181,7 +180,7 @@ impl Driver {
             }
             Input::Message(peer, Message::Rules(update)) => self.handle_rules(&peer.name, update),
             Input::Message(_, Message::FromController(FromController::Farewell(_)))
-                if self.wanted.version() != Some(0) =>
+                if self.wanted.version() != Some(0) || self.wanted.committed().len() > 0 =>
             {
                 tracing::warn!("this enforcer has been retired, and clears its edge");
                 self.wanted.handle_retirement();
@@ -203,9 +202,6 @@ impl Driver {
     fn act(&mut self, instant: Instant, now: Time) -> Instant {
         if let Some(order) = self.wanted.poll_order() {
             _ = self.orders.send(order);
-        }
-        while let Some((controller, rules)) = self.wanted.poll_vanished() {
-            self.uplink.env.net.send(&controller, &Message::Vanished(rules));
         }
         let has_news = self.handle.installed().has_news();
         let news_due = self.reported.0 + self.report_gap;

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Filter, Time};
-use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase};
+use floodwall_model::{Filter, Lineage, Time};
+use floodwall_node::{Disk, DiskError, Offloaded, ReopeningDatabase, stamp};
 use floodwall_wire::veto::Vetoes;
-use redb::{Database, ReadableDatabase, TableDefinition, TableError};
+use redb::{Database, ReadableDatabase, TableDefinition, TableError, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,34 +27,44 @@ pub(crate) struct Saved {
 }
 
 #[derive(Clone)]
-pub(crate) struct Store(Arc<ReopeningDatabase>);
+pub(crate) struct Store(Arc<ReopeningDatabase>, Lineage);
 
 impl Store {
     /// A full or failing disk must not keep an edge from blocking, so only another version's database is an error.
-    pub(crate) async fn open(disk: &Disk) -> Result<(Self, Option<Saved>, Option<Settings>), DiskError> {
+    pub(crate) async fn open(
+        disk: &Disk,
+        lineage: Lineage,
+    ) -> Result<(Self, Option<Saved>, Option<Settings>), DiskError> {
         let file = ReopeningDatabase::new(disk.clone(), "rules", FORMAT);
-        let both = |database: &Database| Ok((read(database, SAVED)?, read_binding(database)?));
-        let (saved, binding) = match file.load(both).await {
+        let all = |database: &Database| {
+            Ok((stamp::read(database)?, read(database, SAVED)?, read_binding(database)?))
+        };
+        let (found, saved, binding) = match file.load(all).await {
             Err(error @ DiskError::Database { .. }) => {
                 tracing::error!(?error, "starting without the saved rules");
-                (None, None)
+                (lineage, None, None)
             }
             saved => saved?,
         };
-        Ok((Self(Arc::new(file)), saved, binding))
+        // After a restore the filters stay until the controllers send a set, whatever number that has.
+        let saved = saved.map(|saved| {
+            if found == lineage { saved } else { Saved { version: 0, vetoes: Vetoes::default(), ..saved } }
+        });
+        Ok((Self(Arc::new(file), lineage), saved, binding))
     }
 
     pub(crate) fn save(&self, saved: Saved) -> Offloaded<Result<(), DiskError>> {
-        self.0.write(move |database| write(database, SAVED, &saved))
+        let lineage = self.1;
+        self.0.write(move |database| write_rules(database, &saved, lineage))
     }
 
     pub(crate) fn save_last(&self, saved: &Saved) -> Result<(), DiskError> {
-        self.0.write_last(|database| write(database, SAVED, saved))
+        self.0.write_last(|database| write_rules(database, saved, self.1))
     }
 
     pub(crate) fn save_binding(&self, binding: &Settings) -> Offloaded<Result<(), DiskError>> {
         let json = serde_json::to_string(binding).expect("settings have a JSON form");
-        self.0.write(move |database| write(database, BINDING, &json))
+        self.0.write(move |database| write(database.begin_write()?, BINDING, &json))
     }
 }
 
@@ -72,9 +82,14 @@ fn read<T: DeserializeOwned>(database: &Database, table: Table) -> Result<Option
     saved.map_err(|error| redb::Error::Corrupted(error.to_string()))
 }
 
-fn write(database: &Database, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
-    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
+fn write_rules(database: &Database, saved: &Saved, lineage: Lineage) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
+    stamp::write(&transaction, lineage)?;
+    write(transaction, SAVED, saved)
+}
+
+fn write(transaction: WriteTransaction, table: Table, value: &impl Serialize) -> Result<(), redb::Error> {
+    let bytes = postcard::to_stdvec(value).expect("all that is saved has a postcard form");
     transaction.open_table(table)?.insert((), &*bytes)?;
     Ok(transaction.commit()?)
 }

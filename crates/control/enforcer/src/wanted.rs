@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, RuleId, Time};
+use floodwall_model::{ClassSet, Filter, Instant, NodeName, Plan, Role, Time};
 use floodwall_node::RuleFeed;
 use floodwall_policy::{self as policy, Forbidden, Guard, is_fresh};
 use floodwall_wire::edge::Orphan;
@@ -89,9 +89,6 @@ pub(crate) struct Wanted {
     changes: Vec<(IpNet, Option<Arc<Filter>>)>,
     large: Vec<IpNet>,
     changed: bool,
-    /// The last rules that a whole set took away, and the controllers that want to hear of them, each with whether it has.
-    vanished: Vec<(IpNet, RuleId)>,
-    askers: BTreeMap<NodeName, bool>,
 }
 
 impl Wanted {
@@ -115,8 +112,6 @@ impl Wanted {
             refused: BTreeMap::new(),
             large: Vec::new(),
             changed: false,
-            vanished: Vec::new(),
-            askers: BTreeMap::new(),
         };
         wanted.follow_members(plan);
         saved.into_iter().for_each(|saved| wanted.apply(saved));
@@ -149,19 +144,6 @@ impl Wanted {
 
     pub(crate) fn handle_down(&mut self, controller: &NodeName) {
         self.feed.handle_down(controller);
-        self.askers.remove(controller);
-    }
-
-    /// The controller knows of a restore, and may have lost rules of which only the edges know.
-    pub(crate) fn handle_restored(&mut self, controller: NodeName) {
-        self.askers.insert(controller, false);
-    }
-
-    /// A controller that has yet to hear of the rules that have vanished, and those rules.
-    pub(crate) fn poll_vanished(&mut self) -> Option<(NodeName, Vec<(IpNet, RuleId)>)> {
-        let (controller, has_heard) = self.askers.iter_mut().find(|(_, has_heard)| !**has_heard)?;
-        *has_heard = true;
-        Some((controller.clone(), self.vanished.clone()))
     }
 
     /// Takes a committed set or a change to it, unless a newer one is known. Returns whether it was news.
@@ -307,10 +289,6 @@ impl Wanted {
             let kept: ByTarget<_> = put.iter().map(|filter| (filter.target, &filter.rule_id)).collect();
             let gone = self.committed.extract_if(|target, old| kept.get(target) != Some(&&old.rule_id));
             ended.extend(gone.map(|(_, old)| old));
-            if !ended.is_empty() {
-                self.vanished = ended.iter().map(|old| (old.target, old.rule_id.clone())).collect();
-                self.askers.values_mut().for_each(|has_heard| *has_heard = false);
-            }
         }
         for removal in remove {
             if self.committed.get(&removal.target).is_some_and(|old| old.rule_id == removal.id) {

@@ -1,4 +1,4 @@
-//! Takes each hook through the ledger's events in order, and commits how far they have got.
+//! Makes the calls that each hook's [`Reconciler`] asks for, and has the ledger note them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -6,24 +6,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use floodwall_controller::Handle;
-use floodwall_rules::{Command, Event, EventKind, HookNews, Ledger, Progress, UNCOMMITTED_EVENTS};
+use floodwall_rules::{Command, HookNews, Ledger, Progress};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::Metrics;
-use crate::{Failure, Receiver, Sender, banning};
+use crate::pace::Pace;
+use crate::reconciler::{Call, Reconciler, Switch};
+use crate::{Failure, Receiver, Sender};
 
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// What was delivered in this long before a failover may be delivered again.
 const COMMIT_EVERY: Duration = Duration::from_millis(250);
-const FIRST_RETRY: Duration = Duration::from_millis(500);
-const LONGEST_RETRY: Duration = Duration::from_secs(30);
-/// The longest wait that a receiver can ask for.
-const LONGEST_DEFERRAL: Duration = Duration::from_secs(3600);
 /// A call that is given up counts as trouble for this long.
 const GIVEN_UP_FOR: Duration = Duration::from_secs(600);
 
 pub(crate) struct Courier {
-    pub(crate) name: String,
+    name: String,
     receiver: Receiver,
     metrics: Metrics,
     sender: Arc<Sender>,
@@ -37,6 +36,7 @@ struct Trouble {
     /// Why the call that is being repeated fails.
     failing: Option<String>,
     given_up: Option<(String, Instant)>,
+    passed_over: Option<String>,
 }
 
 pub(crate) async fn run(controller: Handle, couriers: Vec<Arc<Courier>>) {
@@ -58,7 +58,7 @@ fn news(ledger: &Ledger, controller: &Handle, couriers: &[Arc<Courier>]) -> Vec<
     let (mut hooks, mut trouble) = (BTreeMap::new(), BTreeMap::new());
     for courier in couriers {
         let position = courier.position(ledger);
-        courier.metrics.backlog.set(ledger.events_after(position).len() as i64);
+        courier.metrics.backlog.set(ledger.count_events_after(position) as i64);
         hooks.insert(courier.name.clone(), position);
         trouble.extend(courier.trouble().map(|why| (courier.name.clone(), why)));
     }
@@ -87,7 +87,7 @@ pub(crate) fn progress(ledger: &Ledger, hooks: BTreeMap<String, u64>) -> Option<
 }
 
 pub(crate) fn leads(controller: &Handle) -> bool {
-    controller.leader().as_ref() == Some(controller.name())
+    controller.leader().as_ref() == Some(controller.name()) && controller.plans().is_some()
 }
 
 impl Courier {
@@ -97,37 +97,36 @@ impl Courier {
     }
 
     /// The last event that this or another leader has dealt with.
-    pub(crate) fn position(&self, ledger: &Ledger) -> u64 {
+    fn position(&self, ledger: &Ledger) -> u64 {
         self.place.load(Ordering::Relaxed).max(ledger.progress().of(&self.name))
     }
 
-    pub(crate) fn advance_to(&self, sequence: u64) {
-        self.place.fetch_max(sequence, Ordering::Relaxed);
-    }
-
-    /// Counts an attempt. If it should be made again, waits first, and longer with each of the `failures` in a row.
-    pub(crate) async fn handle_outcome(&self, outcome: Result<(), Failure>, failures: &mut u32) {
-        let hook = &self.name;
-        let (cause, asked) = match outcome {
+    /// Counts an attempt, and says whether the call is done with.
+    fn handle_outcome(&self, outcome: Result<(), Failure>, pace: &mut Pace) -> bool {
+        let (hook, now) = (&self.name, Instant::now());
+        let failure = match outcome {
             Ok(()) => {
                 self.metrics.delivered.inc();
-                (self.lock().failing, *failures) = (None, 0);
-                return;
+                None
             }
             Err(Failure::Rejected(cause)) => {
                 self.metrics.rejected.inc();
                 tracing::warn!(hook, cause, "a hook rejected an event");
-                (self.lock().failing, *failures) = (None, 0);
-                return self.give_up(cause);
+                self.give_up(cause);
+                None
             }
-            Err(Failure::Undelivered(cause)) => (cause, Duration::ZERO),
-            Err(Failure::Deferred(cause, wait)) => (cause, wait.min(LONGEST_DEFERRAL)),
+            Err(Failure::Undelivered(cause)) => Some((cause, Duration::ZERO)),
+            Err(Failure::Deferred(cause, wait)) => Some((cause, wait)),
         };
-        let wait = LONGEST_RETRY.min(FIRST_RETRY * 2u32.pow((*failures).min(16))).max(asked);
+        self.lock().failing = failure.as_ref().map(|(cause, _)| cause.clone());
+        let Some((cause, asked)) = failure else {
+            pace.handle_answer(now);
+            return true;
+        };
+        let wait = pace.handle_failure(asked, now);
         self.metrics.failed.inc();
         tracing::warn!(hook, cause, retry_in = ?wait, "a hook failed");
-        (self.lock().failing, *failures) = (Some(cause), *failures + 1);
-        sleep(wait).await;
+        false
     }
 
     fn give_up(&self, cause: String) {
@@ -137,7 +136,11 @@ impl Courier {
     fn trouble(&self) -> Option<String> {
         let mut trouble = self.lock();
         trouble.given_up.take_if(|(_, at)| at.elapsed() >= GIVEN_UP_FOR);
-        trouble.failing.clone().or_else(|| Some(trouble.given_up.as_ref()?.0.clone()))
+        trouble
+            .failing
+            .clone()
+            .or(trouble.passed_over.clone())
+            .or_else(|| Some(trouble.given_up.as_ref()?.0.clone()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Trouble> {
@@ -145,81 +148,89 @@ impl Courier {
     }
 
     async fn run(self: Arc<Self>, controller: Handle) {
-        if let Receiver::Script(script) = &self.receiver
-            && let Some(takes_cidr) = script.takes_cidr()
-        {
-            return banning::run(&self, script, takes_cidr, &controller).await;
-        }
-        let mut failures = 0;
+        let mut reconciler = Reconciler::new(&self.name, self.receiver.style());
+        let mut pace = Pace::of(self.receiver.format(), Instant::now());
+        let (mut running, mut done) = (JoinSet::new(), Vec::new());
         loop {
-            let Some(event) = self.next(&controller).await else {
-                (self.lock().failing, failures) = (None, 0);
-                sleep(LOOK_EVERY).await;
-                continue;
+            let mut joined = tokio::select! {
+                Some(joined) = running.join_next() => Some(joined),
+                () = sleep(LOOK_EVERY) => None,
             };
-            let outcome = self.receiver.deliver(&event, &self.sender).await;
-            if matches!(&self.receiver, Receiver::Webhook(webhook) if webhook.has_incidents()) {
-                self.resolve_if_overtaken(&event, &controller).await;
-            }
-            self.handle_outcome(outcome, &mut failures).await;
-            if failures == 0 {
-                self.advance_to(event.sequence);
-            }
-        }
-    }
-
-    /// No check can keep a leader from being paused just before it sends, and its message then reopens an incident that
-    /// a successor has resolved. So it looks afterwards. A rule that is still in force then has its end yet to come.
-    async fn resolve_if_overtaken(&self, event: &Event, controller: &Handle) {
-        let is_overtaken = |ledger: &Ledger| {
-            let (target, id) = (event.rule.target(), event.rule.id());
-            (!leads(controller) || ledger.progress().of(&self.name) >= event.sequence)
-                && ledger.rule(target).into_iter().chain(ledger.alert(target)).all(|rule| rule.id() != id)
-        };
-        let (end, mut failures) = (Event { kind: EventKind::End, ..event.clone() }, 0);
-        let mut is_due = event.kind != EventKind::End;
-        while is_due {
-            match controller.read(|_, context| is_overtaken(context.ledger)).await {
-                Ok(true) => {
-                    self.handle_outcome(self.receiver.deliver(&end, &self.sender).await, &mut failures).await;
-                    is_due = failures > 0;
+            while let Some(Ok((call, outcome))) = joined.take().or_else(|| running.try_join_next()) {
+                if self.handle_outcome(outcome, &mut pace) {
+                    done.push(call);
+                } else {
+                    reconciler.handle_settled(&call, controller.now());
                 }
-                Ok(false) => is_due = false,
-                Err(_) => sleep(LOOK_EVERY).await,
+            }
+            if self.record_ends(&done, &mut reconciler, &controller).await {
+                done.drain(..).for_each(|call| reconciler.handle_settled(&call, controller.now()));
+            }
+            self.note_progress(&mut reconciler, &controller);
+            if !leads(&controller) {
+                self.lock().failing = None;
+                reconciler.handle_deposed();
+            } else if pace.allows(Instant::now()) {
+                for call in self.due_calls(&mut reconciler, &mut pace, &controller).await.unwrap_or_default()
+                {
+                    reconciler.handle_begun(&call);
+                    let courier = self.clone();
+                    running.spawn(async move {
+                        let outcome = courier.receiver.deliver(&call, &courier.sender).await;
+                        (call, outcome)
+                    });
+                }
             }
         }
     }
 
-    /// The event to deliver now, if there is one and this controller leads.
-    async fn next(&self, controller: &Handle) -> Option<Event> {
-        if !leads(controller) || !controller.peek(|ledger| self.may_go_on(ledger)) {
+    /// The calls to make now, once the ledger has noted them.
+    async fn due_calls(
+        &self,
+        reconciler: &mut Reconciler,
+        pace: &mut Pace,
+        controller: &Handle,
+    ) -> Option<Vec<Call>> {
+        let mut poll = |ledger: &Ledger| reconciler.poll_calls(ledger, controller.now());
+        controller.peek(&mut poll).first()?;
+        if let Err(failure) = self.receiver.check() {
+            self.handle_outcome(Err(failure), pace);
             return None;
         }
         // A read needs a majority. So a leader that wakes from a pause learns here that it is deposed, and
         // does not announce a start whose end its successor has delivered.
-        let next = controller.read(|_, context| leads(controller).then(|| self.first_kept(context.ledger)));
-        next.await.ok()??
-    }
-
-    /// Whether there is a next event, and the ledger would keep the end of whatever that starts.
-    fn may_go_on(&self, ledger: &Ledger) -> bool {
-        let (committed, position) = (ledger.progress().of(&self.name), self.position(ledger));
-        let uncommitted = ledger.events_after(committed).len() - ledger.events_after(position).len();
-        position < ledger.last_event() && uncommitted < UNCOMMITTED_EVENTS
-    }
-
-    /// The next event that the ledger still has.
-    fn first_kept(&self, ledger: &Ledger) -> Option<Event> {
-        let position = self.position(ledger);
-        let next = ledger.events_after(position).next().cloned();
-        let lost =
-            next.as_ref().map_or(ledger.last_event(), |next| next.sequence - 1).saturating_sub(position);
-        if lost > 0 {
-            self.advance_to(position + lost);
-            self.metrics.lost.inc_by(lost);
-            tracing::error!(hook = self.name, lost, "a hook is so far behind that it skips what is over");
-            self.give_up("it is so far behind that it skips what is over".into());
+        let calls =
+            controller.read(|_, context| leads(controller).then(|| poll(context.ledger))).await.ok()??;
+        let records = Vec::from_iter(calls.iter().filter_map(|call| match call {
+            Call::Switch(Switch { subject, record, .. }) => Some((subject.clone(), *record)),
+            _ => None,
+        }));
+        if !records.is_empty() {
+            controller.command(Command::Hooked(HookNews::Calls(self.name.clone(), records))).await.ok()?;
         }
-        next
+        Some(calls)
+    }
+
+    /// Says whether the ledger has all that it should of these calls.
+    async fn record_ends(&self, calls: &[Call], reconciler: &mut Reconciler, controller: &Handle) -> bool {
+        let ends =
+            Vec::from_iter(calls.iter().filter_map(|call| match (reconciler.handle_done(call), call) {
+                (Some(record), Call::Switch(switch)) => Some((switch.subject.clone(), record)),
+                _ => None,
+            }));
+        ends.is_empty()
+            || controller.command(Command::Hooked(HookNews::Ends(self.name.clone(), ends))).await.is_ok()
+    }
+
+    fn note_progress(&self, reconciler: &mut Reconciler, controller: &Handle) {
+        self.place.fetch_max(reconciler.place(), Ordering::Relaxed);
+        if let lost @ 1.. = reconciler.poll_lost() {
+            self.metrics.lost.inc_by(lost);
+            tracing::error!(hook = self.name, lost, "a hook is so far behind that it has missed events");
+            self.give_up("it is so far behind that it has missed events".into());
+        }
+        if !self.sender.has_real_edge {
+            self.lock().passed_over = controller.peek(|ledger| reconciler.passed_over(ledger));
+        }
     }
 }

@@ -4,12 +4,11 @@
 //! just then. So events are part of the replicated ledger, in one numbered sequence, beside the number that
 //! each hook has reached. On the leader, a courier for each hook reads on from that number, and the
 //! couriers' positions are committed a few times a second. A new leader starts from the last commit, which
-//! may repeat a few events and skips none. A FastNetMon script is told of no events, but [kept in line](bans).
+//! may repeat a few events and skips none. One [reconciler] works out every hook's calls.
 //!
 //! Hooks come from the controller's own files and never from a plan, so that the API's token cannot make a
 //! controller run a program.
 
-mod banning;
 mod bans;
 mod connection;
 mod courier;
@@ -17,6 +16,8 @@ mod members;
 mod message;
 mod metrics;
 mod notice;
+mod pace;
+mod reconciler;
 mod script;
 mod webhook;
 
@@ -25,18 +26,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_attacks::Attacks;
-use floodwall_config::{Config, Hook, HookKind};
+use floodwall_config::{Config, Hook, HookFormat, HookKind, edge};
 use floodwall_controller::Handle;
 use floodwall_node::Monitor;
 use floodwall_rules::{EdgeState, Event, EventKind};
 
+use crate::bans::Bans;
 use crate::message::Reach;
 pub use crate::notice::Describe;
+use crate::reconciler::{Call, Style};
 use crate::script::Script;
 use crate::webhook::Webhook;
 
 /// A message for people waits this long for the edges to confirm its rule.
 const INSTALLED_WITHIN_MS: i64 = 3000;
+/// The most events in one message to Slack.
+const SLACK_EVENTS: usize = 50;
 
 /// Starts delivering whenever this controller leads. That has a thread and a runtime to itself, so a
 /// stuck hook holds nothing that a rule needs.
@@ -49,7 +54,10 @@ pub fn start(
 ) -> io::Result<()> {
     let families = metrics::Families::register(monitor);
     let dashboard = config.node(controller.name()).map_err(io::Error::other)?.member().http;
-    let sender = Arc::new(Sender { describe, dashboard, attacks, controller: controller.clone() });
+    let has_real_edge =
+        config.nodes().any(|node| node.edge.as_ref().and_then(edge::Settings::device).is_some());
+    let sender =
+        Arc::new(Sender { describe, has_real_edge, dashboard, attacks, controller: controller.clone() });
     let courier = |hook: &Hook| {
         courier::Courier::new(
             &hook.name,
@@ -67,11 +75,7 @@ pub fn start(
 /// What would keep each hook from working, as far as can be seen without calling it.
 pub fn problems(config: &Config) -> Vec<String> {
     let problem = |hook: &Hook| {
-        let checked = match Receiver::new(hook, config) {
-            Receiver::Webhook(webhook) => webhook.request().map(drop),
-            Receiver::Script(script) => script.check(),
-        };
-        checked.err().map(|failure| format!("hook {:?}: {failure}", hook.name))
+        Receiver::new(hook, config).check().err().map(|failure| format!("hook {:?}: {failure}", hook.name))
     };
     config.file.hooks.iter().filter_map(problem).collect()
 }
@@ -79,6 +83,8 @@ pub fn problems(config: &Config) -> Vec<String> {
 /// What messages need from the controller that sends them.
 struct Sender {
     describe: Describe,
+    /// Otherwise a script that bans is all that blocks.
+    has_real_edge: bool,
     /// The base URL at which it serves the dashboard.
     dashboard: String,
     attacks: Arc<Attacks>,
@@ -148,10 +154,34 @@ impl Receiver {
         }
     }
 
-    async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
+    fn format(&self) -> HookFormat {
         match self {
-            Self::Webhook(webhook) => webhook.deliver(event, sender).await,
-            Self::Script(script) => script.deliver(event, sender).await,
+            Self::Webhook(webhook) => webhook.settings.format,
+            Self::Script(script) => script.settings.format,
+        }
+    }
+
+    fn style(&self) -> Style {
+        match self.format() {
+            HookFormat::Json => Style::Events(1),
+            HookFormat::Slack => Style::Events(SLACK_EVENTS),
+            HookFormat::Pagerduty => Style::Incidents,
+            HookFormat::Fastnetmon => Style::Bans(Bans::new(false)),
+            HookFormat::FastnetmonCidr => Style::Bans(Bans::new(true)),
+        }
+    }
+
+    fn check(&self) -> Result<(), Failure> {
+        match self {
+            Self::Webhook(webhook) => webhook.request().map(drop),
+            Self::Script(script) => script.check(),
+        }
+    }
+
+    async fn deliver(&self, call: &Call, sender: &Sender) -> Result<(), Failure> {
+        match self {
+            Self::Webhook(webhook) => webhook.deliver(call, sender).await,
+            Self::Script(script) => script.deliver(call, sender).await,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A script that cannot ban a cover bans these in its place. The ledger's history says how each rule ended, so a rule that
 //! was withdrawn inside a cover is not among them, and a cover stays one when an operator takes it over.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use floodwall_model::{Crossing, Filter};
@@ -12,8 +12,8 @@ use ipnet::IpNet;
 
 #[derive(Default)]
 pub(crate) struct Members {
-    /// The ledger's last event when they were worked out.
-    as_of: Option<u64>,
+    /// The targets of the rules in force that are wider than a host.
+    pub(crate) wide: BTreeSet<IpNet>,
     /// Each target's last rule, and the target of the cover that stands for it.
     pub(crate) replaced: BTreeMap<IpNet, (Arc<Rule>, IpNet)>,
     /// The targets whose last rule the history still has.
@@ -21,14 +21,16 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    pub(crate) fn follow(&mut self, ledger: &Ledger) {
-        let as_of = Some(ledger.last_event());
-        if self.as_of == as_of {
-            return;
-        }
-        *self = Self { as_of, ..Self::default() };
-        let wide = ledger.rules().filter(|rule| rule.target().prefix_len() < rule.target().max_prefix_len());
+    pub(crate) fn of(ledger: &Ledger) -> Self {
+        let mut members = Self::default();
+        members.find(ledger);
+        members
+    }
+
+    fn find(&mut self, ledger: &Ledger) {
+        let wide = ledger.rules().filter(|rule| !crate::bans::is_host(rule.target()));
         let mut covers: HashMap<_, _> = wide.map(|rule| (rule.id(), rule.target())).collect();
+        self.wide = covers.values().copied().collect();
         if covers.is_empty() {
             return;
         }

@@ -2,10 +2,13 @@
 
 use floodwall_config::rate::traffic;
 use floodwall_model::{Action, ClassSet, Mitigation, Volume};
-use floodwall_rules::{Event, EventKind, Origin, Rule};
+use floodwall_rules::{Event, EventKind, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
+/// Slack takes 3,000 characters in a section, and PagerDuty 1,024 in a summary.
+const LONGEST_NAME: usize = 100;
+const SECTION_LINES: usize = 10;
 
 /// How many of the edges have a rule in effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,23 +22,45 @@ pub(crate) enum Reach {
 }
 
 /// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
-pub(crate) fn slack(event: &Event, reach: Reach, dashboard: &str) -> Value {
+pub(crate) fn slack(news: &[(Event, Reach)], dashboard: &str) -> Value {
     let plain = |text: String| json!({ "type": "plain_text", "text": text, "emoji": false });
-    let headline = headline(event, reach);
-    let fields: Vec<_> = facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
-    let link = format!("<{}|{LINK_TEXT}>", link(&event.rule, dashboard));
+    let headlines = Vec::from_iter(news.iter().map(|(event, reach)| headline(event, *reach)));
+    let section = |lines: &[String]| json!({ "type": "section", "text": plain(lines.join("\n")) });
+    let mut blocks = Vec::from_iter(headlines.chunks(SECTION_LINES).map(section));
+    let (text, link) = if let [(event, _)] = news {
+        blocks[0]["fields"] =
+            facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
+        (headlines[0].clone(), link(&event.rule, dashboard))
+    } else {
+        (
+            format!("{}, and {} more", headlines[0], news.len() - 1),
+            format!("{}/#/attacks", dashboard.trim_end_matches('/')),
+        )
+    };
+    blocks.push(
+        json!({ "type": "section", "text": { "type": "mrkdwn", "text": format!("<{link}|{LINK_TEXT}>") } }),
+    );
     json!({
-        "text": headline.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
+        "text": text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
         "mrkdwn": false,
-        "blocks": [
-            { "type": "section", "text": plain(headline), "fields": fields },
-            { "type": "section", "text": { "type": "mrkdwn", "text": link } },
-        ],
+        "blocks": blocks,
     })
 }
 
-/// An event for the Events API v2. A rule is one incident, which its end resolves.
-pub(crate) fn pagerduty(event: &Event, reach: Reach, dashboard: &str, routing_key: &str) -> Value {
+/// An event for the Events API v2. With no news of its rule, it resolves the incident.
+pub(crate) fn pagerduty(
+    subject: &Subject,
+    news: Option<&(Event, Reach)>,
+    dashboard: &str,
+    routing_key: &str,
+) -> Value {
+    let dedup_key = match subject {
+        Subject::Incident(_, id, detected_at) => format!("floodwall-{id}-{}", detected_at.0),
+        Subject::Target(target) => format!("floodwall-{target}"),
+    };
+    let Some(&(ref event, reach)) = news else {
+        return json!({ "routing_key": routing_key, "event_action": "resolve", "dedup_key": dedup_key });
+    };
     let rule = &event.rule;
     let severity = match (&rule.origin, rule.filter.step()) {
         _ if reach == Reach::None => "critical",
@@ -46,9 +71,8 @@ pub(crate) fn pagerduty(event: &Event, reach: Reach, dashboard: &str, routing_ke
     };
     json!({
         "routing_key": routing_key,
-        "event_action": if event.kind == EventKind::End { "resolve" } else { "trigger" },
-        // An alert's ID alone would come again if every controller lost its disk.
-        "dedup_key": format!("floodwall-{}-{}", rule.id(), rule.detected_at.0),
+        "event_action": "trigger",
+        "dedup_key": dedup_key,
         "client": "floodwall",
         "client_url": link(rule, dashboard),
         "links": [{ "href": link(rule, dashboard), "text": LINK_TEXT }],
@@ -82,6 +106,7 @@ fn headline(event: &Event, reach: Reach) -> String {
         (Mitigation::Filter, Action::Drop) => "Blocked",
     };
     let customer = if rule.customer.is_empty() { "no customer" } else { &rule.customer };
+    let customer = String::from_iter(customer.chars().take(LONGEST_NAME)).replace(char::is_control, " ");
     let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
     let part = if let Reach::Some(having, all) = reach {
         format!(" at {having} of {all} edges")

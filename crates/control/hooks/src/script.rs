@@ -7,24 +7,24 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use floodwall_config::HookFormat;
 use floodwall_model::Volume;
-use floodwall_rules::{Event, Rule};
+use floodwall_rules::Rule;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{AccessFlags, Pid, access};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
-use crate::bans::Call;
+use crate::bans::is_host;
 use crate::notice::{self, Notice};
+use crate::reconciler::{Call, Switch};
 use crate::{Failure, Sender};
 
 /// `EX_DATAERR` of sysexits.h: the script objects to this very event.
 const REJECTION: i32 = 65;
 
 pub(crate) struct Script {
-    settings: floodwall_config::Script,
+    pub(crate) settings: floodwall_config::Script,
     program: PathBuf,
     dir: PathBuf,
 }
@@ -38,29 +38,25 @@ impl Script {
         access(&self.program, AccessFlags::X_OK).map_err(|error| self.cannot_run(error.into()))
     }
 
-    /// For a FastNetMon script, whether it takes prefixes.
-    pub(crate) fn takes_cidr(&self) -> Option<bool> {
-        self.settings.format.is_fastnetmon().then_some(self.settings.format == HookFormat::FastnetmonCidr)
-    }
-
-    pub(crate) async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
-        let notice = Notice::of(event, sender.describe);
+    pub(crate) async fn deliver(&self, call: &Call, sender: &Sender) -> Result<(), Failure> {
+        let notice = match call {
+            Call::Events(events) => Notice::of(&events[0], sender.describe),
+            Call::Sync(gap) => Notice::sync(gap),
+            Call::Switch(switch) => return self.switch(switch).await,
+        };
         finish(self.spawn(&[], &notice.event, &notice.id)?, notice.json() + "\n", self.settings.timeout).await
     }
 
-    /// Starts a call with the arguments and input of FastNetMon's `notify_script`. The future is its end.
-    pub(crate) fn begin(
-        &self,
-        call: &Call,
-    ) -> Result<impl Future<Output = Result<(), Failure>> + use<>, Failure> {
-        let is_host = call.target.prefix_len() == call.target.max_prefix_len();
-        let target = if is_host { call.target.addr().to_string() } else { call.target.to_string() };
-        let (action, event) = if call.rule.is_some() { ("ban", "rule.start") } else { ("unban", "rule.end") };
-        let id = format!("{}-{target}", call.record.called_at.0);
-        let child =
-            self.spawn(&[&target, "incoming", &call.record.packets.to_string(), action], event, &id)?;
-        let input = call.rule.as_ref().map(|rule| details(&target, rule)).unwrap_or_default();
-        Ok(finish(child, input, self.settings.timeout))
+    /// A call with the arguments and input of FastNetMon's `notify_script`.
+    async fn switch(&self, Switch { subject, rule, record }: &Switch) -> Result<(), Failure> {
+        let target = subject.target();
+        let target = if is_host(target) { target.addr().to_string() } else { target.to_string() };
+        let (action, event) = if rule.is_some() { ("ban", "rule.start") } else { ("unban", "rule.end") };
+        let id = format!("{}-{target}", record.called_at.0);
+        let child = self.spawn(&[&target, "incoming", &record.packets.to_string(), action], event, &id)?;
+        let input = rule.as_ref().map(|rule| details(&target, rule)).unwrap_or_default();
+        let outcome = finish(child, input, self.settings.timeout).await;
+        outcome.map_err(|failure| Failure::Rejected(failure.to_string()))
     }
 
     fn spawn(&self, arguments: &[&str], event: &str, id: &str) -> Result<Child, Failure> {

@@ -13,6 +13,7 @@ use ureq::unversioned::transport::{Connector, RustlsConnector};
 use crate::connection::Dialler;
 use crate::message::Reach;
 use crate::notice::Notice;
+use crate::reconciler::{Call, Switch};
 use crate::{Failure, Sender, message};
 
 /// The answers that object to this very event. Any other failure may be mended at either end.
@@ -24,9 +25,11 @@ const REJECTIONS: [StatusCode; 4] = [
 ];
 /// An answer's body is read only so that its connection can be used again.
 const MOST_READ_BYTES: u64 = 64 << 10;
+/// What PagerDuty asks for after a 429, which it sends with no `Retry-After`.
+const PAGERDUTY_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Webhook {
-    settings: floodwall_config::Webhook,
+    pub(crate) settings: floodwall_config::Webhook,
     secrets: Secrets,
     agent: Agent,
 }
@@ -74,32 +77,35 @@ impl Webhook {
         Ok((request.header(header::AUTHORIZATION, bearer), token))
     }
 
-    /// Whether the receiver keeps an incident, which any message but an end opens.
-    pub(crate) fn has_incidents(&self) -> bool {
-        self.settings.format == HookFormat::Pagerduty
-    }
-
-    pub(crate) async fn deliver(&self, event: &Event, sender: &Sender) -> Result<(), Failure> {
-        let (notice, (request, token)) = (Notice::of(event, sender.describe), self.request()?);
+    /// A call's id and body.
+    async fn word(&self, call: &Call, token: &str, sender: &Sender) -> Result<(String, String), Failure> {
         let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
-        let body = if self.settings.format == HookFormat::Json {
-            notice.json()
-        } else {
-            let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
-            let reach = if blocks { sender.reach(event).await } else { Reach::All };
-            let event = sender.with_recorded_peak(event).await;
-            // That took time, in which a successor may have delivered this event and later ones. An incident can be
-            // resolved at any time.
-            let resolves = self.has_incidents() && event.kind == EventKind::End;
-            if !resolves && !sender.still_leads().await {
-                return Err(Failure::Undelivered("this controller may no longer lead".into()));
-            }
-            match self.settings.format {
-                HookFormat::Slack => message::slack(&event, reach, dashboard).to_string(),
-                _ => message::pagerduty(&event, reach, dashboard, &token).to_string(),
+        let notice = match call {
+            Call::Events(events) => Notice::of(&events[0], sender.describe),
+            Call::Sync(gap) => Notice::sync(gap),
+            Call::Switch(Switch { subject, rule, record }) => {
+                let event = rule.clone().map(|rule| {
+                    let kind = if rule.ending.is_some() { EventKind::End } else { EventKind::Change };
+                    let at = rule.timeline.last().map_or(rule.acknowledged_at, |step| step.at);
+                    Event { sequence: 0, kind, at, rule }
+                });
+                let news = for_people(event.as_slice(), sender).await?;
+                let id = format!("{}-{}", record.called_at.0, subject.target());
+                return Ok((id, message::pagerduty(subject, news.first(), dashboard, token).to_string()));
             }
         };
-        let request = request.header("Idempotency-Key", &notice.id).body(body);
+        let body = match call {
+            _ if self.settings.format == HookFormat::Json => notice.json(),
+            Call::Events(events) => message::slack(&for_people(events, sender).await?, dashboard).to_string(),
+            _ => serde_json::json!({ "text": notice.text }).to_string(),
+        };
+        Ok((notice.id, body))
+    }
+
+    pub(crate) async fn deliver(&self, call: &Call, sender: &Sender) -> Result<(), Failure> {
+        let (request, token) = self.request()?;
+        let (id, body) = self.word(call, &token, sender).await?;
+        let request = request.header("Idempotency-Key", id).body(body);
         let agent = self.agent.clone();
         let post = tokio::task::spawn_blocking(move || {
             let mut answer = agent.run(request?)?;
@@ -112,11 +118,31 @@ impl Webhook {
                 Err(Failure::Rejected(format!("it answered {status}")))
             }
             Ok((status, Some(wait))) => Err(Failure::Deferred(format!("it answered {status}"), wait)),
+            Ok((status @ StatusCode::TOO_MANY_REQUESTS, None))
+                if self.settings.format == HookFormat::Pagerduty =>
+            {
+                Err(Failure::Deferred(format!("it answered {status}"), PAGERDUTY_PAUSE))
+            }
             Ok((status, None)) => Err(Failure::Undelivered(format!("it answered {status}"))),
             Err(ureq::Error::BadUri(_)) => Err(Failure::Undelivered("its URL cannot be used".into())),
             Err(error) => Err(Failure::Undelivered(error.to_string())),
         }
     }
+}
+
+/// Each event with its recorded peak, and with how many edges have its rule.
+async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Reach)>, Failure> {
+    let mut news = Vec::new();
+    for event in events {
+        let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
+        let reach = if blocks { sender.reach(event).await } else { Reach::All };
+        news.push((sender.with_recorded_peak(event).await, reach));
+    }
+    // That took time, in which a successor may have delivered these events and later ones.
+    if !news.is_empty() && !sender.still_leads().await {
+        return Err(Failure::Undelivered("this controller may no longer lead".into()));
+    }
+    Ok(news)
 }
 
 /// `Retry-After` gives seconds, or a date on the receiver's clock.

@@ -33,9 +33,6 @@ pub enum Command {
     Pause(bool),
     /// How far the leader's hooks have got.
     Delivered(Progress),
-    /// Raises the rule set's version above this one, which a node still has from before the controllers
-    /// lost their disks or were restored.
-    Outrank(u64),
     /// Starts an operator's rule, or takes over the target's rule without letting anything more through.
     Block(Block),
     /// These rules were committed at these times, well after they were proposed.
@@ -67,16 +64,8 @@ pub enum Command {
     /// Has the ledger notice that targets have changed hands, as it does before any command.
     HandOver,
     Hooked(HookNews),
-    /// Numbers the next alerts from the time, so that none gets the id of one in a history that a restore has abandoned.
-    DateAlerts,
     /// Has the edges remove these targets' provisional filters, unless they rest on proofs that arrived after these times.
     Dismiss(Vec<(IpNet, Time)>),
-}
-
-impl Command {
-    pub fn raises_alerts(&self) -> bool {
-        matches!(self, Self::Decide(it) if it.list.iter().any(|it| matches!(it, Decision::Alert { .. })))
-    }
 }
 
 /// A rule, named by its target, id and version, and its next step.

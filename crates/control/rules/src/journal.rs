@@ -1,19 +1,20 @@
 //! What happened: the rules that ended, and the events that hooks have yet to hear.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwall_model::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::Rule;
+use crate::{Packed, Rule};
 
 /// How many ended rules and alerts are kept.
 const HISTORY: usize = 10_000;
-/// How many undelivered events are all kept. Older ones are thinned out, which shows as gaps in the sequence.
-const UNDELIVERED: usize = 10_000;
-/// A hook may be told of this many events beyond its committed position, and no more.
-pub const UNCOMMITTED_EVENTS: usize = 1000;
+/// At least this many of the latest undelivered events are not compressed.
+const RECENT: usize = 4000;
+const PAGE_EVENTS: usize = 1000;
+/// A hook that is further behind than this many pages misses the oldest.
+const MOST_PAGES: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,21 +48,37 @@ impl Progress {
     }
 }
 
+/// Events that a hook which is far behind has yet to hear.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Page {
+    last: u64,
+    events: Packed<Event>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Journal {
     pub(crate) history: VecDeque<Arc<Rule>>,
-    pub(crate) undelivered: VecDeque<Event>,
+    /// The latest undelivered events.
+    recent: VecDeque<Event>,
     pub(crate) sequence: u64,
     pub(crate) progress: Progress,
+    /// The undelivered events before the recent ones.
+    pages: VecDeque<Page>,
+    /// The last event that was dropped undelivered.
+    pub(crate) dropped: u64,
 }
 
 impl Journal {
     pub(crate) fn record(&mut self, kind: EventKind, at: Time, rule: &Arc<Rule>) {
         self.sequence += 1;
         let event = Event { sequence: self.sequence, kind, at, rule: rule.clone() };
-        self.undelivered.push_back(event);
-        if self.sequence.is_multiple_of(UNDELIVERED as u64) {
-            self.thin_out();
+        self.recent.push_back(event);
+        if self.recent.len() >= RECENT + PAGE_EVENTS {
+            let events = Vec::from_iter(self.recent.drain(..PAGE_EVENTS));
+            self.pages
+                .push_back(Page { last: events[PAGE_EVENTS - 1].sequence, events: Packed::new(&events) });
+            let excess = self.pages.len().saturating_sub(MOST_PAGES);
+            self.dropped = self.pages.drain(..excess).fold(self.dropped, |_, page| page.last);
         }
         if kind == EventKind::End {
             if self.history.len() == HISTORY {
@@ -71,41 +88,29 @@ impl Journal {
         }
     }
 
-    /// Drops the older events that no hook needs to end in step: a change that a later event of its rule overtakes, and
-    /// a rule that came and went with no hook between. So what is left is bounded by how many can be in force at once.
-    fn thin_out(&mut self) {
-        let events = &self.undelivered;
-        let older = events.len().saturating_sub(UNDELIVERED);
-        let next_for = |through: &u64| events.partition_point(|event| event.sequence <= *through);
-        let nexts: Vec<_> =
-            self.progress.hooks.values().chain([&self.progress.others]).map(next_for).collect();
-        let (mut starts, mut changes, mut is_kept) =
-            (HashMap::new(), HashMap::new(), vec![true; events.len()]);
-        for (place, event) in events.range(..older).enumerate() {
-            let id = event.rule.id();
-            if let Some(overtaken) = changes.remove(id) {
-                is_kept[overtaken] = false;
-            }
-            match event.kind {
-                EventKind::Start => _ = starts.insert(id, place),
-                EventKind::Change => _ = changes.insert(id, place),
-                EventKind::End => {
-                    if let Some(start) = starts.remove(id)
-                        && nexts.iter().all(|next| place < *next || next + UNCOMMITTED_EVENTS <= start)
-                    {
-                        (is_kept[start], is_kept[place]) = (false, false);
-                    }
-                }
-            }
-        }
-        let mut is_kept = is_kept.into_iter();
-        self.undelivered.retain(|_| is_kept.next() == Some(true));
+    pub(crate) fn events_after(&self, sequence: u64) -> impl Iterator<Item = Event> {
+        let older = self.pages_after(sequence).flat_map(|page| page.events.unpack());
+        older.filter(move |event| event.sequence > sequence).chain(self.recent_after(sequence).cloned())
+    }
+
+    pub(crate) fn recent_after(&self, sequence: u64) -> impl ExactSizeIterator<Item = &Event> {
+        self.recent.range(self.recent.partition_point(|event| event.sequence <= sequence)..)
+    }
+
+    pub(crate) fn count_after(&self, sequence: u64) -> usize {
+        let older =
+            self.pages_after(sequence).map(|page| (page.last - sequence).min(PAGE_EVENTS as u64) as usize);
+        older.sum::<usize>() + self.recent_after(sequence).len()
+    }
+
+    fn pages_after(&self, sequence: u64) -> impl Iterator<Item = &Page> {
+        self.pages.range(self.pages.partition_point(|page| page.last <= sequence)..)
     }
 
     /// A hook that `news` does not name may be another controller's, so its events are kept for it until
     /// some of them have been dropped.
     pub(crate) fn delivered(&mut self, news: &Progress) {
-        let (gone, progress) = (self.sequence - self.undelivered.len() as u64, &mut self.progress);
+        let (gone, progress) = (self.dropped, &mut self.progress);
         progress.hooks.retain(|_, through| *through >= gone);
         for (hook, through) in &news.hooks {
             let known = progress.hooks.entry(hook.clone()).or_default();
@@ -113,8 +118,8 @@ impl Journal {
         }
         progress.others = progress.others.max(news.others);
         let through = progress.hooks.values().fold(progress.others, |least, through| least.min(*through));
-        let count = self.undelivered.partition_point(|event| event.sequence <= through);
-        self.undelivered.drain(..count);
+        self.pages.drain(..self.pages.partition_point(|page| page.last <= through));
+        self.recent.drain(..self.recent.partition_point(|event| event.sequence <= through));
     }
 }
 
@@ -137,7 +142,8 @@ mod tests {
 
     #[test]
     fn an_unnamed_hook_is_forgotten_once_its_next_event_is_gone() {
-        let mut journal = Journal { sequence: 5, progress: progress(&[("old", 4)], 4), ..Journal::default() };
+        let mut journal =
+            Journal { sequence: 5, dropped: 5, progress: progress(&[("old", 4)], 4), ..Journal::default() };
         journal.delivered(&progress(&[], 5));
         assert_eq!(journal.progress, progress(&[], 5));
     }

@@ -16,7 +16,7 @@ mod vetoes;
 
 pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
-pub use hooks::{Ban, HookNews, Hooks, Strays};
+pub use hooks::{HookNews, Hooks, Strays, Subject, Told};
 pub use notes::Shares;
 pub(crate) use notes::{NAMED, Notes, Unshown};
 use std::collections::BTreeMap;
@@ -108,18 +108,7 @@ impl Ledger {
             Command::Pause(paused) => self.pause(*paused),
             Command::Dismiss(orphans) => self.dismiss(orphans, at),
             Command::Hooked(news) => self.hooked(news, plan),
-            Command::DateAlerts => {
-                self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
-            }
-            Command::Delivered(progress) => self.journal.delivered(progress),
-            Command::Outrank(other) => {
-                if *other > self.version {
-                    self.doubt_bans();
-                }
-                if *other >= self.version {
-                    self.version = *other + 1;
-                }
-            }
+            Command::Delivered(progress) => self.delivered(progress),
         }
         Ok(None)
     }
@@ -128,6 +117,7 @@ impl Ledger {
     pub fn begin_lineage(&mut self, lineage: Lineage, at: Time) {
         self.lineage = lineage;
         self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
+        self.restore_hooks(at);
     }
 
     /// Brings the rules into line with a newly committed plan.
@@ -202,9 +192,8 @@ impl Ledger {
     }
 
     /// The events that are kept, from the one after this sequence number, in order.
-    pub fn events_after(&self, sequence: u64) -> impl ExactSizeIterator<Item = &Event> {
-        let events = &self.journal.undelivered;
-        events.range(events.partition_point(|event| event.sequence <= sequence)..)
+    pub fn events_after(&self, sequence: u64) -> impl Iterator<Item = Event> {
+        self.journal.events_after(sequence)
     }
 
     /// The sequence number of the latest event.

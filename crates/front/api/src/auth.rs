@@ -63,9 +63,9 @@ impl NamedTokens {
     }
 }
 
-/// Handlers find the [`Actor`], the [`Privilege`] and the folder's [`Tokens`] among the request's extensions.
+/// Handlers find the [`Actor`] and the [`Privilege`] among the request's extensions.
 pub(crate) async fn authorize(
-    State((tokens, named)): State<(Tokens, NamedTokens)>,
+    State(named): State<NamedTokens>,
     route: MatchedPath,
     mut request: Request,
     next: Next,
@@ -73,11 +73,16 @@ pub(crate) async fn authorize(
     let token = http::bearer(request.headers()).ok_or(Error::Unauthorized)?;
     let needed = needed(request.method(), route.as_str().trim_start_matches("/api/v1"));
     let digest = floodwall_keys::token_digest(token);
-    let (actor, privilege) = match tokens.privilege(token) {
+    let listed = || {
+        let mut digests = named.controller.folder_tokens().into_iter();
+        Tokens::from_digests(digests.next()?, digests.collect()).privilege(token)
+    };
+    let (actor, privilege) = match listed() {
         Some(privilege) => {
             // An empty disk and a stale bundle know of no renewal. Saved minutes must be served all the same.
             if needed > Privilege::Viewer && privilege >= needed && named.controller.plans().is_none() {
                 named.controller.catch_up().await?;
+                listed().ok_or(Error::Unauthorized)?;
             }
             let name = FOLDER_NAMES[usize::from(privilege == Privilege::Viewer)];
             (Actor { name: name.into(), digest: None }, privilege)
@@ -88,9 +93,6 @@ pub(crate) async fn authorize(
         }
         None => return Err(Error::Unauthorized),
     };
-    if named.controller.is_revoked(&digest) {
-        return Err(Error::Unauthorized);
-    }
     if privilege < needed {
         let has = if privilege == Privilege::Viewer { "is read-only" } else { "is a responder's" };
         return Err(Error::Forbidden(format!(
@@ -101,7 +103,6 @@ pub(crate) async fn authorize(
     let digest = actor.digest.clone();
     request.extensions_mut().insert(actor);
     request.extensions_mut().insert(privilege);
-    request.extensions_mut().insert(tokens);
     let response = next.run(request).await;
     let is_stream = response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
     let Some(digest) = digest.filter(|_| is_stream) else { return Ok(response) };

@@ -27,7 +27,6 @@ use floodwall_config::Config;
 use floodwall_controller::Handle;
 use floodwall_model::Plan;
 use floodwall_node::Monitor;
-use floodwall_node::http::Tokens;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -79,7 +78,7 @@ impl Api {
     }
 
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
-    pub fn router(self, tokens: &Tokens, monitor: &Monitor) -> Router {
+    pub fn router(self, monitor: &Monitor) -> Router {
         self.attacks().register(monitor);
         let (routes, mut document) =
             OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
@@ -92,7 +91,7 @@ impl Api {
             .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
             .route_layer(middleware::from_fn_with_state(
-                (tokens.clone(), auth::NamedTokens::new(self.controller.clone())),
+                auth::NamedTokens::new(self.controller.clone()),
                 auth::authorize,
             ))
             .route_layer(middleware::from_fn_with_state(metrics::Metrics::register(monitor), metrics::record))

@@ -33,15 +33,17 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
         forgotten_generation: old.forgotten_generation,
         journal: fields! {
             history: Vec::from_iter(old.journal.history.iter().map(|old| rule(old))),
-            undelivered: Vec::from_iter(old.journal.undelivered.iter().map(event)),
+            recent: Vec::from_iter(old.journal.undelivered.iter().map(event)),
             sequence: old.journal.sequence,
             progress: &old.journal.progress,
+            pages: Vec::<()>::new(),
+            dropped: 0u64,
         },
         attacks: floodwall_rules::Attacks::default(),
         tail: fields! {
             seal_key: old.tail.seal_key,
             notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),
-            hooks: &old.tail.hooks,
+            hooks: crate::hooks::hooks(old),
         },
     }
 }
@@ -85,7 +87,7 @@ fn notes(old: &frozen::Notes) -> impl Serialize {
     }
 }
 
-fn event(old: &frozen::Event) -> Event {
+pub(crate) fn event(old: &frozen::Event) -> Event {
     Event { sequence: old.sequence, kind: same(&old.kind), at: Time(old.at.0), rule: rule(&old.rule).into() }
 }
 

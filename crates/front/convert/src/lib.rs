@@ -17,6 +17,7 @@ mod blocks;
 mod collector;
 mod enforcer;
 mod frozen;
+mod hooks;
 mod ledger;
 mod log;
 mod plan;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Access, Draft, Registry, Revision, Route};
-use floodwall_model::{Plan, Plans, Role, Time};
+use floodwall_model::{Lineage, Plan, Plans, Role, Time};
 use redb::WriteTransaction;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,7 +54,7 @@ pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Res
 
 /// The fields of the controller's `State`, in order.
 pub(crate) fn state(old: &frozen::State) -> impl serde::Serialize {
-    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger), access: access(&old.access) }
+    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger), access: access(&old.access), lineage: Lineage::FIRST }
 }
 
 fn registry(old: &frozen::Registry) -> Registry {
@@ -97,7 +97,7 @@ fn revision(old: &frozen::Revision) -> Revision {
         digest: old.digest,
         at: Time(old.at.0),
         by: old.by.clone(),
-        route: same(&old.route),
+        route: if matches!(old.route, frozen::Route::Revoked) { Route::Restored } else { same(&old.route) },
         rows: old.rows,
         texts: by_position(&old.texts),
     }
@@ -108,5 +108,6 @@ fn access(old: &frozen::Access) -> Access {
         tokens: &old.tokens,
         log: fields! { recent: &old.log.recent, pages: &old.log.pages },
         revoked: &old.revoked,
+        folder: Vec::<String>::new(),
     }
 }

@@ -63,7 +63,7 @@ pub(crate) fn agent(config: &Config, timeout: Duration) -> Result<Agent> {
 }
 
 /// Whether a node has caught up and serves.
-fn is_healthy(agent: &Agent, node: &Member) -> bool {
+pub(crate) fn is_healthy(agent: &Agent, node: &Member) -> bool {
     agent.get(format!("{}/healthz", node.http)).call().is_ok_and(|answer| answer.status() == StatusCode::OK)
 }
 

@@ -21,7 +21,7 @@ mod plan;
 mod preview;
 mod reload;
 mod resize;
-mod retired;
+mod restore;
 mod rules;
 mod run;
 mod sim;
@@ -92,6 +92,8 @@ enum Command {
     Retire(resize::Retire),
     /// Move a machine's nodes to another machine
     Replace(resize::Replace),
+    /// Have the whole cluster go on from a backup, with new keys and tokens
+    Restore(restore::Args),
     /// Print a shell's completion script
     Completions {
         shell: clap_complete::Shell,
@@ -144,6 +146,7 @@ fn main() -> ExitCode {
         Command::Add(args) => resize::add(args),
         Command::Retire(args) => resize::retire(args),
         Command::Replace(args) => resize::replace(args),
+        Command::Restore(args) => restore::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),
         Command::Sim(args) => sim::run(args),

@@ -69,7 +69,7 @@ fn take_download(config: &Config, client: &Client, plans: &Plans, is_forced: boo
     let customers = config.customers_source()?;
     let Some((version, rest)) = split_download(&customers.text) else { return Ok(()) };
     let last_edit = plans.plans.iter().find(|plan| !plan.route.keeps_files()).map_or(0, |plan| plan.version);
-    // The numbers between two plans may be those of a history that a restore has abandoned.
+    // The numbers between two plans may be those of a lineage that a restore has abandoned.
     let is_listed = plans.plans.iter().any(|plan| plan.version == version);
     let is_current = version == plans.version || is_listed && version >= last_edit;
     // A file that came by another way than this has kept its line in the plan.
@@ -122,7 +122,7 @@ pub(crate) fn check_files_based(config: &Config) -> Result<Option<Plans>> {
     ensure!(
         !tried.stale,
         "this folder is not based on plan {}, which is in force, so its bundles could undo what was changed since; run \
-         `floodwall plan DIR pull` first, or for a restore, stop the controllers",
+         `floodwall plan DIR pull` first, or for a restore, stop the controllers and run `floodwall restore DIR`",
         tried.version
     );
     Ok(Some(plans))

@@ -5,13 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_config::{Config, Node};
-use floodwall_controller::{Base, Files, Handle, PackedTexts, Revocation};
+use floodwall_controller::{Base, Files, FolderTokens, Handle, PackedTexts};
 use floodwall_model::Role;
 use floodwall_node::http;
 use floodwall_process as process;
 use nix::sys::signal::Signal;
-
-use crate::retired;
 
 /// Set to a process id by a launcher whose nodes must not outlive it.
 pub(crate) const PARENT: &str = "FLOODWALL_PARENT";
@@ -34,6 +32,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 async fn serve(config: &Config, node: &Node) -> Result<()> {
     let credentials = config.secrets().credentials(node)?;
+    credentials.check()?;
     let env = process::start(process::Settings {
         me: node.member(),
         members: config.members(),
@@ -82,12 +81,8 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
                 }
                 None => {}
             }
-            let (tokens, revoked) = tokens(config, node)?;
-            if let Some(secret) = config.secrets().revocation_secret() {
-                controller.seal_revocations_with(&secret);
-            }
-            controller.learn_revoked(revoked.into_iter().map(Revocation::Token));
-            tokio::spawn(retired::revoke(controller.clone()));
+            let (tokens, replaces) = tokens(config, node)?;
+            controller.offer_tokens(FolderTokens { digests: tokens.digests().cloned().collect(), replaces });
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             let api = floodwall_api::Api::new(controller.clone(), config.clone());
             let attacks = api.attacks();
@@ -95,7 +90,7 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
-            let routes = api.router(&tokens, &monitor).merge(floodwall_dashboard::router());
+            let routes = api.router(&monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.
             Err(tokio::spawn(run).await?.into())
@@ -123,7 +118,7 @@ fn tokens(config: &Config, node: &Node) -> Result<(http::Tokens, BTreeSet<String
         tracing::error!(
             "this folder's tokens have been revoked, and are refused; copy the newest bundle, or run `floodwall token DIR --renew`"
         );
-        operator.clear();
+        (operator, read_only) = Default::default();
     }
     Ok((http::Tokens::from_digests(operator, read_only), revoked))
 }

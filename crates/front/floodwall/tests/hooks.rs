@@ -518,8 +518,7 @@ fn an_incident_that_a_former_leaders_late_message_reopens_is_resolved_again() {
 }
 
 #[test]
-#[should_panic(expected = "it stays open")]
-fn known_issue_an_incident_that_a_late_message_reopens_is_resolved_though_its_sender_dies() {
+fn an_incident_that_a_late_message_reopens_is_resolved_though_its_sender_dies() {
     let (pagerduty, mut cluster, [leader, other]) = reopened_incident();
     cluster.kill(leader);
     cluster.start_all();
@@ -528,5 +527,22 @@ fn known_issue_an_incident_that_a_late_message_reopens_is_resolved_though_its_se
     eventually("a later incident", || {
         pagerduty.heard.requests.lock().unwrap().iter().any(|it| is_later(&it.2)).then_some(())
     });
-    assert!(is_resolved(&pagerduty), "it stays open");
+    eventually("the incident to be resolved again", || is_resolved(&pagerduty).then_some(()));
+}
+
+#[test]
+fn slack_hears_of_every_rule_of_a_storm_in_one_message_a_second() {
+    let slack = Listener::answering(200);
+    let mut cluster =
+        init(Spec::default(), &format!("[[hook]]\nname = 'chat'\nformat = 'slack'\nurl = '{}'", slack.url));
+    cluster.start_all();
+    let (began, targets) =
+        (std::time::Instant::now(), Vec::from_iter((0..60).map(|n| format!("198.18.{n}.7/32"))));
+    targets.iter().for_each(|target| drop(block(&cluster, "controller-0", json!({ "target": target }))));
+    let posts = eventually("every target to be named", || {
+        let posts =
+            Vec::from_iter(slack.heard.requests.lock().unwrap().iter().map(|it| it.2["blocks"].to_string()));
+        targets.iter().all(|target| posts.iter().any(|post| post.contains(target))).then_some(posts.len())
+    });
+    assert!(posts <= leaders(&cluster) + began.elapsed().as_secs() as usize, "{posts} posts");
 }

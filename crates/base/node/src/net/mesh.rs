@@ -36,6 +36,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const FAREWELL: [u8; KEEPALIVE.len()] = [u8::MAX; _];
 /// How long a farewell waits to be confirmed.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
+const OUTSIDER_SHOWN_FOR: Duration = Duration::from_secs(3);
+/// Anybody can claim a name, so no more are kept.
+const MOST_OUTSIDERS: usize = 64;
 
 /// An enforcer that has called and is no member, and the means to confirm that the plan in force lacks it too.
 pub type Stranger = (NodeName, oneshot::Sender<()>);
@@ -96,6 +99,8 @@ pub struct Mesh {
     /// That plan's version, or zero.
     plan: AtomicU64,
     pub(super) strangers: OnceLock<mpsc::Sender<Stranger>>,
+    /// When each last called.
+    outsiders: Mutex<BTreeMap<NodeName, Instant>>,
     /// `None` once stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -144,6 +149,7 @@ impl Mesh {
             admitted: watch::Sender::default(),
             plan: AtomicU64::new(0),
             strangers: OnceLock::new(),
+            outsiders: Mutex::default(),
             tasks: Some(JoinSet::new()).into(),
         });
         mesh.admit(mesh.configured.iter());
@@ -192,6 +198,20 @@ impl Mesh {
             stream.write_all(&farewell).await.and(stream.shutdown().await)
         };
         tokio::spawn(self.dial.host(Box::pin(async { drop(timeout(DIAL_TIMEOUT, say).await) })));
+    }
+
+    /// Notes the name that a caller gave before it refused this node's authority. Nothing proves that name.
+    pub fn note_outsider(&self, name: &str) {
+        let is_plain = name.len() < 64 && name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
+        if is_plain && self.outsiders().len() < MOST_OUTSIDERS {
+            self.outsiders.lock().unwrap().insert(name.into(), Instant::now());
+        }
+    }
+
+    pub(super) fn outsiders(&self) -> Vec<NodeName> {
+        let mut outsiders = self.outsiders.lock().unwrap();
+        outsiders.retain(|_, at| at.elapsed() < OUTSIDER_SHOWN_FOR);
+        outsiders.keys().cloned().collect()
     }
 
     pub(super) fn send(&self, to: &str, frame: &Frame, lane: Lane) -> bool {

@@ -88,6 +88,11 @@ enum Lane {
 pub struct Net(Arc<Mesh>);
 
 impl Net {
+    /// See [`Mesh::note_outsider`].
+    pub fn outsiders(&self) -> Vec<NodeName> {
+        self.0.outsiders()
+    }
+
     /// False if the peer is not connected, or is too far behind and has now been disconnected.
     pub fn send(&self, to: &str, message: &Message) -> bool {
         self.send_frame(to, &Frame::new(message))

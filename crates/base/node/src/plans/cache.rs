@@ -1,29 +1,30 @@
-//! The plans that a node last used, so that it can start while no controller runs, and the revocations that it keeps for
-//! controllers that are restored from a backup.
+//! The plans that a node last used, so that it can start while no controller runs, and how many changes it has seen
+//! the controllers commit.
 //!
 //! It is only a cache. A node whose disk is full or damaged says so and carries on without it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
-use floodwall_model::Plan;
+use floodwall_model::{Lineage, Plan};
 use floodwall_wire::link::PlanDigest;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Disk, ReopeningDatabase};
+use crate::{Disk, ReopeningDatabase, stamp};
 
 /// Values are plans as they travel, so this rises with any change to [`Plan`].
 const FORMAT: u32 = 3;
 const PLANS: TableDefinition<PlanDigest, &[u8]> = TableDefinition::new("plans");
-const REVOKED: TableDefinition<&[u8], ()> = TableDefinition::new("revoked");
+const CHANGES: TableDefinition<(), u64> = TableDefinition::new("changes");
 
 pub(crate) struct Cache {
     file: ReopeningDatabase,
     /// What the next write will do, until it begins. So a hung disk gathers no more than one.
     next: Weak<Mutex<Option<Write>>>,
-    revoked: BTreeSet<Bytes>,
+    lineage: Lineage,
+    pub(crate) changes: u64,
 }
 
 #[derive(Default)]
@@ -31,16 +32,21 @@ struct Write {
     add: BTreeMap<PlanDigest, Bytes>,
     /// `None` keeps all.
     keep: Option<Vec<PlanDigest>>,
-    revoked: BTreeSet<Bytes>,
+    lineage: Lineage,
+    changes: u64,
 }
 
 impl Cache {
-    /// Opens the cache and reads it.
-    pub(super) async fn open(disk: Disk) -> (Self, Vec<(PlanDigest, Arc<Plan>)>) {
+    /// Opens the cache, and returns its plans with the lineage that they are of.
+    pub(super) async fn open(disk: Disk, lineage: Lineage) -> (Self, Lineage, Vec<(PlanDigest, Arc<Plan>)>) {
         let file = ReopeningDatabase::new(disk, "plans", FORMAT);
-        let read = |database: &Database| Ok((read_plans(database)?, read_revoked(database)?));
-        let (plans, revoked) = file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
-        (Self { file, next: Weak::new(), revoked }, plans)
+        let read = |database: &Database| {
+            Ok((stamp::read(database)?, read_plans(database)?, read_changes(database)?))
+        };
+        let (found, plans, changes) =
+            file.load(read).await.inspect_err(|error| warn(error)).unwrap_or_default();
+        let changes = if found == lineage { changes } else { 0 };
+        (Self { file, next: Weak::new(), lineage, changes }, found, plans)
     }
 
     /// Adds a plan in the background, and removes those that are not among `keep`.
@@ -52,15 +58,9 @@ impl Cache {
         });
     }
 
-    pub(crate) fn revoked(&self) -> &BTreeSet<Bytes> {
-        &self.revoked
-    }
-
-    /// Keeps sealed revocations for good.
-    pub(crate) fn keep_revoked(&mut self, revocations: Vec<Bytes>) {
-        let known = self.revoked.len();
-        self.revoked.extend(revocations.iter().map(|sealed| Bytes::copy_from_slice(sealed)));
-        if self.revoked.len() > known {
+    pub(crate) fn note_changes(&mut self, changes: u64) {
+        if changes > self.changes {
+            self.changes = changes;
             self.queue(|_| {});
         }
     }
@@ -70,8 +70,7 @@ impl Cache {
         let mut next = shared.lock().unwrap();
         let is_queued = next.is_some();
         let merged = next.get_or_insert_default();
-        // Every write has them all, since an earlier one may have failed.
-        merged.revoked.clone_from(&self.revoked);
+        (merged.lineage, merged.changes) = (self.lineage, self.changes);
         change(merged);
         if !is_queued {
             self.next = Arc::downgrade(&shared);
@@ -103,28 +102,24 @@ fn read_plans(database: &Database) -> Result<Vec<(PlanDigest, Arc<Plan>)>, redb:
     Ok(plans)
 }
 
-fn read_revoked(database: &Database) -> Result<BTreeSet<Bytes>, redb::Error> {
-    let table = match database.begin_read()?.open_table(REVOKED) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(BTreeSet::new()),
-        table => table?,
-    };
-    table.iter()?.map(|entry| Ok(Bytes::copy_from_slice(entry?.0.value()))).collect()
+fn read_changes(database: &Database) -> Result<u64, redb::Error> {
+    match database.begin_read()?.open_table(CHANGES) {
+        Err(TableError::TableDoesNotExist(_)) => Ok(0),
+        table => Ok(ReadableTable::get(&table?, ())?.map_or(0, |changes| changes.value())),
+    }
 }
 
-fn write(database: &Database, Write { add, keep, revoked }: &Write) -> Result<(), redb::Error> {
+fn write(database: &Database, Write { add, keep, lineage, changes }: &Write) -> Result<(), redb::Error> {
+    let is_own = stamp::read(database)? == *lineage;
     let transaction = database.begin_write()?;
     {
         let mut table = transaction.open_table(PLANS)?;
-        table.retain(|digest, _| keep.as_ref().is_none_or(|keep| keep.contains(&digest)))?;
+        table.retain(|digest, _| is_own && keep.as_ref().is_none_or(|keep| keep.contains(&digest)))?;
         for (digest, plan) in add {
             table.insert(digest, &**plan)?;
         }
     }
-    if !revoked.is_empty() {
-        let mut table = transaction.open_table(REVOKED)?;
-        for sealed in revoked {
-            table.insert(&**sealed, ())?;
-        }
-    }
+    transaction.open_table(CHANGES)?.insert((), changes)?;
+    stamp::write(&transaction, *lineage)?;
     Ok(transaction.commit()?)
 }

@@ -36,8 +36,8 @@ pub(crate) struct Fetcher {
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
     adopted: Vec<PlanId>,
-    /// The cache's newest plan, if the first offer was older, as after a restore.
-    abandoned: Option<PlanId>,
+    /// The version of the newest plan of this lineage that the cache had.
+    cached_version: u64,
     /// One plan is fetched at a time: from whom, which, and since when.
     asked: Option<(Vec<NodeName>, PlanDigest, Instant)>,
     decoding: Option<Offloaded<Decoded>>,
@@ -45,7 +45,16 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     pub(crate) async fn open(env: &Env) -> Self {
-        let (cache, held) = Cache::open(env.disk.clone()).await;
+        let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage).await;
+        let own = held.iter().filter(|_| lineage == env.lineage);
+        let cached_version = own.map(|(_, plan)| plan.version).max().unwrap_or(0);
+        if lineage != env.lineage {
+            // An enforcer needs some plan to go on filtering until the restored controllers answer.
+            held.retain(|_| env.me.role == Role::Enforcer);
+            for (_, plan) in &mut held {
+                Arc::make_mut(plan).members.iter_mut().for_each(|member| member.key_generation = 0);
+            }
+        }
         Self {
             net: env.net.clone(),
             disk: env.disk.clone(),
@@ -57,7 +66,7 @@ impl Fetcher {
             vouchers: Vouchers::default(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
-            abandoned: None,
+            cached_version,
             asked: None,
             decoding: None,
         }
@@ -134,15 +143,11 @@ impl Fetcher {
         }
     }
 
-    /// The lowest version that the newest plan may have. A number that it has held cannot be given to another plan.
-    pub(crate) fn floor(&self) -> u64 {
-        self.floor_of(self.adopted.last()).max(self.floor_of(self.abandoned.as_ref()))
-    }
-
-    fn floor_of(&self, held: Option<&PlanId>) -> u64 {
-        let Some(held) = held else { return 0 };
+    /// The highest version that a plan of this lineage has had here, or one more if a controller gives it to another.
+    pub(crate) fn seen(&self) -> u64 {
+        let Some(held) = self.adopted.last() else { return self.cached_version };
         let is_reused = |id: &PlanId| id.version == held.version && id.digest != held.digest;
-        held.version + u64::from(self.offers.values().flatten().any(is_reused))
+        self.cached_version.max(held.version + u64::from(self.offers.values().flatten().any(is_reused)))
     }
 
     /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
@@ -151,7 +156,7 @@ impl Fetcher {
         let vouched = self.relayed.offers.iter().filter(|(_, offer)| self.vouchers.has_offer(offer));
         let single = vouched.chain(&self.offers).map(|(name, offer)| (vec![name.clone()], offer));
         let (from, offer) = self.relayed.agreed().chain(single).max_by_key(|(_, offer)| rank(offer))?;
-        if rank(offer) <= rank(&self.adopted) || offer.last()?.version < self.floor_of(self.adopted.last()) {
+        if rank(offer) <= rank(&self.adopted) {
             return None;
         }
         if let Some(lacking) = offer.iter().find(|id| !self.held.contains_key(&id.digest)) {
@@ -161,11 +166,6 @@ impl Fetcher {
                 self.asked = Some((from, lacking.digest, now));
             }
             return None;
-        }
-        if self.adopted.is_empty() {
-            let held =
-                self.held.iter().map(|(digest, plan)| PlanId { version: plan.version, digest: *digest });
-            self.abandoned = held.max().filter(|newest| offer.iter().all(|id| id.version < newest.version));
         }
         self.adopted = offer.clone();
         self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));

@@ -31,7 +31,7 @@ impl Relay {
         self.publisher.changed().await;
     }
 
-    /// Offers its plans only while a controller offers it the same. After a restore, they may be of an abandoned history.
+    /// Offers its plans only while a controller offers it the same.
     pub(crate) fn update(&mut self, net: &Net, is_offered: impl FnOnce(&[PlanId]) -> bool) {
         let offer = Some(self.publisher.ids()).filter(|ids| is_offered(ids)).unwrap_or_default();
         if self.offered != offer {

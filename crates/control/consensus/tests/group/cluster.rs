@@ -103,6 +103,19 @@ impl Cluster {
         self.start(name).await;
     }
 
+    /// Stops every node, gives `a` a backup and the other members empty disks, declares the restore, and starts them all.
+    pub(crate) async fn restore(&mut self, backup: DiskImage) {
+        self.stop_all();
+        self.controllers.iter().for_each(|name| self.world.restore_disk(name, DiskImage::default()));
+        self.world.restore_disk("a", backup);
+        self.world.declare_restore(None);
+        self.start_all().await;
+    }
+
+    pub(crate) fn stop_all(&mut self) {
+        WITNESSES.into_iter().chain(self.controllers.clone()).for_each(|name| self.kill(name));
+    }
+
     pub(crate) fn assert_nothing_stopped(&mut self) {
         for (name, tasks) in &mut self.tasks {
             assert!(tasks.try_join_next().is_none(), "{name} stopped");

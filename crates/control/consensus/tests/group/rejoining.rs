@@ -2,6 +2,8 @@ use std::time::Duration;
 
 use floodwall_consensus::{Trouble, Unavailable};
 use floodwall_fakes::{Conditions, DiskImage};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, WITNESSES};
@@ -253,7 +255,7 @@ async fn member_that_dies_before_it_has_caught_up_is_still_vouched_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn witnesses_that_ran_through_a_restore_vouch_for_the_restored_members() {
+async fn witnesses_vouch_for_restored_members() {
     for has_backup in [true, false] {
         let mut cluster = Cluster::running(3).await;
         let backup = if has_backup { cluster.world.disk_image("a") } else { DiskImage::default() };
@@ -265,10 +267,7 @@ async fn witnesses_that_ran_through_a_restore_vouch_for_the_restored_members() {
             cluster.start(leader).await;
             sleep(Duration::from_secs(3)).await;
         }
-        ["a", "b", "c"].into_iter().for_each(|name| cluster.kill(name));
-        for (name, image) in [("a", backup), ("b", DiskImage::default()), ("c", DiskImage::default())] {
-            cluster.start_from(name, image).await;
-        }
+        cluster.restore(backup).await;
         let [leader, restarted, _] = cluster.roles().await;
         cluster.push(leader, 7).await.unwrap();
         sleep(Duration::from_secs(1)).await;
@@ -282,7 +281,7 @@ async fn witnesses_that_ran_through_a_restore_vouch_for_the_restored_members() {
 #[tokio::test(start_paused = true)]
 async fn a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_one() {
     // The larger number of entries leaves a snapshot.
-    for (abandoned, witnesses_restart) in [(3, true), (700, true), (700, false)] {
+    for abandoned in [3, 700] {
         let mut cluster = Cluster::running(3).await;
         cluster.push("a", 1).await.unwrap();
         cluster.read_soon("a").await;
@@ -298,12 +297,7 @@ async fn a_disk_from_a_history_that_a_restore_abandoned_catches_up_like_any_old_
         cluster.read_soon("a").await;
         let tuesday = cluster.world.disk_image("a");
 
-        for (name, image) in [("a", monday), ("b", DiskImage::default()), ("c", DiskImage::default())] {
-            cluster.kill(name);
-            cluster.world.restore_disk(name, image);
-        }
-        WITNESSES.into_iter().filter(|_| witnesses_restart).for_each(|name| cluster.kill(name));
-        cluster.start_all().await;
+        cluster.restore(monday).await;
         cluster.read_soon("a").await;
         cluster.push("a", 3).await.unwrap();
 
@@ -336,10 +330,7 @@ async fn one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored
         ["a", "b", "c"].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
         cluster.world.step_clock(wrong, -YEAR_MS);
         sleep(Duration::from_secs(60)).await;
-        for (name, image) in [("a", monday), ("b", DiskImage::default()), ("c", DiskImage::default())] {
-            cluster.world.restore_disk(name, image);
-        }
-        cluster.start_all().await;
+        cluster.restore(monday).await;
         cluster.read_soon("a").await;
         cluster.push("a", 3).await.unwrap();
         cluster.start_from("a", tuesday).await;
@@ -351,7 +342,7 @@ async fn one_wrong_clock_does_not_put_an_abandoned_history_ahead_of_the_restored
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alone_has_the_new_era() {
+async fn member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alone_has_the_new_term() {
     for life_ms in (0..1500).step_by(20) {
         let mut cluster = Cluster::running(3).await;
         let [leader, late, lagging] = cluster.roles().await;
@@ -362,7 +353,7 @@ async fn member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alon
             cluster.start(name).await;
         }
         sleep(Duration::from_secs(2)).await;
-        // It runs just long enough to give its account. The others then begin an era, and are cut short.
+        // It runs just long enough to give its account. The others then elect a leader, and are cut short.
         cluster.start(late).await;
         sleep(Duration::from_millis(200)).await;
         cluster.kill(late);
@@ -381,7 +372,7 @@ async fn member_that_is_late_for_a_whole_start_keeps_its_log_while_one_disk_alon
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_disks_from_an_earlier_era_do_not_wait_for_each_other() {
+async fn two_disks_from_before_a_whole_restart_do_not_wait_for_each_other() {
     let mut cluster = Cluster::running(3).await;
     let images = ["b", "c"].map(|name| (name, cluster.world.disk_image(name)));
     ["a", "b", "c"].into_iter().chain(WITNESSES).for_each(|name| cluster.kill(name));
@@ -393,4 +384,73 @@ async fn two_disks_from_an_earlier_era_do_not_wait_for_each_other() {
         cluster.start_from(name, image).await;
     }
     assert_eq!(cluster.read_soon("b").await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_are_mostly_empty_go_on_only_if_the_witnesses_show_that_nothing_is_lost() {
+    for (has_lost, witnesses_restart) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::running(3).await;
+        let backup = cluster.world.disk_image("a");
+        cluster.push("a", 7).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let kept = if has_lost { backup } else { cluster.world.disk_image("a") };
+        for (name, image) in [("a", kept), ("b", DiskImage::default()), ("c", DiskImage::default())] {
+            cluster.kill(name);
+            cluster.world.restore_disk(name, image);
+        }
+        WITNESSES.into_iter().filter(|_| witnesses_restart).for_each(|name| cluster.kill(name));
+        cluster.start_all().await;
+        if has_lost || witnesses_restart {
+            cluster.assert_all_wait().await;
+            assert_eq!(cluster.read("b").await, Err(Unavailable::Halted(Trouble::Undeclared)));
+        } else {
+            assert_eq!(cluster.read_soon("b").await, [7]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_waits_for_the_backup_that_it_names() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.push("b", 7).await.unwrap();
+    cluster.read_soon("b").await;
+    let backup = cluster.world.disk_image("b");
+    cluster.push("b", 8).await.unwrap();
+    cluster.stop_all();
+    cluster.world.restore_disk("b", DiskImage::default());
+    cluster.world.declare_restore(Some("b"));
+    cluster.start_all().await;
+    cluster.assert_all_wait().await;
+    assert_eq!(cluster.members["a"].trouble(), Some(Trouble::NoBackup));
+    cluster.start_from("b", backup).await;
+    assert_eq!(cluster.read_soon("a").await, [7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_crashes_interrupt_still_ends_with_the_backup_and_nothing_later() {
+    for (seed, size) in (0..60).zip([3, 5].into_iter().cycle()) {
+        let (mut cluster, mut rng) = (Cluster::new(seed, size), StdRng::seed_from_u64(seed));
+        cluster.start_all().await;
+        cluster.read_soon("b").await;
+        cluster.push("b", 7).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let backup = cluster.world.disk_image("b");
+        cluster.push("b", 8).await.unwrap();
+        cluster.stop_all();
+        cluster.world.restore_disk("b", backup);
+        cluster.world.declare_restore(Some("b"));
+        for name in &cluster.controllers {
+            cluster.world.set_disk_latency(name, Duration::from_millis(rng.random_range(0..100)));
+        }
+        for _ in 0..4 {
+            cluster.start_all().await;
+            sleep(Duration::from_millis(rng.random_range(400..1500))).await;
+            let nodes = WITNESSES.into_iter().chain(cluster.controllers.clone());
+            nodes.filter(|_| rng.random()).for_each(|name| cluster.kill(name));
+        }
+        cluster.start_all().await;
+        for name in &cluster.controllers {
+            assert_eq!(cluster.read_soon(name).await, [7], "{name}, with seed {seed}");
+        }
+    }
 }

@@ -138,8 +138,7 @@ async fn controllers_that_lost_every_disk_take_the_edges_over_again() {
     for last in 1..5 {
         cluster.controllers["c0"].command(block(last)).await.unwrap();
     }
-    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, DiskImage::default()));
-    cluster.restart_controllers().await;
+    cluster.restore(DiskImage::default()).await;
     assert_eq!(cluster.filters(), [].into());
     cluster.flood(host(7));
     sleep(Duration::from_secs(15)).await;

@@ -52,8 +52,6 @@ pub(crate) struct Cluster {
     pub(crate) controllers: BTreeMap<&'static str, Handle>,
     /// What each controller's machine has, from its next start on.
     pub(crate) files: BTreeMap<&'static str, Files>,
-    /// What their bundles have for sealing revocations. Those of 0.4.0 or older have none.
-    pub(crate) folder_secret: Option<&'static str>,
     pub(crate) monitors: BTreeMap<&'static str, Monitor>,
     pub(crate) edge: Option<floodwall_enforcer::Handle>,
     /// Each replica's newest plan, and its rule set.
@@ -68,9 +66,7 @@ impl Cluster {
         let files = Files::from(plan("acme"));
         let files = CONTROLLERS.map(|name| (name, files.clone())).into();
         let (controllers, monitors, edge, held, replicas, tasks) = Default::default();
-        let folder_secret = Some("the folder's secret");
-        let mut cluster =
-            Self { world, controllers, files, folder_secret, monitors, edge, held, replicas, tasks };
+        let mut cluster = Self { world, controllers, files, monitors, edge, held, replicas, tasks };
         for name in CONTROLLERS.into_iter().chain(REPLICAS).chain([EDGE]) {
             cluster.start(name).await;
         }
@@ -86,7 +82,6 @@ impl Cluster {
         match env.me.role {
             Role::Controller => {
                 let (handle, run) = floodwall_controller::start(env, self.files[name].clone()).await.unwrap();
-                self.folder_secret.into_iter().for_each(|secret| handle.seal_revocations_with(secret));
                 self.controllers.insert(name, handle);
                 tasks.spawn(async { panic!("{}", run.await) });
             }
@@ -123,6 +118,17 @@ impl Cluster {
             self.start(name).await;
         }
         sleep(Duration::from_secs(8)).await;
+    }
+
+    /// Gives `c0` a backup and the other controllers empty disks, declares the restore, and restarts every node.
+    pub(crate) async fn restore(&mut self, backup: DiskImage) {
+        CONTROLLERS.into_iter().for_each(|name| self.world.restore_disk(name, DiskImage::default()));
+        self.world.restore_disk("c0", backup);
+        self.world.declare_restore(None);
+        for name in REPLICAS.into_iter().chain([EDGE]) {
+            self.start(name).await;
+        }
+        self.restart_controllers().await;
     }
 
     /// The leader, and then the others.

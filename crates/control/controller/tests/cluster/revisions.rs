@@ -32,6 +32,7 @@ async fn a_note_has_its_own_number_and_audit_line_and_no_older_files_undo_it() {
     let first = controller.registry(|registry| registry.digest());
     let noted_first = note(controller, "call first", 1).await.unwrap();
     assert_eq!((noted_first.version, noted_first.changed), (2, true));
+    controller.catch_up().await.unwrap();
     assert_eq!(controller.access(|access| access.log().next().unwrap().subject.clone()), "plan 2");
     assert!(!note(controller, "call first", 1).await.unwrap().changed, "a retry succeeds");
 
@@ -130,11 +131,12 @@ async fn the_number_of_an_abandoned_plan_is_no_base_though_the_restored_plan_onl
     let backup = cluster.world.disk_image("c0");
     force(&cluster.controllers["c0"], plan("bolt")).await.unwrap();
     sleep(Duration::from_secs(5)).await;
-    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, Default::default()));
-    cluster.world.restore_disk("c0", backup);
-    cluster.restart_controllers().await;
+    cluster.restore(backup).await;
     sleep(Duration::from_secs(5)).await;
     let controller = &cluster.controllers["c0"];
-    assert_eq!(note(controller, "abandoned", 3).await, Err(Rejection::Stale(4).into()));
+    assert_eq!(
+        note(controller, "abandoned", 3).await,
+        Err(Rejection::Stale(controller.registry(|it| it.version())).into())
+    );
     assert!(note(controller, "restored", 1).await.is_ok(), "the files of the first plan are in force");
 }

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{NodeName, Plan, Role, Time};
-use floodwall_policy as policy;
+use floodwall_model::{Lineage, NodeName, Plan, Role, RuleId, Time};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::Ledger;
+use crate::{Event, Ledger, Progress, Rule};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hooks {
@@ -15,27 +14,68 @@ pub struct Hooks {
     pub configured: BTreeMap<NodeName, BTreeSet<String>>,
     /// Why each failing hook fails.
     pub trouble: BTreeMap<String, String>,
-    /// For each script that bans, the targets that it has or may have banned.
-    pub bans: BTreeMap<String, BTreeMap<IpNet, Ban>>,
+    /// For each hook whose receiver keeps a state, the subjects that it has or may have on.
+    #[serde(serialize_with = "as_pairs")]
+    pub told: BTreeMap<String, BTreeMap<Subject, Told>>,
+    /// Rises whenever a call is put in doubt behind the leader's back.
+    pub doubts: u64,
 }
 
-/// A script's last call for a target.
+/// A subject can be no key in JSON. Postcard writes a list of pairs just as it does a map.
+fn as_pairs<S: Serializer>(
+    told: &BTreeMap<String, BTreeMap<Subject, Told>>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    to.collect_map(told.iter().map(|(hook, calls)| (hook, Vec::from_iter(calls))))
+}
+
+/// What a hook can switch on and off.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// A script's ban.
+    Target(IpNet),
+    /// A pager's incident, by its rule's or alert's target, id and time of detection.
+    Incident(IpNet, RuleId, Time),
+}
+
+impl Subject {
+    pub fn incident(rule: &Rule) -> Self {
+        Self::Incident(rule.target(), rule.id().clone(), rule.detected_at)
+    }
+
+    pub fn target(&self) -> IpNet {
+        let (Self::Target(target) | Self::Incident(target, ..)) = self;
+        *target
+    }
+}
+
+/// A hook's last call for a subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ban {
-    /// It was a `ban`, and not an `unban`.
+pub struct Told {
+    /// It was a `ban` or a `trigger`, and not an `unban` or a `resolve`.
     pub is_on: bool,
     pub called_at: Time,
     pub has_ended: bool,
-    /// The rate that the script was given.
+    /// The rate that a script was given.
     pub packets: u64,
     /// The earlier calls whose ends nobody saw, and when the last of them began.
     pub stray: Option<(Strays, Time)>,
+    /// A digest of the rule in the last call that is known to have switched it on.
+    pub heard: Option<u64>,
+    /// It is kept until the hook has passed this event, or the rule's end would look like that of one unheard of.
+    pub kept_through: u64,
+}
+
+impl Told {
+    fn is_spent(&self, position: u64) -> bool {
+        !self.is_on && self.has_ended && self.stray.is_none() && self.kept_through <= position
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Strays {
-    Unbans,
-    Bans,
+    Offs,
+    Ons,
     Both,
 }
 
@@ -43,10 +83,10 @@ pub enum Strays {
 pub enum HookNews {
     Configured(NodeName, BTreeSet<String>),
     Trouble(BTreeMap<String, String>),
-    /// A script's calls. `None` forgets a target.
-    Calls(String, Vec<(IpNet, Option<Ban>)>),
-    /// A restore may have lost a script's last calls for these targets. Whichever call is due for each is then made.
-    Doubted(String, Vec<IpNet>),
+    /// A hook's calls are about to begin.
+    Calls(String, Vec<(Subject, Told)>),
+    /// They have ended, perhaps on a controller that no longer leads.
+    Ends(String, Vec<(Subject, Told)>),
 }
 
 impl Ledger {
@@ -54,14 +94,48 @@ impl Ledger {
         &self.tail.hooks
     }
 
-    /// After a restore, scripts have had calls that the record lacks. So each call in it is made again.
-    pub(super) fn doubt_bans(&mut self) {
+    pub fn count_events_after(&self, sequence: u64) -> usize {
+        self.journal.count_after(sequence)
+    }
+
+    /// Those of [`Self::events_after`] that are cheap to read.
+    pub fn recent_events_after(&self, sequence: u64) -> impl Iterator<Item = &Event> {
+        self.journal.recent_after(sequence)
+    }
+
+    /// Whether those are all that there have been.
+    pub fn has_recent_events_after(&self, sequence: u64) -> bool {
+        sequence + self.journal.recent_after(sequence).len() as u64 == self.journal.sequence
+    }
+
+    /// The last event that was dropped before every hook had had it, or zero.
+    pub fn last_dropped_event(&self) -> u64 {
+        self.journal.dropped
+    }
+
+    /// After a restore, hooks have had events and calls that the ledger lacks. So the sequence gets a gap, and goes on with
+    /// numbers that none of those had, and each call on record is made again.
+    pub(super) fn restore_hooks(&mut self, at: Time) {
+        self.journal.sequence = Lineage::first_number(self.journal.sequence, at) - 1;
         self.tail
             .hooks
-            .bans
+            .told
             .values_mut()
             .flat_map(BTreeMap::values_mut)
-            .for_each(|ban| ban.has_ended = false);
+            .for_each(|told| told.has_ended = false);
+    }
+
+    pub(super) fn delivered(&mut self, news: &Progress) {
+        let before = self.journal.progress.clone();
+        self.journal.delivered(news);
+        for (hook, told) in &mut self.tail.hooks.told {
+            let position = self.journal.progress.of(hook);
+            if position != before.of(hook)
+                && matches!(told.last_key_value(), Some((Subject::Incident(..), _)))
+            {
+                told.retain(|_, call| !call.is_spent(position));
+            }
+        }
     }
 
     pub(super) fn hooked(&mut self, news: &HookNews, plan: &Plan) {
@@ -78,29 +152,21 @@ impl Ledger {
             }
             HookNews::Trouble(trouble) => hooks.trouble.clone_from(trouble),
             HookNews::Calls(hook, calls) => {
-                let bans = hooks.bans.entry(hook.clone()).or_default();
-                for (target, ban) in calls {
-                    match ban {
-                        Some(ban) => bans.insert(*target, *ban),
-                        None => bans.remove(target),
-                    };
-                }
+                hooks.told.entry(hook.clone()).or_default().extend(calls.iter().cloned())
             }
-            HookNews::Doubted(hook, targets) => {
-                let bans = hooks.bans.entry(hook.clone()).or_default();
-                let forgotten = Ban {
-                    is_on: true,
-                    called_at: Time::default(),
-                    has_ended: false,
-                    packets: 0,
-                    stray: None,
-                };
-                for target in targets {
-                    if let Some(ban) = bans.get_mut(target) {
-                        ban.has_ended = false;
-                    } else if policy::permit(plan, *target).is_ok() {
-                        // An enforcer named it, and must not get a script called for what no rule could block.
-                        bans.insert(*target, forgotten);
+            HookNews::Ends(hook, ends) => {
+                let (told, position) =
+                    (hooks.told.entry(hook.clone()).or_default(), self.journal.progress.of(hook));
+                for (subject, end) in ends {
+                    let last = told.entry(subject.clone()).or_insert(Told { is_on: false, ..*end });
+                    if last.is_on != end.is_on {
+                        // It has overtaken the opposite call.
+                        (last.has_ended, hooks.doubts) = (false, hooks.doubts + 1);
+                    } else if last.called_at == end.called_at {
+                        *last = *end;
+                    }
+                    if last.is_spent(position) {
+                        told.remove(subject);
                     }
                 }
             }

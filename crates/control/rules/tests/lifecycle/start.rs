@@ -189,7 +189,7 @@ fn an_alert_lasts_as_long_as_its_flood_and_a_minute_more() {
         rig.flood(VICTIM, Class::Udp);
     }
     rig.pass(60, &Second::quiet());
-    assert_eq!((rig.ledger.alerts().len(), rig.ledger.events_after(0).len()), (1, 1));
+    assert_eq!((rig.ledger.alerts().len(), rig.ledger.events_after(0).count()), (1, 1));
     rig.pass(1, &Second::quiet());
     assert_eq!(rig.ledger.alerts().len(), 0);
 }

@@ -88,6 +88,20 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
             ["the controllers have no leader".into()].into_iter().chain(controllers.drain(..)).collect();
         add(faults, "no rule can be read, changed or ended, and the edges keep their filters", false);
     }
+    let each = |names: Vec<floodwall_model::NodeName>, fault| {
+        names.iter().map(|name| format!("{name} {fault}")).collect()
+    };
+    add(
+        each(api.controller.nodes_ahead(), "has seen changes that the controllers lack"),
+        "those nodes may follow no new plan or rule; if the controllers' data is from a backup, stop them and run \
+         `floodwall restore DIR`, and otherwise empty those nodes' data folders",
+        false,
+    );
+    add(
+        each(api.controller.outsiders(), "calls with keys from before a restore, or of another cluster"),
+        "those nodes take no part, and their edges keep old filters, until they restart with a new bundle",
+        false,
+    );
     let (mut spare, mut replicas) = (Vec::new(), with_role(Role::Aggregator).collect::<Vec<_>>());
     replicas.sort_by_key(|node| node.shard);
     for shard in replicas.chunk_by(|a, b| a.shard == b.shard) {

@@ -64,10 +64,12 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
     }
     println!("Started {} nodes, with their logs in {}", nodes.len(), children.logs.display());
     let mut serving = std::pin::pin!(wait_until_serving(config, nodes));
+    let mut halted = std::pin::pin!(fail_if_halted(config, nodes));
     loop {
         tokio::select! {
             biased;
             _ = child_ended.recv() => children.refuse_ended()?,
+            Err(why) = &mut halted => return Err(why),
             outcome = &mut serving => break outcome?,
         }
     }
@@ -82,6 +84,25 @@ async fn launch(config: &Config, nodes: &[&Node], children: &mut Children) -> Re
         for (name, status) in children.reap() {
             // Whoever read our output may have gone, and that is no reason to stop the other nodes.
             _ = output::line(format!("{name} ended ({status}); `floodwall run` starts it again"));
+        }
+    }
+}
+
+/// Controllers that ask for `floodwall restore` will never serve without it.
+async fn fail_if_halted(config: &Config, nodes: &[&Node]) -> Result<std::convert::Infallible> {
+    let Some(node) = nodes.iter().find(|node| node.role == Role::Controller) else {
+        return std::future::pending().await;
+    };
+    let (agent, token) = (client::agent(config, client::PROBE_TIMEOUT)?, config.secrets().read_only_token()?);
+    loop {
+        sleep(20 * POLL).await;
+        let request = agent.get(format!("{}/api/v1/status", node.member().http));
+        let request = request.header("Authorization", format!("Bearer {token}"));
+        let body = spawn_blocking(|| request.call()?.body_mut().read_to_string()).await?.unwrap_or_default();
+        let nodes = serde_json::from_str::<Status>(&body).into_iter().flat_map(|status| status.nodes);
+        for detail in nodes.filter(|it| *it.name == *node.name).filter_map(|it| it.detail) {
+            let trouble = detail["trouble"].as_str().unwrap_or_default();
+            ensure!(!trouble.contains("floodwall restore"), "{} cannot serve: {trouble}", node.name);
         }
     }
 }

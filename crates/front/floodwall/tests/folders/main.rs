@@ -2,6 +2,7 @@
 
 mod machines;
 mod plans;
+mod restoring;
 mod secrets;
 
 use std::fs;

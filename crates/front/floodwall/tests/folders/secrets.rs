@@ -66,7 +66,7 @@ fn a_second_folder_ships_no_revoked_token_and_a_controller_that_is_given_one_ref
 }
 
 #[test]
-fn a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_ends_those_in_force() {
+fn a_folder_that_renewed_its_tokens_apart_ships_none_and_its_renewal_ends_those_in_force() {
     let mut cluster = on_two_hosts();
     let second = copy_of(cluster.dir());
     assert!(run_in(second.path(), &["token", "--renew"]).status.success());
@@ -86,32 +86,6 @@ fn a_folder_whose_tokens_a_restore_has_left_behind_ships_none_and_its_renewal_en
         read(second.path(), "secrets/revoked-tokens").contains(&floodwall_keys::token_digest(&cluster.token))
     );
     assert!(as_admin(&["reload"]).status.success(), "the controllers have yet to restart");
-}
-
-#[test]
-#[should_panic(expected = "from before the restore")]
-fn known_issue_tokens_made_since_the_backup_end_with_the_renewal_in_a_restore() {
-    let mut cluster = Cluster::init(BINARY, Spec::default());
-    let backup = copy_of(cluster.dir());
-    let between = cluster.succeed(&["token", "--renew"]).trim().to_owned();
-    cluster.token.clone_from(&between);
-    cluster.start_all();
-    for node in ["controller-0", "controller-1", "controller-2"] {
-        cluster.kill(node);
-        fs::remove_dir_all(&cluster.node(node).data_dir).unwrap();
-    }
-    fs::remove_file(cluster.dir().join("secrets/revoked-tokens")).unwrap();
-    for file in ["secrets/operator.token", "secrets/read-only.token"] {
-        fs::copy(backup.path().join(file), cluster.dir().join(file)).unwrap();
-    }
-    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
-    cluster.start_all();
-
-    cluster.kill("controller-1");
-    fs::write(cluster.dir().join("secrets/operator.token"), &between).unwrap();
-    cluster.start_all();
-    cluster.token = between;
-    assert_eq!(ask(&cluster, "GET", "plans", Value::Null).0, 401, "a token from before the restore");
 }
 
 #[test]
@@ -196,24 +170,6 @@ fn a_controller_that_is_alone_cannot_tell_that_an_attack_has_no_record_or_who_ow
     for path in ["lookup/198.18.0.7", "customers", "attacks/r-7"] {
         assert_eq!(cluster.get("controller-1", &format!("/api/v1/{path}")).0, 503, "{path}");
     }
-}
-
-#[test]
-fn a_restore_does_not_bring_back_a_named_token_that_was_revoked_since_the_backup() {
-    let mut cluster = Cluster::start(BINARY, Spec::default());
-    let token = cluster.succeed(&["token", "add", "ana", "--role", "admin"]).trim().to_owned();
-    let controllers = cluster.with_role("controller");
-    controllers.iter().for_each(|node| cluster.kill(&node.name));
-    let backups: Vec<_> = controllers.iter().map(|node| copy_of(&node.data_dir)).collect();
-    cluster.start_all();
-    cluster.succeed(&["token", "revoke", "ana"]);
-    for (node, backup) in controllers.iter().zip(&backups) {
-        cluster.kill(&node.name);
-        fs::remove_dir_all(&node.data_dir).and_then(|()| fs::rename(backup.path(), &node.data_dir)).unwrap();
-    }
-    cluster.start_all();
-    cluster.token = token;
-    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401, "the revoked token is back");
 }
 
 #[test]

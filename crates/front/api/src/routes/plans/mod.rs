@@ -13,7 +13,6 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use floodwall_controller::{Revision, Route};
 use floodwall_model::{Epoch, NodeName, Policy, Privilege, Time};
-use floodwall_node::http::Tokens;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -66,7 +65,7 @@ pub struct PlanRecord {
     /// The token's name. Empty for the files that the controllers started with.
     pub by: String,
     /// `start`, `checked`, `unchecked`, `forced`, `balanced` where the controllers only moved rows between shards, or
-    /// `revoked` where they only revoked keys that a restore had brought back.
+    /// `restored` for the first plan after a restore.
     #[schema(value_type = String)]
     pub route: Route,
     pub rows: usize,
@@ -86,12 +85,11 @@ impl From<&Revision> for PlanRecord {
 pub(super) async fn list(
     State(api): State<Api>,
     Extension(privilege): Extension<Privilege>,
-    Extension(tokens): Extension<Tokens>,
 ) -> Result<Json<Plans>, Error> {
     api.controller.catch_up().await?;
     let revoked_tokens = api.controller.access(|access| access.revoked().cloned().collect());
-    let is_shown = |digest: &&String| privilege == Privilege::Admin && !api.controller.is_revoked(digest);
-    let folder_tokens = tokens.digests().filter(is_shown).cloned().collect();
+    let folder_tokens =
+        if privilege == Privilege::Admin { api.controller.folder_tokens() } else { Vec::new() };
     let plans = api.controller.registry(|registry| {
         let newest = registry.newest()?;
         Some(Plans {

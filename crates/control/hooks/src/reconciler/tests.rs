@@ -1,7 +1,10 @@
 use floodwall_model::{
-    Action, ClassLimit, ClassSet, Crossing, Filter, Level, Limit, Limits, Member, Plan, Policy, Role, Row,
+    Action, ClassLimit, ClassSet, Crossing, Filter, Level, Limit, Limits, Lineage, Member, Plan, Policy,
+    Role, Row,
 };
-use floodwall_rules::{Block, Command, Decision, Decisions, Event, Floods, Progress, Withdrawal};
+use floodwall_rules::{Block, Command, Decision, Decisions, Floods, HookNews, Progress, Withdrawal};
+
+use ipnet::IpNet;
 
 use super::*;
 
@@ -11,13 +14,17 @@ const SUBNET: &str = "198.18.0.0/24";
 struct Rig {
     ledger: Ledger,
     plan: Plan,
-    bans: Bans,
-    read: u64,
+    reconciler: Reconciler,
+    style: Box<dyn Fn() -> Style>,
     now: Time,
 }
 
 impl Rig {
     fn new(takes_cidr: bool) -> Self {
+        Self::of(move || Style::Bans(Bans::new(takes_cidr)))
+    }
+
+    fn of(style: impl Fn() -> Style + 'static) -> Self {
         let (customer, prefix) = ("acme".into(), "198.18.0.0/16".parse().unwrap());
         let row = Row {
             customer,
@@ -38,8 +45,8 @@ impl Rig {
         Self {
             ledger: Ledger::default(),
             plan,
-            bans: Bans::new("script", takes_cidr),
-            read: 0,
+            reconciler: Reconciler::new("script", style()),
+            style: Box::new(style),
             now: Time(1_000_000),
         }
     }
@@ -108,35 +115,55 @@ impl Rig {
         self.ledger.apply_plan(&self.plan, self.now);
     }
 
-    fn doubt(&mut self, is_stale: bool, lost: &[&str]) {
-        let lost = Vec::from_iter(lost.iter().map(|target| target.parse().unwrap()));
-        self.apply(Command::Hooked(self.bans.doubts(&self.ledger, is_stale, &lost)));
-    }
-
     fn fail_over(&mut self) {
-        self.bans = Bans::new("script", self.bans.takes_cidr);
+        self.reconciler = Reconciler::new("script", (self.style)());
     }
 
-    /// The calls that begin in so many tenths of a second. They end at once, or else never.
-    fn calls(&mut self, tenths: u32, do_end: bool) -> Vec<String> {
-        let mut made = Vec::new();
-        for _ in 0..tenths {
-            self.now = self.now.plus_ms(100);
-            self.bans.handle_events(
-                &self.ledger,
-                std::mem::replace(&mut self.read, self.ledger.last_event()),
-                self.now,
-            );
-            for call in self.bans.poll_calls(&self.ledger, self.now) {
-                self.bans.handle_begun(&call);
-                let ending = self.bans.ending(call.target, call.record).filter(|_| do_end);
-                let calls = vec![ending.unwrap_or((call.target, Some(call.record)))];
-                self.apply(Command::Hooked(HookNews::Calls("script".into(), calls)));
-                ending.into_iter().for_each(|(target, _)| self.bans.handle_recorded(target));
-                made.push(format!("{} {}", if call.rule.is_some() { "ban" } else { "unban" }, call.target));
+    /// The calls that begin in the next tenth of a second. They end at once, or else never.
+    fn step(&mut self, do_end: bool) -> Vec<Call> {
+        self.now = self.now.plus_ms(100);
+        let calls = self.reconciler.poll_calls(&self.ledger, self.now);
+        for call in &calls {
+            self.reconciler.handle_begun(call);
+            let end = do_end.then(|| self.reconciler.handle_done(call)).flatten();
+            if let Call::Switch(Switch { subject, record, .. }) = call {
+                self.apply(Command::Hooked(HookNews::Calls(
+                    "script".into(),
+                    vec![(subject.clone(), *record)],
+                )));
+                let ends = Vec::from_iter(end.map(|end| (subject.clone(), end)));
+                self.apply(Command::Hooked(HookNews::Ends("script".into(), ends)));
+            }
+            if do_end {
+                self.reconciler.handle_settled(call, self.now);
             }
         }
-        made
+        calls
+    }
+
+    fn commit_progress(&mut self) {
+        let progress =
+            crate::courier::progress(&self.ledger, [("script".into(), self.reconciler.place())].into());
+        progress.into_iter().for_each(|progress| self.apply(Command::Delivered(progress)));
+    }
+
+    /// Those of so many steps, in words.
+    fn calls(&mut self, tenths: u32, do_end: bool) -> Vec<String> {
+        let words = |call| match call {
+            Call::Switch(Switch { subject, rule, .. }) => {
+                let verbs = if matches!(subject, Subject::Target(_)) {
+                    ["unban", "ban"]
+                } else {
+                    ["resolve", "trigger"]
+                };
+                format!("{} {}", verbs[usize::from(rule.is_some())], subject.target())
+            }
+            Call::Events(events) => format!("{:?} {}", events[0].kind, events[0].rule.target()),
+            Call::Sync(gap) => {
+                format!("sync {}", String::from_iter(gap.open.iter().map(|it| it.target().to_string())))
+            }
+        };
+        (0..tenths).flat_map(|_| self.step(do_end)).map(words).collect()
     }
 
     #[track_caller]
@@ -215,7 +242,7 @@ fn an_unban_that_a_former_leaders_ban_may_overtake_is_repeated_and_no_finished_c
     rig.expect(&[("unban", HOST)]);
     rig.calls(6000 - 50, true);
     assert_eq!(rig.calls(12_000, true), [format!("unban {HOST}")]);
-    assert_eq!(rig.ledger.hooks().bans["script"].len(), 1);
+    assert_eq!(rig.ledger.hooks().told["script"].len(), 1);
 }
 
 #[test]
@@ -226,22 +253,11 @@ fn no_ban_waits_much_over_a_second_for_others() {
 }
 
 #[test]
-fn a_ban_from_before_there_was_a_record_still_gets_its_unban() {
-    let mut rig = Rig::new(false);
-    rig.block(HOST);
-    rig.read = rig.ledger.last_event();
-    rig.apply(Command::Delivered(Progress { hooks: [("script".into(), rig.read)].into(), others: rig.read }));
-    rig.withdraw(HOST);
-    rig.expect(&[("unban", HOST)]);
-}
-
-#[test]
 fn a_scripts_first_rule_gets_its_ban_though_it_ends_just_after_its_start_is_read() {
     let mut rig = Rig::new(false);
     rig.apply(Command::Delivered(Progress { hooks: [("script".into(), 0)].into(), others: 0 }));
     rig.block(HOST);
-    rig.bans.handle_events(&rig.ledger, 0, rig.now);
-    rig.read = rig.ledger.last_event();
+    rig.reconciler.poll_calls(&rig.ledger, rig.now);
     rig.withdraw(HOST);
     rig.expect(&[("ban", HOST), ("unban", HOST)]);
 }
@@ -323,68 +339,6 @@ fn the_hosts_of_a_cover_are_banned_again_when_its_lifted_filter_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "events are gone")]
-fn known_issue_a_hook_that_is_far_behind_still_hears_every_event() {
-    let mut rig = Rig::new(false);
-    rig.apply(Command::Delivered(Progress { hooks: [("failing".into(), 0)].into(), others: 0 }));
-    for _ in 0..15_000 {
-        rig.block(HOST);
-        rig.withdraw(HOST);
-    }
-    assert_eq!(rig.ledger.events_after(0).len(), 30_000, "events are gone");
-}
-
-#[test]
-fn hooks_that_are_far_behind_end_in_step_and_their_queue_stays_short() {
-    let mut rig = Rig::new(false);
-    let mut heard = [("dead", Vec::new()), ("slow", Vec::new())];
-    let mut hear = |rig: &mut Rig, counts: [usize; 2], is_committed: bool| {
-        let mut hooks = BTreeMap::new();
-        for ((hook, events), count) in heard.iter_mut().zip(counts) {
-            let position = |events: &[Event]| events.last().map_or(0, |event| event.sequence);
-            events.extend(rig.ledger.events_after(position(events)).take(count).cloned());
-            hooks.extend(is_committed.then(|| (hook.to_string(), position(events))));
-        }
-        if is_committed {
-            rig.apply(Command::Delivered(Progress { hooks, others: rig.ledger.last_event() }));
-        }
-        heard.clone()
-    };
-    rig.block("198.18.1.1/32");
-    rig.block("198.18.1.2/32");
-    hear(&mut rig, [2, 2], true);
-    rig.withdraw("198.18.1.1/32");
-    for round in 0..15_000 {
-        rig.block(HOST);
-        rig.block("198.18.1.2/32");
-        rig.withdraw(HOST);
-        match round {
-            2000 => rig.block("198.18.1.3/32"),
-            3000 => drop(hear(&mut rig, [0, 5000], true)),
-            // Its start is heard, and the ledger does not know that.
-            3001 => drop(hear(&mut rig, [2, 0], false)),
-            _ => {}
-        }
-    }
-    assert!(rig.ledger.events_after(0).len() < 22_000);
-    for (hook, events) in hear(&mut rig, [usize::MAX; 2], true) {
-        let mut open = BTreeMap::new();
-        for Event { kind, rule, .. } in events {
-            let was_open = match kind {
-                EventKind::End => open.remove(rule.id()),
-                _ => open.insert(rule.id().clone(), rule.version),
-            };
-            assert_eq!(was_open.is_none(), kind == EventKind::Start, "{hook} hears {kind:?} out of turn");
-        }
-        assert_eq!(
-            open,
-            rig.ledger.rules().map(|rule| (rule.id().clone(), rule.version)).collect(),
-            "{hook}"
-        );
-    }
-}
-
-#[test]
 fn a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule() {
     const OTHER: &str = "198.18.0.9/32";
     let mut rig = Rig::new(false);
@@ -404,68 +358,6 @@ fn a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule() {
     rig.expect(&[("unban", OTHER)]);
     rig.withdraw(SUBNET);
     rig.expect(&[("unban", "198.18.0.1/32"), ("unban", HOST)]);
-}
-
-#[test]
-fn a_restored_rule_is_banned_again_once_a_node_shows_the_restore() {
-    let mut rig = Rig::new(false);
-    rig.block(HOST);
-    rig.expect(&[("ban", HOST)]);
-    let backup = (rig.ledger.clone(), rig.read);
-    rig.withdraw(HOST);
-    rig.expect(&[("unban", HOST)]);
-    let version = rig.ledger.version();
-    (rig.ledger, rig.read) = backup;
-    rig.fail_over();
-    rig.apply(Command::Outrank(version));
-    rig.expect(&[("ban", HOST)]);
-    rig.expect(&[]);
-}
-
-#[test]
-fn a_lost_rules_host_is_unbanned_once_and_a_restored_ones_is_banned() {
-    const LOST: &str = "198.18.0.8/32";
-    let mut rig = Rig::new(false);
-    rig.block(HOST);
-    rig.expect(&[("ban", HOST)]);
-    for (is_stale, lost, call) in [(true, &[][..], ("ban", HOST)), (false, &[LOST], ("unban", LOST))] {
-        rig.doubt(is_stale, lost);
-        rig.expect(&[call]);
-        rig.now = rig.now.plus_ms(2 * FIRST_REPEAT_MS);
-        rig.expect(&[]);
-    }
-}
-
-#[test]
-fn a_lost_rules_host_is_not_unbanned_while_a_rule_in_force_stands_for_it() {
-    const OTHER: &str = "198.18.1.1/32";
-    let mut rig = Rig::new(false);
-    rig.flood(HOST, &[]);
-    rig.expect(&[("ban", HOST)]);
-    rig.flood(SUBNET, &[HOST]);
-    rig.doubt(true, &[HOST, "198.18.0.8/32"]);
-    rig.expect(&[("ban", HOST)]);
-    rig.doubt(false, &[OTHER]);
-    rig.block(OTHER);
-    rig.expect(&[("ban", OTHER)]);
-    rig.now = rig.now.plus_ms(2 * FIRST_REPEAT_MS);
-    rig.expect(&[]);
-}
-
-#[test]
-fn a_lost_target_that_the_script_could_not_ban_makes_no_call() {
-    let mut rig = Rig::new(false);
-    rig.spare(&[HOST]);
-    rig.doubt(true, &[HOST, SUBNET, "192.0.2.1/32"]);
-    rig.expect(&[]);
-}
-
-#[test]
-#[should_panic(expected = "nothing is banned")]
-fn known_issue_a_flood_that_only_a_subnets_rule_stands_for_is_banned() {
-    let mut rig = Rig::new(false);
-    rig.flood(SUBNET, &[]);
-    assert!(!rig.calls(20, true).is_empty(), "nothing is banned");
 }
 
 #[test]
@@ -504,7 +396,148 @@ fn a_stray_unban_is_remembered_for_a_later_ban_and_then_forgotten() {
             assert_eq!(rig.calls(60, true), [format!("ban {HOST}"), format!("ban {HOST}")]);
         } else {
             assert_eq!(rig.calls(13_000, true), [format!("unban {HOST}")]);
-            assert!(rig.ledger.hooks().bans["script"].is_empty());
+            assert!(rig.ledger.hooks().told["script"].is_empty());
         }
+    }
+}
+
+#[test]
+fn a_ban_that_is_only_presumed_gets_its_unban_if_the_script_takes_such_targets() {
+    let mut rig = Rig::new(false);
+    let presumed = Told {
+        is_on: true,
+        called_at: Time(0),
+        has_ended: true,
+        packets: 0,
+        stray: None,
+        heard: None,
+        kept_through: 0,
+    };
+    let calls = [HOST, SUBNET].map(|target| (Subject::Target(target.parse().unwrap()), presumed));
+    rig.apply(Command::Hooked(HookNews::Calls("script".into(), calls.into())));
+    rig.expect(&[("unban", HOST)]);
+}
+
+#[test]
+fn a_script_that_takes_only_addresses_is_given_none_for_a_subnet_and_says_so() {
+    let mut rig = Rig::new(false);
+    rig.flood(SUBNET, &[]);
+    rig.expect(&[]);
+    assert!(rig.reconciler.passed_over(&rig.ledger).unwrap().contains(SUBNET));
+    rig.withdraw(SUBNET);
+    rig.expect(&[]);
+    assert_eq!(rig.reconciler.passed_over(&rig.ledger), None);
+}
+
+fn behind_by(rules: usize) -> Rig {
+    let mut rig = Rig::of(|| Style::Events(50));
+    rig.commit_progress();
+    for _ in 0..rules {
+        rig.now = rig.now.plus_ms(7);
+        rig.block(HOST);
+        rig.withdraw(HOST);
+    }
+    rig.commit_progress();
+    rig
+}
+
+#[test]
+fn a_hook_that_is_far_behind_still_hears_every_event() {
+    let mut rig = behind_by(15_000);
+    rig.ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
+    let mut heard = Vec::new();
+    while let [Call::Events(events)] = &rig.step(true)[..] {
+        heard.extend(events.iter().map(|event| (event.sequence, event.kind)));
+        rig.commit_progress();
+        assert_eq!(rig.ledger.count_events_after(rig.reconciler.place()), 30_000 - heard.len());
+    }
+    assert!(heard.into_iter().eq((1..=30_000).zip([EventKind::Start, EventKind::End].into_iter().cycle())));
+    assert_eq!(rig.ledger.events_after(0).count(), 0);
+}
+
+#[test]
+fn a_hook_that_is_over_a_million_events_behind_is_told_what_is_in_force() {
+    let mut rig = behind_by(505_000);
+    rig.block(SUBNET);
+    assert_eq!(rig.calls(2, true), [format!("sync {SUBNET}"), format!("Start {HOST}")]);
+    assert_eq!(rig.reconciler.poll_lost(), 6000);
+}
+
+#[test]
+fn after_a_restore_each_kind_of_hook_is_told_what_is_in_force() {
+    let bans = || Style::Bans(Bans::new(false));
+    for (style, verb) in
+        [(bans as fn() -> Style, "ban"), (|| Style::Incidents, "trigger"), (|| Style::Events(1), "sync")]
+    {
+        let mut rig = Rig::of(style);
+        rig.block(HOST);
+        rig.calls(20, true);
+        rig.commit_progress();
+        rig.fail_over();
+        rig.ledger.begin_lineage(Lineage(7), rig.now);
+        rig.expect(&[(verb, HOST)]);
+        assert_eq!(rig.reconciler.poll_lost(), 0);
+    }
+}
+
+#[test]
+fn a_pager_that_is_behind_hears_of_what_is_in_force_first_and_of_each_past_rule_once() {
+    const PAST: &str = "198.18.0.1/32";
+    let mut rig = Rig::of(|| Style::Incidents);
+    rig.block(PAST);
+    rig.withdraw(PAST);
+    rig.block(HOST);
+    rig.expect(&[("trigger", HOST), ("trigger", PAST), ("resolve", PAST)]);
+    rig.withdraw(HOST);
+    rig.expect(&[("resolve", HOST)]);
+    rig.fail_over();
+    rig.expect(&[]);
+    rig.commit_progress();
+    assert!(rig.ledger.hooks().told["script"].is_empty());
+}
+
+/// Leaders die in mid-call, and what they had sent takes effect up to a minute later.
+#[test]
+fn a_receiver_ends_in_step_whatever_becomes_of_the_leaders() {
+    use rand::{Rng, SeedableRng};
+    for seed in 0..300 {
+        let (mut rng, is_pager) = (rand::rngs::StdRng::seed_from_u64(seed), seed % 2 == 0);
+        let mut rig = if is_pager { Rig::of(|| Style::Incidents) } else { Rig::new(false) };
+        let name = |rule: &Arc<Rule>| {
+            if is_pager { Subject::incident(rule) } else { Subject::Target(rule.target()) }
+        };
+        let mut effects = Vec::new();
+        for step in 0..3000 {
+            let target = IpNet::from(std::net::IpAddr::from([198, 18, 0, rng.random_range(0..5)]));
+            let is_stormy = step < 300;
+            match rig.ledger.rule(target) {
+                _ if !is_stormy || rng.random_bool(0.6) => {}
+                Some(_) => rig.withdraw(&target.to_string()),
+                None => rig.block(&target.to_string()),
+            }
+            let dies = is_stormy && rng.random_bool(0.1);
+            for call in rig.step(!dies) {
+                let Call::Switch(Switch { subject, rule, .. }) = call else { unreachable!() };
+                if !dies || rng.random() {
+                    effects.push((
+                        step + if dies { rng.random_range(0..600) } else { 0 },
+                        subject,
+                        rule.is_some(),
+                    ));
+                }
+            }
+            if dies {
+                rig.fail_over();
+            } else if step % 3 == 0 {
+                rig.commit_progress();
+            }
+        }
+        effects.sort_by_key(|(step, ..)| *step);
+        let state = BTreeMap::from_iter(effects.iter().map(|(_, subject, is_on)| (subject.clone(), *is_on)));
+        let on =
+            BTreeSet::from_iter(state.into_iter().filter(|(_, is_on)| *is_on).map(|(subject, _)| subject));
+        assert_eq!(on, rig.ledger.rules().map(name).collect(), "seed {seed}");
+        let was_on = |rule| effects.iter().any(|(_, subject, is_on)| *is_on && *subject == name(rule));
+        assert!(!is_pager || rig.ledger.history().all(was_on), "seed {seed}");
     }
 }

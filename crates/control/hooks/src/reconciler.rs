@@ -1,0 +1,378 @@
+//! Works out the calls that bring a hook into step with the ledger.
+//!
+//! Some receivers keep a list of what happened, and the ledger notes how far each has got. Others keep a state that cannot
+//! be read back: a script's bans, or a pager's incidents. For those the ledger notes each call before it is made and when it
+//! has ended, and a call is due wherever that record differs from what the rules want. A failover, a long outage or a
+//! restore can then leave nothing behind that the record knows of.
+//!
+//! A call whose end nobody saw may still take effect after the opposite one. So that one is repeated, at doubling
+//! intervals, for as long as a call is waited for.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use floodwall_model::Time;
+use floodwall_rules::{Event, EventKind, Ledger, Rule, Strays, Subject, Told};
+
+use crate::bans::Bans;
+
+/// A script's calls run one after another, unless one has waited this long. Then all that are due begin.
+const PROMPT_MS: i64 = 1000;
+const MOST_RUNNING: usize = 256;
+/// A call that has run this long holds up no other, and is taken to have no further effect.
+const LONGEST_MS: i64 = 600_000;
+const FIRST_REPEAT_MS: i64 = 5000;
+/// A rule that has come and gone is still banned only if it began this lately.
+const RECENT_MS: i64 = 10_000;
+/// The most events that are read from the ledger at a time.
+const READ_AHEAD: usize = 1000;
+
+/// What a receiver keeps.
+pub(crate) enum Style {
+    /// Every event, in order, and up to so many in one call.
+    Events(usize),
+    /// An incident for each rule and alert. Those in force go ahead of those that came and went unheard.
+    Incidents,
+    Bans(Bans),
+}
+
+/// What the rules want of a receiver for one subject.
+pub(crate) enum Wish {
+    On(Arc<Rule>),
+    Off,
+    /// It stays on if it is, until some other call has ended.
+    Wait,
+}
+
+#[derive(Debug)]
+pub(crate) enum Call {
+    Events(Vec<Event>),
+    Sync(Gap),
+    Switch(Switch),
+}
+
+/// The events up to `through` cannot be told, so the receiver is told what is in force.
+#[derive(Debug)]
+pub(crate) struct Gap {
+    pub(crate) through: u64,
+    /// Otherwise the hook was too far behind.
+    pub(crate) is_restore: bool,
+    pub(crate) at: Time,
+    pub(crate) open: Vec<Arc<Rule>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Switch {
+    pub(crate) subject: Subject,
+    /// The rule to switch it on for. `None` switches it off.
+    pub(crate) rule: Option<Arc<Rule>>,
+    /// What the ledger must have before the call is made.
+    pub(crate) record: Told,
+}
+
+/// Call [`Self::poll_calls`], and then for each call [`Self::handle_begun`], [`Self::handle_done`] unless it
+/// fails, and [`Self::handle_settled`].
+pub(crate) struct Reconciler {
+    hook: String,
+    style: Style,
+    /// The last event that needs no more of this hook.
+    place: u64,
+    /// Some of those after it.
+    ahead: VecDeque<Event>,
+    lost: u64,
+    /// The ledger's last event and its count of doubts when the subjects were last listed.
+    followed: Option<(u64, u64)>,
+    /// The subjects that may need a call, each with when it came up, the earliest first.
+    queue: VecDeque<(Subject, Time)>,
+    queued: BTreeSet<Subject>,
+    /// The subjects that may come to need one without an event.
+    watched: BTreeSet<Subject>,
+    /// Rules that the receiver has yet to hear of, even if they have ended.
+    unheard: BTreeMap<Subject, Arc<Rule>>,
+    /// The calls that this process has begun, until the ledger has their ends.
+    running: BTreeMap<Subject, Told>,
+    is_telling: bool,
+}
+
+impl Reconciler {
+    pub(crate) fn new(hook: &str, style: Style) -> Self {
+        let (place, ahead, lost, followed, queue, queued, watched, unheard, running, is_telling) =
+            Default::default();
+        Self {
+            hook: hook.into(),
+            style,
+            place,
+            ahead,
+            lost,
+            followed,
+            queue,
+            queued,
+            watched,
+            unheard,
+            running,
+            is_telling,
+        }
+    }
+
+    pub(crate) fn place(&self) -> u64 {
+        self.place
+    }
+
+    /// How many more events it has passed over, since the ledger no longer had them.
+    pub(crate) fn poll_lost(&mut self) -> u64 {
+        std::mem::take(&mut self.lost)
+    }
+
+    /// Names the rules in force for which a script that bans cannot be called.
+    pub(crate) fn passed_over(&self, ledger: &Ledger) -> Option<String> {
+        let Style::Bans(bans) = &self.style else { return None };
+        let mut targets = bans.passed_over(ledger);
+        let (first, others) = (targets.next()?, if targets.next().is_some() { " and others" } else { "" });
+        Some(format!("it cannot ban {first}{others} as a whole, and no real edge blocks that"))
+    }
+
+    /// The calls to make now, in order. They are returned again until they have begun.
+    pub(crate) fn poll_calls(&mut self, ledger: &Ledger, now: Time) -> Vec<Call> {
+        self.place = self.place.max(ledger.progress().of(&self.hook));
+        match self.style {
+            Style::Events(most) => return Vec::from_iter(self.next_events(most, ledger, now)),
+            Style::Incidents => {
+                self.follow(ledger, now);
+                self.find_unheard_incident(ledger, now);
+            }
+            Style::Bans(_) => {
+                self.follow(ledger, now);
+                self.unheard.retain(|_, rule| now.ms_since(rule.acknowledged_at) < RECENT_MS);
+                self.place = ledger.last_event();
+            }
+        }
+        self.next_switches(ledger, now)
+    }
+
+    pub(crate) fn handle_begun(&mut self, call: &Call) {
+        match call {
+            Call::Switch(Switch { subject, record, .. }) => {
+                self.unheard.remove(subject);
+                self.running.insert(subject.clone(), *record);
+            }
+            _ => self.is_telling = true,
+        }
+    }
+
+    /// The receiver has taken a call, or rejected it for good. Returns what the ledger should now have, if anything.
+    pub(crate) fn handle_done(&mut self, call: &Call) -> Option<Told> {
+        match call {
+            Call::Events(events) => {
+                self.place = events.iter().map(|it| it.sequence).fold(self.place, u64::max)
+            }
+            Call::Sync(gap) => self.skip_to(gap.through, gap.is_restore),
+            Call::Switch(Switch { rule, record, .. }) => {
+                let heard = rule.as_deref().map(print).or(record.heard);
+                return Some(Told { has_ended: true, heard, ..*record });
+            }
+        }
+        None
+    }
+
+    /// A call has failed, or the ledger has all that it should have of it.
+    pub(crate) fn handle_settled(&mut self, call: &Call, now: Time) {
+        match call {
+            Call::Switch(switch) if self.running.get(&switch.subject) == Some(&switch.record) => {
+                self.running.remove(&switch.subject);
+                self.enqueue([switch.subject.clone()], now);
+            }
+            _ => self.is_telling = false,
+        }
+    }
+
+    /// Another leader may change the record.
+    pub(crate) fn handle_deposed(&mut self) {
+        self.followed = None;
+        self.ahead.clear();
+        self.unheard.clear();
+    }
+
+    fn next_events(&mut self, most: usize, ledger: &Ledger, now: Time) -> Option<Call> {
+        if self.is_telling {
+            return None;
+        }
+        if let Some((through, is_restore)) = self.read_ahead(ledger) {
+            let open = ledger.rules().chain(ledger.alerts()).cloned().collect();
+            return Some(Call::Sync(Gap { through, is_restore, at: now, open }));
+        }
+        let unbroken =
+            self.ahead.iter().zip(self.place + 1..).take_while(|(event, next)| event.sequence == *next);
+        let events = Vec::from_iter(unbroken.take(most).map(|(event, _)| event.clone()));
+        (!events.is_empty()).then_some(Call::Events(events))
+    }
+
+    /// If a gap comes before the next event, returns its end and whether a restore made it.
+    fn read_ahead(&mut self, ledger: &Ledger) -> Option<(u64, bool)> {
+        while self.ahead.pop_front_if(|event| event.sequence <= self.place).is_some() {}
+        if self.ahead.is_empty() {
+            self.ahead.extend(ledger.events_after(self.place).take(READ_AHEAD));
+        }
+        let through = self.ahead.front().map_or(ledger.last_event(), |next| next.sequence - 1);
+        let is_restore = self.place >= ledger.last_dropped_event();
+        (through > self.place)
+            .then_some((if is_restore { through } else { ledger.last_dropped_event() }, is_restore))
+    }
+
+    fn skip_to(&mut self, through: u64, is_restore: bool) {
+        self.lost += if is_restore { 0 } else { through.saturating_sub(self.place) };
+        self.place = self.place.max(through);
+    }
+
+    /// Goes on to the next end of a rule or alert that never had its incident.
+    fn find_unheard_incident(&mut self, ledger: &Ledger, now: Time) {
+        self.unheard.clear();
+        for _ in 0..READ_AHEAD {
+            if let Some((through, is_restore)) = self.read_ahead(ledger) {
+                self.skip_to(through, is_restore);
+            }
+            let Some(Event { sequence, kind, rule, .. }) = self.ahead.front().cloned() else { return };
+            let subject = Subject::incident(&rule);
+            if kind == EventKind::End && self.told(&subject, ledger).is_none_or(|told| told.heard.is_none()) {
+                self.unheard.insert(subject.clone(), rule);
+                return self.enqueue([subject], now);
+            }
+            self.place = sequence;
+        }
+    }
+
+    /// Lists the subjects that the ledger's changes bear on. Only a new leader goes through them all.
+    fn follow(&mut self, ledger: &Ledger, now: Time) {
+        let doubts = ledger.hooks().doubts;
+        let followed = self.followed.replace((ledger.last_event(), doubts));
+        let read = followed.filter(|(read, known)| *known == doubts && ledger.has_recent_events_after(*read));
+        let events = Vec::from_iter(ledger.recent_events_after(read.map_or(self.place, |(read, _)| read)));
+        let (mut subjects, mut rules) = (Vec::new(), Vec::new());
+        if read.is_none() {
+            subjects
+                .extend(ledger.hooks().told.get(&self.hook).into_iter().flat_map(BTreeMap::keys).cloned());
+            rules.extend(ledger.rules().chain(ledger.alerts()));
+            rules.sort_by_key(|rule| rule.first_version);
+        }
+        rules.extend(events.iter().map(|event| &event.rule));
+        if let Style::Bans(bans) = &mut self.style {
+            subjects.extend(rules.into_iter().map(|rule| Subject::Target(rule.target())));
+            subjects.extend(bans.follow(ledger, read.map(|_| &events[..])).into_iter().map(Subject::Target));
+            let begun =
+                events.iter().filter(|event| event.kind == EventKind::Start && bans.bans(&event.rule));
+            self.unheard
+                .extend(begun.map(|event| (Subject::Target(event.rule.target()), event.rule.clone())));
+        } else {
+            subjects.extend(rules.into_iter().map(|rule| Subject::incident(rule)));
+        }
+        let given_up = self.running.extract_if(.., |_, call| now.ms_since(call.called_at) >= LONGEST_MS);
+        subjects.extend(given_up.map(|(subject, _)| subject).chain(std::mem::take(&mut self.watched)));
+        self.enqueue(subjects, now);
+    }
+
+    fn enqueue(&mut self, subjects: impl IntoIterator<Item = Subject>, now: Time) {
+        let new = subjects.into_iter().filter(|subject| self.queued.insert(subject.clone()));
+        self.queue.extend(new.map(|subject| (subject, now)));
+    }
+
+    fn next_switches(&mut self, ledger: &Ledger, now: Time) -> Vec<Call> {
+        let is_slow = self.running.values().any(|call| now.ms_since(call.called_at) >= PROMPT_MS);
+        let mut calls = Vec::new();
+        while let Some((subject, _)) = self.queue.get(calls.len()).cloned() {
+            let Some(switch) = self.switch(&subject, ledger, now) else {
+                self.queue.remove(calls.len());
+                self.queued.remove(&subject);
+                continue;
+            };
+            let is_late = is_slow || now.ms_since(self.queue[0].1) >= PROMPT_MS;
+            let most = if is_late && matches!(self.style, Style::Bans(_)) { MOST_RUNNING } else { 1 };
+            if calls.len() + self.running.len() >= most {
+                break;
+            }
+            calls.push(Call::Switch(switch));
+        }
+        calls
+    }
+
+    /// The call that is due for a subject, if one is.
+    fn switch(&mut self, subject: &Subject, ledger: &Ledger, now: Time) -> Option<Switch> {
+        if self.running.contains_key(subject) {
+            return None;
+        }
+        let last = self.told(subject, ledger);
+        let (was_on, heard) = last.map_or((false, None), |last| (last.is_on, last.heard));
+        let is_incident = matches!(subject, Subject::Incident(..));
+        let is_news =
+            |rule: &Rule| last.is_none_or(|last| !last.is_on && last.called_at <= rule.acknowledged_at);
+        let unheard = self.unheard.get(subject).filter(|rule| is_incident || is_news(rule)).cloned();
+        let rule = match self.wish(subject, ledger) {
+            Wish::On(rule) => Some(rule),
+            Wish::Wait if was_on => {
+                self.watched.insert(subject.clone());
+                return None;
+            }
+            Wish::Wait | Wish::Off => unheard,
+        };
+        let is_on = rule.is_some();
+        let like = |is_on| if is_on { Strays::Ons } else { Strays::Offs };
+        let unseen = last.filter(|last| !last.has_ended).map(|last| (like(last.is_on), last.called_at));
+        let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
+            .reduce(|new, old| (if new.0 == old.0 { new.0 } else { Strays::Both }, new.1.max(old.1)));
+        let is_repeat_due = last.zip(stray).is_some_and(|(last, (strays, since))| {
+            if strays == like(is_on) {
+                // The record is kept for a later call's sake, and only a call's end takes it from the ledger.
+                return !is_on && now.ms_since(since) >= LONGEST_MS;
+            }
+            now.ms_since(last.called_at) >= last.called_at.ms_since(since).max(FIRST_REPEAT_MS)
+        });
+        self.watched.extend(stray.map(|_| subject.clone()));
+        let has_changed = is_incident && is_on && rule.as_deref().map(print) != heard;
+        let record = Told {
+            is_on,
+            called_at: now,
+            has_ended: false,
+            packets: rule.as_ref().map(|it| it.measured().packets).or(last.map(|it| it.packets)).unwrap_or(0),
+            stray: stray.filter(|(_, since)| now.ms_since(*since) < LONGEST_MS),
+            heard,
+            kept_through: if is_incident { ledger.last_event() } else { 0 },
+        };
+        let is_due = is_on != was_on || has_changed || unseen.is_some() || is_repeat_due;
+        is_due.then(|| Switch { subject: subject.clone(), rule, record })
+    }
+
+    fn wish(&self, subject: &Subject, ledger: &Ledger) -> Wish {
+        match (subject, &self.style) {
+            (Subject::Target(target), Style::Bans(bans)) => {
+                let is_banned = |cover| {
+                    self.told(&Subject::Target(cover), ledger).is_some_and(|it| it.is_on && it.has_ended)
+                };
+                bans.wish(*target, is_banned, ledger)
+            }
+            (Subject::Incident(target, id, _), Style::Incidents) => {
+                let mut there = ledger.rule(*target).into_iter().chain(ledger.alert(*target));
+                there.find(|rule| rule.id() == id).cloned().map_or(Wish::Off, Wish::On)
+            }
+            _ => Wish::Off,
+        }
+    }
+
+    /// A hook that has changed its format has no use for the record of its former one. And a call that is only presumed, and
+    /// so has no time, was never made for a target that the script does not take.
+    fn told(&self, subject: &Subject, ledger: &Ledger) -> Option<Told> {
+        let is_own = |told: &Told| match (subject, &self.style) {
+            (Subject::Target(target), Style::Bans(bans)) => {
+                bans.takes(*target) || told.called_at != Time::default()
+            }
+            (subject, style) => matches!((subject, style), (Subject::Incident(..), Style::Incidents)),
+        };
+        ledger.hooks().told.get(&self.hook)?.get(subject).copied().filter(is_own)
+    }
+}
+
+/// Changes with what an incident says of its rule.
+fn print(rule: &Rule) -> u64 {
+    let said = postcard::to_stdvec(&(&rule.filter, &rule.origin, rule.is_lifted()));
+    xxhash_rust::xxh3::xxh3_64(&said.expect("a rule has a postcard form"))
+}
+
+#[cfg(test)]
+mod tests;

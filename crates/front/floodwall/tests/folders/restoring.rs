@@ -1,0 +1,79 @@
+//! Nothing from before a restore is taken after it.
+
+use super::*;
+
+fn stop_all(cluster: &mut Cluster) {
+    for role in ["controller", "aggregator", "collector", "enforcer"] {
+        cluster.with_role(role).iter().for_each(|node| cluster.kill(&node.name));
+    }
+}
+
+fn put_back(backup: &TempDir, folder: &Path) {
+    fs::remove_dir_all(folder).and_then(|()| fs::create_dir(folder)).unwrap();
+    copy_over(backup.path(), folder);
+}
+
+fn restore(cluster: &mut Cluster, words: &[&str]) {
+    cluster.succeed(&[&["restore"], words].concat());
+    cluster.token = cluster.succeed(&["token"]).trim().into();
+    cluster.start_all();
+}
+
+#[test]
+fn tokens_made_since_the_backup_end_with_a_restore() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let secrets = cluster.dir().join("secrets");
+    let backup = copy_of(&secrets);
+    let between = cluster.succeed(&["token", "--renew"]).trim().to_owned();
+    cluster.token.clone_from(&between);
+    cluster.start_all();
+    stop_all(&mut cluster);
+    cluster.with_role("controller").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    put_back(&backup, &secrets);
+    restore(&mut cluster, &[]);
+
+    cluster.kill("controller-1");
+    fs::write(secrets.join("operator.token"), &between).unwrap();
+    cluster.start_all();
+    cluster.token = between;
+    assert_eq!(ask(&cluster, "GET", "plans", Value::Null).0, 401, "a token from before the restore");
+}
+
+#[test]
+fn a_backup_needs_the_command_and_does_not_bring_back_a_named_token_that_was_revoked_since() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let token = cluster.succeed(&["token", "add", "ana", "--role", "admin"]).trim().to_owned();
+    let data = Vec::from_iter(cluster.with_role("controller").into_iter().map(|node| node.data_dir));
+    assert_eq!(ask(&cluster, "GET", "tokens", Value::Null).1["tokens"][0]["name"], "ana");
+    cluster.kill("controller-1");
+    let backup = copy_of(&data[1]);
+    cluster.start_all();
+    cluster.succeed(&["token", "revoke", "ana"]);
+    fail_in(cluster.dir(), &["restore"], "stop the controllers first");
+    stop_all(&mut cluster);
+    put_back(&backup, &data[1]);
+    [&data[0], &data[2]].into_iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    fail_in(cluster.dir(), &["up"], "floodwall restore");
+
+    restore(&mut cluster, &["--from", "controller-1"]);
+    assert!(cluster.succeed(&["audit"]).contains("from a backup of plan 1"));
+    cluster.token = token;
+    assert_eq!(ask(&cluster, "GET", "whoami", Value::Null).0, 401, "the revoked token is back");
+}
+
+#[test]
+fn a_key_from_before_a_restore_is_refused_and_named_though_no_data_folder_is_left() {
+    let mut cluster = Cluster::init(BINARY, Spec::default());
+    let secrets = cluster.dir().join("secrets");
+    let before = copy_of(&secrets);
+    restore(&mut cluster, &[]);
+    put_back(&before, &secrets);
+    cluster.restart("collector-0");
+    eventually("the collector to be named", || {
+        let problems = ask(&cluster, "GET", "problems", Value::Null).1.to_string();
+        let faults = ["collector-0 calls with keys from before a restore", "collector-0 is down"];
+        faults.iter().all(|fault| problems.contains(fault)).then_some(())
+    });
+    cluster.kill("controller-0");
+    fail_in(cluster.dir(), &["run", "controller-0"], "this bundle is from before a restore");
+}
