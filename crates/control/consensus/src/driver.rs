@@ -21,10 +21,10 @@ use crate::database::{Change, Contents};
 use crate::link::{Packet, Request, Response};
 use crate::machine::{Applier, Snapshot};
 use crate::network::Network;
-use crate::rejoin::{Account, Admission, AdmissionSource, CAMPAIGN, Rejoin};
+use crate::rejoin::{Account, Admission, AdmissionSource, Rejoin, wait_before_asking_a_leader};
 use crate::store::Writer;
 use crate::types::{self, Entry, LeaderId, LogId, Types, Vote, position};
-use crate::{Charter, Consensus, Leadership, Machine, witness};
+use crate::{Charter, Consensus, Leadership, Machine, campaigns, witness};
 
 /// Requests from other controllers that are served at once, and the longest that one may take.
 const SERVED_AT_ONCE: usize = 1024;
@@ -156,9 +156,9 @@ impl<M: Machine> Consensus<M> {
         let seat = self.take_seat(admission).await?;
         let catch_up = async {
             self.reach_floor(inquiry).await;
-            seat.raft.runtime_config().elect(true);
-            while self.barrier().await.is_err() {}
-            std::future::pending().await
+            let place = seat.charter.id_of(&self.0.me).unwrap_or_default() as u32;
+            let catch_up = async { while self.barrier().await.is_err() {} };
+            Ok(futures_util::future::join(campaigns::allow(&seat, place), catch_up).await.0)
         };
         tokio::select! {
             biased;
@@ -171,7 +171,8 @@ impl<M: Machine> Consensus<M> {
     /// Asks each node that has no question out, and takes in one answer or failure.
     async fn inquire<'a>(&'a self, inquiry: &mut Inquiry<'a>) {
         let charter = inquiry.rejoin.charter();
-        let may_ask_leader = inquiry.began.elapsed() >= 2 * CAMPAIGN && self.seat().is_none();
+        let may_ask_leader =
+            inquiry.began.elapsed() >= wait_before_asking_a_leader(charter) && self.seat().is_none();
         for node in charter.others(&self.0.me).chain(charter.witnesses()) {
             let again = inquiry.began.elapsed() >= ASK_EVERY;
             if inquiry.asked.insert(node.clone()) {

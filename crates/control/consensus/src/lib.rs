@@ -8,6 +8,7 @@
 //! [`Consensus::handle_event`].
 
 mod calls;
+mod campaigns;
 mod charter;
 mod database;
 mod descent;

@@ -11,9 +11,9 @@ use floodwall_wire::consensus::{Mark, Note};
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use crate::Calls;
 use crate::rejoin::Account;
 use crate::types::{LogId, SnapshotMeta, Types, Vote, encode};
+use crate::{Calls, Charter};
 
 /// Larger packets take the bulk lane, so that heartbeats pass them.
 const BULK_BYTES: usize = 64 << 10;
@@ -86,6 +86,11 @@ impl Link {
         };
         let timeout = timeout + Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
         self.controllers.call(to, timeout, |id| self.send(to, &Packet::Request(id, request))).await
+    }
+
+    /// Whether this member and those that it is connected to are a majority.
+    pub(crate) fn reaches_majority(&self, charter: &Charter) -> bool {
+        charter.voters.iter().filter(|it| self.net.backlog(it).is_some()).count() >= charter.voters.len() / 2
     }
 
     pub(crate) fn send(&self, to: &str, packet: &Packet) -> bool {

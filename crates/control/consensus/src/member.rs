@@ -14,6 +14,7 @@ use futures_util::future::BoxFuture;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::WriteOption;
+use openraft::raft::linearizable_read::LinearizerOption;
 use rand::Rng;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -32,7 +33,8 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// How much longer it waits while most members are connected, and so are about to elect one. A failover between
 /// distant sites takes over 2.5 s, and a split vote adds one more.
 const ELECTION_PATIENCE: Duration = Duration::from_millis(2500);
-const CONFIRM_TIMEOUT: Duration = Duration::from_millis(700);
+/// A leader confirms its majority within two round trips, since a heartbeat may be on its way. A follower's question adds one.
+const CONFIRM_TIMEOUT: Duration = Duration::from_millis(1600);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// Requests from other controllers that wait to be served. Further ones time out.
@@ -267,11 +269,7 @@ impl<M: Machine> Consensus<M> {
     }
 
     fn reaches_majority(&self) -> bool {
-        self.seat().is_some_and(|seat| {
-            let others = seat.charter.others(&self.0.me);
-            let connected = others.filter(|other| self.0.link.net.backlog(other).is_some());
-            connected.count() >= seat.charter.voters.len() / 2
-        })
+        self.seat().is_some_and(|seat| self.0.link.reaches_majority(&seat.charter))
     }
 
     async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {
@@ -300,7 +298,11 @@ impl<M: Machine> Consensus<M> {
     }
 
     pub(crate) async fn confirm(&self, seat: &Seat<M>) -> Response {
-        match seat.raft.get_read_log_id(ReadPolicy::ReadIndex).await {
+        match seat
+            .raft
+            .get_read_log_id(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(CONFIRM_TIMEOUT))
+            .await
+        {
             Ok((read, _)) => Response::Confirmed { index: read.index(), account: self.account() },
             Err(_) => Response::Refused,
         }

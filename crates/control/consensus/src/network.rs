@@ -63,7 +63,9 @@ pub(crate) struct Client {
 
 impl Client {
     async fn call(&self, request: Request, timeout: Duration) -> Option<Response> {
-        if self.network.link.gives_way.load(Ordering::Relaxed) {
+        // A leader that has lost its majority falls silent, so that those who still hear it can elect another.
+        let Network { link, charter, .. } = &self.network;
+        if link.gives_way.load(Ordering::Relaxed) || !link.reaches_majority(charter) {
             return None;
         }
         self.network.link.call(&self.to, request, timeout).await

@@ -50,7 +50,13 @@ use crate::descent::Backup;
 use crate::{Charter, Trouble};
 
 /// A candidate ignores votes that come later than this after it first asked for one.
-pub(crate) const CAMPAIGN: Duration = Duration::from_secs(1);
+pub(crate) const CAMPAIGN: Duration = Duration::from_secs(3);
+
+/// Of three members, a majority that leaves one out is all the others, so no campaign lies outside it. The wait is then only
+/// for the better sources of a floor.
+pub(crate) fn wait_before_asking_a_leader(charter: &Charter) -> Duration {
+    if charter.voters.len() > 3 { 2 * CAMPAIGN } else { Duration::from_secs(2) }
+}
 
 /// What a controller holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +108,7 @@ impl Rejoin {
         Self { me, restored_from, own, accounts: BTreeMap::new(), leader: None, testimonies: BTreeMap::new() }
     }
 
-    /// `leads`: it confirmed its leadership for a request made at least twice [`CAMPAIGN`] after the start.
+    /// `leads`: it confirmed its leadership for a request made [long enough](wait_before_asking_a_leader) after the start.
     pub(crate) fn handle_account(&mut self, from: NodeName, account: Account, leads: bool) {
         self.leader = leads.then(|| from.clone());
         self.accounts.insert(from, account);

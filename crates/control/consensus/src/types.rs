@@ -75,8 +75,6 @@ pub(crate) fn config() -> Config {
         enable_leader_restore: Some(false),
         // Only lets a leader resend to a member that forgot. The safety comes from `rejoin`.
         allow_log_reversion: Some(true),
-        // A leader that is heard but cannot hear falls silent, so that the others elect another.
-        quorum_loss_probe_interval: Some(2 * ELECTION_MAX_MS),
         // A single delay would double up to a second.
         backoff: Some("50ms ...200ms".into()),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(500),

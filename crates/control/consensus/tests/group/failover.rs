@@ -230,7 +230,7 @@ async fn follower_that_was_long_away_is_sent_what_it_missed_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn follower_that_is_cut_off_with_a_deposed_leader_is_not_current_though_it_hears_from_it() {
+async fn follower_that_is_cut_off_with_a_deposed_leader_is_not_current_and_is_let_go() {
     let cluster = Cluster::running(5).await;
     let [deposed, loyal, others @ ..] = cluster.roles::<5>().await;
     for (inside, outside) in [deposed, loyal].into_iter().flat_map(|inside| others.map(|to| (inside, to))) {
@@ -238,22 +238,72 @@ async fn follower_that_is_cut_off_with_a_deposed_leader_is_not_current_though_it
         cluster.world.cut(outside, inside);
     }
     sleep(Duration::from_secs(5)).await;
-    let mut has_heard = false;
     for _ in 0..100 {
         sleep(Duration::from_millis(100)).await;
-        has_heard |= cluster.members[loyal].leader().is_some();
+        assert_eq!(cluster.members[loyal].leader(), None);
         assert!(!cluster.members[loyal].is_current());
     }
-    assert!(has_heard && others.iter().all(|name| cluster.members[name].is_current()));
+    assert!(others.iter().all(|name| cluster.members[name].is_current()));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no leader")]
-async fn known_issue_a_killed_leader_is_replaced_at_round_trips_of_400_ms() {
+async fn a_killed_leader_is_replaced_at_round_trips_of_400_ms() {
     let mut cluster = Cluster::running(3).await;
     let leader = cluster.leader().await;
     cluster.world.set_conditions(Conditions { delay: Duration::from_millis(200), ..Conditions::default() });
     cluster.kill(leader);
     sleep(Duration::from_secs(50)).await;
     cluster.leader().await;
+}
+
+/// Prints the figures with `--nocapture`.
+#[tokio::test(start_paused = true)]
+async fn a_slow_election_ends_in_a_leader_that_stays_and_commits() {
+    for (members, round_trip_ms, sync_ms) in
+        [(3, 300, 0), (3, 400, 0), (3, 500, 0), (5, 400, 0), (3, 0, 1000)]
+    {
+        let mut took = Vec::new();
+        for seed in 0..11 {
+            let mut cluster = Cluster::new(seed, members);
+            cluster.start_all().await;
+            let leader = cluster.leader().await;
+            sleep(Duration::from_secs(3)).await;
+            let delay = Duration::from_millis(round_trip_ms / 2);
+            cluster.world.set_conditions(Conditions { delay, ..Conditions::default() });
+            cluster.kill(leader);
+            for name in cluster.members.keys() {
+                cluster.world.set_disk_latency(name, Duration::from_millis(sync_ms));
+            }
+            let began = Instant::now();
+            while cluster.members.values().all(|member| member.standing().borrow().leadership.is_none()) {
+                assert!(
+                    began.elapsed() < Duration::from_secs(60),
+                    "no leader at {round_trip_ms} ms, seed {seed}"
+                );
+                sleep(Duration::from_millis(50)).await;
+            }
+            took.push(began.elapsed());
+            let member = &cluster.members[cluster.leader().await];
+            let leadership = member.standing().borrow().leadership.unwrap();
+            for number in 0..10 {
+                assert_eq!(
+                    member.propose_as(leadership, || number).await,
+                    Ok(()),
+                    "{round_trip_ms} ms, seed {seed}"
+                );
+            }
+            for name in cluster.members.keys() {
+                assert_eq!(
+                    cluster.read(name).await,
+                    Ok(Vec::from_iter(0..10)),
+                    "{round_trip_ms} ms, seed {seed}"
+                );
+            }
+        }
+        took.sort();
+        println!(
+            "{members} members, {round_trip_ms} ms, syncs of {sync_ms} ms: {:?}, at most {:?}",
+            took[5], took[10]
+        );
+    }
 }
