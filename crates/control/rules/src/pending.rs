@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, Filter, Instant, Plan};
@@ -24,8 +25,13 @@ use crate::{Context, Decision, Floods, Rule, Unblocked, policy};
 pub const ASSENT_HOLDS: Duration = Duration::from_millis(500);
 /// While a flood waits, a new crossing this much later sends its filter again, for an edge that had no room for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
-/// The most alerts in one entry of the log.
+/// The most rules and alerts in one entry of the log. Each takes 100 to 200 bytes.
+const DECISIONS_AT_ONCE: usize = 4096;
 const ALERTS_AT_ONCE: usize = 10_000;
+/// Past twice this many unsent filters, only the most urgent are kept. The commit brings the others, or else their next proof.
+const UNSENT: usize = 2048;
+/// How many floods are judged again at each commit, beside those on the targets that it touched.
+const SWEPT_AT_ONCE: usize = 1024;
 /// Making covers takes a pass over all rules and floods. The next waits a millisecond for each this many, up to the
 /// longest pause, and so answers more floods at once.
 const SHARED_PER_MS: usize = 64;
@@ -64,8 +70,13 @@ pub(crate) struct Pending {
     unconfirmed: BTreeSet<IpNet>,
     /// A flood has been given a rule without having had its provisional filter sent.
     has_unannounced: bool,
-    /// The places in the budget that provisional filters hold.
-    places: usize,
+    /// The floods whose provisional filters hold a place in the budget.
+    places: BTreeSet<IpNet>,
+    /// The ledger's stamp at the last sweep.
+    stamp: u64,
+    /// The last targets that were swept and decided in turn.
+    swept: Option<IpNet>,
+    decided: Option<IpNet>,
     /// No covers are made before this.
     share_at: Instant,
     /// Something has changed since the leader last decided.
@@ -105,6 +116,12 @@ impl Pending {
         if is_news {
             self.has_news = true;
             self.queue(target, context.instant);
+        }
+        if self.unsent.len() > 2 * UNSENT {
+            for target in self.unsent_in_turn(0, context.plan).split_off(UNSENT) {
+                self.unsent.remove(&target);
+                self.floods.entry(target).and_modify(|flood| flood.tried_at = context.instant);
+            }
         }
     }
 
@@ -180,35 +197,46 @@ impl Pending {
     /// Lets go of each provisional filter, whose flood is then like any other. The edges that got it have its warrant.
     pub(crate) fn disown(&mut self) {
         self.floods.values_mut().for_each(|flood| flood.provisional_since = None);
+        self.places.clear();
     }
 
     /// Drops the floods that the ledger answers, and those whose evidence is too old.
     pub(crate) fn sweep(&mut self, context: Context<'_>) {
         let ledger = context.ledger;
-        self.places = 0;
-        self.floods.retain(|target, flood| match judge(flood, context) {
-            Verdict::Nothing => {
-                let is_unsent = flood.provisional_since.is_none() || self.unsent.contains_key(target);
-                self.has_unannounced |= is_unsent && ledger.answering(*target).is_some();
-                false
+        let inside = |range: IpNet| {
+            self.floods.range(range..).map(|(it, _)| *it).take_while(move |it| range.contains(it))
+        };
+        let mut due = match ledger.touched_since(self.stamp) {
+            Some(touched) => Vec::from_iter(touched.flat_map(inside)),
+            None => Vec::from_iter(self.floods.keys().copied()),
+        };
+        due.extend(in_turn(&self.floods, &mut self.swept, SWEPT_AT_ONCE).into_iter().map(Flood::target));
+        self.stamp = ledger.stamp();
+        due.into_iter().for_each(|target| self.judge_again(target, context));
+        for (target, _) in self.doubted.extract_if(.., |_, flood| flood.rules_version <= ledger.version()) {
+            if !self.floods.contains_key(&target) && !self.unconfirmed.contains(&target) {
+                self.unsent.remove(&target);
             }
-            Verdict::Start(_) if is_crowded_out(flood, context) => false,
-            Verdict::Start(_) => {
-                self.places += usize::from(flood.provisional_since.is_some());
-                true
-            }
-            Verdict::Widen(_) => true,
-            Verdict::Alert(_) => {
-                flood.provisional_since = None;
-                true
-            }
-        });
-        self.doubted.retain(|_, flood| flood.rules_version > ledger.version());
-        self.unsent.retain(|it, _| {
-            self.floods.contains_key(it) || self.doubted.contains_key(it) || self.unconfirmed.contains(it)
-        });
+        }
         self.sent_by_leader.retain(|_, (_, at)| context.instant - *at < LEADER_AHEAD_BY);
         self.has_news = !self.floods.is_empty();
+    }
+
+    fn judge_again(&mut self, target: IpNet, context: Context<'_>) {
+        let Some(flood) = self.floods.get_mut(&target) else { return };
+        self.places.remove(&target);
+        match judge(flood, context) {
+            Verdict::Nothing => {
+                let is_unsent = flood.provisional_since.is_none() || self.unsent.contains_key(&target);
+                self.has_unannounced |= is_unsent && context.ledger.answering(target).is_some();
+            }
+            Verdict::Start(_) if is_crowded_out(flood, context) => {}
+            Verdict::Start(_) => return self.places.extend(flood.provisional_since.map(|_| target)),
+            Verdict::Widen(_) => return,
+            Verdict::Alert(_) => return flood.provisional_since = None,
+        }
+        self.floods.remove(&target);
+        self.unsent.remove(&target);
     }
 
     pub(crate) fn has_unannounced(&self) -> bool {
@@ -265,10 +293,10 @@ impl Pending {
                 Verdict::Start(permit) => {
                     // Of the many floods that wait for a place, each controller would choose another.
                     let is_queued = !flood.is_large() && ledger.has_alert(target, Unblocked::Budget);
-                    if is_first && (is_queued || !has_room(flood, self.places, context)) {
+                    if is_first && (is_queued || !has_room(flood, self.places.len(), context)) {
                         continue;
                     }
-                    self.places += usize::from(is_first);
+                    self.places.insert(target);
                     let id = flood.id(ledger);
                     permit.filter(
                         flood.provisional_id.insert(id).clone(),
@@ -297,8 +325,14 @@ impl Pending {
         if !std::mem::take(&mut self.has_news) && !is_forced {
             return (Allotment::default(), false);
         }
-        let (mut decisions, starts, alerts) = sort(self.floods.values(), context);
-        let (mut allotment, mut is_whole) = (Allotment::default(), true);
+        // Only sharing out a short budget needs all the floods at once.
+        let all_fit =
+            context.ledger.rules().len() + self.floods.len() <= budget::places(&context.plan.policy, false);
+        let mut is_whole = !all_fit || self.floods.len() <= DECISIONS_AT_ONCE;
+        let floods =
+            in_turn(&self.floods, &mut self.decided, if is_whole { usize::MAX } else { DECISIONS_AT_ONCE });
+        let (mut decisions, starts, alerts) = sort(floods.into_iter(), context);
+        let mut allotment = Allotment::default();
         if starts.iter().all(|flood| has_room(flood, starts.len() - 1, context)) {
             decisions.extend(starts.iter().filter_map(|flood| budget::start(flood, context)));
         } else if context.instant < self.share_at {
@@ -317,6 +351,12 @@ impl Pending {
             .chain(crowded)
             .filter(|(flood, why)| !context.ledger.has_alert(flood.target(), *why));
         decisions.append(&mut allotment.decisions);
+        // The notes of a cover's floods go with it.
+        let notes =
+            decisions.iter().skip(DECISIONS_AT_ONCE).take_while(|it| matches!(it, Decision::Covered(_)));
+        let most = DECISIONS_AT_ONCE + notes.take(DECISIONS_AT_ONCE).count();
+        is_whole &= decisions.len() <= most;
+        decisions.truncate(most);
         decisions.extend(
             alerts
                 .take(ALERTS_AT_ONCE)
@@ -324,6 +364,15 @@ impl Pending {
         );
         (Allotment { decisions, ..allotment }, is_whole)
     }
+}
+
+/// All the floods, or if they are more than `most`, that many from after the `last` that was taken.
+fn in_turn<'a>(floods: &'a BTreeMap<IpNet, Flood>, last: &mut Option<IpNet>, most: usize) -> Vec<&'a Flood> {
+    let after = last.filter(|_| floods.len() > most).map_or(Bound::Unbounded, Bound::Excluded);
+    let turn = floods.range((after, Bound::Unbounded)).chain(floods).map(|(_, flood)| flood);
+    let turn = Vec::from_iter(turn.take(most.min(floods.len())));
+    *last = turn.last().map(|flood| flood.target());
+    turn
 }
 
 /// A rule's own filter, for an edge that has not been sent its commit.
