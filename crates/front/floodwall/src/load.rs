@@ -31,6 +31,8 @@ enum Preset {
     Caches,
     /// The carrier's size in IPFIX at one sampling rate, with evenly paced floods, for 60 s
     Tidy,
+    /// 50,000 victims that each get a rule, and 100 other floods during the storm and in the 75 s after it
+    Storm,
 }
 
 impl Preset {
@@ -38,6 +40,7 @@ impl Preset {
         let mut scenario = Scenario::parse(match self {
             Self::Small => include_str!("../../../../scenarios/small.toml"),
             Self::Carrier | Self::Caches => include_str!("../../../../scenarios/carrier.toml"),
+            Self::Storm => include_str!("../../../../scenarios/storm.toml"),
             Self::Tidy => include_str!("../../../../scenarios/tidy.toml"),
         })?;
         if let Self::Caches = self {
@@ -123,7 +126,8 @@ pub(crate) struct Load {
     /// They are evenly paced
     #[arg(long, conflicts_with = "random_sampling")]
     even_pacing: bool,
-    /// Add a storm: this many victims, ten to a customer, whose floods start within a second and last 25 s
+    /// Add a storm: this many victims, ten to a customer, whose floods start within a second and last 25 s. If
+    /// the scenario has a storm, give it this many, and raise its budget to match
     #[arg(long, value_name = "N")]
     storm: Option<u32>,
     /// When the storm starts [default: half way]
@@ -194,7 +198,14 @@ impl Load {
             set(&mut floods.pacing, self.random_sampling.then_some(Pacing::Random));
             set(&mut floods.pacing, self.even_pacing.then_some(Pacing::Even));
         }
-        if let Some(count) = self.storm {
+        let own_storm = scenario.floods.iter_mut().find(|floods| floods.shape == Shape::Storm);
+        if let Some((storm, count)) = own_storm.zip(self.storm) {
+            let grown =
+                |budget: u32| (f64::from(budget) * f64::from(count) / f64::from(storm.count.max(1))) as u32;
+            scenario.cluster.budget = scenario.cluster.budget.map(|budget| grown(budget).max(budget));
+            storm.count = count;
+            set(&mut storm.start, self.storm_at);
+        } else if let Some(count) = self.storm {
             let start = self.storm_at.unwrap_or(f64::from(scenario.seconds) / 2.0);
             let storm = FloodSpec {
                 shape: Shape::Storm,

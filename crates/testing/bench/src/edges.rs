@@ -18,6 +18,8 @@ use crate::{Api, Node};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY_MS: i64 = 250;
+/// More would pass the limit on a request's size.
+const DROPS_AT_ONCE: usize = 10_000;
 
 #[derive(Deserialize)]
 pub(crate) struct Filter {
@@ -138,7 +140,7 @@ impl<'a> Traffic<'a> {
         let drops: Vec<Value> = drops
             .map(|(target, dropped)| json!({"target": target, "packets": dropped.packets, "bytes": dropped.bytes}))
             .collect();
-        if !drops.is_empty() {
+        for drops in drops.chunks(DROPS_AT_ONCE) {
             // An edge that is down loses its counters, as a real one would.
             _ = self.api.call(enforcer, "/api/v1/drops", Some(&json!({"drops": drops})));
         }

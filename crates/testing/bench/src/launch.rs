@@ -51,6 +51,13 @@ impl LocalCluster {
         args.extend(numbers.split(' ').map(std::ffi::OsStr::new));
         let cluster = Self { binary: binary.into(), children: BTreeMap::new(), folder, _ports: ports };
         command(binary, "init", &cluster.dir(), &args)?;
+        if let Some(budget) = world.scenario().cluster.budget {
+            let path = cluster.dir().join("floodwall.toml");
+            let text = fs::read_to_string(&path)?;
+            let line =
+                text.lines().find(|line| line.starts_with("budget =")).context("init wrote no budget")?;
+            fs::write(&path, text.replacen(line, &format!("budget = {budget}"), 1))?;
+        }
         Ok(cluster)
     }
 

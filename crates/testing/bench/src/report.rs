@@ -84,6 +84,9 @@ pub(crate) struct BlockScore {
     pub(crate) storm_victims: usize,
     /// Those of them that were inside some rule.
     pub(crate) storm_covered: usize,
+    /// Their times to block, where each is owed a rule.
+    #[serde(skip)]
+    pub(crate) storm_ms: Vec<i64>,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -189,6 +192,7 @@ impl Report {
             self.block_by_kind_ms.iter().map(|(kind, spread)| (format!("  {}", kind.label()), *spread));
         let others = [
             ("  near the fault", self.block_near_fault_ms),
+            ("storm's victims", Spread::of(self.blocks.storm_ms.iter().map(|ms| *ms as f64))),
             ("time to detect", self.detect_ms),
             ("ideal detector", self.ideal_ms),
             ("lag behind ideal", self.lag_ms),

@@ -103,8 +103,10 @@ impl BenchRun<'_> {
             let edge = scope.spawn(|| {
                 let mut due = start;
                 while deadline.sleep_until(due) && !(traffic.is_finished() && due > self.last_block()) {
-                    due = wall_clock().plus_ms(POLL_EVERY_MS);
+                    let began = wall_clock();
                     traffic.exchange();
+                    // A storm's listing takes long, and the edge has other things to do.
+                    due = began.plus_ms(POLL_EVERY_MS.max(2 * wall_clock().ms_since(began)));
                 }
             });
             let supervised = match cluster {

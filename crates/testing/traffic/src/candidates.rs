@@ -1,19 +1,18 @@
 //! The floods, and the victims' own traffic, that a router may sample in one second.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use crate::flood::Flood;
 use crate::sample::SampleOrigin;
-
-/// The search for an origin starts from a table that is indexed by this many of its random bits.
-const GUIDE_BITS: u32 = 11;
 
 /// Routers that carry the same floods share one, so that it stays in the processor's caches.
 pub(crate) struct Candidates {
     /// Each with the least random bits that select a later one.
     origins: Vec<(u64, SampleOrigin)>,
+    /// The search for an origin starts from this table, which is indexed by so many of its random bits.
     guide: Vec<u32>,
+    guide_bits: u32,
     /// What they have together on the wire at one router, in packets a second.
     pub(crate) pps: f64,
 }
@@ -25,7 +24,7 @@ impl Candidates {
             let is_due = flood.is_sampled_at_random()
                 && flood.start_ms < (second + 1) * 1000
                 && second * 1000 < flood.start_ms + flood.duration_ms;
-            let times_limit = if is_due { flood.times_limit } else { 0.0 };
+            let times_limit = if is_due { flood.times_limit / f64::from(flood.packets) } else { 0.0 };
             for (origin, times) in
                 [(SampleOrigin::Flood(number), times_limit), (SampleOrigin::Victim(number), flood.own)]
             {
@@ -39,14 +38,15 @@ impl Candidates {
             .into_iter()
             .map(|(sum, origin)| ((sum / pps * 2f64.powi(32)).ceil() as u64, origin))
             .collect();
-        let first = |top: u64| origins.partition_point(|(end, _)| *end <= top << (32 - GUIDE_BITS)) as u32;
-        Self { guide: (0..1 << GUIDE_BITS).map(first).collect(), origins, pps }
+        let guide_bits = origins.len().next_power_of_two().ilog2() + 1;
+        let first = |top: u64| origins.partition_point(|(end, _)| *end <= top << (32 - guide_bits)) as u32;
+        Self { guide: (0..1 << guide_bits).map(first).collect(), guide_bits, origins, pps }
     }
 
     /// The origin that 32 random bits select, each in proportion to its rate.
     #[inline]
     pub(crate) fn pick(&self, bits: u32) -> SampleOrigin {
-        let from = &self.origins[self.guide[(bits >> (32 - GUIDE_BITS)) as usize] as usize..];
+        let from = &self.origins[self.guide[(bits >> (32 - self.guide_bits)) as usize] as usize..];
         from.iter().find(|(end, _)| u64::from(bits) < *end).expect("the last ends with the bits").1
     }
 }
@@ -56,7 +56,11 @@ type Key = (i64, Vec<u32>);
 
 /// The candidates that some router is using.
 #[derive(Default)]
-pub(crate) struct Shared(Mutex<HashMap<Key, Weak<Candidates>>>);
+pub(crate) struct Shared {
+    in_use: Mutex<HashMap<Key, Weak<Candidates>>>,
+    /// The floods that not all routers carry.
+    partial: OnceLock<Vec<u32>>,
+}
 
 impl Shared {
     /// `routers` is how many there are in all.
@@ -67,11 +71,13 @@ impl Shared {
         second: i64,
     ) -> Arc<Candidates> {
         let is_partial = |flood: &Flood| flood.routers.len() < routers;
-        let carried =
-            (0..).zip(floods).filter(|(_, it)| !is_partial(it) || it.routers.binary_search(&router).is_ok());
-        let key =
-            (second, carried.clone().filter(|(_, it)| is_partial(it)).map(|(number, _)| number).collect());
-        let lock = || self.0.lock().expect("nothing panics while it holds the candidates");
+        let carries = |flood: &Flood| !is_partial(flood) || flood.routers.binary_search(&router).is_ok();
+        let carried = (0..).zip(floods).filter(|(_, flood)| carries(flood));
+        let partial =
+            || (0..).zip(floods).filter(|(_, it)| is_partial(it)).map(|(number, _)| number).collect();
+        let partial = self.partial.get_or_init(partial).iter().copied();
+        let key = (second, partial.filter(|number| carries(&floods[*number as usize])).collect());
+        let lock = || self.in_use.lock().expect("nothing panics while it holds the candidates");
         let known = lock().get(&key).and_then(Weak::upgrade);
         // The lock is not held meanwhile, or one thread that lost its core would hold up every router.
         known.unwrap_or_else(|| {

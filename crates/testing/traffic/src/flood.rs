@@ -48,6 +48,8 @@ pub struct Flood {
     pub flow_ms: i64,
     /// Sampled packets a millisecond, over all its routers.
     pub(crate) samples_per_ms: f64,
+    /// The sampled packets in each record, if it is sampled at random.
+    pub(crate) packets: u32,
     pub(crate) routers: Arc<[u32]>,
     pub(crate) dice: Dice,
 }
@@ -94,7 +96,10 @@ impl Flood {
     pub fn followed_ms(&self) -> i64 {
         match (self.is_sampled_at_random(), self.is_innocent() || self.shape == Shape::Storm) {
             (false, _) => self.duration_ms + 1000,
-            (true, true) => (FOLLOWED_SAMPLES_IF_UNOWED / self.samples_per_ms) as i64 + 10,
+            (true, true) => {
+                (FOLLOWED_SAMPLES_IF_UNOWED.max(10.0 * f64::from(self.packets)) / self.samples_per_ms) as i64
+                    + 10
+            }
             (true, false) => {
                 (FOLLOWED_LIMITS * 1000.0 / self.times_limit).max(FOLLOWED_SAMPLES / self.samples_per_ms)
                     as i64

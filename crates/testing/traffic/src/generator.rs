@@ -1,10 +1,11 @@
 //! Some of a world's routers, with no sockets and no clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use floodwall_model::{Time, Volume};
+use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 use crate::flood::FloodRun;
@@ -81,14 +82,13 @@ impl Generator {
 
     /// What each block dropped since the last call, on the wire.
     pub fn take_drops(&mut self) -> BTreeMap<IpNet, Volume> {
-        let mut drops = BTreeMap::new();
-        self.add_drops_to(&mut drops);
-        drops
+        add_up(self.take_loose_drops())
     }
 
-    pub(crate) fn add_drops_to(&mut self, drops: &mut BTreeMap<IpNet, Volume>) {
+    /// The same, where a block may be listed several times.
+    pub(crate) fn take_loose_drops(&mut self) -> Vec<(IpNet, Volume)> {
         self.gather_drops();
-        self.drops.drain(..).for_each(|(target, dropped)| *drops.entry(target).or_default() += dropped);
+        std::mem::take(&mut self.drops)
     }
 
     fn gather_drops(&mut self) {
@@ -164,4 +164,10 @@ impl Generator {
             through_ms < flood.start_ms + flood.duration_ms
         });
     }
+}
+
+pub(crate) fn add_up(drops: impl IntoIterator<Item = (IpNet, Volume)>) -> BTreeMap<IpNet, Volume> {
+    let mut sums = HashMap::<_, Volume, FixedState>::default();
+    drops.into_iter().for_each(|(target, dropped)| *sums.entry(target).or_default() += dropped);
+    sums.into_iter().collect()
 }

@@ -29,7 +29,7 @@ const V6_PREFIX_LEN: u8 = 44;
 /// When scattered, a prefix lies at random in a space this many times its size.
 const SCATTER: u64 = 16;
 /// Customers made for wide floods; each takes a /16 or an IPv6 /32.
-const WIDE_CUSTOMERS_MAX: usize = 8000;
+const WIDE_CUSTOMERS_MAX: usize = 20_000;
 const STORM_VICTIMS_A_CUSTOMER: u32 = 10;
 /// The offset, in each customer's prefix, of an address that has no background. A flood on it, with
 /// the traffic that it gives its victim, is all that the address gets, so its truth needs no other record.
@@ -158,7 +158,9 @@ impl Network {
     /// A target that shares its customer with no other flood. A wide one gets a new customer.
     pub(crate) fn pick_target(&mut self, shape: Shape, ipv6_host: bool) -> Result<IpNet, ScenarioError> {
         let n = self.wide_rows.len();
-        let v4 = IpAddr::from(Ipv4Addr::from(V4_WIDE_BASE + ((n as u32) << 16)));
+        // They step over the routers' own addresses, in 127.0.0.0/8.
+        let v4 = V4_WIDE_BASE + ((n as u32) << 16);
+        let v4 = IpAddr::from(Ipv4Addr::from(if v4 >> 24 < 127 { v4 } else { v4 + (1 << 24) }));
         let (prefix, target_len) = match shape {
             Shape::Host => return self.pick_host(ipv6_host),
             Shape::Storm if let Some(victim) = self.storm_victims.pop() => return Ok(victim),
@@ -169,7 +171,7 @@ impl Network {
                 (IpNet::new_assert(Ipv6Addr::from(V6_WIDE_BASE + ((n as u128) << 96)).into(), 32), 32)
             }
         };
-        require(n < WIDE_CUSTOMERS_MAX, "there are more than 8,000 customers of wide floods and storms")?;
+        require(n < WIDE_CUSTOMERS_MAX, "there are more than 20,000 customers of wide floods and storms")?;
         let (host, hosts) = match shape {
             Shape::DenseCarpet => (self.host_pps[0], 250.0),
             _ => (self.host_pps[n % self.host_pps.len()], 50.0),

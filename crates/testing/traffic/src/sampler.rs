@@ -95,7 +95,7 @@ impl Sampler {
                         if (sample_age_ms..flood.duration_ms).contains(&age_ms) {
                             let packet = flood.sampled_packet(age_ms, noise);
                             let start = now.plus_ms(-age_ms.min(length_ms.into()));
-                            each(&Sample { origin, packet, packets: 1, start, end: now });
+                            each(&Sample { origin, packet, packets: flood.packets, start, end: now });
                         }
                         continue;
                     }

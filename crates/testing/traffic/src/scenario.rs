@@ -60,11 +60,15 @@ pub struct ClusterSpec {
     pub shards: Option<u32>,
     pub enforcers: u32,
     pub dashboards: u32,
+    /// The budget of rules, in place of the one that `init` writes.
+    pub budget: Option<u32>,
+    /// The run fails if a controller takes more memory.
+    pub controller_mib_most: Option<u32>,
 }
 
 impl Default for ClusterSpec {
     fn default() -> Self {
-        Self { shards: None, enforcers: 2, dashboards: 0 }
+        Self { shards: None, enforcers: 2, dashboards: 0, budget: None, controller_mib_most: None }
     }
 }
 
@@ -203,7 +207,7 @@ pub enum Shape {
     DenseCarpet,
     /// Random addresses in an IPv6 /32.
     Spray,
-    /// One of ten addresses in a customer's /20. A storm outgrows the budget of rules, so none is owed one.
+    /// One of ten addresses in a customer's /20. It is owed a rule only if the scenario's budget has room for all.
     Storm,
 }
 
@@ -254,6 +258,8 @@ pub struct FloodSpec {
     pub routers: Option<u32>,
     /// Each router reports it as one flow record every so many seconds; zero is a record for each sample.
     pub flow_seconds: u32,
+    /// The sampled packets in each record, if it is sampled at random. sFlow can carry only one.
+    pub packets: u32,
 }
 
 impl Default for FloodSpec {
@@ -273,6 +279,7 @@ impl Default for FloodSpec {
             vector_use: VectorUse::InTurn,
             routers: None,
             flow_seconds: 0,
+            packets: 1,
         }
     }
 }
@@ -350,6 +357,7 @@ impl Scenario {
         require(routers.flow_ms <= 3_600_000, "routers.flow_ms must be at most an hour")?;
         require((1..=100).contains(&routers.packets_most), "routers.packets_most must be 1 to 100")?;
         for flood in &self.floods {
+            require((1..=100).contains(&flood.packets), "flood.packets must be 1 to 100")?;
             require(
                 [flood.start, flood.start_within, flood.seconds].into_iter().all(time),
                 "flood: start, start_within and seconds must be 0 to 10 million",

@@ -16,6 +16,7 @@ use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, MultiHeaders, sendmmsg};
 use serde::{Deserialize, Serialize};
 
+use crate::generator::add_up;
 use crate::router::Batch;
 use crate::scenario::Format;
 use crate::{Blocks, Generator, Truth, World};
@@ -86,7 +87,8 @@ impl fmt::Display for Pace {
 #[derive(Default)]
 struct Edge {
     blocks: Arc<Blocks>,
-    drops: BTreeMap<IpNet, Volume>,
+    /// As each thread gave them. Whoever takes them adds them up, since no router has time for that in a storm.
+    drops: Vec<Vec<(IpNet, Volume)>>,
 }
 
 #[derive(Default)]
@@ -135,16 +137,17 @@ impl Sender {
     }
 
     pub fn set_blocks(&self, blocks: Blocks) {
-        let mut edge = self.shared.edge();
+        let old = self.shared.edge().blocks.clone();
         // The threads have the old ones in their caches.
-        if edge.blocks.all != blocks.all {
-            edge.blocks = Arc::new(blocks);
+        if old.all != blocks.all {
+            self.shared.edge().blocks = Arc::new(blocks);
         }
     }
 
     /// What each block dropped since the last call, on the wire.
     pub fn take_drops(&self) -> BTreeMap<IpNet, Volume> {
-        std::mem::take(&mut self.shared.edge().drops)
+        let drops = std::mem::take(&mut self.shared.edge().drops);
+        add_up(drops.into_iter().flatten())
     }
 
     /// Whether every router has played the whole scenario.
@@ -174,13 +177,23 @@ impl Drop for Sender {
 
 fn threads_for(world: &World, routers: &[u32]) -> usize {
     let spec = &world.scenario().routers;
-    let heaviest_flood = world.floods().iter().map(|flood| flood.samples_per_ms * 1000.0).fold(0.0, f64::max);
-    let records = (world.background_rate() as f64 + heaviest_flood) / f64::from(spec.count);
+    let records = (world.background_rate() as f64 + floods_peak(world)) / f64::from(spec.count);
     let a_datagram =
         |router: &u32| if world.routers[*router as usize].format == Format::Sflow { 7.0 } else { 25.0 };
     let copies = if spec.dual_export { 2.0 } else { 1.0 };
     let datagrams: f64 = routers.iter().map(|router| copies * records / a_datagram(router)).sum();
     ((datagrams / DATAGRAMS_A_THREAD).ceil() as usize).max(1)
+}
+
+/// The most records a second that the floods have together.
+fn floods_peak(world: &World) -> f64 {
+    let mut steps = BTreeMap::<i64, f64>::new();
+    for flood in world.floods() {
+        let records = flood.samples_per_ms * 1000.0 / f64::from(flood.packets);
+        *steps.entry(flood.start_ms).or_default() += records;
+        *steps.entry(flood.start_ms + flood.duration_ms).or_default() -= records;
+    }
+    steps.into_values().fold((0.0, 0.0), |(now, peak): (f64, f64), step| (now + step, peak.max(now + step))).1
 }
 
 fn connect(
@@ -205,7 +218,7 @@ fn play(
     phase: Duration,
     shared: &Shared,
 ) -> (Truth, Pace) {
-    let (mut pace, mut drops_due) = (Pace::default(), 0);
+    let (mut pace, mut drops) = (Pace::default(), Vec::new());
     let mut headers = MultiHeaders::preallocate(DATAGRAMS_A_CALL, None);
     let mut due = Instant::now() + phase;
     while !generator.is_finished() && !shared.stop.load(Ordering::Relaxed) {
@@ -226,13 +239,14 @@ fn play(
         }
         // Whoever holds the lock may be waiting for a core. The next exchange makes up for this one.
         if pace.ticks % EXCHANGE_EVERY_TICKS == 0
-            && let Ok(mut edge) = shared.edge.try_lock()
+            && let Ok(blocks) = shared.edge.try_lock().map(|edge| edge.blocks.clone())
         {
-            generator.set_blocks(edge.blocks.clone());
-            if pace.ticks >= drops_due {
-                drops_due = pace.ticks + DROPS_EVERY_TICKS;
-                generator.add_drops_to(&mut edge.drops);
-            }
+            generator.set_blocks(blocks);
+        }
+        if pace.ticks % DROPS_EVERY_TICKS == 0 {
+            drops.push(generator.take_loose_drops());
+            drops.retain(|drops| !drops.is_empty());
+            _ = shared.edge.try_lock().map(|mut edge| edge.drops.append(&mut drops));
         }
     }
     pace.skipped_records = generator.skipped();

@@ -254,7 +254,7 @@ fn mean_records_per_second(flood: &Flood, scenario: &Scenario) -> f64 {
     let end_ms = i64::from(scenario.seconds) * 1000;
     let playing_ms = end_ms.min(flood.start_ms + flood.duration_ms) - flood.start_ms.max(STEADY_FROM_MS);
     let playing_share = playing_ms.max(0) as f64 / (end_ms - STEADY_FROM_MS).max(1) as f64;
-    flood.samples_per_ms * 1000.0 * (playing_share + flood.own / flood.times_limit)
+    flood.samples_per_ms * 1000.0 * (playing_share / f64::from(flood.packets) + flood.own / flood.times_limit)
 }
 
 /// The floods, in the order in which they start.
@@ -267,7 +267,7 @@ fn floods(
     // Floods that have the same routers share one list of them.
     let mut lists = BTreeMap::new();
     let floods = each_flood(scenario).zip(targets).map(|((spec, dice), target)| {
-        let key = (target.addr().is_ipv4(), spec.flow_seconds, spec.routers);
+        let key = (target.addr().is_ipv4(), spec.flow_seconds, spec.packets, spec.routers);
         let carriers = lists.entry(key).or_insert_with(|| carriers(spec, *target, routers)).clone();
         flood(scenario, spec, *target, customers, routers, carriers, dice)
     });
@@ -279,7 +279,7 @@ fn floods(
 fn carriers(spec: &FloodSpec, target: IpNet, routers: &[Profile]) -> Arc<[u32]> {
     let can_carry = |router: &u32| match routers[*router as usize].format {
         Format::V5 => target.addr().is_ipv4(),
-        Format::Sflow => spec.flow_seconds == 0,
+        Format::Sflow => spec.flow_seconds == 0 && spec.packets == 1,
         Format::V9 | Format::Ipfix => true,
     };
     let most = spec.routers.map_or(usize::MAX, |count| count as usize);
@@ -333,6 +333,7 @@ fn flood(
         vectors,
         flow_ms: i64::from(spec.flow_seconds) * 1000,
         samples_per_ms,
+        packets: spec.packets,
         routers: carriers,
         dice,
     })

@@ -38,7 +38,7 @@ pub(super) fn judge(
     let (storm, others): (Vec<_>, Vec<_>) =
         world.floods().iter().partition(|flood| flood.shape == Shape::Storm);
     others.into_iter().for_each(|flood| floods.entry(flood.target).or_default().push(flood));
-    // A storm's victims may get rules of their own, covering ones, or none.
+    // Where the budget is short, a storm's victims may get rules of their own, covering ones, or none.
     let row_of = |target| world.customers().covering(target);
     let stormy_rows: BTreeSet<_> = storm.iter().map(|flood| row_of(flood.target)).collect();
     let victims: BTreeSet<IpAddr> = storm.iter().map(|flood| flood.target.addr()).collect();
@@ -48,6 +48,21 @@ pub(super) fn judge(
     let covered = rules.keys().filter(|target| is_storms(**target)).flat_map(|target| victims_in(*target));
     (judge.score.storm_victims, judge.score.storm_covered) =
         (storm.len(), covered.collect::<BTreeSet<_>>().len());
+    // The last tenth of the budget is not for them.
+    let has_room =
+        world.scenario().cluster.budget.is_some_and(|it| world.floods().len() <= (it - it / 10) as usize);
+    for (number, flood) in
+        world.floods().iter().enumerate().filter(|(_, it)| has_room && it.shape == Shape::Storm)
+    {
+        judge.victim(number, flood, rules.get(&flood.target).map_or(&[], Vec::as_slice));
+    }
+    let storm: BTreeMap<_, _> = storm.into_iter().filter(|_| has_room).map(|it| (it.target, it)).collect();
+    for sighting in seen.sightings.iter().filter(|sighting| has_room && is_storms(sighting.target)) {
+        match storm.get(&sighting.target) {
+            Some(flood) => judge.sighting(sighting, &[flood]),
+            None => judge.stray(sighting.target, true),
+        }
+    }
 
     let mut targets: Vec<IpNet> =
         rules.keys().copied().chain(seen.sightings.iter().map(|seen| seen.target)).collect();
@@ -150,6 +165,27 @@ impl Judge<'_> {
         if let Some(due) = begun.map(|flood| holds_until(&flood)).max().filter(|due| removed_at < due) {
             self.wrong
                 .push(format!("the block of {target} was withdrawn {} ms early", due.ms_since(*removed_at)));
+        }
+    }
+
+    /// Judges a storm's flood for which the budget has room. It is owed one rule, at every edge.
+    fn victim(&mut self, number: usize, flood: &Flood, rules: &[(&str, &Rule)]) {
+        let target = flood.target;
+        let onset = self.truth.course(number).map_or(self.start.plus_ms(flood.start_ms), |it| it.onset());
+        let everywhere = |rule: &Rule| {
+            rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
+        };
+        let took_ms = match rules {
+            [(_, rule)] if everywhere(rule) => rule.installed_at.values().max().map(|at| at.ms_since(onset)),
+            _ => None,
+        };
+        self.score.storm_ms.extend(took_ms);
+        match took_ms {
+            Some(..=BLOCK_WITHIN_MS) => {}
+            Some(ms) => self.wrong.push(format!("the storm's flood on {target} was blocked after {ms} ms")),
+            None => {
+                self.wrong.push(format!("the storm's flood on {target} did not get one rule at every edge"))
+            }
         }
     }
 

@@ -44,6 +44,14 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         let times = blocked().filter(|(flood, _)| outage.touches(flood.onset)).map(|(_, ms)| ms);
         (outage.what.clone(), Spread::of(times))
     };
+    let cost = cost(&totals, seen);
+    let controllers = cost.as_ref().and_then(|cost| cost.roles.get(&Role::Controller.to_string()));
+    if let Some((used, most)) =
+        controllers.map(|it| it.largest_node_mib).zip(scenario.cluster.controller_mib_most)
+        && used > most.into()
+    {
+        wrong.push(format!("a controller took {used:.0} MiB, and may take {most}"));
+    }
     Ok(Report {
         scenario: scenario.clone(),
         collectors: seen.collectors,
@@ -65,7 +73,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         random_breakdown_ms: Spread::of(seen.random_breakdown_ms.iter().flatten().copied()),
         random_breakdown_failures: seen.random_breakdown_ms.iter().filter(|ms| ms.is_none()).count(),
         counts_ms: took_ms(true),
-        cost: cost(&totals, seen),
+        cost,
         lanes: seen.lanes.a_record(records),
         blocks,
         counts,
