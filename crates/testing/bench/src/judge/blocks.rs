@@ -230,7 +230,10 @@ impl Judge<'_> {
         let blocked_at = installed_at.zip(widening_ms).map(|(at, ms)| at.plus_ms(ms));
         let is_early = |rule: &Rule| {
             // The truth follows a randomly sampled flood only at first, and later it may well have crossed.
-            let unfollowed = flood.is_sampled_at_random().then(|| onset.plus_ms(flood.followed_ms()));
+            // That time runs from when it was due, since stalled routers skip what they should have sent.
+            let unfollowed = flood
+                .is_sampled_at_random()
+                .then(|| self.start.plus_ms(flood.start_ms + flood.followed_ms()));
             let neared = course.exceeded((flood.limit_pps as f64 * 0.89) as u64).or(unfollowed);
             neared.is_none_or(|at| at > first_installed(rule).plus_ms(CLOCK_TOLERANCE_MS))
         };

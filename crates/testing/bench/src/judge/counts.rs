@@ -2,23 +2,28 @@
 //!
 //! No count of any window may pass the truth by more than a thousandth of the total, and a total not at
 //! all. In a complete window, none may be under the truth either, and no row may be absent.
+//!
+//! A router's stall moves records into the windows next door, which then are not complete. So in a run with a stall, such
+//! windows are judged together: the totals of each stretch of them may not pass its truth.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::thread;
 
-use floodwall_model::{Count, Epoch, Time, subnet_of};
+use floodwall_model::{Count, Epoch, subnet_of};
 use floodwall_traffic::{Bounds, Truth, WindowTruth, World};
 use ipnet::IpNet;
 
-use crate::Outage;
 use crate::deadline::joined;
 use crate::recording::Observations;
 use crate::report::CountScore;
 use crate::windows::{Answer, Question, Status, Window, steady_windows};
+use crate::{Outage, Recording};
 
 /// Windows replayed at once. Each holds a table of all its addresses.
 const REPLAYS_AT_ONCE: usize = 8;
+/// A record that is sent later than this may count in the next window.
+const STALL_MS: u64 = 50;
 
 #[derive(Default)]
 struct Findings {
@@ -27,6 +32,21 @@ struct Findings {
 }
 
 impl Findings {
+    fn check_stretches(&mut self, totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) {
+        let latest: BTreeMap<_, _> = seen.answers.iter().map(|it| (it.window.epoch, &it.window)).collect();
+        let is_complete = |epoch: &Epoch| latest.get(epoch).is_some_and(|it| it.status == Status::Complete);
+        let epochs = Vec::from_iter(totals.keys().copied().filter(|epoch| !is_complete(epoch)));
+        for stretch in epochs.chunk_by(|epoch, next| epoch + 1 == *next) {
+            let (windows, mut truth) =
+                (stretch.iter().filter_map(|epoch| latest.get(epoch)), Bounds::default());
+            stretch.iter().for_each(|epoch| truth += totals[epoch]);
+            if let Some(first) = windows.clone().next() {
+                let key = format!("the total of its stretch of {} windows", stretch.len());
+                self.check(first, &key, windows.map(|window| window.total).sum(), truth, Count::ZERO);
+            }
+        }
+    }
+
     fn check(&mut self, window: &Window, key: &str, shown: Count, truth: Bounds, slack: Count) {
         self.checked += 1;
         let is_low = window.status == Status::Complete && !truth.low.within(shown);
@@ -42,14 +62,19 @@ impl Findings {
 
 pub(super) fn judge(
     world: &World,
-    start: Time,
-    truth: &Truth,
+    Recording { start, truth, pace, .. }: &Recording,
     totals: &BTreeMap<Epoch, Bounds>,
     seen: &Observations,
     outages: &[Outage],
     wrong: &mut Vec<String>,
 ) -> CountScore {
-    let steady = steady_windows(start, world.scenario());
+    let steady = steady_windows(*start, world.scenario());
+    let has_stalled = pace.worst_delay_ms > STALL_MS || !world.scenario().stalls.is_empty();
+    let is_disturbed = |window: &Window| {
+        has_stalled
+            && window.status != Status::Complete
+            && window.missing.iter().any(|it| it.kind == "exporter")
+    };
     let unanswered = seen.unanswered.iter().map(|(_, error)| error.clone()).collect();
     let mut score = CountScore { unanswered, ..CountScore::default() };
     let mut findings = Findings::default();
@@ -57,7 +82,7 @@ pub(super) fn judge(
     for answer in &seen.answers {
         let window = &answer.window;
         // While the routers' clocks are being learned, a window that admits it may hold its neighbour's records.
-        if steady.contains(&window.epoch) || window.status == Status::Complete {
+        if (steady.contains(&window.epoch) && !is_disturbed(window)) || window.status == Status::Complete {
             let total = totals.get(&window.epoch).copied().unwrap_or_default();
             // A breakdown of one protocol has the same total as any other.
             findings.check(window, "its total", window.total, total, Count::ZERO);
@@ -66,7 +91,7 @@ pub(super) fn judge(
             score.completed_later += u64::from(window.status == Status::Complete);
             continue;
         }
-        audits.entry(window.epoch).or_default().push(answer);
+        audits.entry(window.epoch).or_default().extend((!is_disturbed(window)).then_some(answer));
         if answer.question == Question::Protocols && steady.contains(&window.epoch) {
             score.complete_windows += u64::from(window.status == Status::Complete);
             if window.status != Status::Complete {
@@ -82,6 +107,9 @@ pub(super) fn judge(
                 ));
             }
         }
+    }
+    if has_stalled {
+        findings.check_stretches(totals, seen);
     }
     score.windows = steady.count() as u64;
 

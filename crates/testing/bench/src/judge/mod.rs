@@ -25,7 +25,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
     let mut wrong = Vec::new();
     let (floods, blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
     let totals = truth.totals(world);
-    let counts = counts::judge(world, *start, truth, &totals, seen, outages, &mut wrong);
+    let counts = counts::judge(world, recording, &totals, seen, outages, &mut wrong);
 
     let blocked = || floods.iter().filter_map(|flood| Some((flood, flood.block_ms? as f64)));
     let near = |faults: &[(String, Range<Time>)]| {

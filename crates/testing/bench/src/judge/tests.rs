@@ -8,7 +8,7 @@ use ipnet::IpNet;
 
 use super::judge;
 use crate::recording::{Observations, Rule};
-use crate::windows::{Answer, Question, Row, Status, Window};
+use crate::windows::{Answer, Lack, Question, Row, Status, Window};
 use crate::{Outage, Recording, Report, Sighting};
 
 const START: Time = Time(1_800_000_000_000);
@@ -49,6 +49,10 @@ fn judged(spoil: impl FnOnce(&mut Observations, &World)) -> Report {
 }
 
 fn judged_despite(outages: &[Outage], spoil: impl FnOnce(&mut Observations, &World)) -> Report {
+    judged_at(Pace::default(), outages, spoil)
+}
+
+fn judged_at(pace: Pace, outages: &[Outage], spoil: impl FnOnce(&mut Observations, &World)) -> Report {
     let world = Arc::new(World::new(Scenario::parse(SCENARIO).unwrap()).unwrap());
     let mut generator = Generator::new(world.clone(), START, 0..16);
     (0..13_010).step_by(5).for_each(|ms| generator.tick(START.plus_ms(ms), |_| {}));
@@ -76,12 +80,8 @@ fn judged_despite(outages: &[Outage], spoil: impl FnOnce(&mut Observations, &Wor
     }
     spoil(&mut seen, &world);
     let scenario = world.scenario().clone();
-    judge(
-        &world,
-        &Recording { scenario, start: START, truth, pace: Pace::default(), observations: Some(seen) },
-        outages,
-    )
-    .unwrap()
+    judge(&world, &Recording { scenario, start: START, truth, pace, observations: Some(seen) }, outages)
+        .unwrap()
 }
 
 #[track_caller]
@@ -222,4 +222,23 @@ fn an_outage_excuses_no_block_that_was_overdue_before_it_and_no_silence_that_it_
     assert!(passes(|_| ()));
     assert!(!passes(|seen| _ = first_rule(seen).installed_at.insert(1, START.plus_ms(21_000))));
     assert!(!passes(|seen| seen.unanswered.push((START.plus_ms(16_000), "503".into()))));
+}
+
+#[test]
+fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
+    for (worst_delay_ms, is_doubled, passes) in [(2000, false, true), (2000, true, false), (0, false, false)]
+    {
+        let report = judged_at(Pace { worst_delay_ms, ..Pace::default() }, &[], |seen, _| {
+            let (epoch, total) = (hosts(seen).epoch, hosts(seen).total);
+            let tenths = [(epoch + 1, if is_doubled { 10 } else { 2 }), (epoch + 2, 18)];
+            for (epoch, tenths) in tenths {
+                let missing =
+                    vec![Lack { kind: "exporter".into(), name: String::new(), reason: String::new() }];
+                let total = total.map(|all| all * tenths / 10);
+                let window = Window { epoch, status: Status::Partial, missing, total, rows: Vec::new() };
+                seen.answers.push(Answer { question: Question::Again, window, took_ms: 1.0 });
+            }
+        });
+        assert_eq!(report.passed(), passes, "{:?}", report.wrong);
+    }
 }
