@@ -226,19 +226,24 @@ fn an_outage_excuses_no_block_that_was_overdue_before_it_and_no_silence_that_it_
 
 #[test]
 fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
-    for (worst_delay_ms, is_doubled, passes) in [(2000, false, true), (2000, true, false), (0, false, false)]
-    {
-        let report = judged_at(Pace { worst_delay_ms, ..Pace::default() }, &[], |seen, _| {
-            let (epoch, total) = (hosts(seen).epoch, hosts(seen).total);
-            let tenths = [(epoch + 1, if is_doubled { 10 } else { 2 }), (epoch + 2, 18)];
-            for (epoch, tenths) in tenths {
-                let missing =
-                    vec![Lack { kind: "exporter".into(), name: String::new(), reason: String::new() }];
-                let total = total.map(|all| all * tenths / 10);
-                let window = Window { epoch, status: Status::Partial, missing, total, rows: Vec::new() };
+    let stalled = |worst_delay_ms| Pace { worst_delay_ms, ..Pace::default() };
+    let missing = || vec![Lack { kind: "exporter".into(), name: String::new(), reason: String::new() }];
+    let with_a_high_row = |pace| {
+        judged_at(pace, &[], |seen, _| {
+            let window = hosts(seen);
+            (window.status, window.missing, window.rows[0].records) = (Status::Partial, missing(), 5000);
+        })
+    };
+    assert_eq!([0, 2000].map(|ms| with_a_high_row(stalled(ms)).passed()), [false, true]);
+    let with_tenths = |tenths: [u64; 2]| {
+        judged_at(stalled(2000), &[], |seen, _| {
+            let (last, total) = (hosts(seen).epoch, hosts(seen).total);
+            for (epoch, tenths) in (last + 1..).zip(tenths) {
+                let (total, rows) = (total.map(|all| all * tenths / 10), Vec::new());
+                let window = Window { epoch, status: Status::Partial, missing: missing(), total, rows };
                 seen.answers.push(Answer { question: Question::Again, window, took_ms: 1.0 });
             }
-        });
-        assert_eq!(report.passed(), passes, "{:?}", report.wrong);
-    }
+        })
+    };
+    assert_eq!([[2, 15], [10, 15]].map(|tenths| with_tenths(tenths).passed()), [true, false]);
 }
