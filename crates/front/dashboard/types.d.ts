@@ -74,6 +74,7 @@ type Rule = {
   rate_limit_bps: number | null;
   state: "pending" | "installed" | "withdrawing" | "alert" | "ended";
   lifted: boolean;
+  simulated: "all" | "some" | null;
   origin: "automatic" | "cover" | "operator" | "alert";
   reason: string | null;
   level: string | null;
@@ -106,6 +107,7 @@ type Rule = {
   };
 };
 type Edge = {
+  simulated: boolean;
   name: string;
   state: string;
   installed_at: number | null;
@@ -172,6 +174,7 @@ type Member = {
   plan: number | null;
   clock_error_ms: number | null;
   detail: null | {
+    edge?: "simulated" | "nftables" | "bgp";
     filters?: number;
     trouble?: string | null;
     silent_collectors?: number;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
-use floodwall_model::Abilities;
+use floodwall_model::{Abilities, EdgeKinds};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,15 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// As `floodwall.toml` names it.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Simulated { .. } => "simulated",
+            Self::Nftables {} => "nftables",
+            Self::Bgp(_) => "bgp",
+        }
+    }
+
     pub fn digest(&self) -> u64 {
         let hash = floodwall_keys::sha256(format!("{self:?}").as_bytes());
         u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
@@ -45,12 +54,14 @@ impl Settings {
 
     /// The steps beyond a filter that it can carry out. A simulated edge pretends to take them all.
     pub fn abilities(&self) -> Abilities {
+        let kinds = EdgeKinds { real: self.device().is_some(), simulated: self.device().is_none() };
         match self {
-            Self::Simulated { .. } => Abilities::ALL,
-            Self::Nftables {} => Abilities::NONE,
+            Self::Simulated { .. } => Abilities { kinds, ..Abilities::ALL },
+            Self::Nftables {} => Abilities { kinds, ..Abilities::NONE },
             Self::Bgp(bgp) => Abilities {
                 divert: bgp.divert.is_some() || bgp.redirect().is_some(),
                 blackhole: bgp.blackhole.is_some(),
+                kinds,
             },
         }
     }

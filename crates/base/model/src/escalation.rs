@@ -111,18 +111,38 @@ impl Escalation {
 pub struct Abilities {
     pub divert: bool,
     pub blackhole: bool,
+    pub kinds: EdgeKinds,
+}
+
+/// Whether there are real ones among some edges, and simulated ones, which only pretend to drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeKinds {
+    pub real: bool,
+    pub simulated: bool,
+}
+
+impl EdgeKinds {
+    pub const UNKNOWN: Self = Self { real: false, simulated: false };
+
+    pub fn union(self, other: Self) -> Self {
+        Self { real: self.real || other.real, simulated: self.simulated || other.simulated }
+    }
 }
 
 impl Abilities {
-    pub const NONE: Self = Self { divert: false, blackhole: false };
-    pub const ALL: Self = Self { divert: true, blackhole: true };
+    pub const NONE: Self = Self { divert: false, blackhole: false, kinds: EdgeKinds::UNKNOWN };
+    pub const ALL: Self = Self { divert: true, blackhole: true, kinds: EdgeKinds::UNKNOWN };
 
     pub fn has(self, step: Mitigation) -> bool {
         [true, self.divert, self.blackhole][step.strength()]
     }
 
     pub fn union(self, other: Self) -> Self {
-        Self { divert: self.divert || other.divert, blackhole: self.blackhole || other.blackhole }
+        Self {
+            divert: self.divert || other.divert,
+            blackhole: self.blackhole || other.blackhole,
+            kinds: self.kinds.union(other.kinds),
+        }
     }
 }
 
@@ -145,7 +165,7 @@ mod tests {
             [100, 101, 1001].map(|packets| escalation.step_for(Volume { packets, bytes: 0 }))
         };
         assert_eq!(steps(escalation), Mitigation::STEPS);
-        let diverting = escalation.within(Abilities { divert: true, blackhole: false });
+        let diverting = escalation.within(Abilities { divert: true, blackhole: false, ..Abilities::NONE });
         assert_eq!(steps(diverting), [Mitigation::Filter, Mitigation::Divert, Mitigation::Divert]);
         assert_eq!(steps(Escalation::BLACKHOLE), [Mitigation::Blackhole; 3]);
     }

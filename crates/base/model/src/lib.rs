@@ -30,7 +30,7 @@ pub use by_class::ByClass;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
-pub use escalation::{Abilities, Escalation, Mitigation, Threshold};
+pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
 pub use limits::{BuiltIn, ClassLimit, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;

@@ -26,6 +26,8 @@ pub struct EdgeReport {
     pub room_for: Option<u32>,
     /// Set by an edge that counts routes: how many more ordinary floods may take.
     pub free_routes: Option<u32>,
+    /// What is in effect of the filters that it lacks, where anything is, sorted by target.
+    pub parts: Vec<Part>,
     /// It asks for [`Advice`](crate::rules::Advice).
     pub wants_advice: bool,
     /// A provisional filter has waited for its commit for longer than that should take.
@@ -51,6 +53,13 @@ pub enum Counting {
     Exported,
     /// It takes only some steps, and the traffic of other rules passes it.
     Partial,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub target: IpNet,
+    pub classes: floodwall_model::ClassSet,
+    pub except: Vec<IpNet>,
 }
 
 /// The filters that are not in effect at an edge now, or only in part.

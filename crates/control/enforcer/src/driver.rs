@@ -232,7 +232,9 @@ impl Driver {
         metrics.failing.set(installed.failure.is_some().into());
         let has_caught_up = self.wanted.authority() > Authority::Saved && installed.version().is_some();
         env.monitor.set_ready(has_caught_up && installed.failure.is_none());
-        env.monitor.set_detail(&json!({ "filters": filters, "trouble": trouble }));
+        env.monitor.set_detail(
+            &json!({ "edge": installed.binding.settings.kind(), "filters": filters, "trouble": trouble }),
+        );
         let controllers = self.uplink.plans().newest().with_role(Role::Controller).map(|member| &member.name);
         let pass_to = controllers.filter(|name| env.net.backlog(name).is_none()).cloned().collect();
         let has_overdue_filters = self.wanted.has_overdue_filters(instant);

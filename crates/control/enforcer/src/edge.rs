@@ -17,6 +17,7 @@ use std::time::Duration;
 use floodwall_config::edge::Settings;
 use floodwall_model::{ClassSet, Filter, Match, Mitigation, Volume};
 use floodwall_policy::{Guard, seniority};
+use floodwall_wire::edge::Part;
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
 
@@ -321,9 +322,11 @@ impl Keeper {
 
         let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";
         lacks.extend(self.beyond.keys().map(|target| (*target, Lack { why: why.into(), carried: None })));
+        let part = |it: &Filter| Part { target: it.target, classes: it.classes, except: it.except.clone() };
         let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
         installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
             targets: lacks.keys().copied().collect(),
+            parts: lacks.values().filter_map(|lack| lack.carried.as_deref().map(part)).collect(),
             trouble: format!("lacks {first} (1 of {}): {why}", lacks.len()),
             room_for: short.map(|(needed, allowed)| (order.rules * allowed / needed) as u32),
         }));

@@ -102,6 +102,7 @@ impl Handle {
 
 #[derive(Serialize)]
 struct FiltersBody<'a> {
+    edge: &'static str,
     filters: Vec<FilterBody<'a>>,
 }
 
@@ -141,7 +142,8 @@ async fn filters(State(handle): State<Handle>) -> Response {
             dropped: *dropped,
         }
     });
-    Json(FiltersBody { filters: bodies.collect() }).into_response()
+    let edge = handle.installed().binding.settings.kind();
+    Json(FiltersBody { edge, filters: bodies.collect() }).into_response()
 }
 
 #[derive(Deserialize)]

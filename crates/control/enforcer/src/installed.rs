@@ -36,6 +36,7 @@ impl Entry {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Shortfall {
     pub(crate) targets: BTreeSet<IpNet>,
+    pub(crate) parts: Vec<floodwall_wire::edge::Part>,
     pub(crate) trouble: String,
     /// How many rules it has room for, if fewer would help.
     pub(crate) room_for: Option<u32>,
@@ -186,6 +187,12 @@ impl Installed {
             drops,
             counting: counting(&self.binding.settings),
             room_for,
+            parts: self
+                .shortfall
+                .iter()
+                .filter(|_| !self.is_unknown())
+                .flat_map(|it| it.parts.clone())
+                .collect(),
             abilities: self.binding.settings.abilities(),
             ..EdgeReport::default()
         }

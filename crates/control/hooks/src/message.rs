@@ -1,7 +1,7 @@
 //! An event in words, as Slack and PagerDuty take it.
 
 use floodwall_config::rate::traffic;
-use floodwall_model::{Action, ClassSet, Mitigation, Volume};
+use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, Volume};
 use floodwall_rules::{Event, EventKind, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
@@ -113,7 +113,12 @@ fn headline(event: &Event, reach: Reach) -> String {
     } else {
         String::new()
     };
-    format!("{state}{part}: {} ({customer}){rate}", rule.target())
+    let simulated = match rule.edge_kinds {
+        EdgeKinds { simulated: true, real: false } => "; only simulated, so no edge drops it",
+        EdgeKinds { simulated: true, real: true } => "; some edges are only simulated",
+        _ => "",
+    };
+    format!("{state}{part}: {} ({customer}){rate}{simulated}", rule.target())
 }
 
 fn peak(rule: &Rule) -> Option<String> {

@@ -40,8 +40,9 @@ pub(crate) struct Edge {
     pub(crate) dropped_ahead: BTreeMap<IpNet, Volume>,
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
+    pub(crate) parts: Vec<floodwall_wire::edge::Part>,
     free_routes: Option<u32>,
-    abilities: Option<Abilities>,
+    pub(crate) abilities: Option<Abilities>,
     has_overdue_filters: bool,
 }
 
@@ -50,6 +51,7 @@ impl Edge {
         self.heard = Some(context.instant);
         self.follow_lacks(&report.lacks, context);
         self.trouble.clone_from(&report.trouble);
+        self.parts.clone_from(&report.parts);
         (self.room_for, self.free_routes) = (report.room_for, report.free_routes);
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;

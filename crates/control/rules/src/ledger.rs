@@ -93,7 +93,7 @@ impl Ledger {
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
             Command::Escalate(_) if self.is_paused() => {}
             Command::Escalate(steps) | Command::StepDown(steps) => self.escalate(steps, at, plan),
-            Command::Abilities(abilities) => self.abilities = *abilities,
+            Command::Abilities(abilities) => self.set_abilities(*abilities, at),
             Command::SealWith(key) => _ = self.tail.seal_key.get_or_insert(*key),
             Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
@@ -302,6 +302,7 @@ impl Ledger {
         self.end_alert(target, at, EndedBy::Replaced(rule.id().clone()));
         self.version += 1;
         (rule.first_version, rule.version) = (self.version, self.version);
+        rule.edge_kinds = self.abilities.kinds;
         rule.queue(None);
         self.touch(target, at);
         let rule = Arc::new(rule);

@@ -29,6 +29,8 @@ pub struct Rule {
     pub acknowledged_at: Time,
     /// When the last enforcer confirmed it.
     pub installed_at: Option<Time>,
+    /// Those that the cluster has had at any time while it stood.
+    pub edge_kinds: floodwall_model::EdgeKinds,
     /// How many quiet seconds in a row withdraw it. `None` for an operator's rule.
     pub hold_seconds: Option<u32>,
     /// The version of the rule set in which it began.
@@ -76,6 +78,7 @@ impl Rule {
             detected_at: at,
             acknowledged_at: at,
             installed_at: None,
+            edge_kinds: floodwall_model::EdgeKinds::UNKNOWN,
             hold_seconds: None,
             first_version: 0,
             version: 0,

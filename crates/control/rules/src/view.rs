@@ -1,9 +1,11 @@
 //! Rules as the operator sees them: the ledger's facts joined with what this controller has heard.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Epoch, Limit, NodeName, Time, Volume};
+use floodwall_model::{ClassSet, Epoch, Limit, NodeName, Time, Volume};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::{Context, Decider, Held, Rule, account};
@@ -55,6 +57,8 @@ pub enum EdgeState {
 pub struct EdgeView {
     pub name: NodeName,
     pub state: EdgeState,
+    /// The edge is known to be simulated now.
+    pub simulated: bool,
     pub installed_at: Option<Time>,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
@@ -118,6 +122,16 @@ impl Decider {
         unreachable.map(|(name, edge)| (name.clone(), edge.version())).collect()
     }
 
+    /// What edges in reach drop of an address's traffic by a part of a rule's filter, while they lack the whole.
+    pub fn dropped_in_part(&self, target: IpNet, address: IpAddr, context: Context<'_>) -> ClassSet {
+        let in_reach = self.edges.by_name.values().filter(|edge| edge.is_reachable(context.instant));
+        let parts = in_reach.filter_map(|edge| {
+            edge.parts.get(edge.parts.binary_search_by_key(&target, |part| part.target).ok()?)
+        });
+        let holding = parts.filter(|part| !part.except.iter().any(|spared| spared.contains(&address)));
+        holding.fold(ClassSet::NONE, |all, part| all | part.classes)
+    }
+
     /// A rule's state and drops at each edge.
     pub fn edges(&self, rule: &Rule, context: Context<'_>) -> Vec<EdgeView> {
         let watch = self.watch_of(rule);
@@ -139,6 +153,7 @@ impl Decider {
                 // An edge's older installations are forgotten, but none was later than the last edge's.
                 installed_at: installed_at.map(|at| rule.installed_at.map_or(at, |last| at.min(last))),
                 trouble: edge.trouble.clone(),
+                simulated: edge.abilities.is_some_and(|it| it.kinds.simulated),
                 dropped: is_known.then_some(share.total),
                 peak: is_known.then_some(share.peak),
             }

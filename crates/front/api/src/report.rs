@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::routes::attacks::{CurvePoint, Record};
+use crate::routes::rule::Simulated;
 use crate::routes::rule::{Rule, Share, Source};
 
 /// The plot is about this many pixels wide.
@@ -100,13 +101,22 @@ fn response(record: &Record, others: &[Rule]) -> String {
             format!("drop this traffic at each edge: {matches}"),
         ),
     };
-    match (rule.installed_at, record.edges.is_empty()) {
+    let outcome = match (rule.installed_at, record.edges.is_empty()) {
+        (Some(_), _) if rule.simulated == Some(Simulated::All) => format!("A rule was made to {meant}."),
         (Some(_), _) => done,
         (None, false) => format!("A rule was made to {meant}. Only some edges are known to have applied it."),
         (None, true) => format!(
             "A rule was made to {meant}. It was never confirmed at every edge, and none reported a drop."
         ),
-    }
+    };
+    let simulation = match rule.simulated {
+        Some(Simulated::All) => " Every edge was simulated, so none dropped any traffic.",
+        Some(Simulated::Some) => {
+            " Some edges were simulated for some or all of that time, and dropped nothing."
+        }
+        None => "",
+    };
+    outcome + simulation
 }
 
 pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
@@ -159,7 +169,7 @@ pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
                         }
                     }
                     @if rule.origin != Source::Alert {
-                        dt { "Dropped" } dd { (known(totals.dropped, amounts)) }
+                        dt { "Dropped" @if rule.simulated == Some(Simulated::All) { " (simulated)" } } dd { (known(totals.dropped, amounts)) }
                     }
                     @if let Some(at) = rule.installed_at {
                         dt { "In place" }

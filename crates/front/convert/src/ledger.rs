@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Filter, Lineage, Time};
+use floodwall_model::{Abilities, Crossing, EdgeKinds, Filter, Lineage, Time};
 use floodwall_rules::{Event, Ledger, Rule};
 use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
@@ -16,6 +16,12 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
     let by_target = |rules: &BTreeMap<IpNet, Arc<frozen::Rule>>| {
         BTreeMap::from_iter(rules.iter().map(|(target, old)| (*target, rule(old))))
     };
+    #[derive(Serialize, serde::Deserialize)]
+    struct Steps {
+        divert: bool,
+        blackhole: bool,
+    }
+    let Steps { divert, blackhole } = same(&old.abilities);
     assemble! {
         lineage: Lineage::FIRST,
         version: old.version,
@@ -25,7 +31,7 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
         enforcers: Vec::<String>::new(),
         vetoes: vetoes(old),
         changes: fields! { recent: Vec::<u64>::new(), dropped: old.journal.sequence, kept_after: old.version },
-        abilities: old.abilities,
+        abilities: Abilities { divert, blackhole, ..Abilities::NONE },
         rules: by_target(&old.rules),
         alerts: by_target(&old.alerts),
         alerts_raised: old.alerts_raised,
@@ -105,6 +111,7 @@ pub(crate) fn rule(old: &frozen::Rule) -> Rule {
         detected_at: Time(old.detected_at.0),
         acknowledged_at: Time(old.acknowledged_at.0),
         installed_at: same(&old.installed_at),
+        edge_kinds: EdgeKinds::UNKNOWN,
         hold_seconds: old.hold_seconds,
         first_version: old.first_version,
         version: old.version,

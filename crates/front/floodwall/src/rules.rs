@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Result, bail};
 use floodwall_api::routes::review::Review;
-use floodwall_api::routes::rule::{Live, Rule, Share, Stage, Story};
+use floodwall_api::routes::rule::{Live, Rule, Share, Simulated, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, NewRule, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
 use floodwall_config::rate::{self, Unit};
@@ -201,6 +201,9 @@ pub(crate) fn state(rule: &Rule) -> String {
     let mut words = vec![stage];
     words
         .extend((rule.mitigation != Mitigation::Filter).then(|| units::name(rule.mitigation).to_uppercase()));
+    words.extend(
+        rule.simulated.map(|it| if it == Simulated::All { "simulated" } else { "partly simulated" }.into()),
+    );
     words.extend((unreachable > 0).then(|| format!("unknown at {unreachable} edge(s)")));
     words.extend((!rule.still_dropped.is_empty()).then(|| "still dropped".into()));
     words.join(", ")
@@ -268,7 +271,8 @@ fn story(story: Story) -> Result<()> {
     section(&["TIME", "AFTER DETECTION", "STEP"], steps)?;
     let edges = story.edges.iter().map(|edge| {
         let dropped = or_dash(edge.dropped.map(|dropped| units::scaled(dropped.packets as f64, "packets")));
-        vec![edge.name.to_string(), units::name(edge.state), dropped, or_dash(edge.trouble.as_ref())]
+        let state = units::name(edge.state) + if edge.simulated { " (simulated)" } else { "" };
+        vec![edge.name.to_string(), state, dropped, or_dash(edge.trouble.as_ref())]
     });
     section(&["EDGE", "STATE", "DROPPED", "TROUBLE"], edges)?;
     shares([

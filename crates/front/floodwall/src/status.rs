@@ -91,7 +91,7 @@ fn state(node: &Node) -> &'static str {
 }
 
 fn node_table(nodes: &[Node]) -> Table {
-    let mut table = Table::new(&["NODE", "ROLE", "SHARD", "STATE", "SINCE", "PLAN", "CLOCK"]);
+    let mut table = Table::new(&["NODE", "ROLE", "SHARD", "STATE", "SINCE", "PLAN", "CLOCK", "EDGE"]);
     for node in nodes {
         table.row([
             node.name.to_string(),
@@ -101,6 +101,7 @@ fn node_table(nodes: &[Node]) -> Table {
             or_dash(node.since.map(units::moment)),
             or_dash(node.plan),
             clock(node.clock_error_ms),
+            or_dash(node.detail.as_ref().and_then(|detail| detail["edge"].as_str())),
         ]);
     }
     table

@@ -80,3 +80,27 @@ fn explain_names_every_rule_and_says_blocked_only_if_an_edge_has_one() {
     let (is_blocked, verdict) = eventually("an answer", || explain(&cluster, "198.18.1.7"));
     assert!(!is_blocked && verdict.contains("on 198.18.1.7/32"), "{verdict}");
 }
+
+#[test]
+fn a_stopped_collector_leaves_unprotected_only_the_routers_that_no_other_hears() {
+    let mut cluster = Cluster::start(BINARY, Spec { collectors: 3, ..Spec::default() });
+    let flows: Vec<_> = cluster.with_role("collector").into_iter().filter_map(|node| node.flows).collect();
+    let routers = ["127.0.0.2:0", "127.0.0.2:0", "127.0.0.3:0"].map(|from| UdpSocket::bind(from).unwrap());
+    let (started, mut sequence) = (Instant::now(), 0..);
+    let mut after_export = |cluster: &Cluster, path: &str| {
+        let datagram =
+            v5_datagram(sequence.next()?, started.elapsed().as_millis() as u32, &[(1, 0xc612_0007, 1)]);
+        routers.iter().zip(&flows).for_each(|(router, to)| _ = router.send_to(&datagram, to));
+        cluster.get("controller-0", &format!("/api/v1/{path}")).1[path].as_array().cloned()
+    };
+    eventually("every router", || after_export(&cluster, "exporters").filter(|all| all.len() == 3));
+    for (collector, consequence) in [("collector-1", "still hear all"), ("collector-2", "nor protected")] {
+        cluster.kill(collector);
+        eventually(consequence, || {
+            let problems = after_export(&cluster, "problems")?;
+            let problem =
+                problems.iter().find(|it| it["faults"] == json!([format!("{collector} is down")]))?;
+            problem["consequence"].as_str()?.contains(consequence).then_some(())
+        });
+    }
+}

@@ -92,3 +92,26 @@ fn an_enforcer_on_stale_files_says_so_and_calls_no_rule_installed() {
     reload(&cluster, &simulated.into());
     eventually("the rule", || (state() == "installed" && !is_outdated()).then_some(()));
 }
+
+#[test]
+fn a_simulated_edge_is_called_simulated_wherever_it_shows() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec::default());
+    let rule = cluster.request("POST", "controller-0", "/api/v1/rules", &json!({"target": "198.18.0.7"})).1;
+    let id = rule["id"].as_str().unwrap();
+    let says = |words: &[&str], text: &str| {
+        eventually(text, || {
+            String::from_utf8_lossy(&cluster.command(words).stdout).contains(text).then_some(())
+        });
+    };
+    assert_eq!(cluster.get("enforcer-0", "/api/v1/filters").1["edge"], "simulated");
+    says(&["status"], "these edges are simulated, and drop nothing: enforcer-0");
+    says(&["rules", "--json"], r#""simulated": "all""#);
+    says(&["rules"], "simulated");
+    says(&["rules", "show", id], "installed (simulated)");
+    says(&["explain", "198.18.0.7"], "every edge is simulated");
+    cluster.succeed(&["rules", "withdraw", id]);
+    says(
+        &["attacks", "report", id, "--output", "-"],
+        "Every edge was simulated, so none dropped any traffic.",
+    );
+}

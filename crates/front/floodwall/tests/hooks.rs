@@ -338,7 +338,9 @@ fn slack_and_pagerduty_hear_the_customer_the_rate_the_blackhole_and_a_link() {
     withdraw(&cluster, "controller-0", id);
 
     let rate = floodwall_config::rate::traffic(serde_json::from_value(rule["measured"].clone()).unwrap());
-    let headline = format!("Blackholed: 198.18.0.7/32 (<!channel> & Co), peak {rate}");
+    let headline = format!(
+        "Blackholed: 198.18.0.7/32 (<!channel> & Co), peak {rate}; only simulated, so no edge drops it"
+    );
     let bodies = |listener: &Listener| -> Vec<_> {
         listener.heard.requests.lock().unwrap().iter().map(|(.., body)| body.clone()).collect()
     };

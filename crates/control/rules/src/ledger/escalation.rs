@@ -1,11 +1,26 @@
 //! The transitions between a rule's steps.
 
-use floodwall_model::{Action, Filter, Mitigation, Plan, Time};
+use std::sync::Arc;
+
+use floodwall_model::{Abilities, Action, Filter, Mitigation, Plan, Time};
 
 use crate::policy::{self, Permit};
 use crate::{Change, Ledger, Origin, Rule, StepTo, escalation};
 
 impl Ledger {
+    pub(super) fn set_abilities(&mut self, abilities: Abilities, at: Time) {
+        self.abilities = abilities;
+        let mut changed = Vec::new();
+        for (target, rule) in &mut self.rules {
+            let kinds = rule.edge_kinds.union(abilities.kinds);
+            if kinds != rule.edge_kinds {
+                Arc::make_mut(rule).edge_kinds = kinds;
+                changed.push(*target);
+            }
+        }
+        changed.into_iter().for_each(|target| self.touch(target, at));
+    }
+
     pub(super) fn escalate(&mut self, steps: &[StepTo], at: Time, plan: &Plan) {
         for StepTo { target, id, version, step, size } in steps {
             let is_meant = |rule: &&Rule| rule.id() == id && rule.version == *version && !rule.is_lifted();

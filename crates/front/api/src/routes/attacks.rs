@@ -94,7 +94,15 @@ impl Record {
         if story.edges.is_empty() {
             let edges = self.edges.into_iter().map(|EdgeDrops { name, dropped, peak }| {
                 let (dropped, peak) = (Some(dropped), Some(peak));
-                EdgeView { name, state: EdgeState::Removed, installed_at: None, trouble: None, dropped, peak }
+                EdgeView {
+                    name,
+                    state: EdgeState::Removed,
+                    installed_at: None,
+                    trouble: None,
+                    simulated: false,
+                    dropped,
+                    peak,
+                }
             });
             story.edges = edges.filter(|_| story.rule.still_dropped.is_empty()).collect();
         } else {
@@ -340,6 +348,7 @@ mod tests {
             state,
             installed_at: None,
             trouble: None,
+            simulated: false,
             dropped: Some(Volume::ZERO),
             peak: Some(Volume::ZERO),
         };

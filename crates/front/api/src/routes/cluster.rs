@@ -109,14 +109,20 @@ pub struct Exporter {
     pub health: ExporterHealth,
 }
 
+#[derive(Deserialize)]
+struct Report {
+    exporters: Vec<ExporterHealth>,
+}
+
+/// The routers that a collector had when this controller last heard it.
+pub(super) fn last_routers(api: &Api, collector: &NodeName) -> Option<Vec<ExporterHealth>> {
+    let health = api.controller.roster().get(collector)?;
+    Some(serde_json::from_str::<Report>(&health.detail).ok()?.exporters)
+}
+
 /// Every router's health.
 #[utoipa::path(get, path = "/exporters", tag = "cluster", responses((status = OK, body = Exporters)))]
 pub(super) async fn exporters(State(api): State<Api>) -> Json<Exporters> {
-    #[derive(Deserialize)]
-    struct Report {
-        exporters: Vec<ExporterHealth>,
-    }
-
     let collectors = members(&api).filter(|(member, _)| member.role == Role::Collector);
     let gather = move || {
         let mut all = Exporters { exporters: Vec::new(), unheard: Vec::new() };

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::customers::{Prefix, owner};
 use super::present::some_of;
 use super::problems;
-use super::rule::{Live, Rate, Rule, Stage, limit_name, limited};
+use super::rule::{Live, Rate, Rule, Simulated, Stage, limit_name, limited};
 use super::rules::{InForce, Suppression, in_force, show_alerts};
 use crate::traffic::{Period, View};
 use crate::{Api, Error, schema};
@@ -26,7 +26,7 @@ const SETTLING_SECONDS: i64 = 4;
 pub struct Explanation {
     #[schema(value_type = String)]
     pub address: IpAddr,
-    /// Whether some edge is known to carry a rule for it, as that rule now is.
+    /// Whether some edge is known to carry a rule for it, or a part of one.
     pub blocked: bool,
     /// Why, in words.
     pub verdict: String,
@@ -107,6 +107,10 @@ pub(super) async fn explain(
     let holding = views.iter().filter(|view| takes(&view.rule) || is_own(&view.rule.target()));
     let changed = holding.clone().filter(|view| view.rule.version > view.rule.first_version);
     let changed = changed.map(|view| view.rule.target()).collect();
+    let in_part = api.controller.glance(|decider, context| {
+        let each = holding.clone().map(|view| decider.dropped_in_part(view.rule.target(), address, context));
+        each.fold(ClassSet::NONE, |all, more| all | more)
+    });
     let mut rules: Vec<_> = holding.map(|view| moment.rule(view, &api.attacks)).collect();
     let around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet).take_while(is_own);
     let (alerts, lingering) = api.controller.peek(|ledger| {
@@ -118,7 +122,16 @@ pub(super) async fn explain(
     });
     rules.extend(show_alerts(&api, &alerts).await);
     let suppressed = suppressions.into_iter().find(|suppression| is_own(&suppression.target));
-    let facts = Facts { address, rules, changed, suppressed, paused, doubt, now: api.controller.now() };
+    let facts = Facts {
+        address,
+        rules,
+        changed,
+        in_part: in_part.unwrap_or_default(),
+        suppressed,
+        paused,
+        doubt,
+        now: api.controller.now(),
+    };
     let (blocked, verdict) = match (facts.blocking(), lingering) {
         (Some((false, verdict)), Some(why)) => {
             (false, format!("{verdict}; an earlier rule has ended, but {why}"))
@@ -217,7 +230,12 @@ fn describe(rule: &Rule, live: &Live) -> String {
             format!("it has been quiet for {} of {} s", live.quiet_seconds, live.hold_seconds.unwrap_or(0))
         }
     };
-    format!("rule {} on {}, {how}{lacking}; {outlook}", rule.id, rule.target)
+    let simulated = match rule.simulated {
+        Some(Simulated::All) => "; every edge is simulated, and drops nothing",
+        Some(Simulated::Some) => "; some edges are or were simulated",
+        None => "",
+    };
+    format!("rule {} on {}, {how}{lacking}{simulated}; {outlook}", rule.id, rule.target)
 }
 
 struct Facts {
@@ -225,6 +243,8 @@ struct Facts {
     rules: Vec<Rule>,
     /// The targets of the rules that have changed. An edge that lacks such a rule may still have its earlier filter.
     changed: Vec<IpNet>,
+    /// What some edge drops by a part of a filter.
+    in_part: ClassSet,
     suppressed: Option<Suppression>,
     paused: bool,
     doubt: Option<String>,
@@ -247,7 +267,10 @@ impl Facts {
         });
         let (_, first) = rules.first()?;
         let has_changed = rules.iter().any(|(rule, _)| self.changed.contains(&rule.target));
+        let protocols = Vec::from_iter(self.in_part.protocols().map(|it| it.name())).join(",");
+        let partly = format!("blocked in part ({protocols})");
         let state = match (first.edges_installed, first.edges_unreachable) {
+            (0, _) if !self.in_part.is_empty() => &partly,
             (0, 0) if has_changed => "perhaps blocked by an earlier filter, and not yet",
             (0, 0) => "not yet blocked",
             (0, _) => "perhaps blocked",
@@ -261,7 +284,10 @@ impl Facts {
             ),
         };
         let each = Vec::from_iter(rules.iter().map(|(rule, live)| describe(rule, live)));
-        Some((first.edges_installed > 0, format!("{state} by {}{unknown}", each.join("; there is also "))))
+        Some((
+            first.edges_installed > 0 || !self.in_part.is_empty(),
+            format!("{state} by {}{unknown}", each.join("; there is also ")),
+        ))
     }
 
     fn excuse(&self, plan: &Plan, alert_only: bool, targets: &[Target]) -> String {

@@ -43,13 +43,27 @@ pub(super) async fn now(api: &Api) -> Vec<Problem> {
 async fn notes(api: &Api) -> Vec<String> {
     let Ok(plan) = api.plan() else { return Vec::new() };
     let sampling_rate = cluster::sparsest_rate(api).await;
+    let simulated = simulated_edges(&cluster::status(State(api.clone())).await.nodes);
     offload(move || {
         let alert_only = plan.policy.alert_only.then(|| "alert_only is set, so no flood is blocked".into());
         let slow =
             sampling_rate.into_iter().flat_map(|rate| advice::slowest_limits(plan.customers.rows(), rate));
-        alert_only.into_iter().chain(advice::unchosen(plan.customers.rows())).chain(slow).collect()
+        alert_only
+            .into_iter()
+            .chain(advice::unchosen(plan.customers.rows()))
+            .chain(slow)
+            .chain(simulated)
+            .collect()
     })
     .await
+}
+
+fn simulated_edges(nodes: &[Node]) -> Option<String> {
+    let is_simulated =
+        |node: &&Node| node.detail.as_ref().is_some_and(|detail| detail["edge"] == "simulated");
+    let names: Vec<_> = nodes.iter().filter(is_simulated).map(|node| node.name.to_string()).collect();
+    (!names.is_empty())
+        .then(|| format!("these edges are simulated, and drop nothing: {}", super::present::some_of(&names)))
 }
 
 fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
@@ -143,14 +157,21 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let hooks = api.controller.peek(|ledger| ledger.hooks().trouble.iter().map(hook).collect());
     add(hooks, "those hooks have not heard of every rule and alert", false);
     add(reported(Role::Enforcer, "/trouble"), "those edges may not hold the filters that they should", false);
-    add(
-        not_serving(with_role(Role::Collector)),
-        "traffic through the routers that export there is neither counted nor protected",
-        true,
-    );
     let is_live = |one: &Exporter| matches!(one.health.state, ExporterState::Live | ExporterState::WarmingUp);
     let heard: std::collections::BTreeSet<_> =
         exporters.iter().filter(|one| is_live(one)).map(|one| one.health.address).collect();
+    let (covered, alone): (Vec<_>, Vec<_>) =
+        with_role(Role::Collector).filter(|it| !it.ready).partition(|node| {
+            let routers = cluster::last_routers(api, &node.name).filter(|it| !node.up && !it.is_empty());
+            routers.is_some_and(|all| {
+                all.iter().all(|it| it.state == ExporterState::Gone || heard.contains(&it.address))
+            })
+        });
+    add(
+        not_serving(alone.into_iter()),
+        "traffic through the routers that export only there is neither counted nor protected",
+        true,
+    );
     let silence = |Exporter { collector, health }: &Exporter| {
         format!(
             "router {} has sent {collector} nothing for {} s",
@@ -191,6 +212,11 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     );
     add(controllers, "the other controllers carry on, with fewer to spare", false);
     add(spare, "the other replicas carry on, and a shard that loses another has no majority", false);
+    add(
+        not_serving(covered.into_iter()),
+        "other collectors still hear all of their routers, with fewer to spare",
+        false,
+    );
     add(elsewhere.into_iter().map(silence).collect(), "another collector still hears those routers", false);
     problems
 }

@@ -34,6 +34,8 @@ pub struct Rule {
     /// Set if each edge lets this much through. Otherwise all is dropped.
     pub rate_limit_bps: Option<u64>,
     pub state: Stage,
+    /// `all` or `some` of the edges that it has had were simulated, and dropped nothing. Null if none is known to be.
+    pub simulated: Option<Simulated>,
     /// Its filter is off the edges, to see whether the flood goes on.
     pub lifted: bool,
     pub origin: Source,
@@ -91,6 +93,13 @@ pub enum Source {
     Cover,
     Operator,
     Alert,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Simulated {
+    All,
+    Some,
 }
 
 /// Packets and bits a second. Null is no limit.
@@ -168,6 +177,11 @@ impl Rule {
             except: rule.filter.except.clone(),
             rate_limit_bps: rate_limit(rule.filter.action),
             state,
+            simulated: (rule.edge_kinds.simulated).then_some(if rule.edge_kinds.real {
+                Simulated::Some
+            } else {
+                Simulated::All
+            }),
             lifted: rule.is_lifted(),
             origin,
             reason,

@@ -27,6 +27,9 @@ export function ruleState(rule) {
     blackhole: "blackholed",
   };
   if (rule.live?.edges_unreachable && !rule.live.edges_installed) return state("warn", "unknown");
+  if (rule.simulated) {
+    return state("warn", `${done[rule.mitigation]} (${rule.simulated === "all" ? "" : "partly "}simulated)`);
+  }
   return state(rule.mitigation === "blackhole" ? "bad" : tone, done[rule.mitigation]);
 }
 

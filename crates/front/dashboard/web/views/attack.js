@@ -286,7 +286,15 @@ function edgesPanel({ edges, detected_at, origin, ended_at }, record) {
   const content = table(
     edges.toSorted((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true })),
     [
-      ["Edge", (edge) => [edge.name, edge.trouble && h(".bad", null, edge.trouble)], "wrap"],
+      [
+        "Edge",
+        (edge) => [
+          edge.name,
+          edge.simulated && " (simulated)",
+          edge.trouble && h(".bad", null, edge.trouble),
+        ],
+        "wrap",
+      ],
       ["State", (edge) => state(EDGE_TONES[edge.state], edge.state)],
       ["After", (edge) => (edge.installed_at ? delay(edge.installed_at - detected_at) : UNKNOWN), "num"],
       ["Dropped", (edge) => counted(edge, si(edge.dropped?.packets)), "num"],

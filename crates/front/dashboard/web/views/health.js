@@ -77,9 +77,11 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
     enforcers.filter((node) => node.detail?.trouble),
     enforcers.filter((node) => !node.up),
   ];
+  const simulated = enforcers.filter((node) => node.detail?.edge === "simulated").length;
   const troubles = [
     (failing.length > 0 || down.length === 0) && `${failing.length} cannot install`,
     down.length > 0 && `${down.length} down, with filters unknown`,
+    simulated > 0 && `${simulated} simulated`,
   ];
   const isSomeUnheard = unheard.length > 0;
   return [
@@ -149,6 +151,7 @@ function remarks({ name, role, up, plan, detail }, health) {
   const all = [
     name === health.leader && "leader",
     detail?.trouble ?? detail?.archive?.failure,
+    detail?.edge && `${detail.edge} edge`,
     detail?.filters !== undefined && `filters: ${whole(detail.filters)}`,
     exporters !== undefined && `exporters: ${exporters}`,
     detail?.silent_collectors && `collectors not heard: ${detail.silent_collectors}`,
