@@ -3,7 +3,7 @@
 ## The problem
 
 A restore was a procedure: put one controller's backup back, empty the others, and start. Counters and lists of revocations
-went back with it, and six mechanisms each guessed at one consequence.
+went back with it, and five mechanisms each guessed at one consequence.
 
 | mechanism | what it guessed from | what it missed |
 | --- | --- | --- |
@@ -43,7 +43,10 @@ from before can connect.
 | Refusing whenever most members' witnessed marks are past every log. | A mark includes a floor taken from others, which can name an entry that its only holder then lost. One wiped disk could have halted the cluster. |
 | Halting on any one node's word that it is ahead. | One breached edge could stop the API, and with it its own retirement. Two replicas are needed. |
 
-Nodes also remember the length of the audit log. Without that, three backups that lack only a revoked token pass for a restart.
+Two guesses were wrong. Plan and rule versions are not enough to show a rollback: three backups that lack only a revoked token, or
+only some rules, passed for a restart once the replicas had restarted too. So replicas also keep a count of audit entries and events on disk.
+And the newest of several logs was first taken to be the one whose disk had been through most restores, which a refilled disk has not.
+Members now pass the list of earlier lineages on, and where that does not order two logs, the operator must choose.
 
 ## What cannot be known
 

@@ -12,7 +12,7 @@ format changes once. They come from reading the code, and nothing was measured f
 
 | type | shape | why |
 | --- | --- | --- |
-| `Lineage` | A random number in every bundle, and a stamp on every store. It is zero until the first restore. | A restore also makes a new authority, so two lineages never connect. Versions in messages can then stay plain numbers. Only what outlives a restore carries the lineage: stores, minutes, and the ids and plan names that leave the cluster. |
+| `Lineage` | A random number in every bundle's authority file, and a stamp on the stores that hold versions. It is zero until the first restore. | A restore also makes a new authority, so two lineages never connect. Versions in messages can then stay plain numbers. Only what outlives a restore carries the lineage: stores, minutes, and the ids and plan names that leave the cluster. |
 | `Selector`, `Match` | A selector has the packet fields of a match, and a match adds its action. `Filter::matches` is all that an edge compiles. | Finer matches then change who makes a filter, and not who installs or counts it. |
 | `Bounds` | The least and the most of a `Volume`, where the most may be unknown. Disjoint amounts add, and two views of one amount narrow. | It has no default, so unknown cannot become zero. Narrowing ignores order and repeats, so replicas and controllers can swap what they know freely. |
 | cell | A prefix, less the cells inside it. One pure function makes the cells from the filters and the rows, and each has one owner and one innermost rule. | A packet is in one cell, so it counts for one attack. A cell is named by its prefix, so nodes need not agree on a numbering. |

@@ -50,10 +50,10 @@ impl Roster {
         self.0.lock().unwrap().get(name).cloned()
     }
 
-    /// The connected nodes that have seen more than this.
-    pub fn beyond(&self, own: Seen) -> Vec<(NodeName, Seen)> {
+    /// The connected nodes that have seen what the controllers lack.
+    pub fn beyond(&self, is_lacking: impl Fn(Seen) -> bool) -> Vec<(NodeName, Seen)> {
         let nodes = self.0.lock().unwrap();
-        let ahead = nodes.iter().filter(|(_, node)| node.up && node.seen.is_beyond(own));
+        let ahead = nodes.iter().filter(|(_, node)| node.up && is_lacking(node.seen));
         ahead.map(|(name, node)| (name.clone(), node.seen)).collect()
     }
 

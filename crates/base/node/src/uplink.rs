@@ -297,6 +297,7 @@ impl Uplink {
             self.set_plans(plans);
         }
         self.relay.update(&self.env.net, |plans| self.fetcher.is_offered(plans));
+        self.reporter.seen.first_plan = self.fetcher.first_version;
         (self.reporter.seen.plan, self.reporter.seen.changes) =
             (self.fetcher.seen(), self.fetcher.cache.changes);
         if let Some(plans) = &self.plans {

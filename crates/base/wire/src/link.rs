@@ -110,15 +110,11 @@ pub struct Health {
 /// How far a node knows the controllers of its lineage to have come. Controllers that are behind it have lost commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
+    /// The newest plan that it had when it started, or else the first that it took.
+    pub first_plan: u64,
     pub plan: u64,
     /// Zero unless a controller has sent a lower version than the node holds.
     pub rules: u64,
     /// The entries of the audit log and the rules' events, together. Unlike the rule set, a replica keeps it on its disk.
     pub changes: u64,
-}
-
-impl Seen {
-    pub fn is_beyond(self, other: Self) -> bool {
-        self.plan > other.plan || self.rules > other.rules || self.changes > other.changes
-    }
 }

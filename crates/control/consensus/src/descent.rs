@@ -15,29 +15,24 @@ use crate::Charter;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Descent {
     pub(crate) lineage: Lineage,
-    /// The lineages that this disk has left behind.
+    /// The lineages that the cluster has left behind, as far as its members knew when this one joined.
     pub(crate) earlier: Vec<Lineage>,
     /// On the heir's disk, where the log ended when it was taken over.
     pub(crate) taken_at: Option<Position>,
 }
 
 impl Descent {
-    pub(crate) fn then(&self, lineage: Lineage, taken_at: Option<Position>) -> Self {
-        Self { lineage, earlier: [&self.earlier[..], &[self.lineage]].concat(), taken_at }
+    /// Every lineage that is known to have come before this one.
+    pub(crate) fn before(&self, lineage: Lineage) -> Vec<Lineage> {
+        self.earlier.iter().copied().chain([self.lineage]).filter(|known| *known != lineage).collect()
     }
 }
 
 /// The log of another lineage that a member has on its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Backup {
-    pub(crate) restores: usize,
+    pub(crate) lineage: Lineage,
+    pub(crate) earlier: Vec<Lineage>,
     pub(crate) mark: Mark,
     pub(crate) charter: Charter,
-}
-
-impl Backup {
-    /// The newer of two is the greater.
-    pub(crate) fn rank(&self) -> impl Ord + use<> {
-        (self.restores, self.mark.log)
-    }
 }

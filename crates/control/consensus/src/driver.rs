@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::database::{Change, Contents};
+use crate::descent::Descent;
 use crate::link::{Packet, Request, Response};
 use crate::machine::{Applier, Snapshot};
 use crate::network::Network;
@@ -364,12 +365,12 @@ impl<M: Machine> Consensus<M> {
 
 /// What a member writes before Raft reads its disk.
 fn opening_changes(contents: &Contents, admission: Admission, lineage: Lineage) -> Vec<Change> {
-    let Admission { floor, charter, is_heir, mut noted, .. } = admission;
+    let Admission { floor, charter, is_heir, earlier, mut noted, .. } = admission;
     let is_foreign = contents.descent.lineage != lineage;
     let drops_log = is_foreign && !is_heir;
     let mut changes = Vec::from_iter(drops_log.then_some(Change::Clear));
     if is_foreign {
-        changes.push(Change::Descent(contents.descent.then(lineage, is_heir.then_some(floor.log))));
+        changes.push(Change::Descent(Descent { lineage, earlier, taken_at: is_heir.then_some(floor.log) }));
     }
     if drops_log || contents.last_log_id().is_none() {
         // Every member writes the same first entry, so none has to be chosen to found the cluster.

@@ -319,6 +319,7 @@ impl<M: Machine> Consensus<M> {
             charter: self.0.proposed.clone(),
             chartered: false,
             backup: None,
+            earlier: contents.descent.before(self.0.lineage),
             is_founding: false,
             once_had: *self.0.once_had.borrow(),
             mark: Mark::default(),
@@ -326,7 +327,12 @@ impl<M: Machine> Consensus<M> {
         };
         let (Some(charter), mark) = (contents.charter.clone(), contents.mark()) else { return empty };
         if !is_own {
-            let backup = Backup { restores: contents.descent.earlier.len(), mark, charter };
+            let backup = Backup {
+                lineage: contents.descent.lineage,
+                earlier: contents.descent.earlier.clone(),
+                mark,
+                charter,
+            };
             return Account { backup: (mark.log.index > 0).then(|| backup.into()), ..empty };
         }
         let is_founding = contents.descent.taken_at == Some(mark.log);

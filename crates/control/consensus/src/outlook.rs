@@ -48,6 +48,10 @@ pub enum Trouble {
          controller, or run the command again without `--from`"
     )]
     NoBackup,
+    #[error(
+        "the controllers' data comes from different restores; run `floodwall restore DIR --from NAME` to choose one's"
+    )]
+    RivalBackups,
 }
 
 impl<M: Machine> Consensus<M> {

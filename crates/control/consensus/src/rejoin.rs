@@ -42,7 +42,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::NodeName;
+use floodwall_model::{Lineage, NodeName};
 use floodwall_wire::consensus::{Mark, Position};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ pub(crate) struct Account {
     /// False if the disk is empty, and the charter is only what the controller's files propose.
     pub(crate) chartered: bool,
     pub(crate) backup: Option<Box<Backup>>,
+    /// The lineages that it knows to have been left behind.
+    pub(crate) earlier: Vec<Lineage>,
     /// It has taken a backup over, and nothing has been added to that since.
     pub(crate) is_founding: bool,
     /// Where its log ended in its former lives, at the latest, if its witnesses can tell.
@@ -89,6 +91,7 @@ pub(crate) struct Admission {
     pub(crate) charter: Charter,
     /// This member's backup becomes the lineage's log.
     pub(crate) is_heir: bool,
+    pub(crate) earlier: Vec<Lineage>,
     /// What this member may have witnessed for the others, and forgotten.
     pub(crate) noted: BTreeMap<NodeName, Mark>,
 }
@@ -148,7 +151,12 @@ impl Rejoin {
                 noted.entry(other.clone()).and_modify(|held| *held = held.join(*mark)).or_insert(*mark);
             }
         }
-        let admission = Admission { source, floor, charter: self.charter().clone(), is_heir: false, noted };
+        let accounts = self.heard().map(|(_, account)| account).chain([&self.own]);
+        let mut earlier = Vec::from_iter(accounts.flat_map(|account| &account.earlier).copied());
+        earlier.sort_by_key(|lineage| lineage.0);
+        earlier.dedup();
+        let admission =
+            Admission { earlier, source, floor, charter: self.charter().clone(), is_heir: false, noted };
         match self.heir() {
             _ if self.obstacle().is_some() => None,
             Some((heir, Account { backup: Some(backup), .. })) if *heir == self.me => Some(Admission {
@@ -165,6 +173,10 @@ impl Rejoin {
     /// What only an operator can mend.
     pub(crate) fn obstacle(&self) -> Option<Trouble> {
         if let Some((_, heir)) = self.heir() {
+            let rivals = self.latest_backups().windows(2).any(|pair| pair[0].1.lineage != pair[1].1.lineage);
+            if rivals && self.restored_from.is_none() {
+                return Some(Trouble::RivalBackups);
+            }
             return heir.backup.is_none().then_some(Trouble::NoBackup);
         }
         let longest =
@@ -190,11 +202,19 @@ impl Rejoin {
         if self.everyone()?.any(|(_, account)| account.mark.log.index > 0) {
             return None;
         }
-        match &self.restored_from {
-            Some(named) => self.everyone()?.find(|(name, _)| *name == named),
-            None => (self.everyone()?.filter(|(_, account)| account.backup.is_some()))
-                .max_by_key(|(name, account)| (account.backup.as_ref().map(|it| it.rank()), *name)),
-        }
+        let heir = match &self.restored_from {
+            Some(named) => named,
+            None => self.latest_backups().into_iter().max_by_key(|(name, it)| (it.mark.log, *name))?.0,
+        };
+        self.everyone()?.find(|(name, _)| *name == heir)
+    }
+
+    /// Those of the lineages that no other is known to have followed.
+    fn latest_backups(&self) -> Vec<(&NodeName, &Backup)> {
+        let all = || {
+            self.everyone().into_iter().flatten().filter_map(|(name, it)| Some((name, it.backup.as_deref()?)))
+        };
+        all().filter(|(_, backup)| all().all(|(_, other)| !other.earlier.contains(&backup.lineage))).collect()
     }
 
     fn everyone(&self) -> Option<impl Iterator<Item = (&NodeName, &Account)>> {
@@ -246,6 +266,7 @@ mod tests {
             charter: charter(),
             chartered: true,
             backup: None,
+            earlier: Vec::new(),
             is_founding: false,
             once_had: None,
             mark,

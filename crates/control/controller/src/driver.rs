@@ -394,7 +394,9 @@ impl Driver {
 
     fn act(&mut self) {
         self.write_to_nodes();
-        let Some(leadership) = self.leadership.filter(|_| self.caught_up && self.committing.is_empty())
+        let Some(leadership) = self
+            .leadership
+            .filter(|_| self.caught_up && self.committing.is_empty() && self.handle.may_commit().is_ok())
         else {
             return;
         };

@@ -34,10 +34,10 @@ impl Handle {
 
     /// Returns once the state holds all that this lineage has committed before the call.
     pub(crate) async fn barrier(&self) -> Result<(), Unavailable> {
-        let seen = || self.0.state.borrow().seen();
-        let suspects = self.0.roster.beyond(seen());
+        let lacks = || self.0.state.borrow().lacks();
+        let suspects = self.0.roster.beyond(lacks());
         self.0.consensus.barrier().await?;
-        let ahead = suspects.into_iter().filter(|(_, theirs)| theirs.is_beyond(seen()));
+        let ahead = suspects.into_iter().filter(|(_, seen)| lacks()(*seen));
         self.0.ahead.send_replace(ahead.map(|(name, _)| name).collect());
         self.may_commit()
     }
@@ -78,8 +78,8 @@ pub(crate) async fn watch_for_nodes_ahead(handle: &Handle) -> Infallible {
     let mut reported = Vec::new();
     loop {
         sleep(LOOK_EVERY).await;
-        let seen = handle.0.state.borrow().seen();
-        if handle.0.roster.beyond(seen).is_empty() {
+        let lacks = handle.0.state.borrow().lacks();
+        if handle.0.roster.beyond(lacks).is_empty() {
             handle.0.ahead.send_replace(Vec::new());
         } else {
             _ = handle.barrier().await;

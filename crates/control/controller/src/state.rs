@@ -59,6 +59,8 @@ pub(crate) struct State {
     pub(crate) ledger: Ledger,
     pub(crate) access: Access,
     pub(crate) lineage: Lineage,
+    /// The number of its first plan, or zero if no restore began it.
+    first_plan: u64,
 }
 
 impl Machine for State {
@@ -122,9 +124,21 @@ impl State {
         Some(self.registry.newest()?.with_role(Role::Controller).count() / 2)
     }
 
-    pub(crate) fn seen(&self) -> Seen {
-        let Reached { rules, plan } = self.reached();
-        Seen { plan, rules, changes: self.access.log.count() + self.ledger.last_event() }
+    /// Says whether a node has seen what this state lacks. An earlier plan than the first shows that the lineage has begun twice.
+    pub(crate) fn lacks(&self) -> impl Fn(Seen) -> bool + use<> {
+        let (Reached { rules, plan }, first) = (self.reached(), self.first_plan);
+        let changes = self.access.log.count() + self.ledger.last_event();
+        move |seen| {
+            seen.plan > plan
+                || (1..first).contains(&seen.first_plan)
+                || seen.rules > rules
+                || seen.changes > changes
+        }
+    }
+
+    fn begin_plans(&mut self, at: Time) {
+        self.registry.begin_lineage(at);
+        self.first_plan = self.registry.version();
     }
 
     fn begin(&mut self, lineage: Lineage, at: Time) {
@@ -140,7 +154,7 @@ impl State {
         for token in self.access.revoke_all() {
             self.access.record(Deed::new(&by, "revoke-token", token), at);
         }
-        self.registry.begin_lineage(at);
+        self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at);
     }
 
@@ -154,7 +168,7 @@ impl State {
         let before = self.registry.version();
         start(&mut self.registry, controller.clone());
         if before == 0 && self.lineage != Lineage::FIRST {
-            self.registry.begin_lineage(at);
+            self.begin_plans(at);
             self.registry.revisions.retain(|revision| revision.version > 1);
         }
         if self.registry.version() != before {

@@ -117,6 +117,7 @@ impl Ledger {
     pub fn begin_lineage(&mut self, lineage: Lineage, at: Time) {
         self.lineage = lineage;
         self.alerts_raised = self.alerts_raised.max(at.0.saturating_mul(1000).max(0) as u64);
+        self.tail.seal_key = None;
         self.restore_hooks(at);
     }
 

@@ -111,3 +111,27 @@ test("a named token signs in under its role, and is signed out when it is revoke
   await see(admin, "revoke-token");
   await see(admin, "<b>New & Co");
 });
+
+test("a file that removes most rows is applied only once that is confirmed", async () => {
+  const page = await signedIn("settings");
+  await page.getByRole("link", { name: "Learn limits" }).click();
+  const offer = async (/** @type {number} */ length) => {
+    const rows = Array.from({ length }, (_, n) => `c${n},198.18.${n}.0/24\n`);
+    const choosing = page.waitForEvent("filechooser");
+    await press(page, "Preview a file…");
+    const buffer = Buffer.from(`customer,prefix\n${rows.join("")}`);
+    await (await choosing).setFiles({ name: "customers.csv", mimeType: "text/csv", buffer });
+    await press(page, "Apply…");
+  };
+  await offer(30);
+  await agree(page, "Replace anyway");
+  await see(page, "Applied as plan");
+  await offer(3);
+  await see(page, "27 of the 30 rows", "dialog");
+  await agree(page, "Replace anyway");
+  assert.equal((await cluster.get(SERVER, "plans")).rows, 30);
+  await page.getByLabel("Remove them").check();
+  await agree(page, "Replace anyway");
+  await see(page, "Applied as plan");
+  assert.equal((await cluster.get(SERVER, "plans")).rows, 3);
+});

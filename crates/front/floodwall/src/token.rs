@@ -86,7 +86,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             eprintln!("Copy the folders in {} to their hosts again.", bundles.display());
         }
         eprintln!(
-            "Restart the controllers and enforcers in turn. The old tokens end at every controller with the first restart, and each takes the new ones with its own."
+            "Restart the controllers and enforcers in turn. Every controller changes to the new tokens with the first restart, and each enforcer with its own."
         );
     }
     let token = match args.edge {

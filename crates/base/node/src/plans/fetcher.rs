@@ -36,8 +36,8 @@ pub(crate) struct Fetcher {
     held: BTreeMap<PlanDigest, Arc<Plan>>,
     /// The offer in use. Plans from the cache are no offer: any controller's word outranks them.
     adopted: Vec<PlanId>,
-    /// The version of the newest plan of this lineage that the cache had.
-    cached_version: u64,
+    /// The version of the newest plan of this lineage that the cache had, or else of the first that was adopted.
+    pub(crate) first_version: u64,
     /// One plan is fetched at a time: from whom, which, and since when.
     asked: Option<(Vec<NodeName>, PlanDigest, Instant)>,
     decoding: Option<Offloaded<Decoded>>,
@@ -47,7 +47,7 @@ impl Fetcher {
     pub(crate) async fn open(env: &Env) -> Self {
         let (cache, lineage, mut held) = Cache::open(env.disk.clone(), env.lineage).await;
         let own = held.iter().filter(|_| lineage == env.lineage);
-        let cached_version = own.map(|(_, plan)| plan.version).max().unwrap_or(0);
+        let first_version = own.map(|(_, plan)| plan.version).max().unwrap_or(0);
         if lineage != env.lineage {
             // An enforcer needs some plan to go on filtering until the restored controllers answer.
             held.retain(|_| env.me.role == Role::Enforcer);
@@ -66,7 +66,7 @@ impl Fetcher {
             vouchers: Vouchers::default(),
             held: held.into_iter().collect(),
             adopted: Vec::new(),
-            cached_version,
+            first_version,
             asked: None,
             decoding: None,
         }
@@ -145,9 +145,9 @@ impl Fetcher {
 
     /// The highest version that a plan of this lineage has had here, or one more if a controller gives it to another.
     pub(crate) fn seen(&self) -> u64 {
-        let Some(held) = self.adopted.last() else { return self.cached_version };
+        let Some(held) = self.adopted.last() else { return self.first_version };
         let is_reused = |id: &PlanId| id.version == held.version && id.digest != held.digest;
-        self.cached_version.max(held.version + u64::from(self.offers.values().flatten().any(is_reused)))
+        self.first_version.max(held.version + u64::from(self.offers.values().flatten().any(is_reused)))
     }
 
     /// Asks for what the newest offer lacks. Once nothing is lacking, returns its plans, once.
@@ -166,6 +166,9 @@ impl Fetcher {
                 self.asked = Some((from, lacking.digest, now));
             }
             return None;
+        }
+        if self.first_version == 0 {
+            self.first_version = offer.last()?.version;
         }
         self.adopted = offer.clone();
         self.held.retain(|digest, _| offer.iter().any(|id| id.digest == *digest));

@@ -454,3 +454,30 @@ async fn a_restore_that_crashes_interrupt_still_ends_with_the_backup_and_nothing
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_names_no_backup_goes_on_from_the_longest_log_of_the_latest_lineage() {
+    let mut cluster = Cluster::running(3).await;
+    let first = cluster.world.disk_image("a");
+    cluster.restore(first.clone()).await;
+    cluster.read_soon("a").await;
+    for _ in 0..20 {
+        cluster.push("a", 1).await.unwrap();
+    }
+    let abandoned = cluster.world.disk_image("a");
+    cluster.restore(first.clone()).await;
+    cluster.read_soon("a").await;
+    let lagging = cluster.world.disk_image("a");
+    cluster.start_from("b", DiskImage::default()).await;
+    cluster.read_soon("b").await;
+    cluster.push("b", 2).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.stop_all();
+    cluster.world.restore_disk("a", lagging);
+    cluster.world.restore_disk("c", abandoned);
+    cluster.world.declare_restore(None);
+    cluster.start_all().await;
+    assert_eq!(cluster.read("c").await, Err(Unavailable::Halted(Trouble::RivalBackups)));
+    cluster.start_from("c", first).await;
+    assert_eq!(cluster.read_soon("c").await, [2]);
+}

@@ -278,3 +278,19 @@ async fn one_node_that_claims_to_be_ahead_is_named_and_stops_nothing() {
     block(&cluster, 1).await;
     assert_eq!(cluster.controllers["c0"].nodes_ahead(), ["a0".into()]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_declaration_does_not_serve_for_a_second_restore() {
+    let mut cluster = Cluster::running(1).await;
+    let backup = cluster.world.disk_image("c0");
+    cluster.restore(backup.clone()).await;
+    REPLICAS.into_iter().for_each(|name| cluster.kill(name));
+    CONTROLLERS.into_iter().for_each(|name| cluster.world.restore_disk(name, DiskImage::default()));
+    cluster.world.restore_disk("c0", backup);
+    cluster.restart_controllers().await;
+    for name in REPLICAS {
+        cluster.start(name).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(cluster.rules("c0").await.unwrap_err().to_string().contains("floodwall restore"));
+}

@@ -165,7 +165,9 @@ pub(super) async fn changes(
     let lane = api.plan_lane.clone();
     let work = async move {
         let version = InForce::read(&api).await?.number(&version)?;
-        let (_, old) = texts::kept(&api, query.since.unwrap_or(version.saturating_sub(1)))?;
+        let before =
+            api.controller.registry(|it| it.revisions().map(|it| it.version).rfind(|it| *it < version));
+        let (_, old) = texts::kept(&api, query.since.or(before).unwrap_or(0))?;
         let (_, new) = texts::kept(&api, version)?;
         offload(move || {
             let old = Texts::unpack(&old)?.plan()?;

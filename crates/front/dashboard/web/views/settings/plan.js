@@ -54,7 +54,7 @@ export const planTab = ({ version }) => {
         [
           "Changes",
           (plan) =>
-            records.some(({ version, kept }) => kept && version === plan.version - 1)
+            records.find(({ version }) => version < plan.version)?.kept
               ? h("a", { href: changed({ version: plan.version }) }, "Show")
               : UNKNOWN,
         ],
