@@ -12,7 +12,18 @@ import sys
 import threading
 import time
 
-from ops_rig import CONTROL, HOSTS, Cluster, NotJudged, judge, machines, read, say, until, write
+from ops_rig import (
+    CONTROL,
+    HOSTS,
+    Cluster,
+    NotJudged,
+    judge,
+    machines,
+    read,
+    say,
+    until,
+    write,
+)
 
 OLDER, NEWER, NEW = "198.18.0.9", "198.18.0.11", "127.0.5.9"
 

@@ -132,12 +132,12 @@ impl Webhook {
 
 /// Each event with its recorded peak, and with how many edges have its rule.
 async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Reach)>, Failure> {
-    let mut news = Vec::new();
-    for event in events {
+    let describe = async |event: &Event| {
         let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
         let reach = if blocks { sender.reach(event).await } else { Reach::All };
-        news.push((sender.with_recorded_peak(event).await, reach));
-    }
+        (sender.with_recorded_peak(event).await, reach)
+    };
+    let news = futures_util::future::join_all(events.iter().map(describe)).await;
     // That took time, in which a successor may have delivered these events and later ones.
     if !news.is_empty() && !sender.still_leads().await {
         return Err(Failure::Undelivered("this controller may no longer lead".into()));

@@ -15,6 +15,8 @@ const RECENT: usize = 4000;
 const PAGE_EVENTS: usize = 1000;
 /// A hook that is further behind than this many pages misses the oldest.
 const MOST_PAGES: usize = 1000;
+/// The same, so that a snapshot still fits in one message.
+const MOST_PAGE_BYTES: usize = 96 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -77,7 +79,12 @@ impl Journal {
             let events = Vec::from_iter(self.recent.drain(..PAGE_EVENTS));
             self.pages
                 .push_back(Page { last: events[PAGE_EVENTS - 1].sequence, events: Packed::new(&events) });
-            let excess = self.pages.len().saturating_sub(MOST_PAGES);
+            let mut bytes = 0;
+            let kept = self.pages.iter().rev().take(MOST_PAGES).take_while(|page| {
+                bytes += page.events.bytes();
+                bytes <= MOST_PAGE_BYTES
+            });
+            let excess = self.pages.len() - kept.count();
             self.dropped = self.pages.drain(..excess).fold(self.dropped, |_, page| page.last);
         }
         if kind == EventKind::End {

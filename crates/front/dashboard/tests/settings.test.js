@@ -121,6 +121,7 @@ test("a file that removes most rows is applied only once that is confirmed", asy
     await press(page, "Preview a file…");
     const buffer = Buffer.from(`customer,prefix\n${rows.join("")}`);
     await (await choosing).setFiles({ name: "customers.csv", mimeType: "text/csv", buffer });
+    await page.getByText("Applied as plan").waitFor({ state: "detached" });
     await press(page, "Apply…");
   };
   await offer(30);

@@ -132,7 +132,7 @@ export const limitsTab = () => {
         ),
       ),
       " ",
-      isAdmin && button("Apply…", () => askToApply(files), !preview.value),
+      isAdmin && button("Apply…", () => askToApply(files), isBusy || !preview.value),
     ];
     return [
       panel("Limits", actions, controls, outcome && h("p.empty", { role: "status" }, outcome)),
