@@ -7,12 +7,15 @@
 //!
 //! `journal/chance.md` derives the constants and measures the rate of false blocks.
 
+use std::collections::BTreeSet;
 use std::ops::{Add, AddAssign, Mul, Sub};
 
 /// The log-likelihood ratio that a span must reach.
 pub const THRESHOLD: f64 = 20.0;
 /// Spans under a second give luck the most tries, so they need this much more.
-const SHORT_SPAN_COST: f64 = 1.0;
+const SHORT_SPAN_COST: f64 = 2.0;
+/// A burst of one second has no longer span to make up for its slack. So spans from a second to this many need this much less.
+const BURST: (f64, f64) = (1.05, 1.0);
 /// Traffic at this part of a limit is innocent, from this worth on. Between the two pairs the part rises evenly, so
 /// that an error in the measured worth matters little.
 const INNOCENT: [(f64, f64); 2] = [(INNOCENT_LOAD, 100.0), (0.9, 145.0)];
@@ -35,10 +38,10 @@ pub fn spans_ms() -> impl Iterator<Item = i64> {
 }
 
 /// The same and more, for samples with slack, since a span that is a little too short loses a whole turn of them. There is
-/// one for every 50 ms up to 5 s, and one for a second that does not start with a slice.
+/// one for every 50 ms up to 4 s, one for every second, and one for a second that does not start with a slice.
 pub fn close_spans_ms() -> impl Iterator<Item = i64> {
-    let close = (SPANS_MS[0]..=1000).step_by(50).chain([1025]).chain((1050..=5000).step_by(50));
-    close.chain(spans_ms().filter(|ms| *ms > 5000))
+    let close = (SPANS_MS[0]..4000).step_by(50).chain((4000..SPANS_MS[1]).step_by(1000)).chain([1025]);
+    close.chain(spans_ms()).collect::<BTreeSet<_>>().into_iter()
 }
 
 /// Some samples in one unit, packets or bytes, scaled to the wire.
@@ -70,6 +73,18 @@ impl Samples {
 
     /// The log-likelihood ratio of their own rate over `seconds` against innocent traffic. The limit is in their unit.
     #[inline]
+    pub fn ratio(self, usual_worth: f64, limit: f64, seconds: f64) -> f64 {
+        let load = self.sum / (limit * seconds);
+        if load <= INNOCENT_LOAD {
+            return 0.0;
+        }
+        // No sample weighs less than one, whatever rounding has done to the squares.
+        let worth = self.worth(limit).clamp(0.0, limit);
+        surprise(load, innocent_load(worth.max(usual_worth))) * worth * seconds
+    }
+
+    /// That ratio as it counts towards the [`THRESHOLD`] in a span of this length.
+    #[inline]
     pub fn evidence(self, limit: f64, seconds: f64) -> f64 {
         self.evidence_after(0.0, limit, seconds)
     }
@@ -77,14 +92,12 @@ impl Samples {
     /// The same for a target whose traffic has a [`Self::usual_worth`].
     #[inline]
     pub fn evidence_after(self, usual_worth: f64, limit: f64, seconds: f64) -> f64 {
-        let load = self.sum / (limit * seconds);
-        if load <= INNOCENT_LOAD {
-            return 0.0;
+        let evidence = self.ratio(usual_worth, limit, seconds);
+        match seconds {
+            ..1.0 => (evidence - SHORT_SPAN_COST).max(0.0),
+            _ if seconds <= BURST.0 => evidence * THRESHOLD / (THRESHOLD - BURST.1),
+            _ => evidence,
         }
-        // No sample weighs less than one, whatever rounding has done to the squares.
-        let worth = self.worth(limit).clamp(0.0, limit);
-        let cost = if seconds < 1.0 { SHORT_SPAN_COST } else { 0.0 };
-        (surprise(load, innocent_load(worth.max(usual_worth))) * worth * seconds - cost).max(0.0)
     }
 
     /// The worth of a target's whole known traffic if that has been near the limit, and otherwise zero. A lucky span has

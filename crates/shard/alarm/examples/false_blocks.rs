@@ -15,7 +15,7 @@ use floodwall_wire::alarm::SLICE_MS;
 use rand::prelude::*;
 use rand_distr::Poisson;
 
-const DRAWS: usize = 4500;
+const DRAWS: usize = 20_000;
 const MINUTE: usize = 60_000 / SLICE_MS as usize;
 const NEAR: usize = 2000 / SLICE_MS as usize;
 const SLICE_SECONDS: f64 = SLICE_MS as f64 / 1000.0;

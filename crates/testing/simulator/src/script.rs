@@ -132,6 +132,17 @@ impl Script {
         self.longest_flow_ms() > 0 && formats[router as usize % formats.len()] != Format::Sflow
     }
 
+    /// The most slack that a router's samples have in a span. An sFlow backlog does not say when in its stall a packet passed.
+    pub(crate) fn slack_ms(&self, router: u32, span: Span) -> i64 {
+        let scenario = self.traffic.scenario();
+        let is_sflow =
+            scenario.routers.formats[router as usize % scenario.routers.formats.len()] == Format::Sflow;
+        let stalls = scenario.stalls.iter().zip(self.stalls());
+        let own =
+            stalls.filter(|(stall, during)| is_sflow && router < stall.routers && during.overlaps(span));
+        own.map(|(_, during)| during.to.ms_since(during.from)).sum()
+    }
+
     /// When some routers export nothing.
     pub(crate) fn silences(&self) -> impl Iterator<Item = Span> {
         self.traffic.scenario().stalls.iter().map(|stall| {

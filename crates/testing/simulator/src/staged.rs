@@ -108,8 +108,7 @@ fn a_filter_that_the_leader_dismisses_is_not_put_back_by_a_follower() {
 
 /// A flood of five protocols begins in second 102. Its UDP is over the limit only with the dead collector's share.
 #[test]
-#[should_panic(expected = "a flood of five protocols is stopped")]
-fn known_issue_a_protocol_whose_rise_is_plain_only_after_a_second_is_added() {
+fn a_protocol_whose_rise_is_plain_only_after_a_second_is_added() {
     assert_holds(33_023_514, &[(79.8, 113.7, crash("collector-2", Disk::Intact))]);
 }
 

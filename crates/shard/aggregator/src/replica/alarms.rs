@@ -54,7 +54,7 @@ impl Replica {
         let crossings = self.detector.poll_crossings();
         if !crossings.is_empty() {
             let is_new = |crossing: &&Crossing| crossing.detected_at >= now.time;
-            self.metrics.crossings.inc_by(crossings.iter().filter(is_new).count() as u64);
+            self.metrics.crossings.inc_by(self.detector.take_new_proofs());
             let is_renewed = |crossing: &&Crossing| now.time.ms_since(crossing.arrived_at) < RENEWED_MS;
             self.readings.handle_proofs(crossings.iter().filter(|it| is_new(it) || is_renewed(it)));
             self.outputs.push_front(Output::Evidence(Evidence::Crossings {

@@ -14,9 +14,10 @@ use foldhash::quality::FixedState;
 use ipnet::IpNet;
 
 use super::CollectorId;
-use super::visible::FLOODS_SAY;
 use crate::bits_of;
 
+/// A flood's own traffic shows who carries its target as much as this part of a second at the limit does.
+pub(super) const FLOODS_SAY: f64 = 0.1;
 const KEPT_MS: i64 = 10_000;
 const STRETCH_MS: i64 = 1000;
 /// Signs are thinned to at least this weight, which leaves forty for a second at a limit.

@@ -8,12 +8,10 @@ use ipnet::IpNet;
 
 use super::Detector;
 use super::aside::{Aside, inside};
-use super::classes::Known;
-use super::deadline::is_overdue;
+use super::choice::{Choice, Decision, Ground, Rest, choose};
 use super::log::HORIZON;
-use super::narrower::{PROOF_MS, Traffic};
-use super::proof::{Proof, Verdict, is_left, prove};
-use super::series::{Amount, Condensed, Piece, Share, Slice, extent, units};
+use super::proof::{Proof, Verdict, prove};
+use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
 use super::track::{Case, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
@@ -34,32 +32,10 @@ const DEAR: usize = 100_000;
 const PAUSE_MS: [i64; 2] = [4, 250];
 /// A replica that is behind waits this many times as long.
 const PAUSES_BEHIND: i64 = 8;
-/// A wide target that waits for narrower ones is judged again this soon, even if nothing comes.
+/// A flood whose rule has yet to be chosen is judged again this soon, even if nothing comes.
 const WAITING_MS: i64 = 15;
-/// The same for a target whose choice of classes is unsettled.
+/// A choice that may grow is made again this soon, or after an eighth of its age.
 const CHOOSING_MS: i64 = 50;
-/// A wide flood waits at least this long for what may yet come of its hosts' traffic, however long it took to prove.
-const LEAST_WAIT_MS: i64 = 700;
-/// When that wait is over, it is judged on what arrived at least this long ago, so that a flood which has just begun on
-/// one more host is not taken for a part of it.
-const SETTLED_SECONDS: f64 = 0.5;
-/// What narrower floods leave is blocked without a wait if it has this load, or this part of all traffic in its time.
-/// Less may be only those of them that have had the worst luck.
-const PLAIN_REST: (f64, f64) = (2.0, 0.5);
-
-/// Which of a wide target's narrower ones are taken to be on course.
-#[derive(Clone, Copy)]
-pub(super) enum Width<'a> {
-    /// Those that may be, with what late routers and silent collectors have of a flood in these slices.
-    Expected(&'a Range<Slice>),
-    /// Those that are, by what has arrived.
-    Arrived {
-        /// The newest traffic is left out.
-        is_settled: bool,
-    },
-    /// None but those that are flooded.
-    Proved,
-}
 
 /// What a look at a target found, and what it cost.
 #[derive(Default)]
@@ -67,28 +43,7 @@ pub(super) struct Finding {
     pub(super) verdict: Verdict,
     /// The traffic that the verdict's proof rests on.
     pub(super) shares: Vec<Share>,
-    /// The same with what is known of its past, for a wide target.
-    pub(super) known: Option<Vec<Known>>,
-    /// A wide target is proved flooded, but narrower ones may yet explain that.
-    waits: bool,
-    /// Only traffic that has yet to arrive could, and it is waited for until then.
-    waits_until: Option<Time>,
-    /// It has no time left for any wait.
-    pub(super) is_overdue: bool,
     pub(super) work: usize,
-}
-
-impl Finding {
-    /// Whether the flood that is proved is more than the fringe of narrower ones in the `whole` of a target's traffic.
-    fn is_plain_part_of(&self, whole: &[Share], matched: ClassSet) -> bool {
-        self.verdict.proof.as_ref().is_some_and(|Proof { limit, load, flood, .. }| {
-            let in_flood = |shares: &[Share]| {
-                let left = shares.iter().filter(|share| is_left(share, limit, matched));
-                left.fold(Amount::default(), |sum, share| sum + share.within(flood)).load(units(limit.limit))
-            };
-            *load >= PLAIN_REST.0 || in_flood(&self.shares) >= PLAIN_REST.1 * in_flood(whole)
-        })
-    }
 }
 
 impl Detector {
@@ -115,7 +70,9 @@ impl Detector {
                 Test::Spared => inside(&self.tree.spared, target).next().is_some(),
             };
             if !applies {
-                self.tree.track(target).into_iter().for_each(|track| track.proved[test as usize] = None);
+                self.tree.track(target).into_iter().for_each(|track| {
+                    (track.proved[test as usize], track.waits_since[test as usize]) = (None, None)
+                });
                 continue;
             }
             all.work += self.repeat(target, row, test, found);
@@ -124,7 +81,6 @@ impl Detector {
             // Traffic that only raises an alert is looked at when that is repeated.
             if test == Test::Chosen || !is_proved(self, test) {
                 trigger = if test == Test::Spared { trigger } else { test };
-                all.waits |= finding.waits;
                 all.verdict.join(&finding.verdict);
             }
         }
@@ -151,14 +107,11 @@ impl Detector {
             (track.is_quiet, track.loud_at) = (false, now);
         }
         track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
-        if Test::ALL
-            .iter()
-            .filter_map(|test| track.choosing(*test, now))
-            .any(|it| it.is_unsettled(&all.verdict, now))
-        {
-            self.agenda.add(target, track, now.plus_ms(pause_ms.max(CHOOSING_MS)));
+        let open = Test::ALL.iter().filter_map(|test| track.choosing(*test, now));
+        if let Some(at) = open.filter(|(choice, _)| choice.taken.may_grow()).map(|(_, at)| *at).max() {
+            self.agenda.add(target, track, now.plus_ms(pause_ms.max(CHOOSING_MS).max(now.ms_since(at) / 8)));
         }
-        if all.waits {
+        if track.waits_since.iter().any(Option::is_some) {
             self.agenda.add(target, track, now.plus_ms(pause_ms.max(WAITING_MS)));
         }
         all.work
@@ -178,28 +131,56 @@ impl Detector {
         from: Slice,
         found: &mut Vec<Crossing>,
     ) -> Finding {
-        let case = self.case(target, row, test);
-        let covered = case.track.covered(test);
+        let (case, now) = (self.case(target, row, test), self.now);
+        let (covered, open) = (case.track.covered(test), case.track.choosing(test, now));
         let mut finding = self.look(case, covered, from);
-        let Some(choice) = self.choose(case, covered, &mut finding) else {
-            let track = self.tree.track(target).expect("it is tracked");
-            track.choices[test as usize].take_if(|it| it.waits);
-            track.waits_until[test as usize] = finding.waits_until;
+        let Verdict { proof, crossing: second, .. } = &finding.verdict;
+        let is_due = |(choice, _): &&(Choice, Time)| {
+            !covered.is_empty() && (second.is_some() || choice.taken.may_grow())
+        };
+        let (ground, onset, chosen_at) = match (proof, open.filter(is_due)) {
+            (Some(proof), _) => (Ground::Proved(proof), proof.flood.start, now),
+            (None, Some((choice, at))) => (Ground::Open(choice), choice.proof.flood.start, *at),
+            (None, None) => {
+                self.tree.track(target).expect("it is tracked").waits_since[test as usize] = None;
+                return finding;
+            }
+        };
+        finding.work *= if case.track.level == Level::Host { 1 } else { 1 + CLEARING };
+        let proved_at = case.track.waits_since[test as usize].unwrap_or(now);
+        let decision = match self.has_all_sums(case) {
+            true => choose(&self.gather(case, covered, onset), ground),
+            false => Decision::Wait,
+        };
+        let Decision::Match(choice, rest) = decision else {
+            self.tree.track(target).expect("it is tracked").waits_since[test as usize] = Some(proved_at);
             return finding;
         };
-        let (classes, waits) = (choice.taken.classes, choice.waits);
-        let mut crossing = self.crossing(case, &finding.shares, &choice.proof, covered, classes);
-        crossing.detected_at = crossing.detected_at.min(choice.proved_at);
+        let classes = choice.taken.classes;
+        let crossing = (classes != covered.as_matched()).then(|| {
+            let shares = rest.as_ref().map_or(&finding.shares, |rest| &rest.shares);
+            let crossing = self.crossing(case, shares, &choice.proof, covered, classes);
+            // Floods on narrower targets may have lifted a wide one before its own began.
+            let crossed_by = rest.as_ref().filter(|_| proved_at < now).and_then(Rest::crossed_by);
+            let proved_at = crossed_by.map_or(proved_at, |slice| self.time(slice).max(proved_at));
+            Crossing { detected_at: crossing.detected_at.min(proved_at), ..crossing }
+        });
         let track = self.tree.track(target).expect("it is tracked");
-        track.choices[test as usize] = Some(Box::new(choice));
-        if waits {
-            return finding;
-        }
-        track.waits_until[test as usize] = None;
+        (track.choices[test as usize], track.waits_since[test as usize]) =
+            (Some(Box::new((choice, chosen_at))), None);
+        let Some(crossing) = crossing else { return finding };
         found.push(crossing.clone());
         self.keep_proof(target, test, crossing);
         let left = self.look(self.case(target, row, test), classes, from);
         Finding { work: finding.work + left.work, ..left }
+    }
+
+    /// Whether a wide target's sums have come from all the collectors that can be waited for.
+    fn has_all_sums(&self, Case { track, .. }: Case<'_>) -> bool {
+        let (watch, asked_at) = track.asked;
+        track.level == Level::Host
+            || self.collectors.have_answered(watch, self.now)
+            || self.now.ms_since(asked_at) >= ANSWER_MS
     }
 
     /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if
@@ -226,13 +207,12 @@ impl Detector {
     }
 
     /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.
-    pub(super) fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
+    fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
         let (limits, from) = (case.test.limits(case.row, case.target), from.max(case.floor));
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
             verdict: prove(&shares, from, &limits, matched),
             work: read + extent(&shares, from).len() + LOOK,
             shares,
-            ..Finding::default()
         };
         let mut found = try_on(self.shares(case, from), from);
         if (found.verdict.crossing.is_some() || found.verdict.is_unsure) && from > case.floor {
@@ -240,62 +220,21 @@ impl Detector {
             let verdict = Verdict { highest: found.verdict.highest, ..whole.verdict };
             found = Finding { verdict, work: found.work + whole.work, ..whole };
         }
-        if let Some(proof) = found.verdict.proof.take_if(|_| case.track.level != Level::Host) {
-            if self.is_for_another_shard(case.target, &proof.flood) {
-                return found;
-            }
-            let (watch, asked_at) = case.track.asked;
-            if self.collectors.have_answered(watch, self.now) || self.now.ms_since(asked_at) >= ANSWER_MS {
-                self.choose_width(case, matched, &proof.flood, &mut found);
-            }
-            found.waits = found.verdict.proof.is_none();
-        }
+        let is_wide = case.track.level != Level::Host;
+        found.verdict.proof.take_if(|proof| is_wide && self.is_for_another_shard(case.target, &proof.flood));
         found
     }
 
-    /// Proves a wide target's `flood` again without its narrower targets. If only what may yet come could explain it, that
-    /// is waited for, and then what has arrived decides.
-    fn choose_width(&self, case: Case<'_>, matched: ClassSet, flood: &Range<Slice>, found: &mut Finding) {
-        let (limits, work) = (case.test.limits(case.row, case.target), found.work);
-        let is_proved = |width: Width<'_>, found: &mut Finding| {
-            let known = self.known_traffic(case, width);
-            found.shares = known.iter().map(|it| it.placed).collect();
-            found.verdict.proof = prove(&found.shares, case.floor, &limits, matched).proof;
-            (found.known, found.work) = (Some(known), found.work + CLEARING * work);
-            found.verdict.proof.is_some()
-        };
-        let whole = std::mem::take(&mut found.shares);
-        if !self.may_be_first_scan(case, &whole, flood)
-            && is_proved(Width::Expected(flood), found)
-            && found.is_plain_part_of(&whole, matched)
-        {
-            return;
+    /// The same without the narrower targets that are on course, for a flood whose width has been chosen.
+    pub(super) fn look_at_rest(&self, case: Case<'_>, matched: ClassSet) -> Finding {
+        let mut found = self.look(case, matched, case.floor);
+        if let Some(whole) = found.verdict.proof.take_if(|_| case.track.level != Level::Host) {
+            found.work *= 1 + CLEARING;
+            if let Some(rest) = self.gather(case, matched, whole.flood.start).arrived_rest() {
+                (found.shares, found.verdict.proof) = (rest.shares, Some(rest.proof));
+            }
         }
-        found.work += CLEARING * work;
-        let unproved = self.cleared(case, Width::Proved).pieces;
-        let of_host = case.test.limits(case.row, case.target.addr().into());
-        if is_overdue(
-            [&unproved, &self.slowly_proved(case.target)],
-            [&limits[0], &of_host[0]],
-            matched,
-            self.slice(self.now),
-        ) {
-            found.is_overdue = is_proved(Width::Proved, found);
-            return;
-        }
-        if !is_proved(Width::Arrived { is_settled: false }, found) {
-            return;
-        }
-        let deadline = || self.now.plus_ms((PROOF_MS - self.arriving_for(case, flood)).max(LEAST_WAIT_MS));
-        let until = case.track.waits_until[case.test as usize].unwrap_or_else(deadline);
-        // Hosts that have lost evidence to a break get their time anew, but not at each of many breaks.
-        let anew = self.collectors.whole_from.min(until).plus_ms(PROOF_MS);
-        let is_renewal = case.track.covered(case.test) != matched;
-        if !is_renewal
-            && (self.now < until.max(anew) || !is_proved(Width::Arrived { is_settled: true }, found))
-        {
-            (found.verdict.proof, found.known, found.waits_until) = (None, None, Some(until));
-        }
+        found
     }
 
     /// Renews a proof. The last seconds nearly always do, which matters when tens of thousands are unanswered.
@@ -306,45 +245,10 @@ impl Detector {
             let (shares, read) = self.shares(case, from);
             let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
             if verdict.proof.is_some() {
-                return Finding { verdict, work: read + LOOK, shares, ..Finding::default() };
+                return Finding { verdict, work: read + LOOK, shares };
             }
         }
-        self.look(case, matched, case.floor)
-    }
-
-    /// A target's own traffic, less that of the narrower targets that are flooded or on course to get a rule.
-    pub(super) fn cleared(&self, case: Case<'_>, width: Width<'_>) -> Traffic<'_> {
-        let (Case { target, row, test, floor, .. }, mut traffic) = (case, Traffic::default());
-        let Traffic { pieces, past } = &mut traffic;
-        self.tree.own(
-            (target, row, test),
-            floor,
-            |piece| pieces.push(piece),
-            |to, share| past.push((to, share)),
-        );
-        if target.prefix_len() < target.max_prefix_len() {
-            let mut doubted: Vec<_> = pieces.extract_if(.., |piece| piece.share.tag.is_doubted()).collect();
-            let visible = match width {
-                Width::Expected(flood) => Some(self.expected(case, pieces, flood)),
-                Width::Arrived { .. } => Some(self.arrived()),
-                Width::Proved => None,
-            };
-            // Doubted traffic proves nothing, but it may be the rest of a narrower flood.
-            if matches!(width, Width::Expected(_)) {
-                pieces.append(&mut doubted);
-            }
-            for level in [Level::Host, Level::Subnet] {
-                let narrower = row.target(level, target.addr());
-                if narrower.prefix_len() > target.prefix_len() {
-                    traffic.remove_narrower(narrower, &test.limits(row, narrower), visible.as_ref());
-                }
-            }
-            if let (Width::Arrived { is_settled: true }, Some(visible)) = (width, visible) {
-                traffic.pieces.retain(|piece| visible.age(piece) >= SETTLED_SECONDS);
-            }
-            traffic.pieces.extend(doubted);
-        }
-        traffic
+        self.look_at_rest(case, matched)
     }
 
     /// The never-block range inside a target that gets the most packets in a span. A flood on such ranges is reported

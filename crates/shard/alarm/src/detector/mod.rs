@@ -5,14 +5,12 @@ mod aside;
 mod bucket;
 mod carriers;
 mod choice;
-mod classes;
 mod collectors;
 mod copies;
-mod deadline;
+mod gather;
 mod judge;
 mod log;
 mod merge;
-mod narrower;
 mod plans;
 mod proof;
 mod reading;
@@ -21,8 +19,6 @@ mod series;
 mod sure;
 mod track;
 mod tree;
-mod turns;
-mod visible;
 mod warmth;
 
 use std::cmp::Reverse;
@@ -105,6 +101,7 @@ pub struct Detector {
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
     aged_at: Time,
+    new_proofs: u64,
 }
 
 impl Detector {
@@ -135,6 +132,7 @@ impl Detector {
             is_behind: false,
             is_skipping: false,
             aged_at: now,
+            new_proofs: 0,
         }
     }
 
@@ -267,6 +265,11 @@ impl Detector {
         self.tree.inside(target).any(|node| {
             node.track.as_ref().is_some_and(|track| track.proved[Test::Chosen as usize].is_some())
         })
+    }
+
+    /// How many crossings it has sent for the first time since this was last asked.
+    pub fn take_new_proofs(&mut self) -> u64 {
+        std::mem::take(&mut self.new_proofs)
     }
 
     /// How many prefixes it has asked the collectors to watch.

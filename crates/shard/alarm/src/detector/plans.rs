@@ -8,7 +8,6 @@ use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, Sieve,
 use ipnet::IpNet;
 use itertools::Itertools;
 
-use super::judge::Width;
 use super::proof::prove;
 use super::series::{Condensed, Piece, Slice};
 use super::track::Test;
@@ -161,7 +160,7 @@ impl Detector {
             return 0;
         }
         let (pieces, mut by_row) = (
-            self.cleared(case, Width::Arrived { is_settled: false }).pieces,
+            self.gather(case, ClassSet::NONE, self.slice(self.now)).without_arrived_suspects().pieces,
             BTreeMap::<_, Condensed<()>>::new(),
         );
         for piece in &pieces {

@@ -112,23 +112,15 @@ pub(super) fn prove(shares: &[Share], from: Slice, limits: &[ClassLimit], matche
     verdict
 }
 
-/// Where the last flood in some traffic ends, however old it is, and whether the traffic has lately crossed a limit
-/// by what may be chance.
-pub(super) fn flooded_until(shares: &[Share], limits: &[ClassLimit]) -> (Option<Slice>, bool) {
-    let (range, mut until, mut has_crossed) = (extent(shares, Slice::MIN), None, false);
-    let recent = shares.iter().filter(|share| share.age == Age::Recent).map(Share::first).min();
-    for limit in limits {
+/// Where the last flood in some traffic ends, however old it is.
+pub(super) fn flooded_until(shares: &[Share], limits: &[ClassLimit]) -> Option<Slice> {
+    let range = extent(shares, Slice::MIN);
+    let under = |limit: &ClassLimit| {
         let left = shares.iter().filter(|share| is_left(share, limit, ClassSet::NONE));
         let trial = Trial::new(range.clone(), left.collect(), limit);
-        for run in trial.runs(range.start).into_iter().rev() {
-            if trial.is_flood(&run) {
-                until = until.max(run.last().copied());
-                break;
-            }
-            has_crossed |= recent.is_some_and(|first| run.last() > Some(&first));
-        }
-    }
-    (until, has_crossed)
+        trial.runs(range.start).into_iter().rfind(|run| trial.is_flood(run))?.last().copied()
+    };
+    limits.iter().filter_map(under).max()
 }
 
 /// The evidence that a span holds, and the span.

@@ -6,7 +6,7 @@ use floodwall_model::{Class, ClassSet, Crossing, Row};
 use ipnet::IpNet;
 
 use super::Detector;
-use super::classes::LEAST_RISE;
+use super::choice::LEAST_RISE;
 use super::judge::USUAL_REACH;
 use super::proof::{Proof, seconds};
 use super::series::{Amount, Share, units};
@@ -34,6 +34,7 @@ impl Detector {
             (self.tree.track(target).expect("it is tracked"), self.now.plus_ms(REPEAT.0));
         let peaks =
             peaks(&crossing, track.proved[test as usize].as_ref().map(|it| it.peaks).unwrap_or_default());
+        self.new_proofs += u64::from(track.proved[test as usize].is_none());
         let crossing = Crossing { matched: track.matched(test), ..crossing };
         track.proved[test as usize] =
             Some(Box::new(Proved { crossing, repeat_at, repeats: 0, is_overtaken: false, peaks }));
@@ -97,9 +98,7 @@ impl Detector {
         let fewer =
             [ended.as_matched(), ended | light].map(|gone| (classes.without(gone) | matched).as_matched());
         let suffices = |fewer: &ClassSet| {
-            *fewer != classes
-                && *fewer != matched
-                && self.look(case, *fewer, case.floor).verdict.proof.is_none()
+            *fewer != classes && *fewer != matched && self.look_at_rest(case, *fewer).verdict.proof.is_none()
         };
         fewer.into_iter().find(suffices).unwrap_or(classes)
     }

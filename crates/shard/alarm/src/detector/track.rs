@@ -8,9 +8,9 @@ use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row, Time, c
 use ipnet::IpNet;
 
 use super::bucket::{Bucket, Shape};
-use super::classes::Taken;
+use super::choice::Choice;
 use super::log::HORIZON;
-use super::proof::{Proof, Verdict};
+use super::proof::Verdict;
 use super::series::{Share, Slice};
 use crate::SECOND;
 use crate::scale::Scale;
@@ -23,9 +23,6 @@ pub(super) const WARM_LOAD: f64 = 0.8;
 /// A proof comes from a flood's first samples, which show too little of it. So the choice of its classes stays open for
 /// this long.
 const OPEN_MS: i64 = 8000;
-/// For so long a choice is made again even if nothing crosses, while it leaves a rising class or a second over this
-/// part of the limit.
-const AGAIN: (i64, f64) = (1000, 0.5);
 
 /// A flow that has this much of a second at the limit keeps its target watched until its next record is due.
 const HEAVY_FLOW: f32 = 0.2;
@@ -74,10 +71,10 @@ pub(super) struct Track {
     pub(super) matched: ClassSet,
     /// By [`Test`].
     pub(super) proved: [Option<Box<Proved>>; 3],
-    /// The choice of its last flood's classes, by [`Test`].
-    pub(super) choices: [Option<Box<Choice>>; 3],
-    /// By [`Test`]: until when a wide flood waits for what late routers and silent collectors may show of its hosts.
-    pub(super) waits_until: [Option<Time>; 3],
+    /// The choice of its last flood's classes, and when that was first made, by [`Test`].
+    pub(super) choices: [Option<Box<(Choice, Time)>>; 3],
+    /// By [`Test`]: when a flood was first proved whose rule has yet to be chosen.
+    pub(super) waits_since: [Option<Time>; 3],
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -114,7 +111,7 @@ impl Track {
             matched,
             proved: Default::default(),
             choices: Default::default(),
-            waits_until: Default::default(),
+            waits_since: Default::default(),
             is_quiet: !matched.is_empty(),
             loudness: Bucket::empty(now),
             loud_at: now,
@@ -154,8 +151,8 @@ impl Track {
     }
 
     /// The choice of its last flood's classes, while that is open.
-    pub(super) fn choosing(&self, test: Test, now: Time) -> Option<&Choice> {
-        self.choices[test as usize].as_deref().filter(|choice| choice.is_open(now))
+    pub(super) fn choosing(&self, test: Test, now: Time) -> Option<&(Choice, Time)> {
+        self.choices[test as usize].as_deref().filter(|(_, at)| now.ms_since(*at) <= OPEN_MS)
     }
 
     /// Notes a new piece. Returns when the target must be judged, if it must.
@@ -201,30 +198,6 @@ impl Track {
             (Bucket::empty(now), Shape::new(chance::INNOCENT_LOAD as f32, verdict.shortfall.min(1.0) as f32));
         (self.judged_from, self.judged_at, self.not_before) = (from, now, not_before);
         self.unjudged_from = verdict.crossed_from.unwrap_or(Slice::MAX);
-    }
-}
-
-/// The choice of one flood's classes.
-#[derive(Clone)]
-pub(super) struct Choice {
-    pub(super) proof: Proof,
-    pub(super) proved_at: Time,
-    pub(super) onset: Slice,
-    pub(super) taken: Taken,
-    /// No crossing has been sent for it yet.
-    pub(super) waits: bool,
-}
-
-impl Choice {
-    pub(super) fn is_open(&self, now: Time) -> bool {
-        now.ms_since(self.proved_at) <= OPEN_MS
-    }
-
-    /// Whether it is worth making again soon, given the verdict on what it leaves.
-    pub(super) fn is_unsettled(&self, left: &Verdict, now: Time) -> bool {
-        let Taken { classes, may_leave_flood, rising, .. } = self.taken;
-        let may_grow = may_leave_flood || !rising.without(classes).is_empty() || left.highest > AGAIN.1;
-        self.waits || (may_grow && now.ms_since(self.proved_at) <= AGAIN.0)
     }
 }
 

@@ -242,16 +242,17 @@ impl Tree {
         }
     }
 
-    /// The recent pieces of each narrower target whose flood has been proved here, and when that was.
+    /// The recent pieces of each narrower target whose flood has lately been proved here, and when that was.
     pub(super) fn proved_inside(
         &self,
         target: IpNet,
+        now: Time,
     ) -> impl Iterator<Item = (Time, impl Iterator<Item = &Piece>)> {
         let narrower = self.promoted.range(target..).take_while(move |prefix| target.contains(*prefix));
-        narrower.filter(move |prefix| **prefix != target).filter_map(|prefix| {
+        narrower.filter(move |prefix| **prefix != target).filter_map(move |prefix| {
             let Node { track, log, .. } = &self.nodes[prefix];
-            let choice = track.as_ref()?.choices[Test::Chosen as usize].as_ref().filter(|it| !it.waits)?;
-            Some((choice.proved_at, self.copies.once(log.recent())))
+            let (_, at) = track.as_ref()?.choosing(Test::Chosen, now)?;
+            Some((*at, self.copies.once(log.recent())))
         })
     }
 

@@ -26,15 +26,6 @@ fn next_multiple(ms: i64, every_ms: i64) -> i64 {
     ms + (-ms).rem_euclid(every_ms)
 }
 
-/// Gives every sample the time of the next turn, which takes 30 ms to leave.
-fn send_in_turns(shard: &mut Shard, every_ms: i64) {
-    for (arrival, sample) in &mut shard.samples {
-        let ms = arrival.ms_since(START);
-        *arrival = START.plus_ms(next_multiple(ms, every_ms) + (ms - 1).rem_euclid(every_ms) * 30 / every_ms);
-        (sample.start, sample.end) = (*arrival, *arrival);
-    }
-}
-
 /// One steady flow to the victim, which leaves a record at each timeout.
 fn send_flow(shard: &mut Shard, class: Class, per_second: i64, during: Range<i64>, timeout_ms: i64) {
     for start in during.step_by(timeout_ms as usize).map(|ms| START.plus_ms(ms)) {
@@ -58,8 +49,35 @@ fn an_agents_turn_is_no_rise_of_the_hosts_own_protocol() {
         let mut shard = behind_one_router(100);
         shard.send(&victim(), Tcp, own, 0..13_000);
         shard.send(&victim(), flood, 300, onset..13_000);
-        send_in_turns(&mut shard, every_ms);
+        shard.send_in_turns(every_ms);
         assert_eq!(taken(&mut shard), matching(&[flood]), "{case:?}");
+    }
+}
+
+#[test]
+fn a_pulse_of_the_hosts_own_protocol_in_every_second_is_no_rise() {
+    for case @ (own, flood, onset) in iproduct!([20, 70], [220, 400], (8000..9000).step_by(35)) {
+        let mut shard = behind_one_router(100);
+        (0..12).for_each(|second| shard.send(&victim(), Tcp, own * 20, second * 1000..second * 1000 + 50));
+        shard.send(&victim(), Udp, flood, onset..onset + 2100);
+        assert_eq!(taken(&mut shard), matching(&[Udp]), "{case:?}");
+    }
+}
+
+#[test]
+fn a_mixed_flood_is_stopped_in_time_though_its_agent_misses_a_turn() {
+    for onset in (8000..11_500).step_by(70) {
+        let mut shard = behind_one_router(20);
+        shard.send(&victim(), Tcp, 8, 0..15_000);
+        [Udp, Icmp].into_iter().for_each(|class| shard.send(&victim(), class, 22, onset..onset + 2100));
+        shard.send_in_turns(500);
+        for (arrival, sample) in shard.samples.iter_mut().filter(|(at, _)| at.ms_since(START) / 1000 == 9) {
+            *arrival = START.plus_ms(9512);
+            (sample.start, sample.end, sample.slack.early_ms) = (*arrival, *arrival, 1000);
+        }
+        let first = shard.samples.iter().find(|(_, sample)| sample.class == Udp).unwrap().0.ms_since(START);
+        let classes = shard.play_until(first + 2700).last().map(|crossing| crossing.classes);
+        assert_eq!(classes, Some(matching(&[Udp, Icmp])), "from {onset}");
     }
 }
 
@@ -71,7 +89,7 @@ fn a_randomly_sampled_mixed_flood_in_turns_is_stopped_with_no_innocent_protocol(
         for (class, load, from) in [(Tcp, 0.6, 0), (Udp, 0.8, onset), (Icmp, 0.8, onset), (Gre, 0.8, onset)] {
             shard.sample_at_random(&victim(), sample(victim()[0], class, START), load * limit, from..11_000);
         }
-        send_in_turns(&mut shard, 1000);
+        shard.send_in_turns(1000);
         assert_eq!(taken(&mut shard), matching(&[Udp, Icmp, Gre]), "worth {worth}, seed {seed}");
     }
 }
@@ -91,8 +109,7 @@ fn a_rule_takes_the_long_flows_that_are_new_and_not_the_steady_one() {
 }
 
 #[test]
-#[should_panic(expected = "an innocent protocol")]
-fn known_issue_a_busy_collector_tells_a_weak_flood_of_long_flows_from_the_steady_one() {
+fn a_busy_collector_tells_a_weak_flood_of_long_flows_from_the_steady_one() {
     let mut shard = behind_one_router(200);
     keep_busy(&mut shard, 15_000..36_000);
     send_flow(&mut shard, Esp, 100, 0..30_000, 15_000);

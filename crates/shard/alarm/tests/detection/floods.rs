@@ -289,3 +289,17 @@ fn a_flood_under_a_lifted_rule_is_proved_just_as_with_no_rule() {
         assert_eq!(with, without, "{flooded}");
     }
 }
+
+#[test]
+fn a_carpet_that_sweeps_its_hosts_is_detected_within_a_second() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 500, 1 << 20])]);
+    for (host, from) in hosts("10.1.2.0/26").into_iter().zip((1000..).step_by(80)) {
+        shard.send(&[host], Udp, 1000, from..from + 80);
+    }
+    let crossings = shard.play();
+    assert!(
+        targets(&crossings) == ["10.1.2.0/24"] && shard.all_crossings[0].0 <= START.plus_ms(3700),
+        "{crossings:?}"
+    );
+    assert!(delay(&crossings[0], 1000) <= 1000, "detected late");
+}

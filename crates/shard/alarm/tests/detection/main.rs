@@ -13,6 +13,7 @@ mod moves;
 mod network;
 mod pieces;
 mod protocols;
+mod rates;
 mod reference;
 mod reloads;
 mod rig;

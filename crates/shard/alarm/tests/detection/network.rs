@@ -112,6 +112,8 @@ pub(crate) struct Network {
 pub(crate) struct Outcome {
     /// Each rule as it began or was widened.
     pub(crate) blocks: Vec<(i64, IpNet, ClassSet)>,
+    /// When each was first detected.
+    pub(crate) detected: BTreeMap<IpNet, i64>,
     pub(crate) alerts: BTreeMap<IpNet, i64>,
 }
 
@@ -231,7 +233,7 @@ impl Network {
                 });
             }
             for (shard, detector) in detectors.iter_mut().enumerate() {
-                for Crossing { target, matched, classes, .. } in
+                for Crossing { target, matched, classes, detected_at, .. } in
                     (0..4).flat_map(|_| detector.poll_crossings())
                 {
                     let rule = rules.get(&target).copied().unwrap_or_default();
@@ -239,6 +241,7 @@ impl Network {
                         outcome.alerts.entry(target).or_insert(ms);
                     } else if matched == rule && !classes.without(rule).is_empty() {
                         rules.insert(target, classes);
+                        outcome.detected.entry(target).or_insert(detected_at.ms_since(START));
                         outcome.blocks.push((ms, target, classes));
                     }
                 }

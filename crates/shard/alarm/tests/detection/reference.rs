@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::Class::{Esp, Icmp, Ntp, Tcp, Udp};
+use floodwall_model::Class::{Dns, Esp, Gre, Icmp, Ntp, Other, Syn, Tcp, Udp};
 use floodwall_model::{Class, ClassSet, Level};
 use ipnet::IpNet;
 use rand::prelude::*;
@@ -284,6 +284,46 @@ fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_i
     check(draw, |network, floods, outcome| {
         let first = floods.iter().flat_map(Stream::records).map(|(arrival, _)| arrival).min().unwrap();
         let left = left(network, net("10.0.17.0/24"), &floods, &outcome.rules_at(first + DEADLINE_MS));
-        (left > 1.0).then(|| format!("{left:.2} times the limit gets through, from {first}"))
+        let is_prompt = network.streams.iter().all(|it| matches!(it.router.cache, Cache::None));
+        let late = outcome.detected.get(&net("10.0.17.0/24")).filter(|at| is_prompt && **at > first + 1000);
+        (left > 1.0 || late.is_some())
+            .then(|| format!("{left:.2} times the limit gets through, from {first}; detected at {late:?}"))
+    });
+}
+
+#[test]
+fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
+    let draw = |rng: &mut SmallRng| {
+        let worth = *[100, 200, 1000].choose(rng).unwrap();
+        let mut network = Network::new(row("10.0.0.0/16", [worth, worth, 1 << 20]));
+        let (target, count) = *[(net("10.0.17.1/32"), 1), (net("10.0.17.0/24"), 200)].choose(rng).unwrap();
+        let any_router = |rng: &mut SmallRng| Router {
+            collector: rng.random_range(0..2),
+            ..late(*[0, 0, 150, 390].choose(rng).unwrap())
+        };
+        let (hosts, classes) =
+            (addresses("10.0.17.1", count, 1), [Tcp, Udp, Syn, Dns, Ntp, Icmp, Gre, Esp, Other]);
+        for (most, load, from) in
+            [(4, rng.random_range(0.0..0.85), 0), (6, rng.random_range(2.05..4.0), ONSET)]
+        {
+            let parts: Vec<f64> =
+                (0..rng.random_range(1..=most)).map(|_| rng.random_range(0.2..1.0)).collect();
+            for (class, part) in classes.choose_multiple(rng, parts.len()).zip(&parts) {
+                let kpps = load * worth as f64 * part / parts.iter().sum::<f64>();
+                network.send(any_router(rng), &hosts, *class, kpps, from..ONSET + 5000);
+            }
+        }
+        (network, target)
+    };
+    check(draw, |network, target, outcome| {
+        let floods = network.streams.iter().filter(|it| it.during.start == ONSET);
+        let right = floods.map(|it| it.class).collect::<ClassSet>().as_matched();
+        let wrong = outcome
+            .blocks
+            .iter()
+            .find(|(_, ruled, classes)| *ruled != target || !classes.without(right).is_empty());
+        let left = left(network, target, &network.streams, &outcome.rules_at(ONSET + DEADLINE_MS));
+        // What is only just over the limit takes longer than that to be told from chance.
+        (wrong.is_some() || left > 1.05).then(|| format!("{wrong:?} is wrong, and {left:.2} gets through"))
     });
 }

@@ -16,7 +16,7 @@ const BLURS: [fn(&mut Shard, i64); 3] = [Shard::send_in_turns, Shard::cut_times,
 
 #[test]
 fn every_flood_that_is_owed_a_block_under_slack_gets_it_in_time() {
-    let worths = [100, 125, 200, 1000];
+    let worths = [100, 125, 145, 146, 150, 160, 1000];
     let owed = [(&[20, 21, 30][..], 2.0, 2000, 300), (&worths, 2.0, 2000, 1300), (&worths, 1.5, 1000, 50)];
     for (worths, load, ms, most_ms) in owed {
         let slacks = [most_ms, most_ms * 9 / 10, most_ms * 10 / 13, most_ms * 3 / 5];

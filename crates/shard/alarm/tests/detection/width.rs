@@ -36,43 +36,39 @@ fn carpet_near_limit(worth: u64, hosts: u32, load: f64) -> Network {
     network
 }
 
-/// Those that should also be detected within a second. Each has a test of its own for that.
 const NEAR_LIMIT: [(u64, u32, f64); 3] = [(100, 100, 0.97), (100, 12, 0.99), (200, 50, 1.1)];
 
 #[test]
-fn a_carpet_whose_hosts_are_near_their_own_limit_gets_its_subnet_in_time() {
+fn a_carpet_whose_hosts_are_near_their_own_limit_is_detected_within_a_second_and_gets_its_subnet_in_time() {
     let others = [((1000, 12, 0.99), 1600), ((20, 12, 1.3), 2500)];
     for ((worth, hosts, load), most_ms) in NEAR_LIMIT.into_iter().zip([1250, 1250, 2000]).chain(others) {
         let outcome = carpet_near_limit(worth, hosts, load).play(1000 + most_ms + 20);
         assert_blocked_alone(&outcome, SUBNET, 1000 + most_ms);
+        assert!((1000..=2000).contains(&outcome.detected[&net(SUBNET)]), "detected late: {outcome:?}");
     }
 }
 
-fn assert_detected_within_a_second((worth, hosts, load): (u64, u32, f64)) {
-    let outcome = carpet_near_limit(worth, hosts, load).play(2020);
-    assert!(!outcome.blocks.is_empty(), "detected late");
-    assert_blocked_alone(&outcome, SUBNET, 2000);
+#[test]
+fn a_carpet_that_keeps_its_subnets_near_their_limit_is_detected_within_a_second() {
+    for load in [0.8, 0.9, 0.98] {
+        let mut network = Network::new(row("10.0.0.0/16", [200, 100, (25_600.0 * load / 2.5) as u64]));
+        network.send(PROMPT, &addresses("10.0.0.1", 256, 256), Udp, 25_600.0 * load, 1000..4000);
+        let outcome = network.play(4000);
+        assert_blocked_alone(&outcome, "10.0.0.0/16", 2400);
+        assert!((1380..1500).contains(&outcome.detected[&net("10.0.0.0/16")]), "{outcome:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "detected late")]
-fn known_issue_a_carpet_whose_hosts_are_many_and_just_under_their_limit_is_detected_within_a_second() {
-    assert_detected_within_a_second(NEAR_LIMIT[0]);
+fn a_carpet_is_not_detected_before_it_began_though_host_floods_had_lifted_its_subnet() {
+    let mut network = Network::new(row("10.0.0.0/16", [20, 100, 1 << 20]));
+    network.send(PROMPT, &addresses("10.0.1.1", 10, 1), Udp, 10.0 * 37.0, 1000..6000);
+    network.send(PROMPT, &addresses("10.0.1.50", 200, 1), Icmp, 1000.0, 2000..6000);
+    let outcome = network.play(6000);
+    assert!((2000..3000).contains(&outcome.detected[&net(SUBNET)]), "{outcome:?}");
 }
 
-#[test]
-#[should_panic(expected = "detected late")]
-fn known_issue_a_carpet_whose_hosts_are_few_and_just_under_their_limit_is_detected_within_a_second() {
-    assert_detected_within_a_second(NEAR_LIMIT[1]);
-}
-
-#[test]
-#[should_panic(expected = "detected late")]
-fn known_issue_a_carpet_whose_hosts_are_just_over_their_limit_is_detected_within_a_second() {
-    assert_detected_within_a_second(NEAR_LIMIT[2]);
-}
-
-/// These floods send the very records of those carpets for over a second, so no detector can pass both kinds of test.
+/// These floods send the very records of those carpets for over a second, so those cannot be blocked sooner.
 #[test]
 fn host_floods_that_look_like_those_carpets_until_a_cache_exports_get_only_their_hosts() {
     for (worth, hosts, load) in NEAR_LIMIT {

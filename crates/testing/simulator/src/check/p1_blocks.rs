@@ -24,6 +24,10 @@ const HIGH_WORTH: f64 = 100.0;
 const PROMPT_EXPORT_MS: u32 = 400;
 /// A record may be placed a little off, so the ideal detector proves this multiple of the limit.
 const PLACEMENT: f64 = 1.02;
+/// The most slack under which twice the limit is owed a block in three seconds, at a low worth and at a high one.
+const OWED_SLACK_MS: [i64; 2] = [300, 1300];
+/// The same for a burst.
+const BURST_SLACK_MS: i64 = 50;
 /// A crossing counts for this long after it arrives.
 const CROSSING_MS: i64 = 10_000;
 
@@ -108,7 +112,8 @@ impl Case<'_> {
         let span = Span { from: onset, to: arrives.plus_ms(BLOCK_MS) };
         // By chance, twice a limit of low worth may take longer. Only its samples then say what it is owed.
         let least = if flood.is_sampled_at_random() && flood.worth < HIGH_WORTH { 4.0 } else { 2.0 };
-        if flood.duration_ms < 2000 || flood.worth < ENOUGH_WORTH || self.seen(span) < least {
+        let slack_ms = OWED_SLACK_MS[usize::from(flood.worth >= HIGH_WORTH)];
+        if flood.duration_ms < 2000 || flood.worth < ENOUGH_WORTH || self.seen(span, slack_ms) < least {
             return;
         }
         let check = match flood.target {
@@ -151,7 +156,7 @@ impl Case<'_> {
         if is_burst
             && flood.worth >= HIGH_WORTH
             && !disturbances::any_in(script, record, sent.widened(STEP_FOLLOWED_MS, 0))
-            && self.seen(span) >= 1.5
+            && self.seen(span, BURST_SLACK_MS) >= 1.5
         {
             self.is_stopped("P1: a burst of one second is blocked within 3 s", span, 0, outcome);
         }
@@ -175,7 +180,7 @@ impl Case<'_> {
             }
         }
         let span = Span { from: onset, to: due };
-        if due <= script.span_of(flood).to && self.seen(span) >= flood.times_limit {
+        if due <= script.span_of(flood).to && self.seen(span, i64::MAX) >= flood.times_limit {
             self.is_stopped(check, span, 0, outcome);
         }
     }
@@ -201,9 +206,9 @@ impl Case<'_> {
             && !self.script.stalls().any(|stall| stall.overlaps(span.widened(STEP_FOLLOWED_MS, 0)))
     }
 
-    /// The multiple of the limit that reached running collectors. It is zero unless the flood's shard and the
-    /// controllers had majorities.
-    fn seen(&self, span: Span) -> f64 {
+    /// The multiple of the limit that reached running collectors with at most so much slack. It is zero unless the
+    /// flood's shard and the controllers had majorities.
+    fn seen(&self, span: Span, most_slack_ms: i64) -> f64 {
         let Self { script, record, flood, .. } = *self;
         let collectors: Vec<&NodeName> =
             record.with_role(Role::Collector).map(|member| &member.name).collect();
@@ -221,7 +226,8 @@ impl Case<'_> {
             false => f64::from(script.traffic.sampling_of(*router)),
         };
         let routers = flood.routers().iter();
-        let heard = routers.clone().filter(is_heard).map(traffic_at).sum::<f64>()
+        let is_exact = |router: &&u32| script.slack_ms(**router, span) <= most_slack_ms;
+        let heard = routers.clone().filter(is_heard).filter(is_exact).map(traffic_at).sum::<f64>()
             / routers.map(traffic_at).sum::<f64>();
         let losses = record
             .faults_in(span)
