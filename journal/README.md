@@ -33,6 +33,7 @@ the sketch. The files follow the data's path.
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)
+- [A minute's counts and marks outlast its replicas](minutes-marks.md)
 - [Serving windows without slowing detection](serving-windows.md)
 - [Letting the shards answer, and keeping what is final](shards-answer.md)
 - [Answering while a replica is away, lags or comes back](answering.md)
@@ -70,6 +71,7 @@ the sketch. The files follow the data's path.
 - [A benchmark on the carrier's real traffic](benchmark.md)
 - [The seeded simulator, and what it found](simulator.md)
 - [Stored files: damage, full disks and later versions](stored-files.md)
+- [One converter for what earlier releases stored](converter.md)
 - [A new maintainer's review](review.md)
 - [Measurements of 0.3.0](measured-0.3.0.md)
 - [A manual by tasks](manual.md)

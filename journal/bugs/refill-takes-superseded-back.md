@@ -8,4 +8,4 @@
 
 **Still open.** It was found by the last check, with no time left to test a fix.
 
-**Test.** `regressions/history/refill_takes_superseded_back.py` is expected to be wrong.
+**Test.** `a_replica_that_refills_its_disk_never_has_a_minute_without_its_mark`, since [marks came to travel with their minutes](../minutes-marks.md#marks).

@@ -1,11 +1,12 @@
 //! Who owns an address.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Escalation, Level, Limit, Limits, Place, Ranges};
+use crate::{Action, Escalation, Level, Limit, Limits, Place, Ranges, Recount};
 
 /// A row's position in one version of the customer file, sorted by prefix.
 pub type RowId = u32;
@@ -80,6 +81,7 @@ pub struct Customers {
     parents: Vec<Option<RowId>>,
     /// The places that were chosen by load, in order of row.
     pub(crate) places: Vec<Place>,
+    pub(crate) recounts: Arc<Vec<Recount>>,
 }
 
 impl Customers {
@@ -137,15 +139,15 @@ impl Customers {
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.rows, &self.places).serialize(serializer)
+        (&self.rows, &self.places, &self.recounts).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (rows, mut places) = <(Vec<Row>, Vec<Place>)>::deserialize(deserializer)?;
+        let (rows, mut places, recounts) = <(Vec<Row>, Vec<Place>, _)>::deserialize(deserializer)?;
         places.sort_by_key(Place::row);
-        Ok(Self { places, ..rows.into() })
+        Ok(Self { places, recounts, ..rows.into() })
     }
 }
 
@@ -169,7 +171,7 @@ impl From<Vec<Row>> for Customers {
             let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
             parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
         }
-        Self { rows, owners, parents, places: Vec::new() }
+        Self { rows, owners, parents, places: Vec::new(), recounts: Arc::default() }
     }
 }
 

@@ -153,8 +153,8 @@ impl Disk {
         }
     }
 
-    /// As [`Self::load`], and gives the open database too. An earlier release's that the disk has no room to convert is
-    /// converted in memory and not kept open, so that its node starts with all that it had.
+    /// As [`Self::load`], and gives the open database too. On a full disk it is read, and if need be
+    /// converted, through memory and not kept open, so that its node starts with all that it had.
     pub async fn read<T: Send + 'static>(
         &self,
         name: &str,
@@ -165,9 +165,12 @@ impl Disk {
             .load(name, format, move |database| read(&database).map(|value| (Some(database), value)))
             .await
         {
-            Err(error @ DiskError::Conversion { .. }) => {
-                tracing::error!(?error, "the {name} database will be converted when the disk takes writes");
-                Ok((None, self.peek(name, format, move |database| read(&database)).await?))
+            Err(error @ (DiskError::Conversion { .. } | DiskError::Database { .. })) => {
+                let Ok(value) = self.peek(name, format, move |database| read(&database)).await else {
+                    return Err(error);
+                };
+                tracing::error!(?error, "the {name} database can only be read for now");
+                Ok((None, value))
             }
             loaded => loaded,
         }

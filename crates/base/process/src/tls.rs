@@ -113,7 +113,7 @@ pub(crate) async fn accept(mut listener: TcpListener, acceptor: TlsAcceptor, mes
     }
 }
 
-async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Mesh) -> io::Result<()> {
+async fn handshake(tcp: TcpStream, acceptor: &TlsAcceptor, mesh: &Arc<Mesh>) -> io::Result<()> {
     let accept = async {
         let start = LazyConfigAcceptor::new(Default::default(), tune(tcp)?).await?;
         let name_in = |offer| Some(str::from_utf8(offer).ok()?.strip_prefix(CALLER)?.to_owned());

@@ -15,7 +15,11 @@ pub enum Exchange {
     /// A step towards agreement on the minute that starts at this epoch.
     Agree(Epoch, Step),
     /// Two replicas have synced these bytes, so the minute is this for good.
-    Saved(Epoch, Bytes),
+    Saved {
+        start: Epoch,
+        value: Bytes,
+        superseded: bool,
+    },
     Inventory(Inventory),
     /// Goes with each inventory.
     Greeting(Greeting),

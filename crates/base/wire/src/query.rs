@@ -125,6 +125,8 @@ pub enum Saving {
     /// It has synced a vote, so a sibling may know that the minute is saved.
     Voted,
     Saved,
+    /// Saved, and known to lack something.
+    Superseded,
 }
 
 /// What a replica knows of the saving of some minutes. One that it cannot speak for is in no set.
@@ -132,6 +134,8 @@ pub enum Saving {
 pub struct Holdings {
     /// Here, or on a sibling.
     pub saved: RangeSet<Epoch>,
+    /// The saved ones that are known to lack something.
+    pub superseded: Box<RangeSet<Epoch>>,
     pub voted: RangeSet<Epoch>,
     pub not_begun: RangeSet<Epoch>,
     /// All three replicas have said that they do not have it, and that its time is past.

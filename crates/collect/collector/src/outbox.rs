@@ -141,7 +141,7 @@ impl Outbox {
         let first = self.streams.get(&(shard, incarnation)).and_then(|stream| stream.kept.keys().next());
         let mut streams = self.streams.range((shard, Incarnation::MIN)..=(shard, Incarnation::MAX));
         delta::Kept {
-            count: first.map_or(0, |first| sequence - first),
+            count: first.map_or(0, |first| sequence.saturating_sub(*first)),
             has_earlier: streams.any(|((_, other), _)| *other != incarnation),
         }
     }

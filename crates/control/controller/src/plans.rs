@@ -372,6 +372,7 @@ fn push(plans: &mut Plans, plan: Plan, lead: Epoch, queue: Queue, at: Time) {
     let earliest = at.epoch() + lead + (plan.customers.rows().len() / ROWS_A_SECOND) as Epoch;
     let ahead = plans.newest().from;
     let waits = queue == Queue::Always || ahead <= at.epoch() + LONGEST_LEAD_SECONDS;
-    plans.push(Arc::new(Plan { from: if waits { earliest.max(ahead) } else { earliest }, ..plan }));
+    let plan = Plan { from: if waits { earliest.max(ahead) } else { earliest }, ..plan };
+    plans.push(Arc::new(plan.following(plans.newest())));
     plans.forget_before(at.epoch() - KEEP_SECONDS);
 }

@@ -3,12 +3,13 @@
 //! A controller cannot tell by itself how much of its log is committed, so the entries keep their places and their
 //! bytes. Raft settles which of them count, and [`replay`] says what those come to. See `journal/converter.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use floodwall_config::{Config, SourceFile};
 use floodwall_controller::{Access, Draft, Registry, Revision, Route};
-use floodwall_model::{Lineage, Plan, Plans, Role, Time};
+use floodwall_model::{Lineage, NodeName, Plan, Plans, Role, Time};
 use redb::WriteTransaction;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -67,15 +68,32 @@ fn registry(old: &frozen::Registry) -> Registry {
         edits: &old.edits,
         ignored: &old.ignored,
         revisions: Vec::from_iter(old.revisions.iter().map(revision)),
-        retired: &old.retired,
+        retired: retired(old),
         tenure: &old.tenure,
     }
 }
 
+/// 0.4.0 kept no list of the nodes that were retired, but they are in its earlier plans' files.
+fn retired(old: &frozen::Registry) -> BTreeMap<NodeName, u32> {
+    let mut files = Vec::from_iter(&old.revisions);
+    files.dedup_by_key(|revision| revision.texts.as_ref().map(|texts| &texts.0[0]));
+    let mut retired = old.retired.clone();
+    for member in files.into_iter().filter_map(config).flat_map(|config| config.members()) {
+        let last = retired.entry(member.name).or_default();
+        *last = member.key_generation.max(*last);
+    }
+    old.newest().iter().flat_map(|plan| &plan.members).for_each(|member| _ = retired.remove(&member.name));
+    retired
+}
+
+fn config(old: &frozen::Revision) -> Option<Config> {
+    let text = String::from_utf8(zstd::decode_all(&*old.texts.as_ref()?.0[0]).ok()?).ok()?;
+    Config::parse(SourceFile { path: "plan".into(), text }).ok()
+}
+
 /// Old plans do not have the edges, but their files do. Where those were not kept, the edges are taken to be simulated.
 fn with_edges(mut plan: Plan, old: &frozen::Registry) -> Plan {
-    let text = old.revisions.iter().next_back().and_then(|newest| Some(revision(newest).texts?.config()));
-    let config = text.and_then(|text| Config::parse(SourceFile { path: "plan".into(), text }).ok());
+    let config = old.revision().and_then(config);
     for member in plan.members.iter_mut().filter(|member| member.role == Role::Enforcer) {
         let edge = config.as_ref().and_then(|config| config.node(&member.name).ok()?.edge.clone());
         member.edge = Some(edge.unwrap_or_default().digest());

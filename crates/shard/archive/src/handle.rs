@@ -184,7 +184,11 @@ impl Archive {
     pub fn saving(&self, start: Epoch) -> Reply {
         let view = self.view.borrow();
         if view.inventory.saved.contains(&start) {
-            Reply::Saving(Saving::Saved)
+            Reply::Saving(if view.inventory.superseded.contains(&start) {
+                Saving::Superseded
+            } else {
+                Saving::Saved
+            })
         } else if view.saved_elsewhere.contains(&start) {
             unavailable("the replica has yet to fetch that minute")
         } else if view.voted.contains(&start) {

@@ -56,10 +56,8 @@ pub(crate) struct Keeper {
     /// Sorted, this one included.
     replicas: Vec<NodeName>,
     plans: Plans,
-    /// Those of them that may have replaced a plan by which a minute went.
-    successors: Vec<Arc<Plan>>,
-    /// The number of the last plan that came with none before it.
-    founding: Option<u64>,
+    /// The saved minutes have been held against the plans up to this version.
+    checked_through: u64,
     /// The saved minutes from each of these on have yet to be held against the plans.
     unchecked: BTreeSet<Epoch>,
     /// Minutes that were saved already when true time had yet to reach their end.
@@ -109,8 +107,7 @@ impl Keeper {
             started_at: None,
             replicas: Vec::new(),
             plans: Plans::new(plan),
-            successors: Vec::new(),
-            founding: None,
+            checked_through: 0,
             unchecked: BTreeSet::new(),
             saved_early: RangeSet::new(),
             store: None,
@@ -177,6 +174,7 @@ impl Keeper {
             self.reliable_before = oldest.start.max(newest.end - 60 * MAX_UNSAVED as Epoch);
         }
         self.struck.clear();
+        self.checked_through = contents.checked_through;
         self.doubt_minutes();
         self.retention = self.retention.max(contents.inventory.retention);
         (self.inventory, self.unindexed) = (contents.inventory, contents.unindexed);
@@ -242,7 +240,6 @@ impl Keeper {
                 self.repair.retain_siblings(&replicas);
                 self.retention = retention::follow(self.retention, &plans);
                 (self.replicas, self.plans) = (replicas, plans);
-                self.find_successors();
                 self.doubt_minutes();
             }
             Input::Suspect(start) => self.verify(start),
@@ -273,7 +270,10 @@ impl Keeper {
                 let actions = self.agreements.entry(start).or_default().handle(&from, step, &voter, now);
                 self.act(start, actions);
             }
-            Exchange::Saved(start, value) => self.save(start, &value),
+            Exchange::Saved { start, value, superseded } => {
+                self.supersede(Vec::from_iter(superseded.then_some(start)));
+                self.save(start, &value);
+            }
             Exchange::Inventory(inventory) => {
                 self.retention = self.retention.max(inventory.retention);
                 self.repair.handle_inventory(from, inventory, now);
@@ -306,7 +306,7 @@ impl Keeper {
                         self.tell_all(Exchange::Agree(start, Step::Accepted(vote.ballot)));
                     }
                 }
-                Action::Chosen(value) => self.tell_all(Exchange::Saved(start, value)),
+                Action::Chosen(value) => self.tell_all(Exchange::Saved { start, value, superseded: false }),
             }
         }
     }
@@ -323,7 +323,8 @@ impl Keeper {
 
     fn send_saved(&mut self, to: NodeName, start: Epoch) {
         if let Some((value, _)) = self.read(start, Store::read) {
-            self.outbox.push_back((to, Exchange::Saved(start, value)));
+            let superseded = self.inventory.superseded.contains(&start);
+            self.outbox.push_back((to, Exchange::Saved { start, value, superseded }));
         }
     }
 

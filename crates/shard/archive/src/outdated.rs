@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use floodwall_model::{Epoch, Plan, RowsPrint};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Basis(Vec<Stretch>);
@@ -17,12 +16,9 @@ struct Stretch {
     last: Epoch,
     version: u64,
     from: Epoch,
-    counting: u64,
+    /// Saved minutes have a number here that nothing reads.
+    unused: u64,
     rows: RowsPrint,
-}
-
-fn counting(plan: &Plan) -> u64 {
-    xxh3_64(&postcard::to_stdvec(&plan.counting()).expect("writing to memory cannot fail"))
 }
 
 impl Basis {
@@ -32,13 +28,7 @@ impl Basis {
         let stretches = plans.chunk_by(|a, b| a.version == b.version).map(|run| {
             last += run.len() as Epoch;
             let plan = &run[0];
-            Stretch {
-                last,
-                version: plan.version,
-                from: plan.from,
-                counting: counting(plan),
-                rows: RowsPrint::of(plan),
-            }
+            Stretch { last, version: plan.version, from: plan.from, unused: 0, rows: RowsPrint::of(plan) }
         });
         Self(stretches.collect())
     }
@@ -47,21 +37,8 @@ impl Basis {
         self.0.iter().map(|stretch| stretch.rows).collect()
     }
 
-    /// A restored plan has a new number but its old first second, and replaces nothing that was counted before the restore.
-    fn missed<'a>(&'a self, plans: &'a [Arc<Plan>]) -> impl Iterator<Item = (&'a Stretch, &'a Arc<Plan>)> {
-        let pairs = self.0.iter().flat_map(|stretch| plans.iter().map(move |plan| (stretch, plan)));
-        pairs.filter(|(stretch, plan)| {
-            plan.version > stretch.version && (stretch.from..=stretch.last).contains(&plan.from)
-        })
-    }
-
-    /// Whether some second went by a plan that had been replaced.
-    pub(crate) fn is_behind(&self, plans: &[Arc<Plan>]) -> bool {
-        self.missed(plans).any(|(stretch, plan)| plan.from > stretch.from) || self.is_outdated(plans)
-    }
-
-    /// Whether the plan that replaced it counts otherwise.
-    pub(crate) fn is_outdated(&self, plans: &[Arc<Plan>]) -> bool {
-        self.missed(plans).any(|(stretch, plan)| stretch.counting != counting(plan))
+    /// Whether some second went by a plan that had been replaced by one which counts otherwise.
+    pub(crate) fn is_outdated(&self, newest: &Plan) -> bool {
+        self.0.iter().any(|it| newest.outdates(it.version, it.from).is_some_and(|from| from <= it.last))
     }
 }

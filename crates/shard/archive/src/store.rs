@@ -51,6 +51,8 @@ const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly
 /// Exists from the making of a database until it has been filled from both siblings.
 const NEW: TableDefinition<(), ()> = TableDefinition::new("new");
 const RETENTION: TableDefinition<(), &[u8]> = TableDefinition::new("retention");
+/// The version of the plan up to which the saved minutes have their marks.
+const CHECKED: TableDefinition<(), &[u8]> = TableDefinition::new("checked");
 
 pub(crate) const HOUR: Epoch = 3600;
 /// The version of the index, which earlier releases did not write.
@@ -121,6 +123,7 @@ pub(crate) fn hour_of(epoch: Epoch) -> Epoch {
 #[derive(Default)]
 pub(crate) struct Contents {
     pub(crate) inventory: Inventory,
+    pub(crate) checked_through: u64,
     pub(crate) votes: Vec<(Epoch, Vote)>,
     pub(crate) candidates: Vec<(Epoch, Candidate)>,
     /// The saved minutes that have an earlier release's index.
@@ -174,13 +177,15 @@ impl Store {
             Err(TableError::TableDoesNotExist(_)) => false,
             table => table.map(|_| true).map_err(damage)?,
         };
-        contents.inventory.retention = match transaction.open_table(RETENTION) {
-            Err(TableError::TableDoesNotExist(_)) => Retention::default(),
-            // One that is damaged comes back from a sibling.
+        let value_of = |table: TableDefinition<(), &[u8]>| match transaction.open_table(table) {
+            Err(TableError::TableDoesNotExist(_)) => Ok::<_, redb::Error>(Vec::new()),
             table => {
-                table.map_err(damage)?.get(())?.and_then(|held| unseal(held.value()).ok()).unwrap_or_default()
+                Ok(table.map_err(damage)?.get(())?.map(|held| held.value().to_vec()).unwrap_or_default())
             }
         };
+        // If these are damaged, the first comes back from a sibling and the second is worked out again.
+        contents.inventory.retention = unseal(&value_of(RETENTION)?).unwrap_or_default();
+        contents.checked_through = unseal(&value_of(CHECKED)?).unwrap_or_default();
         for entry in transaction.open_table(HEADS)?.iter()? {
             // A minute that is not listed here is fetched again.
             let (start, head) = entry?;
@@ -242,6 +247,12 @@ impl Store {
     pub(crate) fn set_retention(&self, retention: Retention) -> Result<(), Error> {
         self.write(|transaction| {
             Ok(transaction.open_table(RETENTION)?.insert((), &*seal(&retention)).map(drop)?)
+        })
+    }
+
+    pub(crate) fn set_checked_through(&self, version: u64) -> Result<(), Error> {
+        self.write(|transaction| {
+            Ok(transaction.open_table(CHECKED)?.insert((), &*seal(&version)).map(drop)?)
         })
     }
 

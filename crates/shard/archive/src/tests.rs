@@ -87,7 +87,8 @@ fn tell_plans(keeper: &mut Keeper, plans: &[(Epoch, u32)]) {
 }
 
 fn give(keeper: &mut Keeper, start: Epoch, value: bytes::Bytes) {
-    keeper.handle(Input::Sibling("c".into(), Exchange::Saved(start, value)), Instant(0));
+    keeper
+        .handle(Input::Sibling("c".into(), Exchange::Saved { start, value, superseded: false }), Instant(0));
 }
 
 fn peaks(keeper: &Keeper, epochs: std::ops::Range<Epoch>) -> Vec<Peak> {

@@ -71,6 +71,7 @@ impl View {
                 &mut holdings.not_begun
             };
             standing.insert(span(start));
+            holdings.superseded.extend(self.inventory.superseded.contains(&start).then(|| span(start)));
         }
         holdings
     }

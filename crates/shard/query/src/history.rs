@@ -45,6 +45,10 @@ impl Account {
         !self.is_saved(start) && self.0.iter().any(|word| word.never.contains(&start))
     }
 
+    fn is_superseded(&self, start: Epoch) -> bool {
+        self.0.iter().any(|word| word.superseded.contains(&start))
+    }
+
     fn is_being_saved(&self, start: Epoch) -> bool {
         self.0.iter().any(|word| word.voted.contains(&start))
     }
@@ -75,7 +79,8 @@ impl<A: Aggregators> Replicas<A> {
                     return None;
                 };
                 account.0.push(word);
-                Some((if doubtful(&account).is_none() { Merit::Enough } else { Merit::Doubtful }, ()))
+                // Any of the others may know that a minute is superseded.
+                Some((if doubtful(&account).is_none() { Merit::Fair(0) } else { Merit::Doubtful }, ()))
             };
             _ = self.ask(shard, &request, Approach::AllAtOnce, judge).await;
             let account = account.into_inner().unwrap();
@@ -86,7 +91,9 @@ impl<A: Aggregators> Replicas<A> {
                     tokio::time::sleep(BETWEEN_LOOKS).await;
                 }
                 Some(start) => {
-                    let why = format!("a replica that is out of reach may have saved minute {start}");
+                    let why = format!(
+                        "a replica that is out of reach may have saved minute {start}; start it, on an empty disk if its own is lost"
+                    );
                     return Err(Error::Unavailable(format!("shard {shard} cannot answer ({why})")));
                 }
             }
@@ -167,7 +174,8 @@ impl<A: Aggregators> Reader<A> {
                 part.is_some() || (account.is_never_saved(start) && !may_have_expired)
             };
             if parts.iter().zip(&shards).all(is_final) {
-                minutes.push((start, sum(&parts)));
+                let is_superseded = shards[..then].iter().any(|(account, _)| account.is_superseded(start));
+                minutes.push((start, sum(&parts, is_superseded)));
             }
         }
         Ok(minutes)
@@ -178,11 +186,11 @@ fn point_at(points: &[Point], start: Epoch) -> Option<&Point> {
     points.binary_search_by_key(&start, |point| point.epoch).ok().map(|at| &points[at])
 }
 
-fn sum(parts: &[Option<&Point>]) -> SavedMinute {
+fn sum(parts: &[Option<&Point>], is_superseded: bool) -> SavedMinute {
     let held = || parts.iter().flatten();
     let counted: Vec<_> =
         held().filter(|part| !part.routing.is_outdated_among(held().map(|part| &part.routing))).collect();
-    let left_out = (counted.len() < parts.len()).then_some(Status::Partial);
+    let left_out = (is_superseded || counted.len() < parts.len()).then_some(Status::Partial);
     let by_protocol =
         std::array::from_fn(|protocol| counted.iter().map(|part| part.by_protocol[protocol]).sum());
     let status = Status::of_whole(counted.iter().map(|part| part.status).chain(left_out));

@@ -70,10 +70,13 @@ impl<A: Aggregators> Replicas<A> {
         epoch: Epoch,
         question: &Question,
     ) -> Result<Option<Part>, Error> {
-        let saved_on = self.saved_on(shard, epoch).await?;
+        let (saved_on, superseded) = self.saved_on(shard, epoch).await?.unzip();
         let is_saved = saved_on.is_some();
         let judge = |reply| match reply {
-            Reply::Part(part) if part.saved || !is_saved => Some((Merit::Enough, part)),
+            Reply::Part(part) if part.saved || !is_saved => Some((
+                Merit::Enough,
+                Part { superseded: part.superseded || superseded == Some(true), ..part },
+            )),
             _ => None,
         };
         let patience = if is_saved { PATIENCE } else { DRAFT_PATIENCE };

@@ -11,7 +11,8 @@
 //! moves no counts, so it waits for no replica to catch up.
 //!
 //! A minute is saved once two replicas have voted for the same bytes, and at first only one replica knows that. So
-//! it is called unsaved only on the word of two replicas that have not voted, or of all three.
+//! it is called unsaved only on the word of two replicas that have not voted, or of all three. It is superseded on the
+//! word of any, since one that is on an old copy of its disk may have the minute without the mark.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -82,25 +83,30 @@ impl<A: Aggregators> Replicas<A> {
         }
     }
 
-    /// A replica that has the minute saved, or `None` if no controller can have called it saved.
-    pub(crate) async fn saved_on(&self, shard: ShardId, epoch: Epoch) -> Result<Option<NodeName>, Error> {
+    /// A replica that has the minute saved, and whether it is superseded. `None` if no controller can have called it saved.
+    pub(crate) async fn saved_on(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+    ) -> Result<Option<(NodeName, bool)>, Error> {
         let mut looks = 0;
         loop {
             let (unsaved, is_in_progress) =
                 (self.lesser_merit(Period::Minute(epoch))(0), AtomicBool::new(false));
             let judge = |reply| match reply {
-                Reply::Saving(Saving::Saved) => Some((Merit::Enough, true)),
+                Reply::Saving(Saving::Superseded) => Some((Merit::Enough, Some(true))),
+                Reply::Saving(Saving::Saved) => Some((Merit::Fair(1), Some(false))),
                 Reply::Saving(Saving::Voted) if matches!(unsaved, Merit::Unconfirmed(_)) => {
                     is_in_progress.store(true, Relaxed);
-                    Some((Merit::Doubtful, false))
+                    Some((Merit::Doubtful, None))
                 }
-                Reply::Saving(_) => Some((unsaved, false)),
+                Reply::Saving(_) => Some((unsaved, None)),
                 _ => None,
             };
             looks += 1;
             match self.ask(shard, &Request::Saving(epoch), Approach::AllAtOnce, judge).await {
                 Ok(best) => {
-                    return Ok(best.filter(|(is_saved, _)| *is_saved).map(|(_, origin)| origin.replica));
+                    return Ok(best.and_then(|(superseded, origin)| Some((origin.replica, superseded?))));
                 }
                 Err(error) if !is_in_progress.into_inner() => return Err(error),
                 Err(_) if looks < SAVING_LOOKS => tokio::time::sleep(BETWEEN_LOOKS).await,

@@ -17,7 +17,7 @@ use std::time::Duration;
 use floodwall_api::traffic::Period;
 use floodwall_fakes::{DiskImage, World, member};
 use floodwall_model::{
-    Action, ClassSet, Count, Epoch, Limit, Limits, NodeName, Plan, Policy, Role, Row, Time,
+    Action, ClassSet, Count, Epoch, Filter, Limit, Limits, NodeName, Plan, Policy, Role, Row, Time,
 };
 use floodwall_node::Uplink;
 use floodwall_rules::{Block, Command, Withdrawal};
@@ -136,6 +136,10 @@ async fn write() -> Folders {
     export(&cluster, 124..SPOOLED - 1, QUIET_HOST, 1).await;
     set_running(&mut cluster, &[Role::Aggregator], false);
     export(&cluster, SPOOLED - 1..SPOOLED + 8, QUIET_HOST, 1).await;
+    power_cut(&cluster)
+}
+
+fn power_cut(cluster: &Cluster) -> Folders {
     cluster.names(|_| true).into_iter().map(|name| (name.clone(), cluster.world.disk_image(&name))).collect()
 }
 
@@ -152,9 +156,13 @@ async fn assert_opens_whole(folders: Folders) {
     assert_eq!(alone.expect("the cached plan").plans().newest().customers.rows(), plan().customers.rows());
     set_running(&mut cluster, &[Role::Enforcer], true);
     sleep(Duration::from_secs(3)).await;
-    let filters = cluster.edge("enforcer-0").unwrap().filters();
-    let filters: Vec<_> = filters.iter().map(|held| (*held.filter).clone()).collect();
-    assert_eq!(filters.iter().map(|filter| filter.target.to_string()).collect::<Vec<_>>(), IN_FORCE);
+    let at_edge = |cluster: &Cluster| {
+        Vec::from_iter(
+            cluster.edge("enforcer-0").unwrap().filters().iter().map(|held| (*held.filter).clone()),
+        )
+    };
+    let kept = at_edge(&cluster);
+    assert_eq!(kept.iter().map(|filter| filter.target.to_string()).collect::<Vec<_>>(), IN_FORCE);
 
     set_running(&mut cluster, &[Role::Controller, Role::Aggregator, Role::Collector], true);
     sleep_until(&cluster, World::START.plus_ms(155_000)).await;
@@ -165,6 +173,10 @@ async fn assert_opens_whole(folders: Folders) {
         let ended: Vec<_> = context.ledger.history().map(|rule| rule.target().to_string()).collect();
         (in_force, ended, context.ledger.suppressions(context.now).count())
     });
+    // An edge's own disk may not say in which order its filters were committed.
+    let (filters, unranked) =
+        (at_edge(&cluster), |filter: &Filter| Filter { seniority: Default::default(), ..filter.clone() });
+    assert!(kept.iter().map(unranked).eq(filters.iter().map(unranked)));
     assert_eq!(read.await.unwrap(), (filters, vec!["10.0.9.0/24".to_owned()], 1));
 
     let minute: Count = [SECOND; 60].into_iter().sum();
@@ -228,4 +240,25 @@ fn the_folders_of_every_release_open_whole() {
         println!("{}", version.display());
         simulate(assert_opens_whole(kept(&version)));
     }
+}
+
+#[test]
+fn an_edge_keeps_its_filters_on_a_disk_too_full_to_convert_and_nothing_is_lost() {
+    let folders = simulate(async {
+        let mut cluster = stopped_cluster();
+        for (name, image) in kept(&Path::new(KEPT).join("0.5.0")) {
+            cluster.world.restore_disk(&name, image);
+            cluster.world.set_disk_full(&name, true);
+        }
+        sleep_until(&cluster, World::START.plus_ms(136_000)).await;
+        set_running(
+            &mut cluster,
+            &[Role::Controller, Role::Aggregator, Role::Collector, Role::Enforcer],
+            true,
+        );
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.edge("enforcer-0").unwrap().filters().len(), IN_FORCE.len());
+        power_cut(&cluster)
+    });
+    simulate(assert_opens_whole(folders));
 }

@@ -28,7 +28,7 @@ use crate::Monitor;
 
 /// The pause between attempts to connect doubles from the first of these to the second.
 const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
-/// The pause after reaching a node that would not have the connection. Each such attempt costs a handshake.
+/// The time between calls to a node that would not have the connection. Each such attempt costs a handshake.
 const RETRY_REFUSED: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Greets an enforcer that is no member, and is followed by the version of the plan that says so. One that was away
@@ -163,7 +163,22 @@ impl Mesh {
     }
 
     /// Takes a connection that `peer` opened. It is dropped unless that is a member that dials this node.
-    pub fn accept(&self, peer: &Peer, stream: Verified) {
+    ///
+    /// An unknown replica waits for as long as it would pause between calls, so it is here as soon as a plan lists it.
+    pub fn accept(self: &Arc<Self>, peer: &Peer, stream: Verified) {
+        if peer.role != Role::Aggregator || self.links.read().unwrap().contains_key(&peer.name) {
+            return self.take(peer, stream);
+        }
+        let (mesh, peer, mut admitted) = (Arc::downgrade(self), peer.clone(), self.admitted.subscribe());
+        tokio::spawn(self.dial.host(Box::pin(async move {
+            let listed =
+                admitted.wait_for(|all| all.as_ref().is_some_and(|all| all.contains_key(&peer.name)));
+            drop(timeout(RETRY_REFUSED, listed).await);
+            mesh.upgrade().inspect(|mesh| mesh.take(&peer, stream));
+        })));
+    }
+
+    fn take(&self, peer: &Peer, stream: Verified) {
         let links = self.links.read().unwrap();
         let expected =
             |member: &Member| is_holder(member, peer.role, stream.key_generation) && dials(member, &self.me);
@@ -376,6 +391,7 @@ impl Mesh {
         let mut addresses = [&member.peer, &configured.unwrap_or(member).peer];
         let (mut pause, mut warned) = (RETRY.0, false);
         loop {
+            let began = Instant::now();
             let error = match timeout(DIAL_TIMEOUT, self.dial_once(member, addresses[0])).await {
                 Ok(Ok(stream)) => return stream,
                 Ok(Err(error)) => error,
@@ -387,7 +403,7 @@ impl Mesh {
             if (refused || pause == RETRY.1) && !std::mem::replace(&mut warned, true) {
                 tracing::warn!(peer = &*member.name, address = addresses[0], %error, "cannot connect; still trying");
             }
-            sleep(if refused { RETRY_REFUSED } else { pause }).await;
+            sleep(if refused { RETRY_REFUSED.saturating_sub(began.elapsed()) } else { pause }).await;
             pause = (pause * 2).min(RETRY.1);
             addresses.reverse();
         }

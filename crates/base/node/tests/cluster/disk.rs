@@ -74,3 +74,17 @@ async fn a_database_whose_format_table_has_other_types_is_set_aside() {
     drop(database);
     assert!(disk.load("test", 1, |_| Ok(())).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_conversion_that_fails_halfway_leaves_the_database_as_it_was() {
+    let world = World::new(1, crate::members());
+    insert(&world.env("edge-1").disk.open("test", 1).await.unwrap(), 1, Durability::Immediate);
+    fn step(transaction: &redb::WriteTransaction) -> Result<(), redb::Error> {
+        transaction.open_table(KEYS)?.remove(1)?;
+        Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+    }
+    let converter = Converter { step_for: |_, _| Some(step), replay: |_, _| unreachable!() };
+    let failure = world.env("edge-1").disk.with_converter(converter).load("test", 2, |_| Ok(())).await;
+    assert!(matches!(failure, Err(DiskError::Conversion { .. })));
+    assert_eq!(keys_after_restart(&world).await, [1]);
+}

@@ -122,3 +122,17 @@ async fn a_query_overtakes_what_a_busy_replica_has_yet_to_read() {
     crate::wait_ms(100).await;
     assert!(matches!(replica.inbox.recv().await, Event::Message(_, Message::Query(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_been_calling_is_connected_as_soon_as_a_plan_lists_it() {
+    for waited_ms in [2050, 2200, 2350] {
+        let members = [member("ctl", Role::Controller, None), member("new", Role::Aggregator, Some(0))];
+        let world = World::new(1, members[..1].to_vec());
+        let mut controller = floodwall_node::Downlink::new(world.env("ctl"));
+        world.add(members[1].clone());
+        let _replica = world.env("new");
+        assert!(timeout(Duration::from_millis(waited_ms), controller.next()).await.is_err());
+        controller.publish_plans(floodwall_model::Plans::new(crate::plan(2, 0, members.to_vec())));
+        assert!(matches!(timeout(Duration::from_millis(50), controller.next()).await, Ok(Event::Up(_))));
+    }
+}

@@ -73,6 +73,7 @@ impl Cluster {
     pub(crate) async fn start(&mut self, name: &'static str) {
         self.kill(name);
         let mut env = self.world.env(name);
+        env.disk = env.disk.with_converter(crate::inheriting::CONVERTER);
         let tasks = self.tasks.entry(name).or_default();
         if WITNESSES.contains(&name) {
             // It never gets a plan, and witnesses all the same.

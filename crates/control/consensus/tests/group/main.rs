@@ -2,5 +2,6 @@
 
 mod cluster;
 mod failover;
+mod inheriting;
 mod random_faults;
 mod rejoining;

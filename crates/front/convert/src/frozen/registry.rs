@@ -41,7 +41,7 @@ pub(crate) enum Route {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct PackedTexts([Bytes; 2]);
+pub(crate) struct PackedTexts(pub(crate) [Bytes; 2]);
 
 #[derive(Deserialize)]
 pub(crate) struct Draft {

@@ -16,13 +16,8 @@ impl Replica {
     /// Call it before `plans` take the place of those that the windows were judged by.
     pub(super) fn mark_outdated(&mut self, plans: &Plans) {
         let (known, now) = (self.plans.newest(), self.ticked);
-        let was_missed =
-            |plan: &Plan| plan.version > known.version && (known.from..now.time.epoch()).contains(&plan.from);
-        let Some(missed) = plans.iter().find(|plan| was_missed(plan) && plan.counting() != known.counting())
-        else {
-            return;
-        };
-        for (_, window) in self.windows.ledgers.range_mut(missed.from..) {
+        let Some(from) = plans.newest().outdates(known.version, known.from) else { return };
+        for (_, window) in self.windows.ledgers.range_mut(from..) {
             if window.status == Status::Complete {
                 if window.was_shown_complete {
                     window.revised = true;

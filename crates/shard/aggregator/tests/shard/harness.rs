@@ -422,7 +422,7 @@ impl Shard {
         let mut plan = Plan::clone(self.plans.newest());
         (plan.version, plan.from) = (plan.version + 1, self.epoch() + 3);
         change(&mut plan);
-        self.plans.push(Arc::new(plan));
+        self.plans.push(Arc::new(plan.following(self.plans.newest())));
         self.controller.publish_plans(self.plans.clone());
         self.plans.newest().from
     }

@@ -16,7 +16,10 @@ fn wipe(shard: &mut Shard, replica: &'static str) {
 }
 
 async fn is_saved(shard: &mut Shard, replica: &str, start: Epoch) -> bool {
-    shard.ask(replica, Request::Saving(start)).await == Reply::Saving(Saving::Saved)
+    matches!(
+        shard.ask(replica, Request::Saving(start)).await,
+        Reply::Saving(Saving::Saved | Saving::Superseded)
+    )
 }
 
 async fn saved(shard: &mut Shard, start: Epoch) -> Part {
@@ -270,9 +273,8 @@ async fn a_replica_that_restarts_at_once_beside_a_dead_one_helps_to_save_the_min
 
 /// The third replica cannot tell this from the other two having saved the minute, and one of them losing its disk.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "not saved")]
-async fn known_issue_a_replica_that_was_down_for_long_beside_a_dead_one_helps_to_save_the_minute() {
-    assert!(is_saved_after_a_restart_beside_a_dead_sibling(30.0).await, "not saved");
+async fn a_replica_that_was_down_for_long_beside_a_dead_one_does_not_help_to_save_the_minute() {
+    assert!(!is_saved_after_a_restart_beside_a_dead_sibling(30.0).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -378,17 +380,6 @@ async fn a_step_ahead_that_stands_delays_a_minute_by_no_more_than_its_size_or_a_
     }
 }
 
-/// The clocks may yet come back, and a minute that was saved by then would lack the rest of its traffic.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "not saved in time")]
-async fn known_issue_a_minute_is_saved_in_time_after_the_clocks_step_ahead() {
-    let mut shard = Shard::start().await;
-    let start = shard.run_into_next_minute(20).await;
-    step_clocks(&shard, 50_000);
-    shard.run(25.0).await;
-    assert!(is_saved(&mut shard, "a", start).await, "not saved in time");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_minute_that_was_saved_before_its_time_is_superseded_by_its_own_traffic_however_little() {
     let mut shard = Shard::start().await;
@@ -421,13 +412,6 @@ async fn a_saved_minute_that_clocks_step_back_into_is_superseded_by_its_later_tr
     assert!(saved(&mut shard, start).await.superseded);
 }
 
-/// Nothing tells them from clocks that have been put right, after which minutes must be saved again.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "saved ahead")]
-async fn known_issue_clocks_that_run_ahead_for_minutes_save_no_later_minute() {
-    assert!(!is_a_later_minute_saved_by_clocks_that_run_ahead_for(120.0).await, "saved ahead");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_minute_that_needs_all_three_does_not_wait_for_pledges_to_run_out() {
     let mut shard = Shard::start().await;
@@ -453,4 +437,24 @@ async fn a_pledge_to_a_replica_that_has_since_restarted_does_not_keep_a_new_disk
     shard.restart("b");
     shard.run(8.0).await;
     assert!(shard.monitor("a").is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_refills_its_disk_never_has_a_minute_without_its_mark() {
+    let mut shard = Shard::start().await;
+    let start = shard.run_into_next_minute(80).await;
+    shard.collectors[0].add(victim().addr(), Time::start_of(start + 5), 1);
+    shard.run(200.0).await;
+    for (name, phase) in [("a", 0.1), ("b", 0.4), ("c", 0.7)] {
+        shard.run(phase).await;
+        wipe(&mut shard, name);
+        shard.run(0.3).await;
+        let mut words = Vec::new();
+        for _ in 0..100 {
+            shard.run(0.05).await;
+            words.push(shard.ask(name, Request::Saving(start)).await);
+        }
+        assert!(!words.contains(&Reply::Saving(Saving::Saved)), "{name}");
+        assert_eq!(words.pop(), Some(Reply::Saving(Saving::Superseded)));
+    }
 }

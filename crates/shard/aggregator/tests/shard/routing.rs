@@ -328,14 +328,12 @@ async fn a_newer_backups_plan_marks_no_minute_from_before_its_restore() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "marked for nothing")]
-async fn known_issue_a_newer_backups_plan_marks_no_minute_after_a_reload_and_a_restart() {
+async fn a_newer_backups_plan_marks_no_minute_after_a_reload_and_a_restart() {
     assert!(!is_a_minute_marked_by_a_newer_backups_plan_and_a_reload(true).await, "marked for nothing");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it passes for complete")]
-async fn known_issue_minutes_under_a_missed_plan_are_marked_though_the_controllers_have_forgotten_it() {
+async fn minutes_under_a_missed_plan_are_marked_though_the_controllers_have_forgotten_it() {
     let mut shard = Shard::start().await;
     let start = shard.run_into_next_minute(60 + 200).await;
     for minute in 1..=3 {
@@ -348,4 +346,5 @@ async fn known_issue_minutes_under_a_missed_plan_are_marked_though_the_controlle
     shard.run(30.0).await;
     assert!(shard.part("a", minute_of(start + 120)).await.superseded);
     assert!(shard.part("a", minute_of(start + 60)).await.superseded, "it passes for complete");
+    assert!(!shard.part("a", minute_of(start)).await.superseded);
 }

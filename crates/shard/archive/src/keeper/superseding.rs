@@ -46,38 +46,28 @@ impl Keeper {
     pub(super) fn check_newly_saved(&mut self, start: Epoch, value: &[u8], own: Option<Merit>) {
         let Ok(saved) = Minute::decode(start, value) else { return };
         if Some(saved.merit) < own
-            || saved.notes.is_some_and(|notes| notes.basis.is_outdated(&self.successors))
+            || saved.notes.is_some_and(|notes| notes.basis.is_outdated(self.plans.newest()))
         {
             self.supersede(vec![start]);
         }
     }
 
-    /// A reload comes with the plan that it replaces. A plan that comes alone is the first or a restored one, and
-    /// replaces nothing that was counted before it came, whatever its number and its first second.
-    pub(super) fn find_successors(&mut self) {
-        if self.plans.iter().count() == 1 {
-            self.founding = Some(self.plans.newest().version);
-        }
-        let is_founding = self.plans.iter().next().map(|oldest| oldest.version) == self.founding;
-        self.successors = self.plans.iter().skip(is_founding.into()).cloned().collect();
-    }
-
-    /// Call it when the plans or the store are new.
+    /// Call it when the plans or the store are new. A minute that is saved later is checked then.
     pub(super) fn doubt_minutes(&mut self) {
-        self.unchecked.extend(self.plans.iter().map(|plan| plan.from.div_euclid(60) * 60));
+        let news =
+            self.plans.newest().recounts().iter().rev().take_while(|it| it.version > self.checked_through);
+        self.unchecked.extend(news.map(|recount| recount.minute));
     }
 
-    /// Goes from each plan's first minute to the first that knew of it.
+    /// Goes from each recount's minute to the first that knew of it.
     pub(super) fn check_against_plans(&mut self) {
-        let mut outdated = Vec::new();
+        let (plan, mut outdated) = (self.plans.newest().clone(), Vec::new());
         for _ in 0..MAX_CHECKED {
             let Some(start) = self.unchecked.pop_first().and_then(|from| self.saved_from(from)) else {
                 continue;
             };
             match self.read(start, Store::read).map(|(_, saved)| saved.notes) {
-                Some(Some(notes)) if notes.basis.is_behind(&self.successors) => {
-                    outdated.extend(notes.basis.is_outdated(&self.successors).then_some(start));
-                }
+                Some(Some(notes)) if notes.basis.is_outdated(&plan) => outdated.push(start),
                 Some(_) => continue,
                 // A damaged one is checked when it has been fetched again.
                 None => {}
@@ -85,6 +75,14 @@ impl Keeper {
             self.unchecked.insert(start + 60);
         }
         self.supersede(outdated);
+        // The last recount may change with every plan, which would be too many writes.
+        if let [.., done, _] = plan.recounts()
+            && self.unchecked.is_empty()
+            && done.version > self.checked_through
+            && self.write(|store| store.set_checked_through(done.version))
+        {
+            self.checked_through = done.version;
+        }
     }
 
     pub(super) fn supersede(&mut self, mut starts: Vec<Epoch>) {

@@ -16,9 +16,11 @@ const MINUTE: Range<Epoch> = START..START + 60;
 #[derive(Clone, Copy)]
 enum Has {
     Saved,
+    /// Saved and superseded, and too busy to say more.
+    Marked,
     /// Saved, with a piece that had 50 packets in a second of its own, and 10 in the others.
     Uneven,
-    /// The same, saved by 0.4.0 or older, which kept no seconds.
+    /// The same, saved with no note of its seconds.
     Old,
     /// It has voted, and learns of the outcome after a second.
     Soon,
@@ -99,6 +101,7 @@ impl Aggregators for Script {
                 word.never.insert(MINUTE.end..Epoch::MAX);
                 match has {
                     Saved | Uneven | Old => word.saved = minute,
+                    Marked => (word.saved, *word.superseded) = (minute, [MINUTE].into()),
                     Soon => word.voted = minute,
                     Nothing => word.not_begun = minute,
                     Never => word.never.insert(MINUTE),
@@ -107,6 +110,7 @@ impl Aggregators for Script {
                 Reply::Holdings(word)
             }
             (Request::Saving(_), Saved) => Reply::Saving(Saving::Saved),
+            (Request::Saving(_), Marked) => Reply::Saving(Saving::Superseded),
             (Request::Saving(_), Soon) => Reply::Saving(Saving::Voted),
             (Request::Saving(_), _) => Reply::Saving(Saving::NotBegun),
             (Request::Minute(..), Saved) => {
@@ -246,9 +250,17 @@ async fn pieces_add_up_second_by_second_however_long_the_range() {
     }
 }
 
+/// Two pieces that peaked in the same second leave the same bytes as two that did not.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "too high")]
-async fn known_issue_pieces_that_an_earlier_release_saved_add_up_second_by_second() {
-    let peaks = reader([[Old; 3]; 2]).peaks(MINUTE).await.unwrap();
-    assert!(peaks[0].prefix.packets <= 60, "too high");
+async fn pieces_with_no_seconds_are_taken_to_have_peaked_together() {
+    assert_eq!(reader([[Old; 3]; 2]).peaks(MINUTE).await.unwrap()[0].prefix.packets, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minute_is_superseded_on_the_word_of_any_replica() {
+    for first in [[Marked, Saved, Saved], [Saved, Saved, Marked], [Saved, Marked, Down]] {
+        let reader = reader([first, [Saved; 3]]);
+        assert!(reader.ask(Period::Minute(START), &Question::default()).await.unwrap().superseded);
+        assert_eq!(point(&reader).await, Ok(Some((Status::Partial, 20))));
+    }
 }

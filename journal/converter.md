@@ -1,0 +1,50 @@
+# One converter for what earlier releases stored
+
+## The problem
+
+0.4.0 and 0.5.0 each hid their additions in the layout of the release before: a flag in a spare bit, or a variant after an `Option`'s two tags.
+The ledger kept 0.3.0's way of judging evidence, only to replay its logs. The next release changes the ledger, the filters, the
+plans and the deltas at once, and could not have done it that way.
+
+## Databases
+
+The `convert` crate has frozen copies of the released types, and steps that build today's from them. A step runs inside the
+transaction that gives a database its new stamp, so a crash leaves the database wholly old or wholly new.
+
+A pass over the folder before the node starts was the first plan. But an enforcer with a full disk would then have started without its filters.
+Converting as a database is opened lets it be read through a copy in memory, and converted whenever the disk next takes a write.
+
+Saved minutes are not converted. Their bytes are agreed among the replicas and never change, and a month of them is up to 120 GB.
+
+## The Raft log
+
+A controller's disk has a snapshot and up to 500 later entries, and does not say which of those are committed. Three controllers convert
+apart, may have different tails, and must come to one state that has everything which was acknowledged.
+
+| option | why not |
+| --- | --- |
+| Translate each entry into today's commands. | An entry's effect depends on the code that applies it. One controller replays what another has in a snapshot, so today's ledger could never change what it does. |
+| Fold the whole log into a snapshot. | That commits each controller's own tail. One with a lesser log must then drop it before it has the best, which leaves a single copy for a moment. It also needs a new rule in [rejoining](rejoining.md). |
+| Replace each entry by the state after it. | It is exact, but converts and encodes a state of megabytes 500 times, while nothing is blocked. |
+| Leave the entries in place, marked as inherited. | Chosen. |
+
+None but the last was built. Raft replicates, truncates and commits inherited entries like any others, so its proof is untouched. The state machine
+hands the converter the snapshot and the commands that have been committed, and gets today's state back. Until a command of this release
+follows them, a snapshot holds those bytes and not the state, since more of them may come.
+
+The price is about 3,000 lines of frozen code. They replaced about 900 in the running crates, and much of them repeats what the ledger did
+on the day that they were copied. They must not be merged with it.
+
+## How it is checked
+
+- Each release applied 100 random logs of every kind of command, and the frozen code must come to that release's snapshots, field by field.
+  `experiments/histories-of-VERSION.patch` makes them.
+- That comparison found one thing that the earlier test, which listed chosen facts, had missed. 0.5.0 forgot the edges' confirmed version at
+  each new plan, and the releases before it did not. The converter now always forgets it.
+- What 0.3.0's and 0.4.0's snapshots lacked can still differ between controllers, as it did under 0.5.0: the notes beside a rule, and how far
+  back the customer file's changes are known. No decision that is committed depends on another controller's copy of those.
+- The simulator opens folders that each release wrote, also on full disks.
+- Most steps are struct literals, so a changed type breaks the build. Types with private fields are built by position, and a debug build
+  compares the names.
+
+A plan's meaning is the digest of its bytes, so the converter works it out again. A revision keeps its old digest, which operators' folders name.
