@@ -53,11 +53,13 @@ the sketch. The files follow the data's path.
 - [One source of configuration](plans.md)
 - [One prefix must not be one thread](placement.md)
 - [Limits that can be learned](learning-limits.md)
+- [A preview and a suggestion that say only what is known](preview.md)
 - [What requests may hold together](request-memory.md)
 - [Hooks: where delivery is remembered](hooks.md)
 - [Feeding fifty dashboards](dashboard.md)
 - [Unknown is not zero](screens.md)
 - [A lasting record of each attack](attack-records.md)
+- [An attack has a head in the log, and its record is the saved account](attack-heads.md)
 - [A month in a second](a-month.md)
 - [Performance of 0.3.0](performance-0.3.0.md)
 - [The baseline](baseline.md)

@@ -2,7 +2,8 @@
 
 Input: limits of 200k for a host and 20k for its SYNs. It has a steady 100k of TCP with no SYNs, and gets an ACK flood of 600k for 5 s.
 The edge drops TCP, does not export it, and posts the drops. No fault.
-Right: the rule goes 60 to 65 s after the flood. The control has no SYN limit.
+Right: the counter is that of a hidden SYN flood too, so the filter stays for two minutes. It is then lifted to look, and stays off.
+The control has no SYN limit, and its rule goes 60 to 65 s after the flood.
 """
 
 import time
@@ -19,6 +20,7 @@ with Cluster(f"customer,prefix,host_pps,syn_pps\nacme,198.18.0.0/16,200k,{'' if 
     over = time.time()
     if not cluster.held():
         broken("the flood got no rule")
-    gone = wait_for(lambda: cluster.filters() == {}, 90, 0.3) and time.time() - over
+    gone = wait_for(lambda: cluster.filters() == {}, 150, 0.3) and time.time() - over
+    ended = wait_for(lambda: not cluster.rules(), 68, 0.3) is not None
     print(cluster.cli("rules"))
-finish(gone is not None and 60 <= gone <= 67, f"the rule went {took(gone, 90)}")
+finish(gone is not None and 0 <= gone - (60 if CONTROL else 120) <= 7 and ended, f"the filter went {took(gone, 150)}")

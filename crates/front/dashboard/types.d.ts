@@ -95,7 +95,11 @@ type Rule = {
     seen_complete: boolean;
     dropping: Volume | null;
     dropping_complete: boolean;
+    offered: Volume | null;
+    offered_at_most: Volume | null;
     load: number | null;
+    load_at_most: number | null;
+    load_limit_name: string | null;
     load_limit: Rate | null;
     dropped: Volume | null;
     quiet_seconds: number;
@@ -133,9 +137,10 @@ type Totals = {
   dropped: Volume | null;
   flood_from: number | null;
   flood_seconds: number | null;
+  flood_seconds_at_most: number | null;
   complete: boolean;
 };
-type Attack = Rule & { totals: Totals };
+type Attack = Rule & { totals: Totals; answers: { target: string; stopped: string }[] };
 type Attacks = { attacks: Attack[]; next: string | null; unheard: string[] };
 type AttackRecord = Attack &
   Pick<Story, "timeline" | "exporters" | "source_ports" | "destination_ports" | "source_networks"> & {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use floodwall_model::{BuiltIn, Class, ClassLimit, ClassSet, Level, Limit, Limits, Protocol};
+use floodwall_model::{BuiltIn, ClassLimit, Level, Limit, Limits};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
 
@@ -90,20 +90,16 @@ impl LimitTable {
     pub(crate) fn limits(&self) -> Limits {
         let by_class = (self.0[LEVELS..].iter().enumerate())
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
-            .map(|(index, limit)| ClassLimit { classes: classes(index), limit: *limit })
+            .map(|(index, limit)| ClassLimit { classes: ClassLimit::subject(index), limit: *limit })
             .collect();
         Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class, built_in: self.1 }
     }
 }
 
-fn classes(index: usize) -> ClassSet {
-    Protocol::ALL.get(index).map_or(Class::Syn.into(), |protocol| protocol.classes())
-}
-
 /// Each of a row's limits with the first half of its name: `host`, `subnet`, `udp` and so on.
 pub fn named_limits(limits: &Limits) -> impl Iterator<Item = (&'static str, Limit)> {
     let by_class = limits.by_class.iter().filter_map(|by| {
-        let index = (0..SUBJECTS.len() - LEVELS).find(|index| classes(*index) == by.classes)?;
+        let index = (0..SUBJECTS.len() - LEVELS).find(|index| ClassLimit::subject(*index) == by.classes)?;
         Some((SUBJECTS[LEVELS + index], by.limit))
     });
     SUBJECTS.into_iter().zip([limits.host, limits.subnet, limits.prefix]).chain(by_class)

@@ -33,7 +33,7 @@ pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
 pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
-pub use limits::{BuiltIn, ClassLimit, Level, Limit, Limits, Unit};
+pub use limits::{BuiltIn, BySubject, ClassLimit, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;
 pub use matches::{Match, Selector, TcpFlags};
 pub use missing::{Missing, MissingKind};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClassSet, Volume};
+use crate::{Class, ClassSet, Protocol, Volume};
 
 /// How wide a target is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,6 +95,39 @@ pub struct Limits {
     pub by_class: Vec<ClassLimit>,
     /// The limits in `by_class` are always chosen.
     pub built_in: BuiltIn,
+}
+
+impl ClassLimit {
+    /// How many sets of classes can have a limit of their own.
+    pub const SUBJECTS: usize = Protocol::ALL.len() + 1;
+
+    /// One of those: each protocol, and then SYNs.
+    pub fn subject(index: usize) -> ClassSet {
+        Protocol::ALL.get(index).map_or(Class::Syn.into(), |protocol| protocol.classes())
+    }
+}
+
+/// An amount for each [`ClassLimit::subject`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BySubject(pub [Volume; ClassLimit::SUBJECTS]);
+
+impl BySubject {
+    pub fn add(&mut self, class: Class, volume: Volume) {
+        self.0[class.protocol() as usize] += volume;
+        if class == Class::Syn {
+            self.0[Protocol::ALL.len()] += volume;
+        }
+    }
+
+    pub fn raise(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, theirs)| *own = own.larger(theirs));
+    }
+
+    pub fn of(&self, classes: ClassSet) -> Option<Volume> {
+        (0..ClassLimit::SUBJECTS)
+            .find(|index| ClassLimit::subject(*index) == classes)
+            .map(|index| self.0[index])
+    }
 }
 
 impl Limits {

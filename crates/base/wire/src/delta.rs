@@ -77,10 +77,13 @@ pub struct Close {
     pub is_never_whole: bool,
 }
 
-/// What a collector saw in one second of the traffic that a rule's target received.
+/// An [`Attribution`] stands for this many seconds, unless another comes.
+pub const ATTRIBUTION_STANDS: Epoch = 8;
+
+/// What a collector saw in one second of the traffic that a rule matches, less what narrower rules match.
 ///
-/// It is sent two seconds after that second ends, and reaches back to a second before the rule was made.
-/// Records that come later give another attribution of the same second.
+/// It is sent two seconds after that second ends, and reaches back to a second before the rule was made. A second has none
+/// if it is much like the last that had. Records that come later give another attribution of the same second.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attribution {
     pub target: IpNet,

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use floodwall_model::{Abilities, Epoch, NodeName, Time, Volume};
+use floodwall_model::{Abilities, NodeName, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+
+use crate::drops::Drops;
 
 /// How many of an edge's latest installations both sides remember.
 pub const INSTALLATIONS: usize = 64;
@@ -16,10 +18,8 @@ pub struct EdgeReport {
     /// first. The current one is repeated each second, and earlier ones for a controller that was away.
     pub installed: Vec<(u64, Time)>,
     pub lacks: Lacks,
-    /// Left out while the edge's counters cannot be read.
+    /// Set in the first report after a second has ended.
     pub drops: Option<Drops>,
-    /// How its drops stand to the flow export.
-    pub counting: Counting,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
     /// Set while some filters do not fit the edge: how many rules do.
@@ -96,24 +96,4 @@ pub struct Orphan {
     pub warrants: Vec<Bytes>,
     /// The filter has dropped something since it was installed.
     pub has_dropped: bool,
-}
-
-/// What an edge dropped in one second. Both lists are sorted by target. A filter in neither dropped nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Drops {
-    pub epoch: Epoch,
-    pub filters: Vec<Dropped>,
-    /// The targets of filters that may have dropped any amount, unseen by counters and by flow export.
-    pub uncounted: Vec<IpNet>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dropped {
-    pub target: IpNet,
-    /// The most in any one-second span that ended in this second.
-    pub rate: Volume,
-    /// The part of `rate` that may belong to earlier seconds, for which the edge had no report.
-    pub backlog: Volume,
-    /// Everything since the last report.
-    pub added: Volume,
 }

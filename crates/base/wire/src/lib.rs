@@ -45,6 +45,12 @@ pub enum Message {
     /// The named enforcer's report, from a controller that it can reach.
     PassedEdge(floodwall_model::NodeName, Box<edge::EdgeReport>),
 
+    /// The seconds of an edge's drops that a controller lacks, and one of them in answer.
+    WantDrops(rangemap::RangeSet<floodwall_model::Epoch>),
+    Drops(Box<drops::Drops>),
+    /// Who carried some floods, for a replica that knows less.
+    Carriers(Vec<(ipnet::IpNet, reading::Carriers)>),
+
     Consensus(bytes::Bytes),
     Note(consensus::Note),
     Testimony(consensus::Testimony),
@@ -106,6 +112,9 @@ impl Message {
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
+            Self::Carriers(_) => (from, to) == (Controller, Aggregator),
+            Self::WantDrops(_) => (from, to) == (Controller, Enforcer),
+            Self::Drops(_) => (from, to) == (Enforcer, Controller),
 
             Self::Rules(_) => from == Controller && to != Controller,
             Self::Provisional(_) | Self::Advice(_) => (from, to) == (Controller, Enforcer),

@@ -1,8 +1,9 @@
 //! From a controller to a replica, and back. The controller adds the shards' answers up.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Count, Epoch, Missing, RowsPrint, ShardId, Volume};
+use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, ShardId, Volume};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -248,6 +249,26 @@ impl Peak {
 pub struct Peaks {
     pub rows: Vec<Peak>,
     pub pieces: Vec<Piece>,
+    pub by_subject: SubjectPeaks,
+}
+
+/// By row, the most that one second has brought to any host in each set of classes that can have a limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubjectPeaks {
+    pub rows: BTreeMap<IpNet, BySubject>,
+    /// Some of the minutes were saved without them.
+    pub is_lacking: bool,
+}
+
+impl SubjectPeaks {
+    pub fn unknown() -> Self {
+        Self { is_lacking: true, ..Self::default() }
+    }
+
+    pub fn raise(&mut self, other: &Self) {
+        other.rows.iter().for_each(|(row, theirs)| self.rows.entry(*row).or_default().raise(theirs));
+        self.is_lacking |= other.is_lacking;
+    }
 }
 
 /// The most that one second of a minute has brought to a shard's part of a row that was cut.

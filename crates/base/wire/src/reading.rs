@@ -103,7 +103,7 @@ impl Carriers {
             own.shrink_to_fit();
         }
         self.peaks = [0, 1].map(|place| self.peaks[place].max(other.peaks[place]));
-        if other.flooded_through >= self.flooded_through {
+        if (other.flooded_through, self.unshown.len()) > (self.flooded_through, other.unshown.len()) {
             (self.unshown, self.flooded_through) = (other.unshown, other.flooded_through);
         }
     }

@@ -4,9 +4,8 @@ use std::net::IpAddr;
 
 use std::collections::BTreeSet;
 
-use floodwall_model::{Class, Count, Epoch, NodeName, Volume};
+use floodwall_model::{Count, Epoch, NodeName};
 use floodwall_sketch::Sketch;
-use ipnet::IpNet;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +18,6 @@ pub enum Exchange {
     FetchWindow(Epoch),
     /// With the sum of its sketches. `None` if the sender does not have the window.
     Window(Epoch, Option<Box<(WindowCopy, Sketch)>>),
-    FetchShares(Vec<IpNet>),
-    /// One of the answers to `FetchShares`.
-    Shares(Vec<FloodShares>),
 }
 
 /// Sent five times a second, and as soon as a window is complete.
@@ -93,31 +89,4 @@ pub struct Contribution {
     pub strayed: bool,
     /// The newest close, and the sequence number of the delta that carried it.
     pub close: Option<(u64, Close)>,
-}
-
-/// Where the flood behind a rule came in.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FloodShares {
-    pub target: IpNet,
-    /// The sender, or a replica that it learned from, has watched the flood from its start.
-    pub witnessed: bool,
-    /// How much of a second's traffic has been arriving after that second's first reading.
-    pub late: Option<Volume>,
-    /// The last second in which the flood is known to have been exported.
-    pub flooded_through: Option<Epoch>,
-    pub collectors: Vec<(NodeName, CollectorShare)>,
-    /// The collectors that have been missing since before the flood. `None` if the sender cannot tell.
-    pub absent: Option<Vec<NodeName>>,
-    /// The target's traffic in a second before the flood.
-    pub usual: Vec<(Class, Volume)>,
-}
-
-/// The most that one collector, and each of its exporters, has carried of a flood in one second.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CollectorShare {
-    pub peak: Volume,
-    /// What it carried to the target in a second before the flood.
-    pub usual: Volume,
-    /// Sorted by address.
-    pub exporters: Vec<(IpAddr, Volume)>,
 }

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_flow::Record;
-use floodwall_model::{Instant, Plan, ShardId, Time};
+use floodwall_model::{ClassSet, Instant, Plan, ShardId, Time};
 use floodwall_sketch::Sample;
 use floodwall_wire::delta::Attribution;
 use ipnet::IpNet;
@@ -63,7 +63,7 @@ pub(crate) struct Attributions {
 impl Attributions {
     pub(crate) fn set_targets(
         &mut self,
-        targets: impl Iterator<Item = IpNet>,
+        targets: impl Iterator<Item = (IpNet, ClassSet)>,
         plan: &Plan,
         now: Instant,
         time: Time,
@@ -98,6 +98,7 @@ impl Attributions {
         let rest = Rest {
             ports: origin.ports,
             epoch_offset: (sample.end.ms_since(self.began.1) as i32).div_euclid(1000) as i16,
+            class: sample.class,
             packets: scaled(sample.packets),
             bytes: scaled(sample.bytes),
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_alarm::Forwarder;
 use floodwall_exporters::{Exporters, Refusal, Roster};
 use floodwall_flow::Decoder;
-use floodwall_model::{Instant, Plans, ShardId, Time};
+use floodwall_model::{ClassSet, Instant, Plans, ShardId, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::{Clues, Shared};
@@ -111,7 +111,7 @@ impl Collector {
     }
 
     /// Sets the targets whose traffic is described in attributions. Call it again after `set_plans`.
-    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = IpNet>) {
+    pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = (IpNet, ClassSet)>) {
         let (now, time) = (self.intake.read_through, self.intake.sink.now.time);
         self.attributions.set_targets(targets, self.plans.newest(), now, time);
     }

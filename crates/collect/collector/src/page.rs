@@ -1,8 +1,8 @@
 //! The records of some datagrams in a row, cut down to what an attribution needs.
 //!
-//! An IPv4 record takes 21 bytes and an IPv6 one 36, of which only the destination is read again unless a rule holds it.
+//! An IPv4 record takes 22 bytes and an IPv6 one 37, of which only the destination is read again unless a rule holds it.
 
-use floodwall_model::Epoch;
+use floodwall_model::{Class, Epoch};
 
 #[derive(Clone, Default)]
 pub(crate) struct Page {
@@ -27,6 +27,7 @@ pub(crate) struct Rest {
     pub(crate) ports: [u16; 2],
     /// Seconds from the page's epoch to the flow's last.
     pub(crate) epoch_offset: i16,
+    pub(crate) class: Class,
     /// Scaled, and for a long flow one second's share.
     pub(crate) packets: f32,
     pub(crate) bytes: f32,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::ops::BitAnd;
 
-use floodwall_model::{Epoch, Plan, ShardId};
+use floodwall_model::{ClassSet, Epoch, Plan, ShardId};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,13 +20,16 @@ const FIRST_SECONDS: Epoch = 4;
 const BETWEEN_DESCRIPTIONS: Epoch = 8;
 
 /// A ruled target, as its records find it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Target {
     /// Never used again for another.
     pub(crate) number: u32,
     /// The same at every collector, so that they describe the same seconds.
     phase: u8,
     ruled_at: Epoch,
+    matched: ClassSet,
+    /// It is a row inside a ruled target, so no wider rule's limits apply to its records.
+    is_row: bool,
 }
 
 impl Target {
@@ -69,48 +72,55 @@ impl Ruled {
         self.by_number.get(&number).copied()
     }
 
-    pub(crate) fn set(&mut self, nets: impl Iterator<Item = IpNet>, plan: &Plan, now: Epoch) {
+    pub(crate) fn set(&mut self, rules: impl Iterator<Item = (IpNet, ClassSet)>, plan: &Plan, now: Epoch) {
         let is_new_plan = std::mem::replace(&mut self.plan, plan.version) != plan.version;
         self.calls = self.calls.wrapping_add(1);
-        for net in nets {
-            if let Some((_, call)) = self.by_net.get_mut(&net).filter(|_| !is_new_plan) {
+        for (net, matched) in rules {
+            if let Some((_, call)) =
+                self.by_net.get_mut(&net).filter(|(it, _)| !is_new_plan && it.matched == matched)
+            {
                 *call = self.calls;
             } else if let Some(shard) = plan.shard_for(net) {
-                let target = self.by_net.get(&net).map(|(target, _)| *target).unwrap_or_else(|| {
-                    self.next_number = self.next_number.wrapping_add(1);
-                    let phase = xxh3_64(net.to_string().as_bytes()) as u8;
-                    Target { number: self.next_number, phase, ruled_at: now }
-                });
+                let target =
+                    self.by_net.get(&net).map(|(it, _)| Target { matched, ..*it }).unwrap_or_else(|| {
+                        self.next_number = self.next_number.wrapping_add(1);
+                        let phase = xxh3_64(net.to_string().as_bytes()) as u8;
+                        Target { number: self.next_number, phase, ruled_at: now, matched, is_row: false }
+                    });
                 self.by_net.insert(net, (target, self.calls));
                 self.by_number.insert(target.number, (net, shard));
-                insert(&mut self.v4, &mut self.v6, net, target);
+                insert(&mut self.v4, &mut self.v6, net, target, plan);
             }
         }
         let gone = self.by_net.extract_if(|_, (_, call)| *call != self.calls);
-        if gone.map(|(_, (target, _))| self.by_number.remove(&target.number)).count() > 0 {
+        if gone.map(|(_, (target, _))| self.by_number.remove(&target.number)).count() > 0 || is_new_plan {
             (self.v4, self.v6) = Default::default();
-            self.by_net
-                .iter()
-                .for_each(|(net, (target, _))| insert(&mut self.v4, &mut self.v6, *net, *target));
+            self.by_net.iter().for_each(|(net, (it, _))| insert(&mut self.v4, &mut self.v6, *net, *it, plan));
         }
     }
 
-    /// Tells of each target that holds each of a page's records.
+    /// Tells of each of a page's records that a rule of its own row matches, with the narrowest such rule's target.
     pub(crate) fn find(&mut self, page: &Page, mut each: impl FnMut(Hit)) {
         self.v4.find(&page.v4, page, &mut self.places, &mut each);
         self.v6.find(&page.v6, page, &mut self.places, &mut each);
     }
 }
 
-fn insert(v4: &mut Tables<u32>, v6: &mut Tables<u128>, net: IpNet, target: Target) {
-    match net {
-        IpNet::V4(net) => v4.insert(net.network().to_bits(), net.netmask().to_bits(), target),
-        IpNet::V6(net) => v6.insert(net.network().to_bits(), net.netmask().to_bits(), target),
+/// Enters a ruled target, and the rows inside it.
+fn insert(v4: &mut Tables<u32>, v6: &mut Tables<u128>, net: IpNet, target: Target, plan: &Plan) {
+    let mut change = |net, change: &dyn Fn(&mut Target)| match net {
+        IpNet::V4(net) => change(v4.entry(net.network().to_bits(), net.netmask().to_bits())),
+        IpNet::V6(net) => change(v6.entry(net.network().to_bits(), net.netmask().to_bits())),
+    };
+    change(net, &|entry| *entry = Target { is_row: entry.is_row, ..target });
+    if net.prefix_len() < net.max_prefix_len() {
+        let inner = plan.customers.inside(net).filter(|row| row.prefix != net);
+        inner.for_each(|row| change(row.prefix, &|entry| entry.is_row = true));
     }
 }
 
 /// An address as a number.
-trait Bits: Copy + Eq + Hash + BitAnd<Output = Self> {
+trait Bits: Copy + Ord + Hash + BitAnd<Output = Self> {
     /// Zero for IPv4, and one for IPv6.
     const FAMILY: usize;
 
@@ -139,7 +149,7 @@ impl Bits for u128 {
     }
 }
 
-/// A table for each prefix length. There are few lengths, so the cost does not grow with the number of rules.
+/// A table for each prefix length, the longest first. There are few lengths, so the cost does not grow with the number of rules.
 #[derive(Default)]
 struct Tables<A>(Vec<Table<A>>);
 
@@ -159,6 +169,7 @@ impl<A: Bits> Tables<A> {
         each: &mut impl FnMut(Hit),
     ) {
         places.resize(places.len().max(family.destinations.len()), 0);
+        let mut is_taken = vec![false; family.destinations.len() * usize::from(!self.0.is_empty())];
         for Table { mask, filter, targets } in &self.0 {
             let (mut count, mut run) = (0, 0);
             for (destination, place) in family.destinations.iter().zip(0..) {
@@ -173,7 +184,13 @@ impl<A: Bits> Tables<A> {
                 while runs.get(run + 1).is_some_and(|next| next.starts[A::FAMILY] <= place) {
                     run += 1;
                 }
-                let (subnet, Rest { ports, epoch_offset, packets, bytes }) = family.rests[place as usize];
+                let (subnet, Rest { ports, epoch_offset, class, packets, bytes }) =
+                    family.rests[place as usize];
+                let is_hit = target.matched.contains(class) && !is_taken[place as usize];
+                is_taken[place as usize] |= is_hit || target.is_row;
+                if !is_hit {
+                    continue;
+                }
                 let subnet = subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
                 let (exporter, epoch) = (runs[run].exporter, epoch + Epoch::from(epoch_offset));
                 each(Hit { target, exporter, epoch, seen: Seen { subnet, ports, packets, bytes } });
@@ -181,12 +198,13 @@ impl<A: Bits> Tables<A> {
         }
     }
 
-    fn insert(&mut self, network: A, mask: A, target: Target) {
-        let table = match self.0.iter().position(|table| table.mask == mask) {
-            Some(index) => &mut self.0[index],
-            None => self.0.push_mut(Table { mask, filter: Box::new([0; _]), targets: HashMap::default() }),
-        };
+    fn entry(&mut self, network: A, mask: A) -> &mut Target {
+        let index = self.0.binary_search_by(|table| mask.cmp(&table.mask)).unwrap_or_else(|index| {
+            self.0.insert(index, Table { mask, filter: Box::new([0; _]), targets: HashMap::default() });
+            index
+        });
+        let table = &mut self.0[index];
         table.filter[network.bit() / 64] |= 1 << (network.bit() % 64);
-        table.targets.insert(network, target);
+        table.targets.entry(network).or_default()
     }
 }

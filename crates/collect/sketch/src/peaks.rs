@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwall_model::{Count, Plan, Row, RowId, subnet_key};
+use floodwall_model::{BySubject, Count, Plan, Row, RowId, subnet_key};
 use foldhash::fast::RandomState;
 
 use crate::{Entry, Sketch};
@@ -14,6 +14,8 @@ pub struct Peak {
     pub host: Count,
     pub subnet: Count,
     pub prefix: Count,
+    /// The same for one host, in each set of classes that can have a limit.
+    pub host_by_subject: BySubject,
 }
 
 /// The peaks of some windows that have one plan.
@@ -34,6 +36,7 @@ struct RowPeak {
     in_subnet: Count,
     /// What any host may have in that subnet's counter.
     floor: Count,
+    floor_by_subject: BySubject,
 }
 
 impl Peaks {
@@ -64,10 +67,10 @@ impl Peaks {
 }
 
 impl RowPeak {
-    fn add(&mut self, window: u32, entry @ &Entry { target, floor, sum, .. }: &Entry) {
+    fn add(&mut self, window: u32, entry @ &Entry { target, floor, sum, lines }: &Entry) {
         let subnet = subnet_key(target.addr());
         if (self.window, self.subnet) != (window, subnet) {
-            (self.in_subnet, self.floor) = Default::default();
+            (self.in_subnet, self.floor, self.floor_by_subject) = Default::default();
         }
         if self.window != window {
             self.in_window = Count::ZERO;
@@ -77,11 +80,19 @@ impl RowPeak {
         self.in_subnet += floor.filter(|_| entry.is_spray()).unwrap_or(sum);
         self.floor += floor.unwrap_or_default();
         let host = if floor.is_some() { self.floor } else { self.floor + sum };
-        let Peak { host: most, subnet, prefix } = self.peak;
-        self.peak = Peak {
-            host: most.zip(host, u64::max),
-            subnet: subnet.zip(self.in_subnet, u64::max),
-            prefix: prefix.zip(self.in_window, u64::max),
-        };
+        let peak = &mut self.peak;
+        peak.host = peak.host.zip(host, u64::max);
+        peak.subnet = peak.subnet.zip(self.in_subnet, u64::max);
+        peak.prefix = peak.prefix.zip(self.in_window, u64::max);
+
+        let mut most = BySubject::default();
+        lines.iter().for_each(|(class, count)| most.add(*class, count.volume()));
+        for (own, unlisted) in most.0.iter_mut().zip(self.floor_by_subject.0) {
+            *own = own.zip(floor.unwrap_or(sum).volume(), u64::min) + unlisted;
+        }
+        peak.host_by_subject.raise(&most);
+        if floor.is_some() {
+            self.floor_by_subject = most;
+        }
     }
 }

@@ -300,7 +300,32 @@ fn a_rows_peaks_are_those_of_its_own_hosts_subnets_and_seconds() {
             .for_each(|(host, packets)| sketcher.add(&sample((*host).into(), Time(0), Time(0), *packets, 0)));
         peaks.add(&Sketch::sum(&[&sketcher.take_all()[0].1]));
     }
-    let packets = |Peak { host, subnet, prefix }| [host.packets, subnet.packets, prefix.packets];
+    let packets = |Peak { host, subnet, prefix, .. }| [host.packets, subnet.packets, prefix.packets];
     let found: BTreeMap<_, _> = peaks.iter().map(|(row, peak)| (row.prefix, packets(peak))).collect();
     assert_eq!(Vec::from_iter(found.into_values()), [[9, 11, 18], [50, 60, 60]]);
+}
+
+#[test]
+fn a_rows_peak_in_a_protocol_is_that_of_its_busiest_host_in_that_protocol() {
+    let plan = plan(["10.0.0.0/22"], 1);
+    let (mut peaks, mut sketcher) = (Peaks::new(plan.clone()), Sketcher::new(Plans::new(plan)));
+    let light = (10..20).map(|host| (host, Class::Icmp, 3));
+    let heavy = [
+        (1, Class::Udp, 40_000),
+        (1, Class::Ntp, 20_000),
+        (2, Class::Udp, 50_000),
+        (2, Class::Syn, 700),
+        (2, Class::Tcp, 200),
+    ];
+    for (host, class, packets) in light.chain(heavy) {
+        sketcher.add(&Sample {
+            class,
+            ..sample([10, 0, u8::from(host > 2), host].into(), Time(0), Time(0), packets, 0)
+        });
+    }
+    peaks.add(&Sketch::sum(&[&sketcher.take_all()[0].1]));
+    let found = peaks.iter().next().unwrap().1.host_by_subject;
+    let subjects = [Class::Udp, Class::Tcp, Class::Icmp].map(|class| class.protocol().classes());
+    assert_eq!(subjects.map(|classes| found.of(classes).unwrap().packets), [60_000, 900, 3]);
+    assert_eq!(found.of(Class::Syn.into()).unwrap().packets, 700);
 }

@@ -1,5 +1,8 @@
 //! All that the account has on one target.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use fixedbitset::FixedBitSet;
 use floodwall_model::{Action, ClassSet, Epoch, Missing, Mitigation, Volume};
 use floodwall_wire::delta::Detail;
@@ -7,7 +10,6 @@ use floodwall_wire::drops::{Dropped, Total};
 use floodwall_wire::reading::Carriers;
 use ipnet::IpNet;
 use smallvec::SmallVec;
-use std::sync::Arc;
 
 use crate::changes::Changed;
 use crate::edges::{Edges, Roll, SLACK};
@@ -20,6 +22,8 @@ pub struct Answer {
     pub version: u64,
     /// When the first flood that the rule stands for was detected.
     pub began: Epoch,
+    /// From this second on, any edge may have had its filter without this controller's knowledge.
+    pub anywhere_from: Option<Epoch>,
     /// What its filter takes from the target. A lifted one takes nothing.
     pub stopped: ClassSet,
     pub action: Action,
@@ -64,6 +68,7 @@ pub(crate) struct Book {
     /// The same for the first of the rules whose periods are kept.
     first_began: Option<Epoch>,
     is_ruled: bool,
+    anywhere_from: Option<Epoch>,
     /// The mark of the last rule that has ended.
     ended: Option<u16>,
     /// The outermost rows inside it that its filter hits, in order.
@@ -76,6 +81,8 @@ pub(crate) struct Book {
     widened_in: u64,
     /// In the order of their keys.
     totals: Vec<EdgeTotal>,
+    /// Their sum for each rule.
+    sums: SmallVec<[(u16, Volume); 1]>,
     pub(crate) carriers: Option<Box<Carriers>>,
     /// What the latest reading that lacked something lacked: a list, and its places in that.
     pub(crate) missing: Option<(Arc<[Missing]>, Vec<u16>)>,
@@ -86,10 +93,10 @@ pub(crate) struct Book {
 impl Book {
     /// Returns whether that is news.
     pub(crate) fn follow(&mut self, answer: Answer, now: Epoch) -> bool {
-        let Answer { version, began, stopped, action, step } = answer;
+        let Answer { version, began, anywhere_from, stopped, action, step } = answer;
         let rate_limit = if let Action::RateLimit { bps } = action { Some(bps) } else { None };
         let was = self.period();
-        self.is_ruled = true;
+        (self.is_ruled, self.anywhere_from) = (true, anywhere_from);
         (self.began, self.first_began) =
             (Some(began), Some(self.first_began.map_or(began, |first| first.min(began))));
         if !stopped.without(was.stopped).is_empty() || (step == Mitigation::Divert && was.step != step) {
@@ -107,6 +114,7 @@ impl Book {
     pub(crate) fn end(&mut self, rule: u16, version: u64, now: Epoch) {
         let earlier = self.ended.replace(rule).filter(|earlier| *earlier != rule);
         self.totals.retain(|total| Some(total.key.0) != earlier);
+        self.sums.retain(|(rule, _)| Some(*rule) != earlier);
         (self.is_ruled, self.carriers, self.detail) = (false, None, None);
         self.dropping.clear();
         self.periods.push(Period { version, noted_in: now, ..Period::default() });
@@ -156,18 +164,20 @@ impl Book {
             // One that connects and reports at once has hardly had the filter before that report.
             let is_returning = (1..=SLACK).any(|later| !edges.roll(epoch + later).silent.contains(*edge));
             let until = if is_returning { epoch - SLACK } else { epoch };
-            let may_have_filter =
-                || self.began.is_some_and(|began| edges.may_have_filter(*edge, began, until));
+            let may_have_filter = || {
+                self.began
+                    .is_some_and(|began| edges.may_have_filter(*edge, (began, self.anywhere_from), until))
+            };
             (self.dropping.contains(*edge) || (!self.shown.contains(*edge) && may_have_filter()))
                 && !edges.is_given_up(*edge, epoch)
         })
     }
 
     /// An edge that had the filter in a second of the flood has shown by the next whether it carries any.
-    pub(crate) fn note_flood(&mut self, epoch: Epoch, edges: &Edges) {
-        for having in edges.roll(epoch).having(self.widened_in) {
+    pub(crate) fn note_flood(&mut self, epochs: RangeInclusive<Epoch>, edges: &Edges) {
+        for having in edges.roll(*epochs.start()).having(self.widened_in) {
             let mut heard = having.clone();
-            heard.difference_with(&edges.roll(epoch + 1).silent);
+            epochs.clone().for_each(|epoch| heard.difference_with(&edges.roll(epoch + 1).silent));
             self.shown.union_with(&heard);
         }
     }
@@ -181,21 +191,36 @@ impl Book {
     /// Totals only rise, so they can be taken in any order.
     pub(crate) fn raise_total(&mut self, edge: usize, dropped: &Dropped, has_room: bool) {
         let Total { rule, since, volume } = dropped.total;
-        let (key, peak) =
-            ((rule, edge as u32, since), dropped.counters.iter().map(|it| it.rate.less(it.backlog)).sum());
-        match self.totals.binary_search_by_key(&key, |total| total.key) {
-            Ok(place) => {
-                let known = &mut self.totals[place].at_edge;
-                *known = AtEdge { dropped: known.dropped.larger(volume), peak: known.peak.larger(peak) };
-            }
-            Err(place) if has_room => {
+        let key = (rule, edge as u32, since);
+        let place = match self.totals.binary_search_by_key(&key, |total| total.key) {
+            Ok(place) => Some(place),
+            Err(place) => has_room.then(|| {
                 if self.totals.len() == self.totals.capacity() {
                     self.totals.reserve_exact(1 + self.totals.len() / 4);
                 }
-                self.totals.insert(place, EdgeTotal { key, at_edge: AtEdge { dropped: volume, peak } })
+                self.totals.insert(place, EdgeTotal { key, at_edge: AtEdge::default() });
+                place
+            }),
+        };
+        let rise = match place.map(|place| &mut self.totals[place].at_edge) {
+            Some(known) => {
+                let (rise, peak) = (
+                    volume.less(known.dropped),
+                    dropped.counters.iter().map(|it| it.rate.less(it.backlog)).sum(),
+                );
+                *known = AtEdge { dropped: known.dropped + rise, peak: known.peak.larger(peak) };
+                rise
             }
-            Err(_) => {}
+            None => dropped.counters.iter().map(|it| it.added).sum(),
+        };
+        match self.sums.iter_mut().find(|(known, _)| *known == rule) {
+            Some((_, sum)) => *sum += rise,
+            None => self.sums.push((rule, rise)),
         }
+    }
+
+    pub(crate) fn sum(&self, rule: u16) -> Volume {
+        self.sums.iter().find(|(known, _)| *known == rule).map_or(Volume::ZERO, |(_, sum)| *sum)
     }
 
     pub(crate) fn total_count(&self) -> usize {
@@ -203,9 +228,10 @@ impl Book {
     }
 
     /// By edge, over all of its enforcer's lives.
-    pub(crate) fn totals(&self, rule: u16) -> impl Iterator<Item = (usize, AtEdge)> {
-        let by_edge = self.totals.chunk_by(|a, b| (a.key.0, a.key.1) == (b.key.0, b.key.1));
-        by_edge.filter(move |lives| lives[0].key.0 == rule).map(|lives| {
+    pub(crate) fn totals(&self, rule: u16, first_edge: usize) -> impl Iterator<Item = (usize, AtEdge)> {
+        let first = self.totals.partition_point(|it| (it.key.0, it.key.1 as usize) < (rule, first_edge));
+        let by_edge = self.totals[first..].chunk_by(|a, b| (a.key.0, a.key.1) == (b.key.0, b.key.1));
+        by_edge.take_while(move |lives| lives[0].key.0 == rule).map(|lives| {
             let dropped = lives.iter().map(|life| life.at_edge.dropped).sum();
             let peak = lives.iter().map(|life| life.at_edge.peak).fold(Volume::ZERO, Volume::larger);
             (lives[0].key.1 as usize, AtEdge { dropped, peak })

@@ -88,8 +88,8 @@ pub(crate) struct Edges {
     /// The roll of a second that no edge has reported, so it lists every member.
     blank: Roll,
     rolls: BTreeMap<Epoch, Roll>,
-    /// The controllers that are out of touch, and since when. They may have met any edge.
-    lost: BTreeMap<NodeName, Epoch>,
+    /// The controllers that are out of touch, and when each was first and last lost. They may have met any edge.
+    lost: BTreeMap<NodeName, [Epoch; 2]>,
     /// The first second that this controller listened to.
     since: Epoch,
 }
@@ -104,8 +104,12 @@ impl Edges {
         let before = std::mem::take(&mut self.blank.silent);
         for member in plan.with_role(Role::Enforcer) {
             let entry = self.by_name.entry(member.name.clone());
-            self.blank.silent.grow_and_insert(entry.index());
-            entry.or_insert_with(|| Edge { added_in, ..Edge::default() });
+            let number = entry.index();
+            self.blank.silent.grow_and_insert(number);
+            let edge = entry.or_default();
+            if !before.contains(number) {
+                *edge = Edge { added_in, taken: std::mem::take(&mut edge.taken), ..Edge::default() };
+            }
         }
         self.rolls.values_mut().for_each(|roll| roll.silent.intersect_with(&self.blank.silent));
         !before.is_subset(&self.blank.silent)
@@ -114,7 +118,7 @@ impl Edges {
     pub(crate) fn start_over(&mut self, now: Epoch) {
         (self.since, self.rolls) = (now, BTreeMap::new());
         self.by_name.values_mut().for_each(|edge| *edge = Edge::default());
-        self.lost.values_mut().for_each(|since| *since = now);
+        self.lost.values_mut().for_each(|since| *since = [now; 2]);
     }
 
     pub(crate) fn forget_before(&mut self, epoch: Epoch) {
@@ -135,6 +139,10 @@ impl Edges {
         self.by_name.get_index(edge).expect("no edge is forgotten").0
     }
 
+    pub(crate) fn number(&self, name: &NodeName) -> Option<usize> {
+        self.by_name.get_index_of(name)
+    }
+
     pub(crate) fn roll(&self, epoch: Epoch) -> &Roll {
         self.rolls.get(&epoch).unwrap_or(&self.blank)
     }
@@ -146,6 +154,7 @@ impl Edges {
             return None;
         }
         edge.taken.insert(drops.epoch..drops.epoch + 1);
+        edge.met.insert(drops.epoch..drops.epoch + 1);
         if drops.is_whole {
             let new = || Roll { silent: self.blank.silent.clone(), ..Roll::default() };
             self.rolls.entry(drops.epoch).or_insert_with(new).add(number, drops);
@@ -169,8 +178,8 @@ impl Edges {
 
     /// Returns since when it had been lost, if it is back.
     pub(crate) fn handle_controller(&mut self, name: &NodeName, lost_in: Option<Epoch>) -> Option<Epoch> {
-        let Some(epoch) = lost_in else { return self.lost.remove(name) };
-        self.lost.entry(name.clone()).or_insert(epoch);
+        let Some(epoch) = lost_in else { return self.lost.remove(name).map(|[first, _]| first) };
+        self.lost.entry(name.clone()).or_insert([epoch; 2])[1] = epoch;
         None
     }
 
@@ -189,12 +198,18 @@ impl Edges {
 
     /// Whether any controller can have given an edge, by `epoch`, a filter that was first sent in `began`. What passes an edge
     /// without the filter is exported, so such an edge hides nothing.
-    pub(crate) fn may_have_filter(&self, edge: usize, began: Epoch, epoch: Epoch) -> bool {
+    pub(crate) fn may_have_filter(
+        &self,
+        edge: usize,
+        (began, anywhere_from): (Epoch, Option<Epoch>),
+        epoch: Epoch,
+    ) -> bool {
         let (edge, from) = (&self.by_name[edge], began - SLACK);
-        let is_unwatched = self.lost.values().any(|since| (from..=epoch + SLACK).contains(since));
+        let is_unwatched = self.lost.values().any(|[first, last]| from <= *last && *first <= epoch + SLACK);
+        let was_member = edge.added_in.is_none_or(|added| added <= began);
         // Controllers tell one another of every edge that they have met, but all of them may have restarted.
-        let may_have_been_met = edge.added_in.is_none() && self.since > from;
-        is_unwatched || last_until(&edge.met, epoch).map_or(may_have_been_met, |met| met >= from)
+        let was_met = last_until(&edge.met, epoch).map_or(was_member && self.since > from, |met| met >= from);
+        is_unwatched || was_met || (was_member && anywhere_from.is_some_and(|from| from <= epoch))
     }
 }
 

@@ -31,7 +31,7 @@ impl Account {
         book
     }
 
-    /// Returns who carried the floods of which the replica has asked.
+    /// Returns who carried the floods of which the replica knows less.
     pub fn handle_readings(&mut self, shard: ShardId, readings: Readings) -> Vec<(IpNet, Carriers)> {
         let Readings { epoch, is_all_heard, missing, readings } = readings;
         if !self.is_kept(epoch) {
@@ -61,7 +61,12 @@ impl Account {
                     answers.extend(book.carriers.as_deref().map(|known| (target, known.clone())))
                 }
                 CarrierNews::Known(theirs) => match &mut book.carriers {
-                    Some(known) => known.join(*theirs),
+                    Some(known) => {
+                        let sizes = |it: &Carriers| (it.collectors.len(), it.exporters.len());
+                        let told = sizes(&theirs);
+                        known.join(*theirs);
+                        answers.extend((sizes(known) != told).then(|| (target, Carriers::clone(known))));
+                    }
                     unknown => *unknown = Some(theirs),
                 },
             }

@@ -17,12 +17,13 @@ mod second;
 mod verdict;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use floodwall_model::{Epoch, Limit, Missing, NodeName, Plan, ShardId};
+use floodwall_model::{Epoch, Limit, Missing, NodeName, Plan, ShardId, Volume};
 use floodwall_wire::delta::Detail;
 pub use floodwall_wire::drops::KEPT_SECONDS;
 use floodwall_wire::drops::rule_mark;
+use floodwall_wire::reading::Carriers;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use ipnet::IpNet;
@@ -121,7 +122,7 @@ impl Account {
             book.entries.pack_before(now - 1);
             self.totals += book.total_count();
             let is_kept = book.forget_before(horizon);
-            if is_kept && (book.is_ruled() || book.entries.epochs().end > oldest) {
+            if is_kept && (book.is_ruled() || book.carriers.is_some() || book.entries.epochs().end > oldest) {
                 mark(&mut self.queues, *target, book, changed);
             }
             is_kept
@@ -155,9 +156,9 @@ impl Account {
         }
     }
 
-    /// A rule's flood went on throughout a second, so the edges that had its filter then have shown whether they carry it.
-    pub fn handle_flood(&mut self, target: IpNet, epoch: Epoch) {
-        self.books.get_mut(&target).into_iter().for_each(|book| book.note_flood(epoch, &self.edges));
+    /// A rule's flood went on in one of these seconds, so the edges that had its filter in all have shown whether they carry it.
+    pub fn handle_flood(&mut self, target: IpNet, epochs: RangeInclusive<Epoch>) {
+        self.books.get_mut(&target).into_iter().for_each(|book| book.note_flood(epochs.clone(), &self.edges));
     }
 
     /// What is known of a target's second, which may be nothing.
@@ -197,8 +198,25 @@ impl Account {
 
     /// What each edge has dropped for a rule, by its cumulative counters.
     pub fn edges(&self, target: IpNet, rule: &str) -> Vec<(NodeName, AtEdge)> {
-        let totals = self.books.get(&target).into_iter().flat_map(|book| book.totals(rule_mark(rule)));
+        let totals = self.books.get(&target).into_iter().flat_map(|book| book.totals(rule_mark(rule), 0));
         totals.map(|(edge, at_edge)| (self.edges.name(edge).clone(), at_edge)).collect()
+    }
+
+    /// The same for one edge. `None` if it may have dropped something, and has counted nothing.
+    pub fn at_edge(&self, target: IpNet, rule: &str, edge: &NodeName) -> Option<AtEdge> {
+        let (book, edge) = (self.books.get(&target)?, self.edges.number(edge)?);
+        let counted = book.totals(rule_mark(rule), edge).next().filter(|(found, _)| *found == edge);
+        counted.map(|(_, at_edge)| at_edge).or((!book.dropping.contains(edge)).then(AtEdge::default))
+    }
+
+    /// The same for all edges together.
+    pub fn dropped(&self, target: IpNet, rule: &str) -> Volume {
+        self.books.get(&target).map_or(Volume::ZERO, |book| book.sum(rule_mark(rule)))
+    }
+
+    /// Who has carried a target's flood, as the replicas have told it.
+    pub fn carriers(&self, target: IpNet) -> Option<&Carriers> {
+        self.books.get(&target)?.carriers.as_deref()
     }
 
     /// What could lately have hidden some of a target's flood from the replicas.

@@ -50,6 +50,11 @@ impl Second {
         self.entry.export.is_some()
     }
 
+    /// Whether it has been read, and missing records could hide all of the flood.
+    pub fn may_hide_flood(&self) -> bool {
+        self.entry.export.as_ref().is_some_and(|export| export.lacking.is_none())
+    }
+
     /// By how much the edges' counters rose. An attack's seconds add up to all that was dropped.
     pub fn dropped(&self) -> Bounds {
         let added = self.counters().map(|it| it.added).sum();

@@ -1,57 +1,57 @@
-//! An attack's traffic, second by second.
+//! An attack's traffic, second by second: the account as it is saved.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Epoch, Volume};
+use floodwall_model::{Bounds, Epoch, Volume};
 use serde::{Deserialize, Serialize};
 
-/// A measurement of one second. An unknown one is `None`, and never zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Figure {
-    pub volume: Option<Volume>,
-    /// Every router or edge had reported. Otherwise the truth may be higher.
-    pub is_complete: bool,
-}
-
-impl Figure {
-    pub(crate) fn merge(self, other: Self) -> Self {
-        let volume = [self.volume, other.volume].into_iter().flatten().reduce(larger);
-        Self { volume, is_complete: self.is_complete || other.is_complete }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CurveSecond {
     /// What the routers exported.
-    pub seen: Figure,
-    /// What the edges dropped.
-    pub dropped: Figure,
-    /// The traffic was at or over the limit.
+    pub seen: Bounds,
+    /// The rate at which the edges dropped.
+    pub dropping: Bounds,
+    /// What was sent at the target, whether it was seen, dropped or both.
+    pub offered: Bounds,
+    /// The least by which the edges' counters rose. These add up to all that was dropped.
+    pub dropped: Volume,
+    /// The traffic was surely at or over a limit.
     pub is_flood: bool,
+    /// Nothing is missing, and it may still have been: a counter can cover classes that have different limits.
+    pub may_be_flood: bool,
 }
 
 impl CurveSecond {
-    /// The least that was sent at the target. Some routers export what they drop, so the two are not added.
-    pub fn offered(self) -> Option<Volume> {
-        self.seen.merge(self.dropped).volume
+    pub const UNKNOWN: Self = Self {
+        seen: Bounds::UNKNOWN,
+        dropping: Bounds::UNKNOWN,
+        offered: Bounds::UNKNOWN,
+        dropped: Volume::ZERO,
+        is_flood: false,
+        may_be_flood: false,
+    };
+
+    /// Whether every router and edge had reported.
+    pub fn is_complete(&self) -> bool {
+        self.seen.most.is_some() && self.dropping.most.is_some()
     }
 
-    pub fn is_complete(self) -> bool {
-        self.seen.is_complete && self.dropped.is_complete
-    }
-
-    fn merge(self, other: Self) -> Self {
+    fn join(self, other: Self, bounds: impl Fn(Bounds, Bounds) -> Bounds) -> Self {
         Self {
-            seen: self.seen.merge(other.seen),
-            dropped: self.dropped.merge(other.dropped),
+            seen: bounds(self.seen, other.seen),
+            dropping: bounds(self.dropping, other.dropping),
+            offered: bounds(self.offered, other.offered),
+            dropped: self.dropped.larger(other.dropped),
             is_flood: self.is_flood || other.is_flood,
+            may_be_flood: self.may_be_flood || other.may_be_flood,
         }
     }
 }
 
-pub(crate) fn larger(a: Volume, b: Volume) -> Volume {
-    a.zip(b, u64::max)
+/// The bounds of the larger of two amounts.
+fn busier(a: Bounds, b: Bounds) -> Bounds {
+    Bounds { least: a.least.larger(b.least), most: a.most.zip(b.most).map(|(a, b)| a.larger(b)) }
 }
 
 /// The seconds of which something is known.
@@ -59,16 +59,12 @@ pub(crate) fn larger(a: Volume, b: Volume) -> Volume {
 pub struct Curve(pub BTreeMap<Epoch, CurveSecond>);
 
 impl Curve {
+    /// Takes in other views of its seconds, which only narrow their bounds.
     pub(crate) fn merge(&mut self, seconds: impl IntoIterator<Item = (Epoch, CurveSecond)>) {
         for (epoch, second) in seconds {
-            let held = self.0.entry(epoch).or_default();
-            *held = held.merge(second);
+            let held = self.0.entry(epoch).or_insert(second);
+            *held = held.join(second, Bounds::narrowed);
         }
-    }
-
-    /// The traffic seen in the seconds that were over the limit.
-    pub(crate) fn seen_in_flood(&self) -> Volume {
-        self.0.values().filter(|second| second.is_flood).filter_map(|second| second.seen.volume).sum()
     }
 }
 
@@ -90,18 +86,15 @@ impl Steps {
 
     /// Each step holds the most of any of its seconds, and is complete only if all of them are.
     pub(crate) fn sample(&self, seconds: impl Iterator<Item = (Epoch, CurveSecond)>) -> Curve {
-        let mut steps = BTreeMap::<Epoch, (CurveSecond, i64, i64)>::new();
+        let mut steps = BTreeMap::<Epoch, (CurveSecond, i64)>::new();
         for (epoch, second) in seconds.filter(|(epoch, _)| self.epochs.contains(epoch)) {
-            let (most, seen, dropped) =
-                steps.entry(epoch - (epoch - self.epochs.start) % self.step).or_default();
-            *most = most.merge(second);
-            *seen += i64::from(second.seen.is_complete);
-            *dropped += i64::from(second.dropped.is_complete);
+            let (most, count) =
+                steps.entry(epoch - (epoch - self.epochs.start) % self.step).or_insert((second, 0));
+            (*most, *count) = (most.join(second, busier), *count + 1);
         }
-        let steps = steps.into_iter().map(|(start, (mut most, seen, dropped))| {
-            let length = self.step.min(self.epochs.end - start);
-            (most.seen.is_complete, most.dropped.is_complete) = (seen == length, dropped == length);
-            (start, most)
+        let steps = steps.into_iter().map(|(start, (most, count))| {
+            let has_all = count == self.step.min(self.epochs.end - start);
+            (start, if has_all { most } else { most.join(CurveSecond::UNKNOWN, busier) })
         });
         Curve(steps.collect())
     }

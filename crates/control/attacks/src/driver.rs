@@ -1,124 +1,96 @@
 //! The loops that feed the recorder and save its records.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use floodwall_controller::Tap;
-use floodwall_model::{Epoch, NodeName, Role, Time};
-use floodwall_wire::Message;
-use floodwall_wire::evidence::Evidence;
-use ipnet::IpNet;
+use floodwall_account::Reader;
+use floodwall_controller::{Handle, Peers};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::peers::Attacks;
-use crate::recorder::Attack;
-use crate::windows::WindowCounts;
+use crate::recorder::{BATCH, Tell};
 use crate::{store, upkeep};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
-/// Adding up the drops takes a pass over all attacks, so it is done at every fifth turn of listening.
-const TURNS_TO_A_SUM: u32 = 5;
 const SAVE_EVERY: Duration = Duration::from_millis(800);
+/// About the most records in one write.
+const WRITTEN_AT_ONCE: usize = 2000;
 
-/// Where the recorder learns what the tap does not carry.
-pub trait Sources {
-    /// The rules and alerts that are new, have changed or have ended since the last call.
-    fn changes(&self) -> impl Future<Output = Vec<Attack>> + Send;
-    /// `None` if the window cannot be had.
-    fn count(&self, epoch: Epoch, targets: Vec<IpNet>) -> impl Future<Output = Option<WindowCounts>> + Send;
+/// Keeps a controller's records on a thread of their own, so that neither a block nor a request waits for that.
+pub fn start(controller: Handle, tell: Tell) -> std::io::Result<Arc<Attacks>> {
+    let (attacks, record) = keep(controller, tell);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("attacks".into()).spawn(move || runtime.block_on(record))?;
+    Ok(attacks)
 }
 
-/// Keeps the record for as long as the future is polled.
-pub async fn run(attacks: Arc<Attacks>, tap: Tap, sources: impl Sources) {
-    attacks.open(&*attacks.database.lock().await).await;
-    if let Some(unfinished) = attacks.on_disk(store::open).await {
-        attacks.recorder().resume(unfinished);
+/// Keeps them for as long as the future is polled.
+pub fn keep(controller: Handle, tell: Tell) -> (Arc<Attacks>, impl Future<Output = ()> + Send) {
+    let peers = controller.peers();
+    let attacks = Attacks::new(controller, &peers, tell);
+    (attacks.clone(), async move {
+        attacks.open(&*attacks.database.lock().await).await;
+        attacks.on_disk(store::unfinished).await;
+        tokio::join!(answer(&attacks, peers), listen(&attacks), save(&attacks), upkeep::run(&attacks));
+    })
+}
+
+async fn answer(attacks: &Arc<Attacks>, mut peers: Peers) {
+    while let Some((from, bytes)) = peers.messages.recv().await {
+        attacks.handle_peer(from, &bytes);
     }
-    tokio::join!(
-        listen(&attacks, tap, &sources),
-        follow_windows(&attacks, &sources),
-        save(&attacks),
-        upkeep::run(&attacks)
-    );
 }
 
-async fn listen(attacks: &Arc<Attacks>, mut tap: Tap, sources: &impl Sources) {
-    let mut ticker = tokio::time::interval(LISTEN_EVERY);
-    ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    // The ledger is read before the messages, which may be about a rule that is new.
-    let (mut messages, mut turn) = (Vec::new(), 0);
+/// Until the controller has caught up, its ledger may be an old one.
+pub(crate) async fn follow_ledger(attacks: &Attacks) {
+    let controller = &attacks.controller;
+    let follow = || {
+        let mut recorder = attacks.recorder();
+        controller.peek(|ledger| recorder.follow(ledger, controller.now()))
+    };
+    while controller.plans().is_some() && !follow() {
+        yield_now().await;
+    }
+}
+
+async fn listen(attacks: &Attacks) {
     loop {
-        tokio::select! {
-            biased;
-            _ = ticker.tick() => {
-                let (changes, now) = (sources.changes().await, attacks.controller.now());
-                let mut recorder = attacks.recorder();
-                changes.iter().for_each(|attack| recorder.handle_attack(attack, now));
-                if recorder.take_needs_peers() {
-                    attacks.has_caught_up.store(false, Ordering::Relaxed);
-                } else if attacks.has_caught_up() {
-                    recorder.handle_caught_up();
-                }
-                drop(recorder);
-                messages.drain(..).for_each(|(from, message)| handle(attacks, &from, message, now));
-                turn = (turn + 1) % TURNS_TO_A_SUM;
-                if turn == 0 {
-                    let plans = attacks.controller.plans_or_files();
-                    attacks.recorder().handle_tick(now.epoch(), plans.newest().with_role(Role::Enforcer).count());
-                }
-            }
-            Some((from, message)) = tap.messages.recv() => match message {
-                Message::Attacks(bytes) => attacks.handle_peer(from, &bytes),
-                message => messages.push((from, message)),
-            }
-        }
-    }
-}
-
-fn handle(attacks: &Attacks, from: &NodeName, message: Message, now: Time) {
-    let (mut recorder, edge) =
-        (attacks.recorder(), if let Message::PassedEdge(edge, _) = &message { edge } else { from });
-    match &message {
-        Message::Evidence(Evidence::Readings { epoch, readings, .. }) if *epoch <= now.epoch() => {
-            for reading in readings {
-                let is_complete = reading.missing.is_empty() && reading.allowance.is_some();
-                recorder.handle_reading(reading.target, *epoch, &reading.in_second, is_complete);
-            }
-        }
-        Message::Edge(report) | Message::PassedEdge(_, report) => {
-            report.drops.iter().for_each(|drops| recorder.handle_drops(edge, drops));
-        }
-        _ => {}
-    }
-}
-
-/// Each window says whether its second lacks anything, and holds the traffic that readings lack: that of alerts, that
-/// before a detection or after an end, and that which a collector had to send again.
-async fn follow_windows(attacks: &Attacks, sources: &impl Sources) {
-    let now = || attacks.controller.now().epoch();
-    loop {
-        let due = attacks.recorder().poll_window(now());
-        let Some((epoch, targets)) = due else {
-            sleep(LISTEN_EVERY).await;
-            continue;
-        };
-        let window = sources.count(epoch, targets).await;
-        attacks.recorder().handle_window(epoch, window, now());
+        follow_ledger(attacks).await;
+        let changes = attacks.controller.account().take_changes(Reader::Records, BATCH);
+        changes.iter().for_each(|(target, epochs)| attacks.recorder().handle_changes(*target, epochs));
+        if changes.len() < BATCH { sleep(LISTEN_EVERY).await } else { yield_now().await }
     }
 }
 
 /// What cannot be written is given up. The other controllers have it, and it is fetched once the attack has ended.
 async fn save(attacks: &Attacks) {
+    let controller = &attacks.controller;
     loop {
         sleep(SAVE_EVERY).await;
-        // A figure that is saved is never taken back, so the recorder must first have heard of every end.
-        if attacks.recorder().is_idle() || attacks.controller.read(|_, _| ()).await.is_err() {
+        if attacks.recorder().is_idle() {
             continue;
         }
-        sleep(2 * LISTEN_EVERY).await;
-        *attacks.current_at.lock().unwrap() = Some(tokio::time::Instant::now());
-        let records = attacks.recorder().poll_records(attacks.controller.now());
-        attacks.save(records).await;
+        let asked_at = controller.now();
+        if controller.read(|_, _| ()).await.is_err() {
+            while !attacks.with_sources(|recorder, sources| recorder.rescue(sources)) {
+                yield_now().await;
+            }
+            continue;
+        }
+        follow_ledger(attacks).await;
+        attacks.recorder().handle_current(asked_at);
+        let (mut records, mut is_done) = (Vec::new(), false);
+        while !is_done {
+            {
+                let mut recorder = attacks.recorder();
+                controller.peek(|ledger| recorder.refresh(ledger));
+            }
+            is_done = attacks.with_sources(|recorder, sources| recorder.poll_records(sources, &mut records));
+            if is_done || records.len() >= WRITTEN_AT_ONCE {
+                attacks.save(std::mem::take(&mut records)).await;
+            }
+            yield_now().await;
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The stored form of a record's parts.
 //!
 //! The database checks its pages only as it is opened, and a figure that has grown by a flipped bit wins every merge. So
-//! each value ends with a checksum of itself and its key. Those that releases 0.3.0 and 0.4.0 wrote have none.
+//! each value ends with a checksum of itself and its key.
 
 use std::cell::RefCell;
 use std::io::Read;
@@ -28,39 +28,30 @@ fn checksum((at, id): (i64, &str), value: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(value, xxh3_64_with_seed(id.as_bytes(), at.cast_unsigned())).to_le_bytes()
 }
 
-pub(crate) fn seal(key: (i64, &str), value: &impl Serialize) -> Vec<u8> {
+pub fn seal(key: (i64, &str), value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("a record has a postcard form");
     bytes.extend(checksum(key, &bytes));
     bytes
 }
 
-pub(crate) fn unseal<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Result<T, Error> {
-    let (value, sum) = postcard::take_from_bytes(bytes).map_err(corrupted)?;
-    let is_whole = sum.is_empty() || sum == checksum(key, &bytes[..bytes.len() - sum.len()]);
-    is_whole.then_some(value).ok_or_else(|| corrupted("a record fails its checksum"))
+pub fn unseal<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Result<T, Error> {
+    match bytes.split_last_chunk() {
+        Some((value, sum)) if *sum == checksum(key, value) => postcard::from_bytes(value).map_err(corrupted),
+        _ => Err(corrupted("a record fails its checksum")),
+    }
 }
 
-pub(crate) fn pack(key: (i64, &str), value: &impl Serialize) -> Vec<u8> {
+pub fn pack(key: (i64, &str), value: &impl Serialize) -> Vec<u8> {
     PACKER
         .with_borrow_mut(|packer| packer.compress(&seal(key, value)))
         .expect("writing to memory cannot fail")
 }
 
-pub(crate) fn unpack<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Result<T, Error> {
+pub fn unpack<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Result<T, Error> {
     unseal(key, &decompress(bytes)?)
 }
 
-/// As [`unseal`], for bytes that may be anything. They must have a checksum.
-pub(crate) fn unseal_proved<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Option<T> {
-    let (value, sum) = bytes.split_last_chunk()?;
-    (*sum == checksum(key, value)).then(|| postcard::from_bytes(value).ok())?
-}
-
-pub(crate) fn unpack_proved<T: DeserializeOwned>(key: (i64, &str), bytes: &[u8]) -> Option<T> {
-    unseal_proved(key, &decompress(bytes).ok()?)
-}
-
-fn decompress(bytes: &[u8]) -> Result<Vec<u8>, Error> {
+pub fn decompress(bytes: &[u8]) -> Result<Vec<u8>, Error> {
     let mut plain = Vec::new();
     let unpack = |context: &mut DCtx<'static>| {
         // A damaged value leaves the context in the middle of its frame.

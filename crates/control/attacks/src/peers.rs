@@ -6,42 +6,39 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use floodwall_consensus::Calls;
-use floodwall_controller::{Handle, Tap};
+use floodwall_controller::{Handle, Peers};
 use floodwall_model::{Epoch, NodeName, Role, RuleId, Time, Volume};
 use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
+use floodwall_rules::Rule;
 use floodwall_wire::Message;
 use futures_util::future::join_all;
-use ipnet::IpNet;
 use prometheus_client::metrics::gauge::Gauge;
 use rangemap::RangeSet;
 use redb::Database;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use crate::curve::Steps;
-use crate::record::{Head, Record, Search};
-use crate::recorder::{Present, Recorder};
-use crate::windows::LEAD_SECONDS;
-use crate::{salvage, store, watch};
+use crate::record::Record;
+use crate::recorder::{Recorder, Sources, Tell};
+use crate::totals::Sums;
+use crate::{Present, Search, salvage, store, watch};
 
 /// How long a controller gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
+    /// These two are for showing, and are answered with what is not saved yet too.
     Search(Search),
-    Get(Vec<Part>),
+    Get(RuleId, Steps),
+    /// These two are for copying.
+    List(Search),
+    Copy(Vec<Part>),
 }
 
-/// A record's id, when it began unless the latest with that id is meant, and a part of its curve.
-pub(crate) type Part = (RuleId, Option<Time>, Steps);
-
-impl Question {
-    fn get(id: &str, steps: Steps) -> Self {
-        Self::Get(vec![(id.into(), None, steps)])
-    }
-}
+/// A record's id, when it began, and a part of its curve.
+pub(crate) type Part = (RuleId, Time, Steps);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Exchange {
@@ -76,31 +73,31 @@ pub struct Attacks {
     pub(crate) has_caught_up: AtomicBool,
     /// Records have been lost to damage since the copying last began.
     pub(crate) has_lost: AtomicBool,
-    /// When the ledger was last known to be current.
-    pub(crate) current_at: Mutex<Option<Instant>>,
     pub(crate) disk: Disk,
     /// One while the disk has no room for more records.
     pub(crate) full: Gauge,
 }
 
 impl Attacks {
-    pub fn new(controller: Handle, tap: &Tap) -> Arc<Self> {
+    pub(crate) fn new(controller: Handle, peers: &Peers, tell: Tell) -> Arc<Self> {
         Arc::new(Self {
             controller,
-            net: tap.net.clone(),
-            recorder: Mutex::default(),
-            database: ReopeningDatabase::new(tap.disk.clone(), store::NAME, store::FORMAT).into(),
+            net: peers.net.clone(),
+            recorder: Recorder::new(tell).into(),
+            database: ReopeningDatabase::new(peers.disk.clone(), store::NAME, store::FORMAT).into(),
             calls: Calls::new(rand::random()),
             watch_calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
             has_lost: false.into(),
-            current_at: Mutex::default(),
-            disk: tap.disk.clone(),
+            disk: peers.disk.clone(),
             full: Gauge::default(),
         })
     }
 
-    pub fn register(&self, monitor: &Monitor) {
+    /// Adds its metric, and keeps the node from being ready until it has caught up.
+    pub fn register(self: &Arc<Self>, monitor: &Monitor) {
+        let attacks = self.clone();
+        monitor.require(move || attacks.has_caught_up());
         let help = "Whether the disk is too full for this controller to record attacks";
         monitor.register("attack_records_full", help, self.full.clone());
     }
@@ -111,13 +108,14 @@ impl Attacks {
     }
 
     /// How a rule or an alert fares now, as this controller hears it.
-    pub fn present(&self, target: IpNet, id: &str) -> Present {
-        self.recorder().present(target, id, self.controller.now().epoch())
+    pub fn present(&self, rule: &Rule) -> Present {
+        let (plans, now) = (self.controller.plans_or_files(), self.controller.now().epoch());
+        Present::of(rule, plans.at(now), &self.controller.account(), now)
     }
 
     /// An attack's busiest second, from this controller's record alone, so that no peer is waited for.
     pub async fn peak(&self, id: &str) -> Option<Volume> {
-        let records = self.ask(self.controller.name(), Question::get(id, Steps::default())).await?;
+        let records = self.ask(self.controller.name(), Question::Get(id.into(), Steps::default())).await?;
         Some(records.first()?.head.totals.peak)
     }
 
@@ -137,11 +135,11 @@ impl Attacks {
     ) -> Result<Merged<Option<(Record, Steps)>>, Unanswered> {
         let mut controllers = self.controllers();
         let Merged { value, mut unheard } =
-            self.ask_each(controllers.clone(), Question::get(id, Steps::default())).await?;
+            self.ask_each(controllers.clone(), Question::Get(id.into(), Steps::default())).await?;
         let Some(found) = value.into_iter().next() else { return Ok(Merged { value: None, unheard }) };
-        let steps = choose(span(&found.head));
+        let steps = choose(found.head.span());
         controllers.retain(|name| !unheard.contains(name));
-        let curves = self.ask_each(controllers, Question::get(id, steps.clone())).await?;
+        let curves = self.ask_each(controllers, Question::Get(id.into(), steps.clone())).await?;
         unheard.extend(curves.unheard);
         unheard.sort();
         let same = curves.value.into_iter().filter(|record| record.head.began_at == found.head.began_at);
@@ -149,14 +147,21 @@ impl Attacks {
         if steps.step == 1 {
             // Each controller may have missed other seconds, so the merged curve can say more than any head.
             let totals = &mut record.head.totals;
+            totals.sums.raise(Sums::of(&record.curve, record.head.began_at.epoch()));
             totals.extend(&record.curve);
-            totals.seen = totals.seen.zip(record.curve.seen_in_flood(), u64::max);
         }
         Ok(Merged { value: Some((record, steps)), unheard })
     }
 
     pub(crate) fn recorder(&self) -> MutexGuard<'_, Recorder> {
         self.recorder.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The account waits while `work` runs.
+    pub(crate) fn with_sources<T>(&self, work: impl FnOnce(&mut Recorder, Sources<'_>) -> T) -> T {
+        let (plans, now, mut recorder) =
+            (self.controller.plans_or_files(), self.controller.now(), self.recorder());
+        work(&mut recorder, Sources { account: &self.controller.account(), plans: &plans, now })
     }
 
     /// A new database takes over what is sound in a file that was set aside, before any peer can find it empty.
@@ -215,8 +220,7 @@ impl Attacks {
             Ok(Exchange::Question(id, question)) => {
                 let attacks = self.clone();
                 tokio::spawn(async move {
-                    let answer =
-                        tokio::time::timeout(PATIENCE, attacks.answer(question, attacks.is_current())).await;
+                    let answer = tokio::time::timeout(PATIENCE, attacks.answer(question)).await;
                     attacks.send(&peer, &Exchange::Answer(id, answer.ok().flatten()))
                 });
             }
@@ -274,34 +278,39 @@ impl Attacks {
 
     pub(crate) async fn ask(&self, name: &NodeName, question: Question) -> Option<Vec<Record>> {
         if name == self.controller.name() {
-            return tokio::time::timeout(PATIENCE, self.answer(question, true)).await.ok()?;
+            return tokio::time::timeout(PATIENCE, self.answer(question)).await.ok()?;
         }
         self.calls.call(name, PATIENCE, |id| self.send(name, &Exchange::Question(id, question))).await?
     }
 
-    /// What is unsaved may run past an end that this controller has not heard of, so others get it only if it is current.
-    fn is_current(&self) -> bool {
-        self.current_at.lock().unwrap().is_some_and(|at| at.elapsed() < PATIENCE)
+    fn unsaved(&self, id: &str) -> Option<Record> {
+        self.with_sources(|recorder, sources| recorder.unsaved(id, sources))
     }
 
-    async fn answer(&self, question: Question, with_unsaved: bool) -> Option<Vec<Record>> {
+    async fn answer(&self, question: Question) -> Option<Vec<Record>> {
+        let is_shown = matches!(question, Question::Search(_));
         match question {
-            Question::Search(search) => {
+            Question::Search(search) | Question::List(search) => {
                 let mut found = self.on_disk(move |database| store::search(database, &search)).await?;
+                if is_shown {
+                    found = self.with_unsaved(found).await?;
+                }
                 found
                     .iter_mut()
                     .flat_map(|record| &mut record.details)
                     .for_each(|details| details.edges.clear());
                 Some(found)
             }
-            Question::Get(parts) => {
-                let ids = parts.iter().filter(|_| with_unsaved).map(|(id, ..)| &**id).collect();
-                let unsaved = self.recorder().unsaved(&ids, self.controller.now());
+            Question::Get(id, steps) => {
+                let unsaved = self.unsaved(&id);
+                self.on_disk(move |database| store::get(database, &id, &steps, unsaved))
+                    .await
+                    .map(Vec::from_iter)
+            }
+            Question::Copy(parts) => {
                 self.on_disk(move |database| {
-                    let get = |(id, began_at, steps): &Part| match *began_at {
-                        Some(at) => store::get_begun(database, id, at, steps, unsaved.get(id).cloned()),
-                        None => store::get(database, id, steps, unsaved.get(id).cloned()),
-                    };
+                    let get =
+                        |(id, began_at, steps): &Part| store::get_begun(database, id, *began_at, steps, None);
                     parts.iter().map(get).filter_map(Result::transpose).collect()
                 })
                 .await
@@ -309,14 +318,22 @@ impl Attacks {
         }
     }
 
+    async fn with_unsaved(&self, saved: Vec<Record>) -> Option<Vec<Record>> {
+        let unsaved = Vec::from_iter(saved.iter().map(|record| self.unsaved(&record.head.id)));
+        self.on_disk(move |database| {
+            let freshen = |(saved, unsaved): (Record, Option<Record>)| {
+                let (id, began_at) = (&saved.head.id, saved.head.began_at);
+                let get =
+                    |unsaved| store::get_begun(database, id, began_at, &Steps::default(), Some(unsaved));
+                Ok(unsaved.map(get).transpose()?.flatten().unwrap_or(saved))
+            };
+            saved.into_iter().zip(unsaved).map(freshen).collect()
+        })
+        .await
+    }
+
     fn send(&self, to: &str, exchange: &Exchange) -> bool {
         let bytes = postcard::to_stdvec(exchange).expect("an exchange has a postcard form");
         self.net.send_bulk(to, &Frame::new(&Message::Attacks(bytes.into())))
     }
-}
-
-/// The seconds that an attack's curve spans. The newest seconds of one that goes on are still being reported.
-pub(crate) fn span(head: &Head) -> std::ops::Range<i64> {
-    let (start, last) = (head.first_second() - LEAD_SECONDS, head.last_known().epoch());
-    start..(last + if head.ended_at.is_some() { 1 } else { -2 }).max(head.began_at.epoch() + 1)
 }

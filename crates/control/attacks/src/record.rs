@@ -2,64 +2,21 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use floodwall_model::{Class, Epoch, NodeName, RuleId, Time, Volume};
+use floodwall_rules::Attack;
 use ipnet::IpNet;
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::curve::{Curve, larger};
-use crate::search::is_found_by;
+use crate::curve::Curve;
+use crate::totals::Totals;
 
-/// A rule's last seconds are never read, and the newest seconds of one in force have yet to be.
+/// A curve begins this many seconds before the flood, to show the onset.
+const LEAD_SECONDS: i64 = 2;
+/// An attack's last seconds may never be read, and the newest seconds of one that goes on have yet to be.
 const UNREAD_SECONDS: i64 = 6;
-/// Behind late export, a target can change hands this long before its flood is detected.
-const LATE_SECONDS: i64 = 600;
 const UNDATED: Time = Time(0);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
-    /// The most that was sent at the target in one second.
-    pub peak: Volume,
-    /// What the routers saw in the seconds that were over the limit.
-    pub seen: Volume,
-    pub dropped: Volume,
-    /// The first and the last second that was over the limit.
-    pub flood: Option<(Epoch, Epoch)>,
-    /// The seconds for which every router and edge had reported.
-    pub(crate) complete: RangeSet<Epoch>,
-}
-
-impl Totals {
-    /// Takes in all that a part of the curve says, except for `seen`, which is a sum.
-    pub(crate) fn extend(&mut self, curve: &Curve) {
-        for (&epoch, second) in &curve.0 {
-            self.peak = larger(self.peak, second.offered().unwrap_or_default());
-            self.widen(second.is_flood.then_some((epoch, epoch)));
-            self.complete.extend(second.is_complete().then_some(epoch..epoch + 1));
-        }
-    }
-
-    fn widen(&mut self, flood: Option<(Epoch, Epoch)>) {
-        self.flood = self.flood.into_iter().chain(flood).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-    }
-
-    fn merge(&mut self, other: Self) {
-        (self.peak, self.seen) = (larger(self.peak, other.peak), larger(self.seen, other.seen));
-        self.dropped = larger(self.dropped, other.dropped);
-        self.widen(other.flood);
-        self.complete.extend(other.complete);
-    }
-
-    /// What the flood came to.
-    pub fn volume(&self) -> Volume {
-        larger(larger(self.seen, self.dropped), self.peak)
-    }
-
-    pub fn flood_seconds(&self) -> Option<u64> {
-        self.flood.map(|(first, last)| last.abs_diff(first) + 1)
-    }
-}
 
 /// The part of a record that searches read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,32 +26,39 @@ pub struct Head {
     pub customer: String,
     pub began_at: Time,
     pub ended_at: Option<Time>,
+    /// Earlier seconds are another owner's or another attack's.
+    pub(crate) counts_from: Epoch,
     /// When the recorder last added to it.
     pub(crate) updated_at: Time,
     pub totals: Totals,
 }
 
 impl Head {
+    pub(crate) fn of(attack: &Attack, totals: Totals, updated_at: Time) -> Self {
+        let Attack { target, began_at, ended_at, counts_from, .. } = *attack;
+        let (id, customer) = (attack.id.clone(), attack.customer.clone());
+        Self { id, target, customer, began_at, ended_at, counts_from, updated_at, totals }
+    }
+
     /// Whether no second is missing or incomplete, so that the totals are more than lower bounds.
     pub fn is_complete(&self) -> bool {
-        let (first, last) = (self.judged_from(), self.last_known().epoch() - UNREAD_SECONDS);
-        let last = last.max(first);
+        // The onset is in sight if the second before it is. An operator's rule may have no flood.
+        let first = self.totals.flood.map_or(Epoch::MAX, |(onset, _)| onset - 1);
+        let first = first.min(self.began_at.epoch() + 1).max(self.counts_from);
+        let last = self.last_known().epoch() - UNREAD_SECONDS;
         // A flood may have gone on after an operator ended its rule.
         let is_over = |(_, flood_end): (Epoch, Epoch)| self.ended_at.is_none() || flood_end <= last;
-        self.totals.complete.gaps(&(first..last + 1)).next().is_none()
-            && self.totals.flood.is_none_or(is_over)
+        !self.lacks_any(first..last.max(first + 2) + 1) && self.totals.flood.is_none_or(is_over)
     }
 
     /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.
     pub(crate) fn has_gaps(&self) -> bool {
         let first = self.first_second();
-        self.totals.complete.gaps(&(first..self.last_known().epoch().max(first + 1))).next().is_some()
+        self.lacks_any(first..self.last_known().epoch().max(first + 1))
     }
 
-    /// The second after its detection, or its last if the target had changed hands by then.
-    pub(crate) fn judged_from(&self) -> Epoch {
-        let handed_over = self.ended_at.filter(|ended_at| *ended_at < self.began_at);
-        handed_over.map_or(self.began_at.epoch() + 1, Time::epoch)
+    fn lacks_any(&self, seconds: Range<Epoch>) -> bool {
+        self.totals.sums.complete.gaps(&seconds).next().is_some()
     }
 
     /// Behind late export a flood begins well before it is detected.
@@ -102,34 +66,16 @@ impl Head {
         self.totals.flood.map_or(Epoch::MAX, |(first, _)| first).min(self.began_at.epoch())
     }
 
-    /// The id of its rule or alert. If the target changes hands, each later owner has a record with a longer id.
-    pub(crate) fn rule(&self) -> &str {
-        self.id.split_once('.').map_or(&*self.id, |(rule, _)| rule)
+    /// The seconds that its curve spans. The newest seconds of one that goes on are still being reported.
+    pub(crate) fn span(&self) -> Range<Epoch> {
+        let end = self.last_known().epoch() + if self.ended_at.is_some() { 1 } else { -2 };
+        let end = end.max(self.began_at.epoch() + 1);
+        (self.first_second() - LEAD_SECONDS).max(self.counts_from).min(end - 1)..end
     }
 
     /// Whether it began as its target changed hands.
     pub(crate) fn is_inherited(&self) -> bool {
-        *self.id != *self.rule()
-    }
-
-    /// Whether it is a record of the rule or alert with this id that was detected in this second. The id alone does not
-    /// say, since a history that a restore has abandoned may have used it too.
-    pub(crate) fn is_of(&self, rule: &str, detected_in: Epoch) -> bool {
-        let after = self.began_at.epoch() - detected_in;
-        self.rule() == rule && if self.is_inherited() { after >= -LATE_SECONDS } else { after == 0 }
-    }
-
-    /// Of two records of one rule, whether this is a later owner's.
-    pub(crate) fn succeeds(&self, other: &Self) -> bool {
-        (self.is_inherited(), self.began_at) > (other.is_inherited(), other.began_at)
-    }
-
-    /// Ends it, and returns the head for the target's next owner. Behind late export that can precede the detection.
-    pub(crate) fn hand_over(&mut self, customer: String, began_at: Time) -> Self {
-        let id = format!("{}.{}", self.rule(), began_at.epoch()).into();
-        let next = Self { id, customer, began_at, totals: Totals::default(), ..self.clone() };
-        self.ended_at = Some(began_at.plus_ms(-1));
-        next
+        self.id.contains('.')
     }
 
     pub(crate) fn last_known(&self) -> Time {
@@ -141,9 +87,14 @@ impl Head {
         (self.began_at, self.id.clone())
     }
 
-    /// An end is final, and the earlier of two stands: a controller may not know that the target changed hands.
+    /// An end is final, and the earlier of two stands: a restored ledger can end an attack again.
     fn ending(&self) -> Option<Reverse<Time>> {
         self.ended_at.map(Reverse)
+    }
+
+    /// Whether it has an end that another copy, which reaches to this second, knows nothing of and runs past.
+    pub(crate) fn ends_before(&self, other: &Self, reaches_to: Option<Epoch>) -> bool {
+        self.ending() > other.ending() && reaches_to > self.ended_at.map(Time::epoch)
     }
 
     fn is_newer_than(&self, other: &Self) -> bool {
@@ -159,19 +110,17 @@ impl Head {
 
     /// Whether merging `other` would teach this head anything about the attack.
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
-        let mut totals = self.totals.clone();
-        totals.merge(other.totals.clone());
-        totals != self.totals || self.ending() < other.ending() || (self.is_part() && !other.is_part())
+        self.totals.is_behind(&other.totals)
+            || self.ending() < other.ending()
+            || (self.is_part() && !other.is_part())
     }
 
     pub(crate) fn is_part(&self) -> bool {
         self.updated_at == UNDATED
     }
 
-    /// Notes that the rest of its record may be lacking. Its complete seconds are then those of the curve that is saved
-    /// with it, and once it has ended, any whole copy is newer.
+    /// Notes that the rest of its record may be lacking. Once it has ended, any whole copy is then newer.
     pub(crate) fn mark_as_part(&mut self) {
-        self.totals.complete.clear();
         self.updated_at = self.ended_at.map_or(self.updated_at, |_| UNDATED);
     }
 }
@@ -185,7 +134,7 @@ pub struct AtEdge {
 
 impl AtEdge {
     pub(crate) fn raise(&mut self, to: Self) {
-        *self = Self { dropped: larger(self.dropped, to.dropped), peak: larger(self.peak, to.peak) };
+        *self = Self { dropped: self.dropped.larger(to.dropped), peak: self.peak.larger(to.peak) };
     }
 }
 
@@ -203,7 +152,7 @@ impl Details {
     pub(crate) fn raise_vectors(&mut self, second: impl IntoIterator<Item = (Class, Volume)>) {
         for (class, volume) in second.into_iter().filter(|(_, volume)| volume.packets > 0) {
             let peak = self.vectors.entry(class).or_default();
-            *peak = larger(*peak, volume);
+            *peak = peak.larger(volume);
         }
     }
 
@@ -225,6 +174,12 @@ pub struct Record {
 }
 
 impl Record {
+    pub(crate) fn describe(&mut self, story: String, edges: BTreeMap<NodeName, AtEdge>) {
+        self.head.totals.dropped = edges.values().map(|edge| edge.dropped).sum();
+        let details = self.details.get_or_insert_default();
+        (details.story, details.edges) = (story, edges);
+    }
+
     pub(crate) fn merge(mut self, mut other: Self) -> Self {
         if other.head.is_newer_than(&self.head) {
             std::mem::swap(&mut self, &mut other);
@@ -236,40 +191,5 @@ impl Record {
         }
         self.curve.merge(other.curve.0);
         self
-    }
-}
-
-/// Which attacks are wanted. They come newest first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Search {
-    /// Only those that had not ended by then.
-    pub from: Option<Time>,
-    /// Only those whose [`Head::first_second`] is earlier.
-    pub to: Option<Epoch>,
-    /// Only those whose [`Head::key`] is less.
-    pub before: Option<(Time, RuleId)>,
-    pub customer: Option<String>,
-    /// Only those whose target overlaps this.
-    pub within: Option<IpNet>,
-    /// As for [`is_found_by`].
-    pub text: String,
-    pub limit: usize,
-}
-
-impl Search {
-    /// Every record that it finds has a lesser key.
-    pub(crate) fn end(&self) -> (i64, &str) {
-        let to = self.to.map_or(i64::MAX, |to| to.saturating_add(LATE_SECONDS).saturating_mul(1000));
-        self.before.iter().map(|(time, id)| (time.0, &**id)).fold((to, ""), Ord::min)
-    }
-
-    pub(crate) fn matches(&self, head: &Head) -> bool {
-        let never_began = head.is_inherited() && head.ended_at.is_some_and(|at| at < head.began_at);
-        !never_began
-            && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
-            && self.to.is_none_or(|to| head.first_second() < to)
-            && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
-            && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
-            && is_found_by(&self.text, &head.customer, head.target)
     }
 }

@@ -7,7 +7,7 @@ use floodwall_node::Pages;
 use redb::{Database, Error};
 
 use crate::curve::Curve;
-use crate::packing::{unpack_proved, unseal_proved};
+use crate::packing::{unpack, unseal};
 use crate::record::{Details, Head, Record};
 use crate::store::{self, Writer};
 
@@ -43,7 +43,7 @@ fn parse(key: &[u8]) -> Option<(i64, &str)> {
 }
 
 fn take_head(writer: &mut Writer<'_>, key: (i64, &str), value: &[u8]) -> Result<(), Error> {
-    let Some(mut head) = unseal_proved::<Head>(key, value) else { return Ok(()) };
+    let Ok(mut head) = unseal::<Head>(key, value) else { return Ok(()) };
     head.mark_as_part();
     writer.merge(Record { head, details: None, curve: Curve::default() })
 }
@@ -52,14 +52,14 @@ fn take_part(writer: &mut Writer<'_>, key @ (at, id): (i64, &str), value: &[u8])
     let Some(mut record) = writer.without_curve(id)? else { return Ok(()) };
     let held = record.details.take();
     if Time(at) == record.head.began_at {
-        let Some(mut details) = unpack_proved::<Details>(key, value) else { return Ok(()) };
+        let Ok(mut details) = unpack::<Details>(key, value) else { return Ok(()) };
         // A story grows as its attack goes on.
         if let Some(held) = held.filter(|held| held.story.len() > details.story.len()) {
             details.story = held.story;
         }
         record.details = Some(details);
     } else {
-        let Some(curve) = unpack_proved(key, value) else { return Ok(()) };
+        let Ok(curve) = unpack(key, value) else { return Ok(()) };
         record.curve = curve;
     }
     writer.merge(record)

@@ -1,8 +1,50 @@
-//! What the text in a search box finds.
+//! Which records a search finds.
 
 use std::net::{IpAddr, SocketAddr};
 
+use floodwall_model::{Epoch, RuleId, Time};
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Head;
+
+/// Behind late export, a flood can begin this long before it is detected.
+const LATE_SECONDS: i64 = 600;
+
+/// Which attacks are wanted. They come newest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Search {
+    /// Only those that had not ended by then.
+    pub from: Option<Time>,
+    /// Only those whose [`Head::first_second`] is earlier.
+    pub to: Option<Epoch>,
+    /// Only those whose [`Head::key`] is less.
+    pub before: Option<(Time, RuleId)>,
+    pub customer: Option<String>,
+    /// Only those whose target overlaps this.
+    pub within: Option<IpNet>,
+    /// As for [`is_found_by`].
+    pub text: String,
+    pub limit: usize,
+}
+
+impl Search {
+    /// Every record that it finds has a lesser key.
+    pub(crate) fn end(&self) -> (i64, &str) {
+        let to = self.to.map_or(i64::MAX, |to| to.saturating_add(LATE_SECONDS).saturating_mul(1000));
+        self.before.iter().map(|(time, id)| (time.0, &**id)).fold((to, ""), Ord::min)
+    }
+
+    pub(crate) fn matches(&self, head: &Head) -> bool {
+        let never_began = head.is_inherited() && head.ended_at.is_some_and(|at| at < head.began_at);
+        !never_began
+            && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
+            && self.to.is_none_or(|to| head.first_second() < to)
+            && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
+            && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
+            && (*head.id == *self.text || is_found_by(&self.text, &head.customer, head.target))
+    }
+}
 
 /// The network that a text stands for, as it may be pasted from a log or an interface: with a port, in brackets, or
 /// as an address with a length.

@@ -3,7 +3,7 @@
 //! Curves are kept by minute and then by attack. A save therefore writes neighbouring pages however many attacks
 //! there are, and old curves go as one range.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Epoch, Time};
 use rangemap::RangeSet;
@@ -15,10 +15,12 @@ use serde::de::DeserializeOwned;
 
 use crate::curve::{Curve, Steps};
 use crate::packing::{pack, seal, unpack, unseal};
-use crate::record::{Details, Head, Record, Search};
+use crate::record::{Details, Head, Record};
+use crate::search::Search;
+use crate::totals::Sums;
 
 pub(crate) const NAME: &str = "attacks";
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 /// A time, and an attack's id.
 type IndexKey = (i64, &'static str);
@@ -54,6 +56,34 @@ fn unpacked<T: DeserializeOwned>(
 
 fn minute_of(epoch: Epoch) -> Epoch {
     epoch - epoch.rem_euclid(60)
+}
+
+/// What a stored record comes to with some news, and the minutes of its curve that the news touches.
+fn combine(
+    held: Option<Record>,
+    mut news: Record,
+    curves: &impl ReadableTable<IndexKey, &'static [u8]>,
+) -> Result<(Record, BTreeMap<Epoch, Curve>), Error> {
+    let (seconds, mut minutes) = (Vec::from_iter(std::mem::take(&mut news.curve.0)), BTreeMap::new());
+    // The sums are always those of the curve as it is kept here.
+    news.head.totals.sums = Sums::default();
+    let last = seconds.last().map(|(epoch, _)| *epoch).max(news.head.totals.flood.map(|(_, last)| last));
+    let mut record = match held {
+        // A restored ledger can hold an attack that has ended. What comes after that end is no part of it.
+        Some(held) if held.head.ends_before(&news.head, last) => return Ok((held, minutes)),
+        held => held.into_iter().fold(news, |news, held| held.merge(news)),
+    };
+    let Head { id, began_at, totals, .. } = &mut record.head;
+    for in_minute in seconds.chunk_by(|a, b| minute_of(a.0) == minute_of(b.0)) {
+        let minute = minute_of(in_minute[0].0);
+        let mut curve: Curve = unpacked(curves, (minute, id))?.unwrap_or_default();
+        let before = Sums::of(&curve, began_at.epoch());
+        curve.merge(in_minute.iter().copied());
+        totals.sums.replace(&before, Sums::of(&curve, began_at.epoch()));
+        totals.extend(&curve);
+        minutes.insert(minute, curve);
+    }
+    Ok((record, minutes))
 }
 
 pub(crate) struct Writer<'a> {
@@ -107,29 +137,23 @@ impl Writer<'_> {
         Ok(head_at(&self.heads, key)?.map(|head| Record { head, details, curve: Curve::default() }))
     }
 
-    pub(crate) fn merge(&mut self, mut news: Record) -> Result<(), Error> {
-        let (id, seconds) = (news.head.id.clone(), Vec::from_iter(std::mem::take(&mut news.curve.0)));
+    pub(crate) fn merge(&mut self, news: Record) -> Result<(), Error> {
+        let id = news.head.id.clone();
         let key = (news.head.began_at.0, &*id);
-        // The sum is always that of the curve as it is kept here.
-        news.head.totals.seen = Default::default();
-        if let Some(head) = head_at(&self.heads, key)? {
-            let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
-            news = Record { head, details, curve: Curve::default() }.merge(news);
-        }
+        let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
+        let held = head_at(&self.heads, key)?.map(|head| Record {
+            head,
+            details: details.clone(),
+            curve: Curve::default(),
+        });
+        let (Record { head, details: merged, .. }, minutes) = combine(held, news, &self.curves)?;
         if self.beginnings.get(&*id)?.is_none_or(|latest| latest.value() < key.0) {
             self.beginnings.insert(&*id, key.0)?;
         }
-        let Record { mut head, details, .. } = news;
-        for in_minute in seconds.chunk_by(|a, b| minute_of(a.0) == minute_of(b.0)) {
-            let key = (minute_of(in_minute[0].0), &*id);
-            let mut curve: Curve = unpacked(&self.curves, key)?.unwrap_or_default();
-            let before = curve.seen_in_flood();
-            curve.merge(in_minute.iter().copied());
-            head.totals.seen += curve.seen_in_flood().zip(before, u64::saturating_sub);
-            head.totals.extend(&curve);
-            put(&mut self.curves, &mut self.size, key, Some(&pack(key, &curve)))?;
+        for (minute, curve) in minutes {
+            put(&mut self.curves, &mut self.size, (minute, &id), Some(&pack((minute, &id), &curve)))?;
         }
-        if let Some(details) = details {
+        if let Some(details) = merged.filter(|merged| Some(merged) != details.as_ref()) {
             put(&mut self.details, &mut self.size, key, Some(&pack(key, &details)))?;
         }
         put(&mut self.heads, &mut self.size, key, Some(&seal(key, &head)))
@@ -169,11 +193,7 @@ impl Writer<'_> {
     }
 }
 
-/// Makes the tables of a new database, and returns the attacks that had not ended.
-pub(crate) fn open(database: &Database) -> Result<Vec<Record>, Error> {
-    mending(database, unfinished)?.map_or_else(|| unfinished(database), Ok)
-}
-
+/// The records that have no end. It reads every head, and so finds any that is damaged.
 pub(crate) fn unfinished(database: &Database) -> Result<Vec<Record>, Error> {
     search(database, &Search { from: Some(Time(i64::MAX)), limit: usize::MAX, ..Search::default() })
 }
@@ -330,16 +350,16 @@ pub(crate) fn get_begun(
     let transaction = database.begin_read()?;
     let head = head_at(&transaction.open_table(HEADS)?, (began_at.0, id))?;
     let saved = head.map(|head| with_details(&transaction, head)).transpose()?;
-    let unsaved = unsaved.filter(|record| record.head.began_at == began_at);
-    let Some(mut record) = saved.into_iter().chain(unsaved).reduce(Record::merge) else { return Ok(None) };
-
     let (curves, mut failure) = (transaction.open_table(CURVES)?, Ok(()));
+    let (mut record, mut newer) = match (saved, unsaved.filter(|record| record.head.began_at == began_at)) {
+        (saved, Some(unsaved)) => combine(saved, unsaved, &curves)?,
+        (Some(saved), None) => (saved, BTreeMap::new()),
+        (None, None) => return Ok(None),
+    };
     let minutes = (minute_of(steps.epochs.start)..steps.epochs.end).step_by(60);
     let seconds = minutes.flat_map(|minute| {
-        let saved = unpacked(&curves, (minute, id)).map_err(|error| failure = Err(error));
-        let mut curve: Curve = saved.ok().flatten().unwrap_or_default();
-        curve.merge(record.curve.0.range(minute..minute + 60).map(|(epoch, second)| (*epoch, *second)));
-        curve.0
+        let saved = || unpacked(&curves, (minute, id)).map_err(|error| failure = Err(error)).ok().flatten();
+        newer.remove(&minute).or_else(saved).unwrap_or_default().0
     });
     record.curve = steps.sample(seconds);
     failure.map(|()| Some(record))

@@ -12,14 +12,12 @@ use floodwall_model::{NodeName, Time};
 use tokio::time::{Instant, sleep};
 
 use crate::curve::Steps;
-use crate::driver::LISTEN_EVERY;
-use crate::peers::{Attacks, Part, Question, span};
-use crate::record::{Head, Record, Search};
-use crate::{store, watch};
+use crate::driver::{LISTEN_EVERY, follow_ledger};
+use crate::peers::{Attacks, Part, Question};
+use crate::record::{Head, Record};
+use crate::{Search, store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
-/// The others' running sums are asked for at most this often.
-const CONFER_EVERY: Duration = Duration::from_secs(3);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
 /// The records share a disk with the Raft log. They may always take this much, and more while they leave as much free.
@@ -37,7 +35,7 @@ pub(crate) async fn run(attacks: &Attacks) {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
         let mut copied_to = catch_up(attacks).await;
         attacks.has_caught_up.store(true, Ordering::Relaxed);
-        let (mut next_round, mut next_conference) = (Instant::now(), Instant::now());
+        let mut next_round = Instant::now();
         while attacks.has_caught_up() {
             if Instant::now() >= next_round {
                 if attacks.controller.has_true_time() && attacks.full.get() == 0 {
@@ -45,16 +43,6 @@ pub(crate) async fn run(attacks: &Attacks) {
                 }
                 tidy(attacks, &mut copied_to).await;
                 next_round = Instant::now() + ROUND;
-            }
-            if Instant::now() >= next_conference && attacks.recorder().take_missed_reports() {
-                let peers = peers(attacks);
-                if peers.is_empty() {
-                    attacks.recorder().handle_no_peers();
-                }
-                for peer in peers {
-                    copy(attacks, &peer, &mut ended_since(Some(attacks.controller.now())), true).await;
-                }
-                next_conference = Instant::now() + CONFER_EVERY;
             }
             sleep(LISTEN_EVERY).await;
         }
@@ -75,7 +63,7 @@ async fn catch_up(attacks: &Attacks) -> BTreeMap<NodeName, Time> {
         if attacks.has_lost.swap(false, Ordering::Relaxed) {
             (copied_to, under_way) = Default::default();
         }
-        // The recorder must know of the attacks that go on before it is given their running sums.
+        // Until then it does not know who the others are.
         if attacks.controller.plans().is_none() {
             continue;
         }
@@ -139,7 +127,7 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
     Some(())
 }
 
-/// Ends the records that no controller knows an end of, and whose rules and alerts the ledger does not know. They come
+/// Ends the records that no controller knows an end of, and whose attacks the ledger does not know. They come
 /// with a backup from a history that a restore has abandoned, and would go on for ever.
 async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
     let mut records = attacks.on_disk(store::unfinished).await?;
@@ -147,12 +135,11 @@ async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
     if records.is_empty() {
         return Some(());
     }
-    let ledger = attacks.controller.read(|_, context| context.ledger.clone()).await.ok()?;
+    attacks.controller.read(|_, _| ()).await.ok()?;
+    follow_ledger(attacks).await;
     records.retain_mut(|Record { head, .. }| {
-        let in_force = ledger.rule(head.target).into_iter().chain(ledger.alert(head.target));
-        let is_known = in_force.chain(ledger.history()).any(|it| head.is_of(it.id(), it.detected_at.epoch()));
         head.ended_at = Some(head.updated_at.max(head.began_at));
-        !is_known
+        !attacks.recorder().has(head)
     });
     attacks.save(records).await
 }
@@ -173,29 +160,21 @@ async fn copy(attacks: &Attacks, peer: &NodeName, search: &mut Search, with_last
     let due_before = search.from.map(|_| attacks.controller.now().plus_ms(-OVERLAP_MS));
     let is_due = move |head: &Head| due_before.is_some_and(|time| head.last_known() < time);
     loop {
-        let page = attacks.ask(peer, Question::Search(search.clone())).await?;
+        let page = attacks.ask(peer, Question::List(search.clone())).await?;
         let Some(last) = page.last().map(|record| record.head.key()) else { return Some(()) };
         let (ended, mut heads): (Vec<_>, Vec<_>) =
             page.into_iter().map(|record| record.head).partition(|head| head.ended_at.is_some());
         heads.retain(|_| with_lasting);
         heads.extend(attacks.on_disk(move |database| store::news_among(database, ended, is_due)).await?);
-        let mut going_on = Vec::new();
         let mut batches = batches(&heads).into_iter().peekable();
         while let Some(parts) = batches.next() {
-            let mut copies = attacks.ask(peer, Question::Get(parts)).await?;
+            let mut copies = attacks.ask(peer, Question::Copy(parts)).await?;
             let unfinished = batches.peek().map(|next| &next[0].0);
             for copy in copies.iter_mut().filter(|copy| Some(&copy.head.id) == unfinished) {
                 copy.head.mark_as_part();
             }
-            let lasting = copies.iter().filter(|copy| copy.head.ended_at.is_none());
-            going_on.extend(lasting.map(|copy| Record { curve: Default::default(), ..copy.clone() }));
             attacks.save(copies).await?;
         }
-        if going_on.iter().flat_map(|record| &record.details).any(|details| !details.edges.is_empty()) {
-            // A report that is in the peer's sums, and still on its way to this recorder, would count twice.
-            sleep(3 * LISTEN_EVERY).await;
-        }
-        going_on.iter().for_each(|record| attacks.recorder().raise_drops(record));
         search.before = Some(last);
     }
 }
@@ -210,18 +189,14 @@ fn batches(heads: &[Head]) -> Vec<Vec<Part>> {
             room = SECONDS_ASKED;
         }
         room -= seconds;
-        batches.last_mut().expect("there was no room at first").push((
-            head.id.clone(),
-            Some(head.began_at),
-            steps,
-        ));
+        batches.last_mut().expect("there was no room at first").push((head.id.clone(), head.began_at, steps));
     }
     batches
 }
 
 /// The pieces that cover an attack's curve. The head of one that goes on is up to a minute behind its recorder.
 fn pieces(head: &Head) -> impl Iterator<Item = Steps> + use<> {
-    let span = span(head);
+    let span = head.span();
     let end = span.end + if head.ended_at.is_some() { 0 } else { 60 };
     let starts = (span.start..end).step_by(Steps::MOST as usize);
     starts.map(move |start| Steps { epochs: start..end.min(start + Steps::MOST), step: 1 })

@@ -1,13 +1,186 @@
-//! The controller's account of every attack's traffic.
+//! Feeds the controller's account of every attack's traffic, and counts quiet seconds in it.
+//!
+//! That is a task of its own, with its own queue and lock, so no new flood waits for it. It hands the decider its results a few
+//! at a time.
 
-use std::sync::{MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use floodwall_account::Account;
+use floodwall_model::{Instant, NodeName, Plan};
+use floodwall_rules::{Context, Counts};
+use floodwall_wire::Message;
+use floodwall_wire::drops::Drops;
+use floodwall_wire::reading::Readings;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::{JoinSet, yield_now};
 
 use crate::Handle;
 
+const COUNT_EVERY: Duration = Duration::from_millis(250);
+/// The most attacks that are judged, and the most lines that are entered, before other tasks have a turn.
+const ATTACKS_AT_ONCE: usize = 128;
+const LINES_AT_ONCE: usize = 2048;
+/// Readings and reports beyond this many lines, or about 150 MB, are shed. Their seconds are then unknown, which holds rules,
+/// and the edges are asked for them again.
+const MOST_WAITING: usize = 1 << 20;
+/// A reading takes as much room as this many lines of a report.
+const LINES_A_READING: usize = 3;
+
+pub(crate) enum Input {
+    Readings(NodeName, Readings),
+    /// `None` if they were shed.
+    Drops(NodeName, Option<Box<Drops>>),
+    /// A controller was last in touch with these edges at these moments, and has named all others.
+    Met(NodeName, Vec<(NodeName, Instant)>),
+    LostController(NodeName),
+}
+
+impl Input {
+    fn lines(&self) -> usize {
+        match self {
+            Self::Readings(_, readings) => 1 + LINES_A_READING * readings.readings.len(),
+            Self::Drops(_, drops) => 1 + drops.as_ref().map_or(0, |it| it.filters.len() + it.uncounted.len()),
+            Self::Met(..) | Self::LostController(_) => 0,
+        }
+    }
+}
+
+/// The task ends when this is dropped.
+pub(crate) struct Accountant {
+    queue: UnboundedSender<Input>,
+    waiting: Arc<AtomicUsize>,
+    _task: JoinSet<Option<()>>,
+}
+
+impl Accountant {
+    pub(crate) fn start(handle: Handle) -> Self {
+        let ((queue, inputs), waiting, mut task) =
+            (unbounded_channel(), Arc::<AtomicUsize>::default(), JoinSet::new());
+        task.spawn(Task { handle, counts: Counts::default(), waiting: waiting.clone() }.run(inputs));
+        Self { queue, waiting, _task: task }
+    }
+
+    pub(crate) fn send(&self, mut input: Input) {
+        let waiting = self.waiting.load(Relaxed);
+        match &mut input {
+            Input::Readings(..) if waiting > MOST_WAITING => return,
+            Input::Drops(..) if waiting > 2 * MOST_WAITING => return,
+            // That the edge is in touch must still be known, since it may have got a filter.
+            Input::Drops(_, drops) if waiting > MOST_WAITING => *drops = None,
+            _ => {}
+        }
+        self.waiting.fetch_add(input.lines(), Relaxed);
+        _ = self.queue.send(input);
+    }
+
+    pub(crate) fn send_met(&self, by: &NodeName, met: Vec<(NodeName, Duration)>, now: Instant) {
+        let met =
+            met.into_iter().map(|(edge, ago)| (edge, Instant(now.0 - ago.as_micros().min(1 << 60) as i64)));
+        self.send(Input::Met(by.clone(), met.collect()));
+    }
+}
+
+struct Task {
+    handle: Handle,
+    counts: Counts,
+    waiting: Arc<AtomicUsize>,
+}
+
+impl Task {
+    async fn run(mut self, mut inputs: UnboundedReceiver<Input>) -> Option<()> {
+        self.handle.0.plans.subscribe().wait_for(Option::is_some).await.ok()?;
+        let mut ticker = self.handle.0.clock.ticker(COUNT_EVERY);
+        loop {
+            let first = tokio::select! {
+                biased;
+                _ = ticker.tick() => None,
+                input = inputs.recv() => Some(input?),
+            };
+            let (is_count_due, queued, mut lines) = (first.is_none(), inputs.len(), 0);
+            for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()).take(queued)) {
+                lines += input.lines();
+                self.waiting.fetch_sub(input.lines(), Relaxed);
+                self.enter(input)?;
+                if lines >= LINES_AT_ONCE {
+                    lines = 0;
+                    yield_now().await;
+                }
+            }
+            while is_count_due && !self.count()? {
+                yield_now().await;
+            }
+        }
+    }
+
+    fn plan(&self) -> Option<Arc<Plan>> {
+        Some(self.handle.0.plans.borrow().as_ref()?.newest().clone())
+    }
+
+    fn enter(&mut self, input: Input) -> Option<()> {
+        let (plan, clock, net) = (self.plan()?, &self.handle.0.clock, &self.handle.0.net);
+        let (mut account, now, instant) = (self.handle.account(), clock.now(), clock.instant());
+        self.counts.handle_time(&mut account, &plan, now, instant);
+        match input {
+            Input::Readings(replica, readings) => {
+                let shard =
+                    plan.members.iter().find_map(|member| member.shard.filter(|_| member.name == replica));
+                let carriers =
+                    shard.map(|shard| account.handle_readings(shard, readings)).unwrap_or_default();
+                if !carriers.is_empty() {
+                    net.send(&replica, &Message::Carriers(carriers));
+                }
+            }
+            Input::Drops(edge, drops) => {
+                account.handle_contact(&edge, now.epoch() - 1);
+                drops.iter().for_each(|drops| account.handle_drops(&edge, drops));
+                if let Some(seconds) = account.poll_wanted(&edge) {
+                    net.send(&edge, &Message::WantDrops(seconds));
+                }
+            }
+            Input::Met(by, met) => {
+                for (edge, at) in met {
+                    account
+                        .handle_contact(&edge, now.epoch().saturating_sub_unsigned((instant - at).as_secs()));
+                }
+                account.handle_controller(&by, false);
+            }
+            Input::LostController(controller) => account.handle_controller(&controller, true),
+        }
+        Some(())
+    }
+
+    /// Judges a few attacks, and returns whether none is left.
+    fn count(&mut self) -> Option<bool> {
+        let (plan, clock) = (self.plan()?, &self.handle.0.clock);
+        let (mut account, now, instant) = (self.handle.account(), clock.now(), clock.instant());
+        self.counts.handle_time(&mut account, &plan, now, instant);
+        let state = self.handle.0.state.borrow();
+        let context = Context {
+            ledger: &state.ledger,
+            plan: &plan,
+            plans: state.plans()?,
+            is_tentative: false,
+            now,
+            instant,
+        };
+        let mut counted = self.counts.poll(&mut account, ATTACKS_AT_ONCE, context);
+        drop((state, account));
+        for (target, carriers) in std::mem::take(&mut counted.unread) {
+            let message = Message::Carriers(vec![(target, carriers)]);
+            plan.replicas(plan.shard_for(target).unwrap_or(0))
+                .for_each(|it| _ = self.handle.0.net.send(&it.name, &message));
+        }
+        let is_all = counted.is_all;
+        self.handle.decide(|decider, context| decider.handle_counted(counted, context));
+        Some(is_all)
+    }
+}
+
 impl Handle {
     /// What this controller knows of each attack's recent seconds. Counting waits while it is held, and blocking does not.
+    /// Do not call it while reading the decider or the ledger.
     pub fn account(&self) -> MutexGuard<'_, Account> {
         self.0.account.lock().unwrap_or_else(PoisonError::into_inner)
     }

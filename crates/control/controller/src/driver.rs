@@ -15,12 +15,14 @@ use floodwall_node::{Downlink, Event};
 use floodwall_rules::{Command, Context, Decider, PROPOSE_WITHIN, SealKey};
 use floodwall_wire::Message;
 use floodwall_wire::edge::{EdgeReport, Lacks};
+use floodwall_wire::evidence::Evidence;
 use floodwall_wire::rules::Advice;
 use futures_util::FutureExt;
 use rand::Rng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::accounting::{Accountant, Input};
 use crate::authority::Standing;
 use crate::backlog::{Backlog, Work};
 use crate::metrics::{Detail, Metrics};
@@ -109,6 +111,7 @@ struct Driver {
     proposal_gap: Duration,
     propose_at: Instant,
     backlog: Backlog,
+    accountant: Accountant,
     relay: Relay,
     /// What it proposes as the leader if the ledger has no key yet.
     seal_key: SealKey,
@@ -135,6 +138,7 @@ impl Driver {
             proposal_gap: Duration::ZERO,
             propose_at: Instant::default(),
             backlog: Backlog::default(),
+            accountant: Accountant::start(handle.clone()),
             relay: Relay::default(),
             seal_key: SealKey(downlink.env.rng.random()),
             handle,
@@ -303,7 +307,7 @@ impl Driver {
         match event {
             Event::Up(peer) if peer.role == Role::Enforcer => {
                 let met = self.relay.handle_new_edge(&peer.name, net, now);
-                self.decide(|decider, context| decider.handle_edges_met(handle.name(), &met, context));
+                self.accountant.send_met(handle.name(), met, now);
                 self.decide(Decider::handle_new_edge);
             }
             Event::Up(peer) if peer.role == Role::Controller => {
@@ -311,7 +315,7 @@ impl Driver {
             }
             Event::Down(peer) if peer.role == Role::Controller => {
                 self.followed.take_if(|leader| *leader == peer.name);
-                self.decide(|decider, context| decider.handle_lost_controller(&peer.name, context));
+                self.accountant.send(Input::LostController(peer.name));
             }
             Event::Down(peer) => handle.0.queries.handle_down(&peer.name),
             Event::Message(peer, Message::Answer(answer)) => {
@@ -319,10 +323,10 @@ impl Driver {
             }
             Event::Message(peer, Message::Evidence(evidence)) => {
                 self.relay.handle_evidence(&peer.name, &evidence, net);
-                self.backlog.push(Work::Evidence(peer.name, evidence))
+                self.take_evidence(peer.name, evidence)
             }
             Event::Message(_, Message::PassedEvidence(replica, evidence)) => {
-                self.backlog.push(Work::Evidence(replica, evidence))
+                self.take_evidence(replica, evidence)
             }
             Event::Message(peer, Message::Assent(message)) => {
                 let own = self.caught_up.then(|| handle.0.state.borrow().reached());
@@ -338,7 +342,7 @@ impl Driver {
                 self.relay.handle_unheard(peer.name, replicas)
             }
             Event::Message(peer, Message::EdgesMet(met)) => {
-                self.decide(|decider, context| decider.handle_edges_met(&peer.name, &met, context));
+                self.accountant.send_met(&peer.name, met, now);
             }
             Event::Message(peer, Message::Edge(report)) => {
                 if self.stands_in_for(&report) {
@@ -349,7 +353,7 @@ impl Driver {
                 for other in report.pass_to.iter().filter(|other| net.backlog(other).is_some()) {
                     net.send(other, &Message::PassedEdge(peer.name.clone(), report.clone()));
                 }
-                self.backlog.push(Work::Report(peer.name, *report));
+                self.take_report(peer.name, *report);
             }
             Event::Message(peer, Message::FiltersSent(filters))
                 if self.followed.as_ref() == Some(&peer.name) =>
@@ -357,11 +361,27 @@ impl Driver {
                 self.publisher.handle_leader_sent(now);
                 self.decide(|decider, context| decider.handle_sent_by_leader(filters, context.instant));
             }
-            Event::Message(_, Message::PassedEdge(enforcer, report)) => {
-                self.backlog.push(Work::Report(enforcer, *report))
+            Event::Message(_, Message::PassedEdge(enforcer, report)) => self.take_report(enforcer, *report),
+            Event::Message(peer, Message::Drops(drops)) => {
+                self.accountant.send(Input::Drops(peer.name, Some(drops)))
             }
             Event::Up(_) | Event::Message(..) => {}
         }
+    }
+
+    fn take_evidence(&mut self, replica: NodeName, evidence: Evidence) {
+        match evidence {
+            Evidence::Readings(readings) => self.accountant.send(Input::Readings(replica, readings)),
+            crossings => self.backlog.push(Work::Evidence(replica, crossings)),
+        }
+    }
+
+    fn take_report(&mut self, enforcer: NodeName, mut report: EdgeReport) {
+        if let Some(drops) = report.drops.take() {
+            report.drops = Some(drops.provisional());
+            self.accountant.send(Input::Drops(enforcer.clone(), Some(Box::new(drops))));
+        }
+        self.backlog.push(Work::Report(enforcer, report));
     }
 
     /// Whether another controller leads, and the report's edge cannot reach it.

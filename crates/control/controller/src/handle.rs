@@ -55,7 +55,7 @@ pub(crate) struct Shared {
     pub(crate) plans: watch::Sender<Option<Plans>>,
     /// What the files said when this controller started.
     pub(crate) configured: Arc<Plan>,
-    pub(crate) listener: crate::tap::Listener,
+    pub(crate) listener: crate::peers::Listener,
     /// Set once they have been reported.
     pub(crate) started: watch::Sender<Option<Started>>,
     pub(crate) state: watch::Receiver<State>,

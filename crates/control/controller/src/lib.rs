@@ -10,6 +10,7 @@ mod audit;
 mod authority;
 mod backlog;
 mod balance;
+mod balancing;
 mod driver;
 mod files;
 mod handle;
@@ -17,14 +18,15 @@ mod metrics;
 mod missed;
 mod operating;
 mod pace;
+mod peers;
 mod plans;
 mod publisher;
 mod relay;
 mod restore;
+mod shards;
 mod startup;
 mod state;
 mod strangers;
-mod tap;
 mod tenure;
 
 use std::sync::Arc;
@@ -36,10 +38,12 @@ use floodwall_node::{DiskError, Downlink, Env};
 pub use access::{Access, Actor, Deed, Denial, FolderTokens, Token};
 pub use audit::Entry;
 pub use balance::balance;
+pub use balancing::keep_balanced;
 pub use files::{Base, Draft, Files, PackedTexts, Route};
 pub use handle::{Error, Handle};
+pub use peers::Peers;
 pub use plans::{Registry, Rejection, Reloaded, Revision};
-pub use tap::Tap;
+pub use shards::Shards;
 pub use tenure::Tenure;
 
 /// Opens a controller's log. The controller runs for as long as the returned future is polled.

@@ -174,6 +174,11 @@ impl Driver {
                 committed.into_iter().for_each(|update| self.handle_rules(&peer.name, update));
             }
             Input::Message(_, Message::Advice(advice)) => self.wanted.handle_advice(advice),
+            Input::Message(peer, Message::WantDrops(seconds)) => {
+                let kept = self.handle.installed().counters.resend(&seconds);
+                kept.into_iter()
+                    .for_each(|it| _ = self.uplink.env.net.send(&peer.name, &Message::Drops(it.into())));
+            }
             Input::Up(_) => {
                 self.handle.installed().repeat_installations();
                 self.report(clock.instant(), clock.now());
@@ -241,7 +246,7 @@ impl Driver {
         let has_dropped = |target| installed.has_dropped(target);
         // Controllers judge orphans by the drops that come with them.
         let orphans = if is_new_second { self.wanted.orphans(has_dropped) } else { Vec::new() };
-        let report = installed.report(now, instant, |held| self.wanted.rule_of(held));
+        let report = installed.report(now, instant, &self.wanted);
         let mut report = EdgeReport { trouble, pass_to, has_overdue_filters, orphans, ..report };
         if let Lacks::Only(targets) = &mut report.lacks {
             targets.extend(refused.keys());

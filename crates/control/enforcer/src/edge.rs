@@ -17,6 +17,7 @@ use std::time::Duration;
 use floodwall_config::edge::Settings;
 use floodwall_model::{ClassSet, Filter, Match, Mitigation, Volume};
 use floodwall_policy::{Guard, seniority};
+use floodwall_wire::drops::Scope;
 use floodwall_wire::edge::Part;
 use ipnet::IpNet;
 use tokio::sync::{mpsc, watch};
@@ -303,7 +304,9 @@ impl Keeper {
     }
 
     fn pass_on(&self, drops: Vec<Counted>) {
-        self.handle.count_drops(drops.into_iter().map(|it| (it.target, it.dropped)));
+        self.handle.count_drops(
+            drops.into_iter().map(|it| (it.target, Scope { classes: it.classes, cell: it.cell }, it.dropped)),
+        );
     }
 
     fn note_what_is_installed(&mut self, edge: &impl Edge, order: &Order) {

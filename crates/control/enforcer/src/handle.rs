@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use floodwall_model::{Action, Class, Filter, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
+use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -41,7 +42,11 @@ impl Handle {
         let installed = self.installed();
         let filters = installed.entries.values().filter_map(|entry| {
             let filter = effect(&installed.binding.settings, entry.carried.as_ref()?);
-            Some(InstalledFilter { filter, installed_at: entry.installed_at, dropped: entry.meter.total })
+            Some(InstalledFilter {
+                filter,
+                installed_at: entry.installed_at,
+                dropped: installed.counters.total(&entry.filter),
+            })
         });
         filters.collect()
     }
@@ -49,13 +54,19 @@ impl Handle {
     /// Takes what filters have dropped since their last reports. Returns how many of the targets have one.
     pub fn add_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.installed().posted_at = Some(self.clock.instant());
-        self.count_drops(self.by_filter(drops))
+        self.count_posted(drops)
     }
 
     /// The same for what the scrubbing centre has dropped of diverted traffic.
     pub fn add_scrubbed(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.installed().scrubber_posted_at = Some(self.clock.instant());
-        self.count_drops(self.by_filter(drops))
+        self.count_posted(drops)
+    }
+
+    fn count_posted(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
+        self.count_drops(
+            self.by_filter(drops).into_iter().map(|(target, dropped)| (target, Scope::WHOLE, dropped)),
+        )
     }
 
     /// Routers count by route, so drops may be posted for one of the pieces that a target was cut into.
@@ -78,13 +89,11 @@ impl Handle {
         drops.into_iter().map(|(posted, dropped)| (target(posted).unwrap_or(posted), dropped)).collect()
     }
 
-    /// The same for the back end's own readings.
-    pub(crate) fn count_drops(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
+    /// Takes the rises in a back end's own counters, each of which covers a part of its filter.
+    pub fn count_drops(&self, drops: impl IntoIterator<Item = (IpNet, Scope, Volume)>) -> usize {
         let (mut installed, now, instant) = (self.installed(), self.clock.now(), self.clock.instant());
-        let known = drops
-            .into_iter()
-            .filter(|(target, dropped)| installed.handle_drops(*target, *dropped, now, instant));
-        known.inspect(|(_, dropped)| self.metrics.count_drops(*dropped)).count()
+        let known = drops.into_iter().filter(|rise| installed.handle_drops(*rise, now, instant));
+        known.inspect(|(.., dropped)| self.metrics.count_drops(*dropped)).count()
     }
 
     /// `/api/v1/filters` and `/api/v1/drops`. The caller adds the check of the token.

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{Epoch, Filter, Instant, Mitigation, Time, Volume};
-use floodwall_wire::edge::{Counting, Dropped, Drops, EdgeReport, INSTALLATIONS, Lacks};
+use floodwall_model::{Filter, Instant, Mitigation, Time, Volume};
+use floodwall_wire::drops::{Drops, Scope};
+use floodwall_wire::edge::{Counting, EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
 use crate::binding::Binding;
-use crate::meter::Meter;
-use crate::wanted::Filters;
+use crate::counters::Counters;
+use crate::wanted::{Filters, Wanted};
 
 /// Counters that are posted from outside cover a second if a report came within this long of its end.
 const POSTED_WITHIN: Duration = Duration::from_secs(3);
@@ -23,12 +24,11 @@ pub(crate) struct Entry {
     /// The part of it that is in effect.
     pub(crate) carried: Option<Arc<Filter>>,
     pub(crate) installed_at: Time,
-    pub(crate) meter: Meter,
 }
 
 impl Entry {
     fn new(filter: Arc<Filter>, installed_at: Time) -> Self {
-        Self { carried: Some(filter.clone()), filter, installed_at, meter: Meter::default() }
+        Self { carried: Some(filter.clone()), filter, installed_at }
     }
 }
 
@@ -61,10 +61,7 @@ pub(crate) struct Installed {
     pub(crate) has_answered: bool,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
-    /// The second whose drops are being gathered.
-    second: Option<Epoch>,
-    /// This process has run since that second began.
-    is_second_whole: bool,
+    pub(crate) counters: Counters,
 }
 
 impl Installed {
@@ -132,22 +129,13 @@ impl Installed {
     }
 
     pub(crate) fn has_dropped(&self, target: IpNet) -> bool {
-        self.entries.get(&target).is_some_and(|entry| entry.meter.total != Volume::ZERO)
+        self.entries.get(&target).is_some_and(|entry| self.counters.total(&entry.filter) != Volume::ZERO)
     }
 
-    /// Returns whether the edge has a filter on the target.
-    pub(crate) fn handle_drops(
-        &mut self,
-        target: IpNet,
-        dropped: Volume,
-        now: Time,
-        instant: Instant,
-    ) -> bool {
-        let Some(entry) = self.entries.get_mut(&target) else {
-            return false;
-        };
-        entry.meter.add(dropped, Instant(instant.0 - now.ms_since(entry.installed_at) * 1000), instant);
-        true
+    /// Returns whether the edge has a filter on the target, or had one a moment ago.
+    pub(crate) fn handle_drops(&mut self, rise: (IpNet, Scope, Volume), now: Time, instant: Instant) -> bool {
+        let held = self.entries.get(&rise.0).map(|entry| (&entry.filter, entry.installed_at));
+        self.counters.add(rise, held, (now, instant))
     }
 
     pub(crate) fn has_news(&self) -> bool {
@@ -159,20 +147,20 @@ impl Installed {
         self.unreported = self.versions.len();
     }
 
-    /// The installations not yet reported, and the drops of a second that has ended. A second that passed
-    /// while this node was paused, or in which it started, gets no report, so that it is not taken for quiet.
-    /// `rule_of` gives the target of the rule that a filter stands for.
-    pub(crate) fn report(
-        &mut self,
-        now: Time,
-        instant: Instant,
-        rule_of: impl Fn(&Filter) -> IpNet,
-    ) -> EdgeReport {
+    /// The installations not yet reported, and the drops of a second that has ended.
+    pub(crate) fn report(&mut self, now: Time, instant: Instant, wanted: &Wanted) -> EdgeReport {
         let reported = self.versions.len().saturating_sub(std::mem::take(&mut self.unreported).max(1));
         let installed = self.versions.range(reported..).copied().collect();
-        let ended = self.second.replace(now.epoch()).filter(|second| *second != now.epoch());
-        let ended = ended.filter(|_| std::mem::replace(&mut self.is_second_whole, true));
-        let drops = ended.filter(|_| !self.is_unknown()).map(|epoch| self.drops(epoch, instant, rule_of));
+        let ended = self.counters.handle_state(Drops {
+            epoch: now.epoch(),
+            is_whole: !self.is_unknown(),
+            versions: [self.version().unwrap_or(0); 2],
+            has_every_filter: self.shortfall.is_none() && wanted.refused().is_empty(),
+            counting: counting(&self.binding.settings),
+            can_blackhole: self.binding.settings.abilities().blackhole,
+            ..Drops::default()
+        });
+        let drops = ended.map(|second| self.drops(second, instant, wanted));
         self.is_shortfall_new = false;
         let room_for = self.shortfall.as_ref().and_then(|shortfall| shortfall.room_for);
         let lacks = if self.is_unknown() || self.versions.is_empty() {
@@ -185,7 +173,6 @@ impl Installed {
             lacks,
             free_routes: self.free_routes,
             drops,
-            counting: counting(&self.binding.settings),
             room_for,
             parts: self
                 .shortfall
@@ -199,26 +186,22 @@ impl Installed {
     }
 
     /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
-    fn drops(&mut self, epoch: Epoch, instant: Instant, rule_of: impl Fn(&Filter) -> IpNet) -> Drops {
+    fn drops(&mut self, second: Drops, instant: Instant, wanted: &Wanted) -> Drops {
         let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
         let hides_drops = self.binding.settings.hides_drops() && is_old(self.posted_at);
         let hides_diverted = self.binding.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let is_hidden =
             |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);
-        let rule = |entry: &Entry| rule_of(&entry.filter);
+        let rule = |entry: &Entry| wanted.rule_of(&entry.filter).0.target;
         let uncounted: BTreeSet<_> = self.entries.values().filter(is_hidden).map(rule).collect();
 
-        let mut sums = BTreeMap::<IpNet, Dropped>::new();
-        for entry in self.entries.values_mut() {
-            let Some(more) = entry.meter.take(rule_of(&entry.filter), instant) else { continue };
-            let add = |sum: &mut Dropped| {
-                sum.rate += more.rate;
-                sum.backlog += more.backlog;
-                sum.added += more.added;
-            };
-            sums.entry(more.target).and_modify(add).or_insert(more);
-        }
-        Drops { epoch, filters: sums.into_values().collect(), uncounted: uncounted.into_iter().collect() }
+        let is_held = |filter: &Filter| {
+            self.entries.get(&filter.target).is_some_and(|it| it.filter.rule_id == filter.rule_id)
+        };
+        let filters = self.counters.take((second.epoch, instant), is_held, |held| wanted.rule_of(held));
+        let drops = Drops { filters, uncounted: uncounted.into_iter().collect(), ..second };
+        self.counters.keep(&drops);
+        drops
     }
 }
 

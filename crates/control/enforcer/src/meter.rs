@@ -13,8 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwall_model::{Instant, Volume};
-use floodwall_wire::edge::Dropped;
-use ipnet::IpNet;
+use floodwall_wire::drops::{Counter, Scope};
 
 const SECOND_US: i64 = 1_000_000;
 /// Reports this close together are one.
@@ -31,7 +30,6 @@ pub(crate) struct Meter {
     /// The same without backlogs.
     sure_rate: Volume,
     added: Volume,
-    pub(crate) total: Volume,
 }
 
 #[derive(Debug)]
@@ -63,7 +61,6 @@ impl Meter {
     /// `installed` is when the edge got the filter.
     pub(crate) fn add(&mut self, dropped: Volume, installed: Instant, now: Instant) {
         self.added += dropped;
-        self.total += dropped;
         let second_ago = Instant(now.0 - SECOND_US);
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
@@ -91,7 +88,7 @@ impl Meter {
 
     /// The highest rate and the amount dropped since the last call, if anything was dropped. Between slow reports the
     /// last one's pace stands, or two edges that report in turn would never add up.
-    pub(crate) fn take(&mut self, target: IpNet, now: Instant) -> Option<Dropped> {
+    pub(crate) fn take(&mut self, scope: Scope, now: Instant) -> Option<Counter> {
         let [mut rate, mut sure, added] =
             [&mut self.rate, &mut self.sure_rate, &mut self.added].map(std::mem::take);
         if let Some(last) = self.reports.back()
@@ -103,7 +100,7 @@ impl Meter {
             (rate, sure) = (last.during(SECOND_US), last.during(SECOND_US));
         }
         let backlog = rate.zip(sure, u64::saturating_sub);
-        (added + rate != Volume::ZERO).then_some(Dropped { target, rate, backlog, added })
+        (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, added })
     }
 }
 
@@ -111,13 +108,13 @@ impl Meter {
 mod tests {
     use super::*;
 
-    fn measure(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> Dropped {
+    fn measure(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> Counter {
         let mut now = Instant(0);
         for (ms, packets) in reports {
             now = Instant(ms * 1000);
             meter.add(Volume { packets, bytes: 0 }, Instant(0), now);
         }
-        meter.take(IpNet::default(), now).unwrap()
+        meter.take(Scope::WHOLE, now).unwrap()
     }
 
     fn peak(meter: &mut Meter, reports: impl IntoIterator<Item = (i64, u64)>) -> u64 {
@@ -150,7 +147,7 @@ mod tests {
                 meter.add(Volume { packets: 1300, bytes: 0 }, Instant(0), Instant(ms * 1000));
             }
             if ms % 1000 == 0 {
-                let dropped = meter.take(IpNet::default(), Instant(ms * 1000)).unwrap();
+                let dropped = meter.take(Scope::WHOLE, Instant(ms * 1000)).unwrap();
                 assert_eq!((dropped.rate.packets, dropped.backlog.packets), (1000, 0), "at {ms} ms");
             }
         }

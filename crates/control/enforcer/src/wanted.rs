@@ -242,12 +242,11 @@ impl Wanted {
         self.committed.values().map(|filter| &**filter)
     }
 
-    /// The target of the rule that a filter at an edge stands for: its own, or that of the cover which has replaced it.
-    pub(crate) fn rule_of(&self, held: &Filter) -> IpNet {
-        if self.filters.contains_key(&held.target) {
-            return held.target;
-        }
-        narrowest_cover(held, &self.filters).unwrap_or(held.target)
+    /// The wanted filter that one at the edge stands for, and whether that is provisional.
+    pub(crate) fn rule_of(&self, held: &Arc<Filter>) -> (Arc<Filter>, bool) {
+        let cover = (!self.filters.contains_key(&held.target)).then(|| narrowest_cover(held, &self.filters));
+        let filter = cover.flatten().map_or(held, |cover| &self.filters[&cover]);
+        (filter.clone(), self.provisional.by_target.contains_key(&filter.target))
     }
 
     pub(crate) fn authority(&self) -> Authority {

@@ -1,4 +1,4 @@
-//! What a controller's decider costs at the carrier's size, and what a short budget costs customers.
+//! What a controller's account and decider cost, and what a short budget costs customers.
 //!
 //! `cargo run --release -p floodwall-rules --example rule_costs`
 
@@ -6,10 +6,12 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use floodwall_account::Account;
 use floodwall_model::*;
-use floodwall_rules::{Context, Decider, Ledger};
-use floodwall_wire::edge::{Dropped, Drops, EdgeReport};
-use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_rules::{Context, Counts, Decider, Ledger};
+use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::reading::{Export, Reading, Readings};
 use ipnet::IpNet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,10 +19,9 @@ const LIMIT: Limit = Limit { pps: 100_000, bps: u64::MAX };
 const START: Time = Time(1_800_000_000_000);
 
 fn main() {
-    for (rules, packets, lag) in
-        [(1000, 1000, 0), (1000, 0, 0), (3000, 1000, 0), (1000, 0, 10), (1000, 0, 40)]
-    {
-        decide(rules, packets, lag);
+    // From the smallest up, since only the highest use of memory so far is known.
+    for (rules, edges, seconds) in [(1000, 400, 60), (3000, 400, 60), (3000, 2000, 20), (100_000, 4, 190)] {
+        count(rules, edges, seconds);
     }
     for (floods, addresses) in
         [(4000, 1 << 21), (10_000, 1 << 21), (50_000, 1 << 21), (4000, 1 << 16), (10_000, 1 << 16)]
@@ -29,8 +30,8 @@ fn main() {
     }
 }
 
-/// 400 edges, and 2 million addresses in rows of /22.
-fn plan() -> Plan {
+/// Two million addresses in rows of /22.
+fn plan(edges: usize) -> Plan {
     let row = |(index, prefix)| Row {
         customer: format!("customer-{index}"),
         prefix,
@@ -50,7 +51,7 @@ fn plan() -> Plan {
         key_generation: 0,
         edge: None,
     };
-    let members = (0..400).map(edge).collect();
+    let members = (0..edges).map(edge).collect();
     Plan { version: 1, from: 0, customers: rows.into(), shards: 1, members, policy: Policy::default() }
 }
 
@@ -88,76 +89,69 @@ fn answer(ledger: &mut Ledger, plans: &Plans, crossings: Vec<Crossing>) {
     }
 }
 
-/// A minute in which every edge drops `packets` a second for every rule, after five seconds of flood. From
-/// then on their reports come late, each edge's by its own part of `lag` seconds.
-fn decide(rules: usize, packets: u64, lag: usize) {
-    let (plan, mut ledger, mut decider) = (plan(), Ledger::default(), Decider::default());
-    let plans = Plans::new(plan.clone().into());
-    answer(&mut ledger, &plans, floods(rules, 1 << 21));
-    let (mut busy, mut longest) = (Duration::ZERO, Duration::ZERO);
-    let mut timed = |work: &mut dyn FnMut()| {
-        let began = std::time::Instant::now();
-        work();
-        (busy, longest) = (busy + began.elapsed(), longest.max(began.elapsed()));
-    };
-    for tenth in 0..600 {
-        let (now, instant) = (START.plus_ms(tenth * 100), Instant(tenth * 100_000));
+/// The time that some calls have taken, and the longest.
+#[derive(Default)]
+struct Stopwatch(Duration, Duration);
+
+impl Stopwatch {
+    fn time<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (std::time::Instant::now(), work());
+        *self = Self(self.0 + began.elapsed(), self.1.max(began.elapsed()));
+        result
+    }
+}
+
+/// Every edge drops something for every rule in every second, and three replicas see all of it too.
+fn count(rules: usize, edges: usize, seconds: u32) {
+    let plan = Plan { policy: Policy { budget: u32::MAX, ..Policy::default() }, ..plan(edges) };
+    let (plans, mut ledger) = (Plans::new(plan.clone().into()), Ledger::default());
+    floods(rules, 1 << 21).chunks(500).for_each(|some| answer(&mut ledger, &plans, some.to_vec()));
+    let (mut account, mut counts, mut decider) = (Account::default(), Counts::default(), Decider::default());
+    let [mut counting, mut deciding] = [(); 2].map(|()| Stopwatch::default());
+    let (flood, rate) =
+        (Volume { packets: 2_000_000, bytes: 900_000_000 }, Volume { packets: 1000, bytes: 450_000 });
+    for second in 0..seconds.into() {
+        let (now, instant) = (START.plus_ms(second * 1000), Instant(second * 1_000_000));
         let context = context(&ledger, &plans, now, instant);
-        timed(&mut || decider.handle_tick(context));
-        if tenth % 10 != 0 {
-            continue;
-        }
-        let rate = Volume { packets: if tenth < 50 { 1000 } else { packets }, bytes: 0 };
-        let filters = ledger.filters().map(|filter| Dropped {
-            target: filter.target,
-            rate,
-            backlog: Volume::ZERO,
-            added: rate,
-        });
-        let drops = Drops {
-            epoch: now.epoch() - 1,
-            filters: filters.filter(|_| rate.packets > 0).collect(),
-            uncounted: Vec::new(),
-        };
-        let mut report = EdgeReport { drops: Some(drops), ..EdgeReport::default() };
-        let is_heard = |(index, _): &(usize, _)| !(5..5 + index % (lag + 1)).contains(&(tenth as usize / 10));
-        for (index, edge) in plan.members.iter().enumerate().filter(is_heard) {
-            let late_by = if tenth < 50 { 0 } else { index % (lag + 1) };
-            report.drops.iter_mut().for_each(|drops| drops.epoch = now.epoch() - 1 - late_by as Epoch);
-            timed(&mut || decider.handle_edge(&edge.name, &report, context));
-        }
-        for replica in ["a", "b", "c"].map(NodeName::from) {
-            let readings = ledger.filters().map(|filter| {
-                let (seen, missing, detail) = Default::default();
-                Reading {
-                    target: filter.target,
-                    seen,
-                    busiest: Vec::new(),
-                    in_second: Vec::new(),
-                    with_unruled: Vec::new(),
-                    usual: Vec::new(),
-                    allowance: Some(Volume::ZERO),
-                    missing_part: 0.0,
-                    missing,
-                    detail,
-                }
+        counting.time(|| counts.handle_time(&mut account, &plan, now, instant));
+        decider.follow_ledger(context);
+        let counter = Counter { scope: Scope::WHOLE, added: rate, rate, backlog: Volume::ZERO };
+        let total = Total { volume: rate.times(second as f64), ..Total::default() };
+        let line = |target| Dropped { target, is_provisional: false, total, counters: [counter].into() };
+        let filters = ledger.rules().map(|rule| line(rule.target())).collect();
+        let drops = Drops { epoch: now.epoch() - 1, is_whole: true, filters, ..Drops::default() };
+        plan.members.iter().for_each(|edge| counting.time(|| account.handle_drops(&edge.name, &drops)));
+        let own = ByClass::from_iter([(Class::Udp, flood)]);
+        let export = Export { judged: own.clone(), own, lacking: Some(0.0), ..Export::default() };
+        for _replica in 0..3 {
+            let each = ledger.rules().map(|rule| Reading {
+                target: rule.target(),
+                export: export.clone(),
+                ..Reading::default()
             });
-            let evidence = Evidence::Readings {
-                epoch: now.epoch() - 3,
-                missing: Vec::new(),
-                readings: readings.collect(),
-            };
-            timed(&mut || decider.handle_evidence(&replica, evidence.clone(), context));
+            let readings =
+                Readings { epoch: now.epoch() - 3, readings: each.collect(), ..Readings::default() };
+            counting.time(|| account.handle_readings(0, readings));
+        }
+        let mut is_all = false;
+        while !is_all {
+            let counted = counting.time(|| counts.poll(&mut account, 128, context));
+            is_all = counted.is_all;
+            deciding.time(|| decider.handle_counted(counted, context));
         }
     }
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
+    let [counting, deciding] =
+        [counting, deciding].map(|it| format!("{:.1?} a second, longest call {:.1?}", it.0 / seconds, it.1));
     println!(
-        "{rules} rules, {packets} drops a second at each edge, up to {lag} s late: {:.1?} a second, longest call {longest:.1?}",
-        busy / 60
+        "{} rules, {edges} edges: counting {counting}; in the decider {deciding}; {memory}",
+        ledger.rules().len()
     );
 }
 
 fn cover(count: usize, addresses: u32) {
-    let (plan, mut ledger, floods) = (plan(), Ledger::default(), floods(count, addresses));
+    let (plan, mut ledger, floods) = (plan(400), Ledger::default(), floods(count, addresses));
     let (plans, began) = (Plans::new(plan.clone().into()), std::time::Instant::now());
     answer(&mut ledger, &plans, floods.clone());
     let took = began.elapsed();

@@ -22,7 +22,7 @@ pub(crate) use crate::policy::places;
 use crate::policy::{self, Permit};
 use crate::prefix::enclosing;
 use crate::rule::add_crossed;
-use crate::{Command, Context, Decider, Decision, Floods, Ledger, Rule, account};
+use crate::{Command, Context, Decider, Decision, Floods, Ledger, Rule, quiet};
 
 /// Keeps an entry of the log small.
 const ENLARGED_AT_ONCE: usize = 4096;
@@ -196,9 +196,9 @@ impl Decider {
     pub(crate) fn enlargements(&self, Context { ledger, plan, instant, .. }: Context<'_>) -> Option<Command> {
         self.edges.free_routes(instant)?;
         let is_large = |rule: &Rule| {
-            let seen = self.watch_of(rule).map(|watch| watch.tally.seen.1).unwrap_or_default();
+            let seen = self.watch_of(rule).map(|watch| watch.standing.seen).unwrap_or_default();
             rule.has_proved_large()
-                || account::overall_limit(rule, plan).is_some_and(|limit| limit.load(seen) >= LARGE)
+                || quiet::overall_limit(rule, plan).is_some_and(|limit| limit.load(seen) >= LARGE)
         };
         let grown = ledger.rules().filter(|rule| !rule.filter.seniority.is_large() && is_large(rule));
         let grown: Vec<_> =

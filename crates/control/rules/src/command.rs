@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::policy::Forbidden;
-use crate::{HookNews, Progress, SealKey, Shares, Unblocked};
+use crate::{HookNews, Progress, SealKey, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +55,6 @@ pub enum Command {
     SealWith(SealKey),
     /// As `Escalate`, to milder steps, which no pause holds.
     StepDown(Vec<StepTo>),
-    /// What the edges have shown of these rules' floods, each named by its target, id and version.
-    Shared(Vec<(IpNet, RuleId, u64, Shares)>),
     /// Has these operators' rules match only this much again, since the floods that widened them are over.
     Narrow(Vec<(IpNet, RuleId, u64, ClassSet)>),
     /// Ends these alerts, whose floods rules have come to block.

@@ -4,26 +4,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwall_account::KEPT_SECONDS;
 use floodwall_model::{Abilities, Epoch, Instant, NodeName, Plan, Role, Time, Volume};
 use floodwall_wire::edge::{EdgeReport, INSTALLATIONS, Lacks};
 use ipnet::IpNet;
 
-use crate::quiet::REVISABLE_SECONDS;
 use crate::{Context, Rule};
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
 const REACH: Duration = Duration::from_secs(3);
-/// Contacts this many seconds apart are one stretch, and a report of drops this near to one belongs to it.
-const SAME_CONTACT: Epoch = 3;
-/// How many stretches are kept for each edge.
-const CONTACTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Edge {
-    /// Its place in each rule's list of shares. Never used for another edge.
-    pub(crate) index: usize,
-    /// The second from which it is in the plan, if this controller has known a plan without it.
-    pub(crate) added_in: Option<Epoch>,
     installed: VecDeque<(u64, Time)>,
     /// The filters of its version that are not in effect.
     lacks: Lacks,
@@ -34,8 +26,6 @@ pub(crate) struct Edge {
     heard: Option<Instant>,
     /// The recent seconds for which it reported its drops.
     reported: BTreeSet<Epoch>,
-    /// The last second of each recent stretch in which some controller was in touch with it.
-    contacts: BTreeSet<Epoch>,
     /// The drops in its last report for targets that had no rule yet.
     pub(crate) dropped_ahead: BTreeMap<IpNet, Volume>,
     pub(crate) trouble: Option<String>,
@@ -65,7 +55,7 @@ impl Edge {
         self.installed.drain(..self.installed.len().saturating_sub(INSTALLATIONS));
         if let Some(drops) = &report.drops {
             self.reported.insert(drops.epoch);
-            let kept = drops.epoch.saturating_sub(2 * REVISABLE_SECONDS)..=drops.epoch;
+            let kept = drops.epoch.saturating_sub(KEPT_SECONDS)..=drops.epoch;
             while self.reported.first().is_some_and(|epoch| !kept.contains(epoch)) {
                 self.reported.pop_first();
             }
@@ -97,22 +87,6 @@ impl Edge {
         Some(given.max(self.recovered_at).max(self.made_good.get(&rule.target()).copied().unwrap_or(given)))
     }
 
-    /// Whether it is known to have lacked one filter in particular at some time from `epoch` on.
-    pub(crate) fn has_lacked_since(&self, target: IpNet, epoch: Epoch) -> bool {
-        matches!(&self.lacks, Lacks::Only(targets) if targets.contains(&target))
-            || self.made_good.get(&target).is_some_and(|at| at.epoch() >= epoch)
-    }
-
-    pub(crate) fn handle_contact(&mut self, epoch: Epoch) {
-        if self.contacts.range(epoch..=epoch + SAME_CONTACT).next().is_none() {
-            self.contacts.retain(|other| !(epoch - SAME_CONTACT..epoch).contains(other));
-            self.contacts.insert(epoch);
-        }
-        if self.contacts.len() > CONTACTS {
-            self.contacts.pop_first();
-        }
-    }
-
     pub(crate) fn version(&self) -> Option<u64> {
         self.installed.back().map(|(version, _)| *version)
     }
@@ -130,74 +104,21 @@ impl Edge {
     pub(crate) fn has_reported(&self, epoch: Epoch) -> bool {
         self.reported.contains(&epoch)
     }
-
-    /// Its silences among `epochs`, in order.
-    fn silences<'a>(&'a self, name: &'a NodeName, epochs: Range<Epoch>) -> impl Iterator<Item = Silence<'a>> {
-        let (mut last_report, mut last_whole) = (None, None);
-        self.reported.iter().copied().map(Some).chain([None]).filter_map(move |next_report| {
-            let from = last_report.map_or(epochs.start, |last: Epoch| epochs.start.max(last + 1));
-            let seconds = from..next_report.map_or(epochs.end, |next| epochs.end.min(next));
-            let silence = (!seconds.is_empty())
-                .then(|| self.silence(name, seconds, [last_report, last_whole, next_report], epochs.end));
-            if last_report.is_some_and(|last| Some(last + 1) == next_report) {
-                last_whole = next_report;
-            }
-            last_report = next_report;
-            silence
-        })
-    }
-
-    /// The silence that it is in, or that would begin now.
-    fn silence_from<'a>(&'a self, name: &'a NodeName, now: Epoch) -> Silence<'a> {
-        let last_whole = self.reported.iter().copied().rfind(|epoch| self.has_reported(epoch - 1));
-        self.silence(name, now..now + 1, [self.reported.last().copied(), last_whole, None], now)
-    }
-
-    fn silence<'a>(
-        &'a self,
-        name: &'a NodeName,
-        seconds: Range<Epoch>,
-        [last_report, last_whole, next_report]: [Option<Epoch>; 3],
-        now: Epoch,
-    ) -> Silence<'a> {
-        let met = self.contacts.range(..=next_report.unwrap_or(now) - SAME_CONTACT).next_back().copied();
-        let last_word =
-            met.filter(|met| last_report.is_none_or(|last| last + SAME_CONTACT <= *met)).or(last_report);
-        Silence { name, edge: self, seconds, last_report, last_word, last_whole, next_report }
-    }
-}
-
-/// Seconds in a row for which an edge has not said what it dropped.
-pub(crate) struct Silence<'a> {
-    pub(crate) name: &'a NodeName,
-    pub(crate) edge: &'a Edge,
-    pub(crate) seconds: Range<Epoch>,
-    pub(crate) last_report: Option<Epoch>,
-    /// The same, unless it was in touch with a controller later, and left again without a report.
-    pub(crate) last_word: Option<Epoch>,
-    /// The last second that it reported whole. The first after a silence may be only a part.
-    pub(crate) last_whole: Option<Epoch>,
-    pub(crate) next_report: Option<Epoch>,
 }
 
 /// The enforcers of the newest plan.
 #[derive(Debug, Default)]
 pub(crate) struct Edges {
     plan_version: Option<u64>,
-    indexes_used: usize,
     pub(crate) by_name: BTreeMap<NodeName, Edge>,
 }
 
 impl Edges {
     pub(crate) fn follow(&mut self, plan: &Plan) {
-        let added_in = self.plan_version.map(|_| plan.from);
         if self.plan_version.replace(plan.version) != Some(plan.version) {
             let mut known = std::mem::take(&mut self.by_name);
             for member in plan.with_role(Role::Enforcer) {
-                let edge = known.remove(&member.name).unwrap_or_else(|| {
-                    self.indexes_used += 1;
-                    Edge { index: self.indexes_used - 1, added_in, ..Edge::default() }
-                });
+                let edge = known.remove(&member.name).unwrap_or_default();
                 self.by_name.insert(member.name.clone(), edge);
             }
         }
@@ -252,20 +173,7 @@ impl Edges {
         self.by_name.is_empty() || self.by_name.values().any(was_heard)
     }
 
-    /// Every edge's silences among `epochs`, by their first seconds.
-    pub(crate) fn silences(&self, epochs: Range<Epoch>) -> Vec<Silence<'_>> {
-        let each = self.by_name.iter().flat_map(|(name, edge)| edge.silences(name, epochs.clone()));
-        let mut silences: Vec<_> = each.collect();
-        silences.sort_by_key(|silence| silence.seconds.start);
-        silences
-    }
-
-    /// How every edge would stand if nothing more were heard of it, by name.
-    pub(crate) fn silences_from(&self, now: Epoch) -> Vec<Silence<'_>> {
-        self.by_name.iter().map(|(name, edge)| edge.silence_from(name, now)).collect()
-    }
-
     pub(crate) fn forget_seconds(&mut self) {
-        self.by_name.values_mut().for_each(|edge| (edge.reported, edge.contacts) = Default::default());
+        self.by_name.values_mut().for_each(|edge| edge.reported.clear());
     }
 }

@@ -17,8 +17,7 @@ mod vetoes;
 pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
 pub use hooks::{HookNews, Hooks, Strays, Subject, Told};
-pub use notes::Shares;
-pub(crate) use notes::{NAMED, Notes, Unshown};
+pub(crate) use notes::Notes;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -98,7 +97,6 @@ impl Ledger {
             Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
-            Command::Shared(rules) => self.shared(rules),
             Command::Narrow(rules) => self.narrow(rules, at),
             Command::Answered(alerts) => self.answered(alerts, at),
             Command::Block(block) => return self.block(block, at, plan).map(Some),

@@ -1,18 +1,16 @@
 //! The life of a block rule, from evidence to withdrawal. Nothing here does I/O.
 //!
 //! The [`Ledger`] is the state that the controllers replicate; it changes only by a [`Command`]. Each
-//! controller also has a [`Decider`] of its own, which hears the aggregators and the edges, counts quiet
-//! seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
+//! controller also has a [`Decider`] of its own, which hears the aggregators and the edges and its
+//! [`Counts`] of quiet seconds, and says which commands the leader should propose. [`policy`] says what may be blocked at all,
 //! and the enforcers consult it again.
 
-mod account;
 mod attack;
 mod budget;
 mod command;
 mod decider;
 mod edges;
 mod escalation;
-mod exposure;
 mod flood;
 mod journal;
 mod ledger;
@@ -23,8 +21,6 @@ mod prefix;
 mod proposals;
 mod quiet;
 mod rule;
-mod silence;
-mod survey;
 mod verdict;
 mod view;
 mod warrant;
@@ -36,10 +32,10 @@ pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
 use floodwall_policy::is_fresh;
 pub use journal::{Event, EventKind, Progress};
-pub use ledger::{Attacks, HookNews, Hooks, Ledger, Shares, Strays, Subject, Told};
+pub use ledger::{Attacks, HookNews, Hooks, Ledger, Strays, Subject, Told};
 pub use packed::Packed;
 pub use pending::ASSENT_HOLDS;
-pub use quiet::Held;
+pub use quiet::{Counted, Counts, Held};
 pub use rule::{Change, EndedBy, Ending, Lifting, Origin, Rule, Step, Unblocked};
 pub use view::{EdgeState, EdgeView, RuleView, State};
 pub use warrant::SealKey;

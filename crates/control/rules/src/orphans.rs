@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Instant, Time};
-use floodwall_wire::edge::{Drops, Orphan};
+use floodwall_account::{DOUBTED_SECONDS, DUE_SECONDS};
+use floodwall_model::{Epoch, Instant, Time};
+use floodwall_wire::drops::Drops;
+use floodwall_wire::edge::Orphan;
 use ipnet::IpNet;
 
 use crate::flood::Flood;
 use crate::pending::is_crowded_out;
-use crate::quiet::DUE_SECONDS;
-use crate::silence::{BENEFIT_OF_DOUBT, SLACK};
 use crate::verdict::judge;
 use crate::warrant::Warrant;
 use crate::{Command, Context, Decider, is_fresh};
@@ -18,6 +18,9 @@ use crate::{Command, Context, Decider, is_fresh};
 const HEARING: Duration = Duration::from_millis(1500);
 /// A hearing is forgotten once no edge has presented its target for this long.
 const ADJOURNED: Duration = Duration::from_secs(3);
+
+/// An edge that was last met this many seconds before a flood was detected may still have got its filter.
+const SLACK: Epoch = 2;
 
 /// The most dismissals in one entry of the log.
 const DISMISSALS_AT_ONCE: usize = 4096;
@@ -46,7 +49,8 @@ impl Decider {
         let ledger = context.ledger;
         // A controller that knows less than the edge cannot tell what is allowed.
         for orphan in orphans.iter().filter(|it| !context.is_tentative && it.version <= ledger.version()) {
-            let is_blind = drops.is_none_or(|drops| drops.uncounted.binary_search(&orphan.target).is_ok());
+            let is_blind = drops
+                .is_none_or(|drops| !drops.is_whole || drops.uncounted.binary_search(&orphan.target).is_ok());
             let warrants = orphan.warrants.iter().filter_map(|it| Warrant::open(it, ledger.seal_key()?));
             let now = context.instant;
             let hearing = self.hearings.entry(orphan.target).or_insert(Hearing {
@@ -90,13 +94,15 @@ impl Decider {
     fn may_be_dropped_unheard(&self, warrant: &Warrant, context: Context<'_>) -> bool {
         let (now, sealed) = (context.now.epoch(), warrant.sealed_at.epoch());
         let had_filter = warrant.evidence.detected_at.epoch() - SLACK..=sealed + DUE_SECONDS;
-        now - sealed < BENEFIT_OF_DOUBT
-            && self.edges.silences_from(now).iter().any(|silence| {
-                silence.last_report.is_none_or(|last| last < now - SLACK)
-                    && (silence
-                        .last_word
-                        .map_or(self.since > *had_filter.start(), |last| had_filter.contains(&last))
-                        || silence.edge.dropped_ahead.contains_key(&warrant.target))
+        now - sealed < DOUBTED_SECONDS
+            && self.heard.silent_edges.iter().any(|(name, met_in)| {
+                let edge = self.edges.by_name.get(name);
+                let was_near =
+                    met_in.map_or(self.since > *had_filter.start(), |last| had_filter.contains(&last));
+                edge.is_some_and(|edge| {
+                    !(now - SLACK..=now).any(|epoch| edge.has_reported(epoch))
+                        && (was_near || edge.dropped_ahead.contains_key(&warrant.target))
+                })
             })
     }
 

@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use floodwall_model::{Instant, Time};
-use floodwall_wire::delta::Detail;
+use floodwall_model::Time;
 
 use crate::budget::{self, Allotment};
-use crate::ledger::HOLD_SECONDS;
-use crate::quiet::Look;
-use crate::{Command, Context, Decider, Decisions, Rule, StepTo};
+use crate::{Command, Context, Decider, Decisions, Rule};
 
 /// A rule is dated from its proposal, unless its commit came more than this much later.
 const PROMPT_COMMIT_MS: i64 = 100;
@@ -26,18 +23,14 @@ impl Decider {
             let records = [
                 Self::datings,
                 Self::installations,
-                Self::descriptions,
-                Self::peaks,
-                Self::shares,
                 Self::abilities,
                 Self::enlargements,
-                Self::narrowings,
                 Self::answered_alerts,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands
                 .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
-            commands.extend(self.steps(context).chain(self.endings(context)));
+            commands.extend(self.poll_counted(context));
         }
         commands
     }
@@ -102,53 +95,9 @@ impl Decider {
             .then_some(Command::Installed { version, rules })
     }
 
-    /// The first seconds that are read of a rule may be from before its flood, so those of the flood are waited for.
-    fn descriptions(&self, context: Context<'_>) -> Option<Command> {
-        let details: Vec<_> = (context.ledger.rules().filter(|rule| rule.detail == Detail::default()))
-            .filter_map(|rule| {
-                let watch =
-                    self.watch_of(rule).filter(|watch| watch.tally.seen.0 > rule.detected_at.epoch())?;
-                Some((rule.target(), &watch.detail))
-            })
-            .filter(|(_, detail)| **detail != Detail::default())
-            .map(|(target, detail)| (target, detail.clone()))
-            .collect();
-        (!details.is_empty()).then_some(Command::Describe(details))
-    }
-
-    fn peaks(&self, context: Context<'_>) -> Option<Command> {
-        let risen: Vec<_> = (context.ledger.rules())
-            .filter_map(|rule| Some((rule, self.watch_of(rule)?.tally.peak_drops)))
-            .filter(|(rule, dropped)| rule.peak.zip(*dropped, u64::max) != rule.peak)
-            .map(|(rule, dropped)| (rule.target(), rule.id().clone(), dropped))
-            .collect();
-        (!risen.is_empty()).then_some(Command::Peaked(risen))
-    }
-
     fn abilities(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
         let abilities = self.edges.abilities(ledger.abilities());
         (abilities != ledger.abilities()).then_some(Command::Abilities(abilities))
-    }
-
-    fn shares(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
-        let due = |rule: &Rule| {
-            let (version, shares) = self.watch_of(rule)?.due_shares.clone()?;
-            Some((rule.target(), rule.id().clone(), version, shares))
-        };
-        let rules: Vec<_> = ledger.rules().filter_map(|rule| due(rule)).collect();
-        (!rules.is_empty()).then_some(Command::Shared(rules))
-    }
-
-    /// Where an automatic rule would be lifted to look, an operator's is narrowed. A flood that goes on widens it again.
-    fn narrowings(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
-        let due = |rule: &Rule| {
-            let (own, tally) = (ledger.notes(rule.target()).own?, &self.watch_of(rule)?.tally);
-            let is_due =
-                tally.quiet_seconds >= HOLD_SECONDS || (tally.look == Some(Look::Due) && !ledger.is_paused());
-            is_due.then(|| (rule.target(), rule.id().clone(), rule.version, own))
-        };
-        let rules: Vec<_> = ledger.rules().filter_map(|rule| due(rule)).collect();
-        (!rules.is_empty()).then_some(Command::Narrow(rules))
     }
 
     fn answered_alerts(&self, Context { ledger, .. }: Context<'_>) -> Option<Command> {
@@ -156,53 +105,5 @@ impl Decider {
         let blocked = inside.filter(|alert| ledger.blocking(alert).is_some());
         let alerts: Vec<_> = blocked.map(|alert| (alert.target(), alert.id().clone())).collect();
         (!alerts.is_empty()).then_some(Command::Answered(alerts))
-    }
-
-    fn steps(&self, Context { ledger, .. }: Context<'_>) -> impl Iterator<Item = Command> {
-        let (mut up, mut down) = (Vec::new(), Vec::new());
-        for rule in ledger.rules() {
-            let Some((step, size)) = self.watch_of(rule).and_then(|watch| watch.due_step) else { continue };
-            let next =
-                StepTo { target: rule.target(), id: rule.id().clone(), version: rule.version, step, size };
-            if step.strength() < rule.filter.step().strength() {
-                down.push(next);
-            } else if !ledger.is_paused() {
-                up.push(next);
-            }
-        }
-        [(up, Command::Escalate as fn(_) -> _), (down, Command::StepDown)]
-            .into_iter()
-            .filter(|(steps, _)| !steps.is_empty())
-            .map(|(steps, command)| command(steps))
-    }
-
-    fn endings(&self, context: Context<'_>) -> impl Iterator<Item = Command> {
-        let (mut quiet, mut lift, mut restore) = (Vec::new(), Vec::new(), Vec::new());
-        for rule in context.ledger.rules().chain(context.ledger.alerts()) {
-            let named = || (rule.target(), rule.id().clone(), rule.version);
-            if rule.hold_seconds.is_some_and(|hold| self.quiet_seconds(rule, context.instant) >= hold) {
-                quiet.push(named());
-                continue;
-            }
-            match self.watch_of(rule).and_then(|watch| watch.tally.look).filter(|_| rule.is_automatic()) {
-                // During a pause, a lifted filter could not come back.
-                Some(Look::Due) if !rule.is_lifted() && !context.ledger.is_paused() => lift.push(named()),
-                Some(Look::Blind) if rule.is_lifted() => restore.push(named()),
-                _ => {}
-            }
-        }
-        [(quiet, Command::Quiet as fn(_) -> _), (lift, Command::Lift), (restore, Command::Restore)]
-            .into_iter()
-            .filter(|(named, _)| !named.is_empty())
-            .map(|(named, command)| command(named))
-    }
-
-    /// An alert drops nothing, so it is quiet whenever no crossing comes, and no replica says that none could.
-    pub(crate) fn quiet_seconds(&self, rule: &Rule, now: Instant) -> u32 {
-        if rule.is_alert() {
-            self.alerts.get(&rule.target()).map_or(0, |watch| (now - watch.crossed).as_secs() as u32)
-        } else {
-            self.watch_of(rule).map_or(0, |watch| watch.tally.quiet_seconds)
-        }
     }
 }

@@ -292,9 +292,7 @@ impl fmt::Display for Change {
                 Mitigation::Blackhole => "blackholed: all traffic to the target is dropped",
             }),
             Self::Restored => f.write_str("filter put back"),
-            Self::Peaked(Volume { packets, bytes }) => {
-                write!(f, "peaked at {packets} packets and {} bits a second", bytes.saturating_mul(8))
-            }
+            Self::Peaked(_) => f.write_str("peaked"),
         }
     }
 }

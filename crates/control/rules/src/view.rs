@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Epoch, Limit, NodeName, Time, Volume};
+use floodwall_account::Account;
+use floodwall_model::{ClassSet, Limit, NodeName, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, Decider, Held, Rule, account};
+use crate::quiet::overall_limit;
+use crate::{Context, Decider, Held, Rule};
 
 /// A withdrawn rule is listed for no longer than this, even if an edge has yet to remove it.
 const WITHDRAWING_MS: i64 = 10_000;
@@ -33,7 +35,7 @@ pub struct RuleView {
     pub installed_at: Option<Time>,
     /// The limit on all of the target's traffic.
     pub limit: Option<Limit>,
-    /// What the edges have dropped since this controller started.
+    /// What the edges have dropped, as far as they have told this controller.
     pub dropped: Volume,
     /// How far it is towards `rule.hold_seconds`.
     pub quiet_seconds: u32,
@@ -62,10 +64,17 @@ pub struct EdgeView {
     pub installed_at: Option<Time>,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
-    /// `None` if it has counted nothing, and there were seconds that it could not count.
+    /// `None` until it has been [counted](Self::count), or if the edge may have dropped something and has counted nothing.
     pub dropped: Option<Volume>,
     /// The most that it dropped in a second, or `None` likewise.
     pub peak: Option<Volume>,
+}
+
+impl EdgeView {
+    pub fn count(&mut self, rule: &Rule, account: &Account) {
+        let at_edge = account.at_edge(rule.target(), rule.id(), &self.name);
+        (self.dropped, self.peak) = at_edge.map(|it| (it.dropped, it.peak)).unzip();
+    }
 }
 
 impl Decider {
@@ -95,9 +104,9 @@ impl Decider {
             rule: alert.clone(),
             state: State::Alert,
             installed_at: None,
-            limit: account::overall_limit(alert, context.plan),
+            limit: overall_limit(alert, context.plan),
             dropped: Volume::ZERO,
-            quiet_seconds: self.quiet_seconds(alert, context.instant),
+            quiet_seconds: self.quiet_seconds(alert, context),
             held: None,
             edges: (0, self.edges.by_name.len()),
         }
@@ -105,15 +114,6 @@ impl Decider {
 
     pub fn alerts(&self, context: Context<'_>) -> Vec<RuleView> {
         context.ledger.alerts().map(|alert| self.alert(alert, context)).collect()
-    }
-
-    /// What all edges dropped for a rule in each recent second that had drops and that all have had time to report.
-    pub fn drops(&self, rule: &Rule, context: Context<'_>) -> Vec<(Epoch, Volume)> {
-        let seconds = self.watch_of(rule).into_iter().flat_map(|watch| &watch.tally.drops);
-        seconds
-            .map(|(epoch, counted)| (*epoch, counted.all))
-            .filter(|(epoch, _)| *epoch < context.now.epoch() - 1)
-            .collect()
     }
 
     /// The enforcers that are out of reach, each with the version of the rule set that it last reported.
@@ -132,9 +132,8 @@ impl Decider {
         holding.fold(ClassSet::NONE, |all, part| all | part.classes)
     }
 
-    /// A rule's state and drops at each edge.
+    /// A rule's state at each edge.
     pub fn edges(&self, rule: &Rule, context: Context<'_>) -> Vec<EdgeView> {
-        let watch = self.watch_of(rule);
         let edges = self.edges.by_name.iter().map(|(name, edge)| {
             let version = edge.version().unwrap_or(0);
             let state = match &rule.ending {
@@ -144,9 +143,7 @@ impl Decider {
                 _ if edge.has(rule) == Some(true) => EdgeState::Installed,
                 _ => EdgeState::Pending,
             };
-            let share = watch.map(|watch| watch.tally.share(edge.index)).unwrap_or_default();
             let installed_at = edge.has_since(rule);
-            let is_known = !share.was_uncounted || share.total != Volume::ZERO;
             EdgeView {
                 name: name.clone(),
                 state,
@@ -154,8 +151,8 @@ impl Decider {
                 installed_at: installed_at.map(|at| rule.installed_at.map_or(at, |last| at.min(last))),
                 trouble: edge.trouble.clone(),
                 simulated: edge.abilities.is_some_and(|it| it.kinds.simulated),
-                dropped: is_known.then_some(share.total),
-                peak: is_known.then_some(share.peak),
+                dropped: None,
+                peak: None,
             }
         });
         edges.collect()
@@ -176,7 +173,6 @@ impl Decider {
         let each = || self.edges.by_name.values().map(|edge| edge.has(rule));
         let having = each().filter(|has| *has == Some(true)).count();
         let is_everywhere = (having > 0 || was_everywhere) && each().all(|has| has.unwrap_or(was_everywhere));
-        let tally = self.watch_of(rule).map(|watch| &watch.tally);
         RuleView {
             rule: rule.clone(),
             state: match rule.ending {
@@ -185,13 +181,10 @@ impl Decider {
                 None => State::Pending,
             },
             installed_at,
-            limit: account::overall_limit(rule, context.plan),
-            dropped: tally.map_or(Volume::ZERO, |tally| tally.dropped),
-            quiet_seconds: self.quiet_seconds(rule, context.instant),
-            held: match rule.hold_seconds {
-                None => Some(Held::Operator),
-                Some(_) => tally.map_or(Some(Held::Flood), |tally| tally.held.clone()),
-            },
+            limit: overall_limit(rule, context.plan),
+            dropped: self.watch_of(rule).map_or(Volume::ZERO, |watch| watch.standing.dropped),
+            quiet_seconds: self.quiet_seconds(rule, context),
+            held: self.held(rule),
             edges: (if rule.is_lifted() { 0 } else { having }, self.edges.by_name.len()),
         }
     }

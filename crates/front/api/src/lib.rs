@@ -5,14 +5,12 @@
 
 pub mod advice;
 mod auth;
-mod balancing;
 mod cache;
 mod error;
 mod memory;
 mod metrics;
 mod offload;
 mod parameters;
-mod recording;
 pub mod report;
 pub mod routes;
 mod schema;
@@ -58,13 +56,10 @@ pub struct Api {
 struct Document;
 
 impl Api {
-    /// Also starts the controller's record of attacks, and its balancing of the shards.
-    pub fn new(controller: Handle, config: Config) -> Self {
-        let traffic = Traffic::new(controller.clone());
-        tokio::spawn(balancing::run(controller.clone(), traffic.clone()));
+    pub fn new(controller: Handle, attacks: Arc<floodwall_attacks::Attacks>, config: Config) -> Self {
         Self {
-            attacks: recording::start(controller.clone(), traffic.clone()),
-            traffic,
+            attacks,
+            traffic: Traffic::new(controller.clone()),
             controller,
             config: config.into(),
             live: Arc::default(),
@@ -73,13 +68,8 @@ impl Api {
         }
     }
 
-    pub fn attacks(&self) -> Arc<floodwall_attacks::Attacks> {
-        self.attacks.clone()
-    }
-
     /// Everything under `/api/v1`. Only the OpenAPI document needs no token.
     pub fn router(self, monitor: &Monitor) -> Router {
-        self.attacks().register(monitor);
         let (routes, mut document) =
             OpenApiRouter::with_openapi(Document::openapi()).nest("/api/v1", routes::all()).split_for_parts();
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -8,8 +8,7 @@ use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::routes::attacks::{CurvePoint, Record};
-use crate::routes::rule::Simulated;
-use crate::routes::rule::{Rule, Share, Source};
+use crate::routes::rule::{Answer, Share, Simulated, Source};
 
 /// The plot is about this many pixels wide.
 pub const POINTS: i64 = 720;
@@ -57,31 +56,28 @@ pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
     });
 }
 
-/// What became of an alert's flood. `others` are its customer's rules and alerts that overlap it and had not ended before it.
-fn response_to_alert(alert: &Rule, others: &[Rule]) -> String {
-    let wider = others.iter().filter(|rule| {
-        rule.origin != Source::Alert
-            && rule.target != alert.target
-            && rule.target.contains(&alert.target)
-            && !rule.except.iter().any(|spared| spared.contains(&alert.target))
-            && alert.ended_at.is_none_or(|end| rule.detected_at < end)
-    });
-    let name =
-        |rule: &Rule| format!("{} ({}, from {})", rule.target, rule.matches(), moment(rule.detected_at));
-    let wider = Vec::from_iter(wider.map(name)).join(" and ");
-    if wider.is_empty() {
-        return "The flood was reported and not blocked.".into();
-    }
-    format!(
-        "The flood got no rule of its own. Its target was under a rule on {wider}, whose figures may hold the same traffic."
-    )
+/// One period of what was done.
+fn period(Answer { from, until, target, mitigation, stopped, .. }: &Answer) -> String {
+    let what = match mitigation {
+        Mitigation::Filter => format!("a filter for {}", stopped.replace(',', ", ")),
+        Mitigation::Divert => "a diversion to a scrubbing centre".into(),
+        Mitigation::Blackhole => "a blackhole, which drops all traffic,".into(),
+    };
+    let until = until.map_or("now".into(), moment);
+    format!("{} to {until}: {what} on {target}", moment(*from))
 }
 
 /// What was done about the flood. Only a rule that every edge confirmed is said to have worked.
-fn response(record: &Record, others: &[Rule]) -> String {
+fn response(record: &Record) -> String {
     let (rule, matches) = (&record.attack.rule, record.attack.rule.matches().replace(',', ", "));
     if rule.origin == Source::Alert {
-        return response_to_alert(rule, others);
+        return match &record.attack.answers[..] {
+            [] => "The flood was reported, and not blocked by a rule of its own.".into(),
+            _ => {
+                "The flood got no rule of its own. What another rule matched of it is in that rule's report."
+                    .into()
+            }
+        };
     }
     let (done, meant) = match (rule.mitigation, rule.rate_limit_bps) {
         (Mitigation::Blackhole, _) => (
@@ -119,7 +115,7 @@ fn response(record: &Record, others: &[Rule]) -> String {
     outcome + simulation
 }
 
-pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
+pub fn render(record: &Record, now: Time) -> String {
     let (rule, totals) = (&record.attack.rule, &record.attack.totals);
     let at_least = if totals.complete { "" } else { "at least " };
     let known = |volume: Option<Volume>, show: fn(Volume) -> String| {
@@ -134,20 +130,25 @@ pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
             .map(|one| (one.key.clone(), rates(Volume { packets: one.packets, bytes: one.bytes })))
             .collect()
     };
+    let is_attack = rule.measured.is_some() || totals.flood_from.is_some() || rule.origin == Source::Alert;
+    let heading = format!("{} {}", if is_attack { "Attack on" } else { "Block of" }, rule.target);
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "Attack on " (rule.target) ", " (utc(rule.detected_at, "%Y-%m-%d")) }
+                title { (heading) ", " (utc(rule.detected_at, "%Y-%m-%d")) }
                 style { (PreEscaped(STYLE)) }
             }
             body {
-                h1 { "Attack on " (rule.target) }
+                h1 { (heading) }
                 p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
                 dl {
-                    dt { "Peak" } dd { (known(totals.peak, rates)) }
+                    dt { "Peak" } dd {
+                        (known(totals.peak, rates))
+                        @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
+                    }
                     dt { "Volume" } dd {
                         (known(totals.volume, amounts))
                         @if let Some(most) = totals.volume_at_most {
@@ -156,16 +157,19 @@ pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
                     }
                     dt { "Duration" }
                     dd {
-                        @match totals.flood_from.zip(totals.flood_seconds) {
-                            Some((from, seconds)) => { (at_least) (seconds) " s, from " (moment(Time::start_of(from))) }
+                        @match totals.flood_from.zip(totals.lasted("at least ")) {
+                            Some((from, lasted)) => { (lasted) ", from " (moment(Time::start_of(from))) }
                             None => "no second was measured over the limit",
                         }
                     }
                     dt { "Response" }
                     dd {
-                        (response(record, others))
+                        (response(record))
                         @for step in record.timeline.iter().filter(|step| step.mitigation.is_some() || step.changes_filter) {
                             br; (moment(step.at)) ": " (step.what)
+                        }
+                        @if rule.origin == Source::Alert || record.attack.answers.len() > 1 {
+                            @for answer in &record.attack.answers { br; (period(answer)) }
                         }
                     }
                     @if rule.origin != Source::Alert {
@@ -185,7 +189,7 @@ pub fn render(record: &Record, others: &[Rule], now: Time) -> String {
                     i.incomplete {} "incomplete or not measured"
                 }
                 .tables {
-                    (table("Vector", "Peak seen", shares(&record.vectors)))
+                    (table("Vector", "Peak, at least", shares(&record.vectors)))
                     (table("Edge", "Dropped", edges))
                     (table("Source port", "In one second", shares(&record.source_ports)))
                     (table("Destination port", "In one second", shares(&record.destination_ports)))
@@ -255,37 +259,6 @@ fn plot(record: &Record, title: &str, unit: &str, amount: fn(Volume) -> f64, lim
             @for (index, point) in curve.iter().enumerate().step_by(curve.len().div_ceil(6).max(1)) {
                 text x=(x(index)) y=(HEIGHT + 18.0) text-anchor="middle" { (utc(Time::start_of(point.epoch), format)) }
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    fn rule(origin: &str, target: &str, except: &[&str], detected_at: i64) -> Rule {
-        let rule = json!({
-            "id": "r1", "target": target, "customer": "acme", "mitigation": "filter", "protocols": ["udp"],
-            "signatures": [], "except": except, "state": "ended", "lifted": false, "origin": origin,
-            "detected_at": detected_at, "acknowledged_at": detected_at, "ended_at": detected_at + 9000,
-        });
-        serde_json::from_value(rule).unwrap()
-    }
-
-    #[test]
-    fn an_alerts_flood_is_called_not_blocked_only_if_no_wider_rule_held_its_target() {
-        let (host, subnet) = ("198.18.0.7/32", "198.18.0.0/24");
-        let said = |other| response_to_alert(&rule("alert", host, &[], 0), &[other]);
-        let under_a_rule = said(rule("automatic", subnet, &[], 0));
-        assert!(under_a_rule.contains("198.18.0.0/24 (udp") && !under_a_rule.contains("not blocked"));
-        for other in [
-            rule("alert", subnet, &[], 0),
-            rule("operator", subnet, &[host], 0),
-            rule("cover", subnet, &[], 9000),
-        ] {
-            assert!(said(other).contains("not blocked"));
         }
     }
 }

@@ -85,9 +85,7 @@ fn notes(old: &frozen::Notes) -> impl Serialize {
         BTreeMap::from_iter(covered.iter().map(|(target, old)| (*target, crossing(old))))
     };
     fields! {
-        shares: &old.shares,
         replaced: old.replaced,
-        widened: old.widened,
         own: old.own,
         covered: old.covered.as_deref().map(crossings),
     }

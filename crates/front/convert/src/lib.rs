@@ -13,6 +13,7 @@
 #[macro_use]
 mod unchanged;
 
+mod attacks;
 mod blocks;
 mod collector;
 mod enforcer;
@@ -41,6 +42,7 @@ fn step_for(name: &str, stamp: u32) -> Option<Step> {
         ("raft", 1) => log::convert,
         ("plans", 2) => plan::convert_cache,
         ("rules", 1) => enforcer::convert,
+        ("attacks", 1) => attacks::convert,
         ("collector", 1) => collector::convert,
         // A saved minute never changes, and a month of them would take long to write again.
         (ARCHIVE, 1) => |_| Ok(()),

@@ -19,8 +19,6 @@ first.traffic.set("198.18.0.1", 1);
 second.traffic.set("198.18.1.7", 5);
 const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
 
-let limitedLoad = 0;
-
 /** @param {import("node:test").TestContext} t @param {string} address @param {number} packets @returns {Promise<string>} its rule's id */
 async function flood(t, address, packets) {
   first.traffic.set(address, packets);
@@ -64,19 +62,16 @@ test("behind a rate limit, what passes is not taken for the whole flood", async 
   const dropping = setInterval(() => cluster.get("enforcer-0", "drops", { drops }), 100);
   t.after(() => clearInterval(dropping));
   await seeFigure(page, "Dropped at the edge", /^[1-9].* kpps/);
-  await seeFigure(page, "Traffic now", /^≥ 150 kpps/);
-  await seeFigure(page, "Against the limit", /^≥ 1\.5×/);
-  limitedLoad = (await cluster.get(SERVER, `rules/${id}`)).live.load;
+  // 150 kpps are seen and about 100 kpps dropped, and no more than the limit of those seen can have passed.
+  await eventually("the load counts both what passes and what is dropped", async () => {
+    const { load, load_at_most, dropping } = (await cluster.get(SERVER, `rules/${id}`)).live;
+    return load > 1.6 && load <= load_at_most && load_at_most <= 1.5 + dropping.packets / 100_000;
+  });
+  await seeFigure(page, "Against the limit", /^1\.[6-9]×/);
   const html = await report(id);
   assert.match(html, /<dt>Volume<\/dt><dd>at least /);
   assert.match(html, /let the rest of it through/);
 });
-
-test(
-  "behind a rate limit, the load counts both what passes and what is dropped",
-  { todo: "it is not known whether routers export what they drop, so it is only a lower bound" },
-  () => assert.ok(limitedLoad > 1.6, `${limitedLoad}`),
-);
 
 test("a report names no other customer's range as a source", async (t) => {
   first.source = "198.19.0.9";

@@ -139,14 +139,18 @@ fn id_of(client: &Client, id_or_target: String, wanted: Search) -> Result<String
 fn table(attacks: &[Attack]) -> Result<()> {
     let mut table =
         Table::new(&["ID", "BEGAN", "TARGET", "CUSTOMER", "STOPPED", "STATE", "LASTED", "PEAK", "VOLUME"]);
-    for Attack { rule, totals } in attacks {
+    for Attack { rule, totals, answers } in attacks {
         let began_at = totals.flood_from.map(Time::start_of).into_iter().fold(rule.detected_at, Time::min);
         table.row([
             rule.id.to_string(),
             moment(began_at),
             rule.target.to_string(),
             rule.customer.clone(),
-            if units::name(rule.origin) == "alert" { "nothing".into() } else { rule.matches() },
+            match answers.last() {
+                _ if units::name(rule.origin) != "alert" => rule.matches(),
+                Some(wider) => format!("{}, by {}", wider.stopped, wider.target),
+                None => "nothing".into(),
+            },
             rules::state(rule),
             units::lasted(totals),
             bounded(totals.peak, totals.complete, units::traffic),

@@ -38,25 +38,25 @@ pub(crate) fn run(args: Args) -> Result<()> {
     print(&preview.past, "Over a limit in the saved period", Some(preview.slices))?;
     print(&preview.now, "Over a limit now", None)?;
     if let Some(from) = preview.from {
-        let (from, Findings { blocks, alerts, .. }) = (units::moment(Time::start_of(from)), preview.past);
-        output::line(format!(
-            "Since {from}, with blocking on: {blocks} blocked, and {alerts} with only an alert."
-        ))?;
+        let from = units::moment(Time::start_of(from));
+        output::line(format!("Since {from}, with blocking on: {}", counts(&preview.past)))?;
     }
-    output::line(format!(
-        "Now: {} blocked, and {} with only an alert.",
-        preview.now.blocks, preview.now.alerts
-    ))
+    output::line(format!("Now: {}", counts(&preview.now)))
+}
+
+fn counts(Findings { blocks, alerts, doubts, .. }: &Findings) -> String {
+    let more = if *doubts > 0 { format!(" The counts leave {doubts} more open.") } else { String::new() };
+    format!("{blocks} blocked, and {alerts} with only an alert.{more}")
 }
 
 fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
-    let mut table = Table::new(&["CUSTOMER", "TARGET", "PEAK, AT MOST", "LIMIT", "WHEN", "OUTCOME"]);
-    for it in &all.findings {
+    let mut table = Table::new(&["CUSTOMER", "TARGET", "PEAK", "LIMIT", "WHEN", "OUTCOME"]);
+    for it in all.findings.iter().chain(&all.doubted) {
         let last = units::moment(Time::start_of(it.last));
         let (target, when) = match slices {
             Some(slices) => (
                 format!("{} of {}", units::name(it.level), it.target),
-                format!("in {} of {slices} slices, last {last}", it.slices),
+                format!("in {} of {} slices, last {last}", it.slices, slices.max(it.slices)),
             ),
             None if it.level == Level::Host && it.target != it.target.addr().into() => {
                 (format!("host of {}", it.target), last)
@@ -64,6 +64,7 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
             None => (it.target.to_string(), last),
         };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
+        let outcome = it.doubt.iter().fold(outcome, |_, why| format!("cannot tell: {why}"));
         table.row([
             it.customer.clone(),
             target,
@@ -73,5 +74,5 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
             outcome,
         ]);
     }
-    print_part(&table, title, all.findings.len(), all.blocks + all.alerts)
+    print_part(&table, title, all.findings.len() + all.doubted.len(), all.blocks + all.alerts + all.doubts)
 }

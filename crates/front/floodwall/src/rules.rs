@@ -17,6 +17,9 @@ use crate::client::{Client, Cluster, Route};
 use crate::output::{self, Exit, Table, or_dash, print, section};
 use crate::units::{self, moment};
 
+/// A load is shown as a range if its ends differ by more than this share.
+const SHOWN_DOUBT: f64 = 0.1;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
@@ -186,7 +189,7 @@ pub(crate) fn table(rules: &[Rule]) -> Result<()> {
             moment(rule.detected_at),
             or_dash(live.map(|live| units::bounded(live.seen, live.seen_complete, units::traffic))),
             or_dash(live.map(|live| units::bounded(live.dropping, live.dropping_complete, units::traffic))),
-            or_dash(live.and_then(|live| present_load(live, rule))),
+            or_dash(live.and_then(present_load)),
             note(rule),
         ]);
     }
@@ -220,16 +223,16 @@ fn note(rule: &Rule) -> String {
     first.iter().chain(&suppression).chain(&rule.still_dropped).cloned().collect::<Vec<_>>().join("; ")
 }
 
-fn present_load(live: &Live, rule: &Rule) -> Option<String> {
-    if live.seen_complete && live.dropping_complete {
-        return load(live.load, rule);
+/// Such as `3.2× syn`, `1.5 to 2.5× host` or `≥ 1.5× host`.
+fn present_load(live: &Live) -> Option<String> {
+    let (least, name) = (live.load?, live.load_limit_name.as_deref().unwrap_or("limit"));
+    match live.load_at_most {
+        Some(most) if most - least > SHOWN_DOUBT * least.max(1.0) => {
+            Some(format!("{least:.1} to {most:.1}× {name}"))
+        }
+        Some(_) => Some(format!("{least:.1}× {name}")),
+        None => (least > 0.0).then(|| format!("≥ {least:.1}× {name}")),
     }
-    Some(format!("≥ {}", load(live.load.filter(|load| *load > 0.0), rule)?))
-}
-
-/// Such as `3.2× syn`.
-fn load(load: Option<f64>, rule: &Rule) -> Option<String> {
-    Some(format!("{:.1}× {}", load?, rule.crossed_limit.as_deref().unwrap_or("limit")))
 }
 
 fn review(Review { target, owner, mitigation, except, existing }: Review) -> Result<()> {
@@ -257,9 +260,10 @@ fn story(story: Story) -> Result<()> {
     table(std::slice::from_ref(rule))?;
     if let (Some(measured), Some(crossed)) = (rule.measured, rule.crossed) {
         output::line(format!(
-            "\nProved at {}, which was {} limit of {}.",
+            "\nProved at {}, which was {} the {} limit of {}.",
             units::traffic(measured),
-            or_dash(load(rule.measured_load, rule)).replacen(' ', " the ", 1),
+            or_dash(rule.measured_load.map(|load| format!("{load:.1}×"))),
+            or_dash(rule.crossed_limit.as_ref()),
             units::limit(crossed)
         ))?;
     }

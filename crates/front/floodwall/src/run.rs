@@ -84,10 +84,11 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             let (tokens, replaces) = tokens(config, node)?;
             controller.offer_tokens(FolderTokens { digests: tokens.digests().cloned().collect(), replaces });
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
-            let api = floodwall_api::Api::new(controller.clone(), config.clone());
-            let attacks = api.attacks();
-            monitor.require(move || attacks.has_caught_up());
-            floodwall_hooks::start(controller, api.attacks(), config, &monitor, |rule| {
+            tokio::spawn(floodwall_controller::keep_balanced(controller.clone()));
+            let attacks = floodwall_attacks::start(controller.clone(), floodwall_api::routes::rule::tell)?;
+            attacks.register(&monitor);
+            let api = floodwall_api::Api::new(controller.clone(), attacks.clone(), config.clone());
+            floodwall_hooks::start(controller, attacks, config, &monitor, |rule| {
                 serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
             })?;
             let routes = api.router(&monitor).merge(floodwall_dashboard::router());

@@ -49,6 +49,9 @@ pub(crate) struct Args {
     /// Let limits fall, down to the floor
     #[arg(long)]
     lower: bool,
+    /// Learn the recurring alerts of the rows in this network as their own traffic; it can be repeated
+    #[arg(long, value_name = "NETWORK")]
+    own: Vec<String>,
     /// Print a whole customer file with the proposed limits
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -62,6 +65,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let client = Client::new(&config)?.patient();
     let route = args.period.route("suggestions", &args.cluster).with("headroom", args.headroom);
     let route = route.maybe("floor_pps", args.floor_pps).maybe("floor_bps", args.floor_bps);
+    let route = route.maybe("own", Some(args.own.join(",")).filter(|own| !own.is_empty()));
     let mut all: Suggestions = client.get(route.with("lower", args.lower))?;
     all.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let customers = std::mem::take(&mut all.customers);

@@ -69,18 +69,21 @@ pub(crate) fn name(variant: impl Serialize) -> String {
 }
 
 pub(crate) fn lasted(totals: &Totals) -> String {
-    or_dash(
-        totals.flood_seconds.map(|seconds| format!("{}{seconds} s", if totals.complete { "" } else { "≥ " })),
-    )
+    or_dash(totals.lasted("≥ "))
 }
 
 pub(crate) fn in_words(totals: &Totals) -> String {
+    let at_most = |most: Option<Volume>, show: fn(Volume) -> String| {
+        most.map(|most| format!(" (at most {})", show(most))).unwrap_or_default()
+    };
     format!(
-        "Peak: {}. Over the limit for: {}. Volume: {}. Dropped: {}.",
+        "Peak: {}{}. Over the limit for: {}. Volume: {}{}. Dropped: {}.",
         bounded(totals.peak, totals.complete, traffic),
+        at_most(totals.peak_at_most, traffic),
         lasted(totals),
         bounded(totals.volume, totals.complete, amount),
-        bounded(totals.dropped, totals.complete, amount),
+        at_most(totals.volume_at_most, amount),
+        bounded(totals.dropped, totals.has_all(), amount),
     )
 }
 

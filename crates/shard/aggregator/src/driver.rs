@@ -242,6 +242,7 @@ impl Driver {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
             Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
+            Input::Message(_, Message::Carriers(carriers)) => self.replica.handle_carriers(carriers),
             Input::Message(peer, Message::Awaited(awaited)) => {
                 self.replica.handle_awaited(&peer.name, awaited)
             }
@@ -342,8 +343,11 @@ impl Driver {
                         net.send_bulk(&to, &Frame::new(&Message::Replica(window)));
                     }));
                 }
-                Output::Sibling(to, exchange @ Exchange::Shares(_)) => {
-                    net.send_bulk(&to, &Frame::new(&Message::Replica(exchange)));
+                Output::Mend(mending, counts) => {
+                    let net = net.clone();
+                    drop(self.uplink.env.disk.compute(move || {
+                        net.broadcast_role(Role::Controller, &Message::Evidence(mending.read(&counts)));
+                    }));
                 }
                 Output::Sibling(to, exchange) => {
                     net.send(&to, &Message::Replica(exchange));

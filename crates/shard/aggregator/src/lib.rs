@@ -2,14 +2,11 @@
 //!
 //! [`Replica`] makes every decision and does no I/O. [`run`] drives it on a node.
 
-mod absence;
 mod answers;
-mod brought;
 mod counts;
 mod drafts;
 mod driver;
 mod dual;
-mod lateness;
 mod metrics;
 mod readings;
 mod replica;
@@ -17,8 +14,6 @@ mod routes;
 mod siblings;
 mod streams;
 mod turns;
-mod unruled;
-mod watch;
 mod window;
 mod windows;
 
@@ -26,6 +21,7 @@ use floodwall_model::{Epoch, Instant, Time};
 
 pub use driver::run;
 pub use metrics::Metrics;
+pub use readings::Mending;
 pub use replica::{Output, Replica};
 
 /// One moment on both clocks.

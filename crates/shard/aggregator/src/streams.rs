@@ -93,7 +93,6 @@ impl DeltaStream {
 struct Collector {
     name: NodeName,
     streams: BTreeMap<Incarnation, DeltaStream>,
-    heard_at: Option<Instant>,
     /// Since then its deltas have come promptly and in order, and it has had no others to send.
     unbroken_since: Instant,
     awaited: Vec<Awaited>,
@@ -117,7 +116,6 @@ impl Streams {
         self.collectors.push(Collector {
             name: name.clone(),
             streams: BTreeMap::new(),
-            heard_at: None,
             unbroken_since: Instant::default(),
             awaited,
             exporters: BTreeMap::new(),
@@ -127,11 +125,6 @@ impl Streams {
 
     pub(crate) fn name(&self, id: CollectorId) -> &NodeName {
         &self.collectors[usize::from(id)].name
-    }
-
-    /// When its last delta came.
-    pub(crate) fn heard_at(&self, id: CollectorId) -> Option<Instant> {
-        self.collectors[usize::from(id)].heard_at
     }
 
     /// The exporters that it waits for. Until it has said, that may be any.
@@ -166,7 +159,6 @@ impl Streams {
         if !is_unbroken {
             collector.unbroken_since = now.instant;
         }
-        collector.heard_at = Some(now.instant);
         let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| DeltaStream {
             merged: RangeSet::new(),
             kept: 0..0,

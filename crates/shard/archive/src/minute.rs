@@ -7,7 +7,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Missing, Plan, RowsPrint, ShardId, Time};
 use floodwall_sketch::{Findings, Summary};
 use floodwall_wire::minutes::{Candidate, Merit};
-use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status};
+use floodwall_wire::query::{Backing, Part, Peak, Peaks, Piece, Standing, Status, SubjectPeaks};
 use floodwall_wire::routing::Routing;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,9 @@ pub(crate) struct Minute {
     /// Stored after that, though not by releases 0.3.0 and 0.4.0.
     #[serde(skip)]
     pub(crate) notes: Option<Notes>,
+    /// Stored last. A minute never changes, so an older one ends before it.
+    #[serde(skip)]
+    pub(crate) by_subject: SubjectPeaks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,10 +93,10 @@ impl Draft {
 impl Minute {
     pub(crate) fn render(draft: &Draft, sums: &Sums) -> Self {
         let sum = draft.sum(sums);
-        let Peaks { rows: peaks, pieces } = sum.peaks(draft.start);
+        let Peaks { rows: peaks, pieces, by_subject } = sum.peaks(draft.start);
         let notes =
             Some(Notes { made_at: draft.made_at, pieces, basis: Basis::of(draft.start, &draft.plans) });
-        Self { peaks, notes, ..Self::outline(draft).with_summary(&sum.summary()) }
+        Self { peaks, notes, by_subject, ..Self::outline(draft).with_summary(&sum.summary()) }
     }
 
     pub(crate) fn with_summary(self, summary: &Summary) -> Self {
@@ -126,13 +129,14 @@ impl Minute {
             summary: Bytes::new(),
             routing,
             notes: None,
+            by_subject: SubjectPeaks::default(),
         }
     }
 
     pub(crate) fn into_candidate(self) -> Candidate {
         Candidate {
             merit: self.merit,
-            value: seal_extended(&self, &(&self.routing, &self.notes)),
+            value: seal_extended(&self, &(&self.routing, &self.notes, &self.by_subject)),
             routing: self.routing,
         }
     }
@@ -140,8 +144,17 @@ impl Minute {
     /// Checks that `value` is whole, and is the minute that starts at `start`.
     pub(crate) fn decode(start: Epoch, value: &[u8]) -> Result<Self, Error> {
         let without_notes = |_| unseal_extended(value).map(|(minute, routing)| (minute, (routing, None)));
-        let (minute, (routing, notes)): (Self, _) = unseal_extended(value).or_else(without_notes)?;
-        if minute.start == start { Ok(Self { routing, notes, ..minute }) } else { Err(Error::Damaged) }
+        let without_subjects = |_| {
+            let (minute, addition) = unseal_extended(value).or_else(without_notes)?;
+            Ok::<_, Error>((minute, (addition, SubjectPeaks::unknown())))
+        };
+        let (minute, ((routing, notes), by_subject)): (Self, _) =
+            unseal_extended(value).or_else(without_subjects)?;
+        if minute.start == start {
+            Ok(Self { routing, notes, by_subject, ..minute })
+        } else {
+            Err(Error::Damaged)
+        }
     }
 
     /// Which rows the customer file had, unless an earlier release saved it.

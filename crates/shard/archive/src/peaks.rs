@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{Epoch, Plan};
-use floodwall_wire::query::{Peak, Peaks, Piece};
+use floodwall_wire::query::{Peak, Peaks, Piece, SubjectPeaks};
 use ipnet::IpNet;
 
 use crate::minute::Minute;
@@ -16,6 +16,7 @@ use crate::minute::Minute;
 pub(crate) struct Highest {
     rows: BTreeMap<(IpNet, String), Peak>,
     pieces: Vec<Piece>,
+    by_subject: SubjectPeaks,
 }
 
 impl Highest {
@@ -26,7 +27,8 @@ impl Highest {
             .or_insert(peak);
     }
 
-    pub(crate) fn extend(&mut self, Peaks { rows, pieces }: Peaks) {
+    pub(crate) fn extend(&mut self, Peaks { rows, pieces, by_subject }: Peaks) {
+        self.by_subject.raise(&by_subject);
         rows.into_iter().for_each(|peak| self.raise(peak));
         self.pieces.extend(pieces);
     }
@@ -37,11 +39,11 @@ impl Highest {
             let cut = minute.peaks.iter().filter(|peak| plan.is_cut(peak.row));
             cut.map(|peak| Piece::of(peak, start, 0)).collect()
         });
-        self.extend(Peaks { rows: minute.peaks, pieces });
+        self.extend(Peaks { rows: minute.peaks, pieces, by_subject: minute.by_subject });
     }
 
     /// In order of row.
     pub(crate) fn into_peaks(self) -> Peaks {
-        Peaks { rows: self.rows.into_values().collect(), pieces: self.pieces }
+        Peaks { rows: self.rows.into_values().collect(), pieces: self.pieces, by_subject: self.by_subject }
     }
 }

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use floodwall_model::{Count, Epoch, Plan, ShardId};
 use floodwall_node::guarded;
 use floodwall_wire::minutes::{Candidate, Inventory, Merit, Retention, Vote};
-use floodwall_wire::query::{Peaks, Status};
+use floodwall_wire::query::{Peaks, Status, SubjectPeaks};
 use floodwall_wire::routing::Routing;
 use rangemap::RangeSet;
 use redb::{
@@ -81,7 +81,15 @@ impl Hour {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        unseal_extended(bytes).ok().and_then(|(rows, hour): (u8, _)| (rows == 0).then_some(hour))
+        let without_subjects = |_| {
+            let (count, (minutes, rows, pieces)) = unseal_extended(bytes)?;
+            let peaks = Peaks { rows, pieces, by_subject: SubjectPeaks::unknown() };
+            Ok::<_, Error>((count, Self { minutes, peaks }))
+        };
+        unseal_extended(bytes)
+            .or_else(without_subjects)
+            .ok()
+            .and_then(|(rows, hour): (u8, _)| (rows == 0).then_some(hour))
     }
 }
 

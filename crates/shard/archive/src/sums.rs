@@ -99,7 +99,9 @@ impl Sum {
                 Some(Piece { seconds, ..Piece::of(peak, start, plan.version) })
             };
             let pieces = rows.iter().filter_map(piece).collect();
-            highest.extend(query::Peaks { rows, pieces });
+            let by_row = peaks.iter().map(|(row, peak)| (row.prefix, peak.host_by_subject)).collect();
+            let by_subject = query::SubjectPeaks { rows: by_row, is_lacking: false };
+            highest.extend(query::Peaks { rows, pieces, by_subject });
         }
         highest.into_peaks()
     }

@@ -25,6 +25,7 @@ const RESTART_MS: i64 = 1000;
 pub(crate) struct Api {
     pub(crate) controller: Handle,
     pub(crate) traffic: Arc<Traffic>,
+    pub(crate) attacks: Arc<floodwall_attacks::Attacks>,
 }
 
 /// What a running node offers to the outside.
@@ -51,6 +52,8 @@ pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) log: Log,
     pub(crate) members: Vec<Member>,
+    /// Its controllers keep the record of attacks.
+    pub(crate) keeps_records: bool,
     files: Files,
     running: BTreeMap<NodeName, Process>,
 }
@@ -60,7 +63,7 @@ impl Cluster {
     pub(crate) fn new(world: World, plan: &Plan) -> Self {
         let files = Files::from(plan.clone());
         let (log, members, running) = Default::default();
-        let mut cluster = Self { world, log, members, files, running };
+        let mut cluster = Self { world, log, members, keeps_records: false, files, running };
         plan.members.iter().for_each(|member| cluster.add(member.clone()));
         cluster
     }
@@ -99,7 +102,7 @@ impl Cluster {
             exited_at,
             tasks,
         };
-        let role = serve(env, self.files.clone(), process.port.clone());
+        let role = serve(env, self.files.clone(), self.keeps_records, process.port.clone());
         let (world, log, exited_at) = (self.world.clone(), self.log.clone(), process.exited_at.clone());
         let node = name.clone();
         let supervised = async move {
@@ -198,7 +201,7 @@ impl Cluster {
     }
 }
 
-async fn serve(env: Env, files: Files, port: Arc<OnceLock<Port>>) -> Result<(), String> {
+async fn serve(env: Env, files: Files, keeps_records: bool, port: Arc<OnceLock<Port>>) -> Result<(), String> {
     match env.me.role {
         Role::Collector => {
             let socket = MemorySocket::new(env.clock.clone(), SOCKET_BYTES);
@@ -209,8 +212,16 @@ async fn serve(env: Env, files: Files, port: Arc<OnceLock<Port>>) -> Result<(), 
         Role::Controller => {
             let started = floodwall_controller::start(env, files).await;
             let (controller, run) = started.map_err(|error| format!("{error:?}"))?;
-            port.get_or_init(|| Port::Api(Api { traffic: Traffic::new(controller.clone()), controller }));
-            return Err(run.await.to_string());
+            let (attacks, keep) =
+                floodwall_attacks::keep(controller.clone(), floodwall_api::routes::rule::tell);
+            port.get_or_init(|| {
+                Port::Api(Api { traffic: Traffic::new(controller.clone()), controller, attacks })
+            });
+            tokio::select! {
+                biased;
+                error = run => return Err(error.to_string()),
+                () = keep, if keeps_records => {}
+            }
         }
         Role::Enforcer => {
             let started = floodwall_enforcer::start(env, Default::default()).await;

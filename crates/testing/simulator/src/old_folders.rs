@@ -167,7 +167,7 @@ async fn assert_opens_whole(folders: Folders) {
     set_running(&mut cluster, &[Role::Controller, Role::Aggregator, Role::Collector], true);
     sleep_until(&cluster, World::START.plus_ms(155_000)).await;
     export(&cluster, 155..170, QUIET_HOST, 1).await;
-    let Api { controller, traffic } = api(&cluster);
+    let Api { controller, traffic, .. } = api(&cluster);
     let read = controller.read(|_, context| {
         let in_force: Vec<_> = context.ledger.rules().map(|rule| rule.filter.clone()).collect();
         let ended: Vec<_> = context.ledger.history().map(|rule| rule.target().to_string()).collect();

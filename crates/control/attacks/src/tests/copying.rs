@@ -11,22 +11,10 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::*;
+use crate::Attacks;
 use crate::peers::Question;
-use crate::{Attacks, Sources};
 
 pub(super) const NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
-
-struct NoAttacks;
-
-impl Sources for NoAttacks {
-    async fn changes(&self) -> Vec<Attack> {
-        Vec::new()
-    }
-
-    async fn count(&self, _: Epoch, _: Vec<IpNet>) -> Option<WindowCounts> {
-        None
-    }
-}
 
 pub(super) struct Cluster {
     world: World,
@@ -39,7 +27,7 @@ fn plan() -> Plan {
 }
 
 fn whole_record() -> Record {
-    let steps = Steps { epochs: START - 2..START + 80, step: 1 };
+    let steps = Steps { epochs: START - 2..START + 81, step: 1 };
     store::get(&throughout().database, "r1", &steps, None).unwrap().unwrap()
 }
 
@@ -69,10 +57,9 @@ impl Cluster {
     async fn start(&mut self, name: &'static str) {
         let (controller, run) =
             floodwall_controller::start(self.world.env(name), plan().into()).await.unwrap();
-        let (tap, mut tasks) = (controller.tap(), JoinSet::new());
-        let attacks = Attacks::new(controller, &tap);
+        let ((attacks, keep), mut tasks) = (crate::keep(controller, TELL), JoinSet::new());
         tasks.spawn(async { panic!("{}", run.await) });
-        tasks.spawn(crate::run(attacks.clone(), tap, NoAttacks));
+        tasks.spawn(keep);
         self.running.insert(name, (attacks, tasks));
     }
 
@@ -131,9 +118,9 @@ impl Cluster {
     /// What one controller has on its own disk, with the curves.
     pub(super) async fn records(&self, name: &str) -> Vec<Record> {
         let attacks = &self.running[name].0;
-        let all = Question::Search(Search { limit: usize::MAX, ..Search::default() });
+        let all = Question::List(Search { limit: usize::MAX, ..Search::default() });
         let heads = attacks.ask(&name.into(), all).await.unwrap().into_iter().map(|record| record.head);
-        let steps = |head| Steps { epochs: crate::peers::span(&head), step: 1 };
+        let steps = |head: crate::Head| Steps { epochs: head.span(), step: 1 };
         let get = move |database: &_| {
             heads.map(|head| store::get(database, &head.id.clone(), &steps(head), None)).collect()
         };
@@ -236,7 +223,7 @@ async fn a_record_that_lost_a_part_of_its_curve_everywhere_is_no_longer_complete
     cluster.wait_ready().await;
     let [record] = &cluster.records(NAMES[0]).await[..] else { panic!("records were lost") };
     assert_eq!((record.head.is_complete(), record.head.totals.dropped), (false, packets(100_000)));
-    assert_eq!(record.curve.0.len(), 70);
+    assert_eq!(record.curve.0.len(), 71);
 }
 
 impl Cluster {
@@ -248,7 +235,7 @@ impl Cluster {
         let head = &mut record.head;
         (head.began_at, head.updated_at) = (moved(head.began_at), moved(head.updated_at));
         (head.ended_at, head.totals) = (head.ended_at.map(moved), Default::default());
-        record.curve.0.values_mut().for_each(|second| second.seen = Figure::default());
+        record.curve.0.values_mut().for_each(|second| second.seen = Bounds::UNKNOWN);
         record.curve.0 = record.curve.0.into_iter().map(|(epoch, second)| (epoch + shift, second)).collect();
         for name in NAMES {
             let mut copy = record.clone();
@@ -265,7 +252,7 @@ async fn incomplete_seconds_outlive_the_disks_of_the_two_controllers_that_had_th
     for name in &NAMES[1..] {
         cluster.restart(name, |_| None).await;
         cluster.wait_ready().await;
-        assert_eq!(cluster.records(name).await[0].curve.0.len(), 82);
+        assert_eq!(cluster.records(name).await[0].curve.0.len(), 83);
     }
 }
 
@@ -273,5 +260,5 @@ async fn incomplete_seconds_outlive_the_disks_of_the_two_controllers_that_had_th
 async fn a_hole_that_no_head_shows_is_mended_after_the_attack() {
     let cluster = Cluster::with_a_hole().await;
     sleep(Duration::from_secs(200)).await;
-    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 82);
+    assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 83);
 }

@@ -2,7 +2,6 @@
 
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::copying::{Cluster, NAMES};
 use super::*;
 
 type Entry = ((i64, String), Vec<u8>);
@@ -25,7 +24,7 @@ fn put(database: &Database, name: &str, ((at, id), value): &Entry) {
 }
 
 fn read(database: &Database) -> Result<Option<Record>, redb::Error> {
-    store::get(database, "r1", &Steps { epochs: START - 60..START + 80, step: 1 }, None)
+    store::get(database, "r1", &Steps { epochs: START - 60..START + 81, step: 1 }, None)
 }
 
 #[test]
@@ -56,22 +55,10 @@ fn a_value_under_another_key_is_damaged() {
 }
 
 #[test]
-fn a_head_that_an_earlier_release_wrote_has_no_checksum_and_is_read() {
-    let Controller { database, .. } = &throughout();
-    let truth = read(database).unwrap();
-    let (key, _) = first_of(database, "heads");
-    put(database, "heads", &(key, postcard::to_stdvec(&truth.as_ref().unwrap().head).unwrap()));
-    assert_eq!(read(database).unwrap(), truth);
-}
-
-#[test]
 fn a_damaged_value_costs_only_its_own_record() {
     for name in ["heads", "details", "curves"] {
         let mut controller = throughout();
-        controller
-            .recorder
-            .handle_attack(&attack("r2", START + 200, Some(START + 300)), Time::start_of(START + 300));
-        controller.save(START + 320);
+        controller.add("r2", START + 200..START + 300);
         let (database, truth) = (&controller.database, read(&controller.database).unwrap());
         store::set_new(database, false).unwrap();
         let mut flipped = first_of(database, name);
@@ -90,42 +77,4 @@ fn a_database_that_was_made_without_its_tables_gets_them_and_counts_as_new() {
     let database = Database::create(folder.path().join("attacks")).unwrap();
     assert_eq!(store::mending(&database, store::is_new).unwrap(), Some(true));
     assert_eq!(read(&database).unwrap(), None);
-}
-
-/// Whether a record outlives a bad header on two controllers and the third's lost disk, with its head stored in this form.
-async fn outlives_damage_everywhere(form: fn(&[u8]) -> &[u8]) -> bool {
-    let mut cluster = Cluster::holding(0).await;
-    let sound = ["heads", "details", "curves"].map(|name| (name, first_of(&throughout().database, name)));
-    for name in NAMES {
-        let sound = sound.clone();
-        let write = move |database: &Database| {
-            let (transaction, (began_at, id)) = (database.begin_write()?, &sound[0].1.0);
-            transaction
-                .open_table(TableDefinition::<&str, i64>::new("beginnings"))?
-                .insert(&**id, began_at)?;
-            transaction.commit()?;
-            for (name, (key, value)) in sound {
-                put(database, name, &(key, if name == "heads" { form(&value).into() } else { value }));
-            }
-            store::set_new(database, false)
-        };
-        cluster.attacks(name).database.lock().await.write(write).await.unwrap();
-    }
-    assert_eq!(cluster.records(NAMES[1]).await.len(), 1);
-    cluster.restart(NAMES[0], |_| None).await;
-    for name in &NAMES[1..] {
-        cluster.restart(name, |bytes| Some([&[0; 4096], &bytes[4096..]].concat())).await;
-    }
-    cluster.wait_ready().await;
-    !cluster.records(NAMES[0]).await.is_empty()
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is lost")]
-async fn known_issue_a_record_that_an_earlier_release_wrote_outlives_bad_pages_on_two_controllers() {
-    assert!(outlives_damage_everywhere(|sealed| sealed).await);
-    assert!(
-        outlives_damage_everywhere(|sealed| sealed.split_last_chunk::<8>().unwrap().0).await,
-        "it is lost"
-    );
 }

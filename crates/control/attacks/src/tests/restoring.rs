@@ -8,46 +8,41 @@ use super::copying::{Cluster, NAMES};
 use super::*;
 
 /// The same id as in [`throughout`], for a smaller flood an hour later.
-fn again() -> Attack {
-    Attack { owner: owner("Bolt", 0), ..attack("r1", START + 3600, None) }
+fn again() -> Controller {
+    let mut controller = Controller::new();
+    controller.replan(START, "Bolt", 1000);
+    controller.add("r1", START + 3600..START + 3700);
+    controller
 }
 
 fn unfinished() -> Controller {
-    let mut controller = Controller::new();
-    controller.restart(START);
+    let mut controller = Controller::under_attack();
     controller.hear(START..START + 30);
     controller
 }
 
 #[test]
 fn a_later_attack_with_the_same_id_takes_nothing_from_an_unfinished_record() {
-    let (mut controller, now) = (unfinished(), START + 3601);
-    let abandoned = controller.get(1);
-    controller.recorder = Recorder::default();
-    controller.recorder.resume(store::open(&controller.database).unwrap());
-    controller.recorder.handle_attack(&again(), Time::start_of(now));
-    controller.recorder.raise_drops(&abandoned);
-    let unsaved = controller.recorder.unsaved(&["r1"].into_iter().collect(), Time::start_of(now));
-    let before_saving =
-        store::get(&controller.database, "r1", &Steps::default(), unsaved.into_values().next());
-    controller.save(now);
-    store::merge(&controller.database, vec![abandoned]).unwrap();
-    let saved = store::get(&controller.database, "r1", &Steps::default(), None);
-    for record in [before_saving, saved] {
-        let Record { head, details, .. } = record.unwrap().unwrap();
-        assert_eq!((&*head.customer, head.totals.peak), ("Bolt", packets(1001)));
-        assert!(details.unwrap().edges.is_empty());
-    }
+    let controller = again();
+    store::merge(&controller.database, vec![unfinished().get(1)]).unwrap();
+    let Record { head, details, .. } = controller.get(1);
+    assert_eq!((&*head.customer, head.totals.peak), ("Bolt", packets(1001)));
+    assert!(details.unwrap().edges.is_empty());
+}
+
+#[test]
+fn an_ended_record_takes_nothing_from_a_restored_ledger_in_which_its_attack_goes_on() {
+    let (mut controller, ended) = (Controller::under_attack(), throughout().get(1));
+    store::merge(&controller.database, vec![ended.clone()]).unwrap();
+    let flood = |_| Traffic { seen: vec![(floodwall_model::Class::Udp, 90_000)], ..Traffic::default() };
+    controller.play(START + 500..START + 530, flood);
+    assert_eq!(controller.get(1), ended);
 }
 
 #[tokio::test(start_paused = true)]
 async fn two_records_with_one_id_are_copied_apart() {
     let mut cluster = Cluster::holding(0).await;
-    let mut later = Controller::new();
-    let ended = Attack { ended_at: Some(Time::start_of(START + 3700)), ..again() };
-    later.recorder.handle_attack(&ended, Time::start_of(START + 3700));
-    later.save(START + 3800);
-    cluster.attacks(NAMES[1]).save(vec![throughout().get(1), later.get(1)]).await.unwrap();
+    cluster.attacks(NAMES[1]).save(vec![throughout().get(1), again().get(1)]).await.unwrap();
     cluster.restart(NAMES[0], |_| None).await;
     cluster.wait_ready().await;
     let all =

@@ -10,7 +10,8 @@ use floodwall_model::{
 };
 use floodwall_node::{Monitor, Net, RuleSet, Uplink};
 use floodwall_wire::Message;
-use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::reading::{Export, Reading, Readings};
 use ipnet::IpNet;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -172,24 +173,11 @@ impl Cluster {
     /// A second in which the edge drops this many packets for the target, and no replica sees any.
     pub(crate) async fn unexported_second(&self, target: IpNet, packets: u64) {
         self.edge.as_ref().unwrap().add_drops([(target, Volume { packets, bytes: 0 })]);
-        let (seen, missing, detail) = Default::default();
-        let readings = vec![Reading {
-            target,
-            seen,
-            busiest: Vec::new(),
-            in_second: Vec::new(),
-            with_unruled: Vec::new(),
-            usual: Vec::new(),
-            allowance: Some(Volume::ZERO),
-            missing_part: 0.0,
-            missing,
-            detail,
-        }];
-        let message = Message::Evidence(Evidence::Readings {
-            epoch: self.world.now().epoch() - 2,
-            missing: Vec::new(),
-            readings,
-        });
+        let export = Export { lacking: Some(0.0), ..Export::default() };
+        let (epoch, readings) =
+            (self.world.now().epoch() - 2, vec![Reading { target, export, ..Reading::default() }]);
+        let message =
+            Message::Evidence(Evidence::Readings(Readings { epoch, readings, ..Readings::default() }));
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));
         sleep(Duration::from_secs(1)).await;
     }

@@ -60,7 +60,7 @@ async fn drops_that_are_posted_for_the_pieces_of_a_target_are_its_rules() {
     let added = || {
         let reports = rig.reports.lock().unwrap();
         let each = reports.iter().flat_map(|report| &report.drops).flat_map(|drops| &drops.filters);
-        each.map(|dropped| (dropped.target, dropped.added.packets)).collect::<Vec<_>>()
+        each.map(|dropped| (dropped.target, dropped.total.volume.packets)).collect::<Vec<_>>()
     };
     until(vec![(net(cover), 2000)], added).await;
 }

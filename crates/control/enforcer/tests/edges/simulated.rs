@@ -221,20 +221,24 @@ async fn every_second_is_reported_once_with_its_drops() {
         seconds.len() == 10 && seconds.windows(2).all(|pair| pair[1].epoch == pair[0].epoch + 1),
         "{seconds:?}"
     );
-    let drops: Vec<_> =
-        seconds.iter().flat_map(|second| &second.filters).map(|it| (it.target, it.rate, it.added)).collect();
+    let drops: Vec<_> = seconds
+        .iter()
+        .flat_map(|second| &second.filters)
+        .map(|it| (it.target, it.rate(), it.counters[0].added))
+        .collect();
     assert_eq!(drops, [(net(A), dropped, dropped)]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_in_which_the_enforcer_restarted_is_not_reported() {
+async fn a_second_in_which_the_enforcer_restarted_is_not_reported_as_whole() {
     let mut rig = holding(1, &[A]).await;
     let second = rig.world.now().epoch() + 5;
     wait_ms(Time::start_of(second).ms_since(rig.world.now()) as u64 + 250).await;
     rig.restart(|_| {}).await;
     wait_ms(3000).await;
     let reports = rig.reports.lock().unwrap();
-    let is_reported = |epoch| reports.iter().flat_map(|it| &it.drops).any(|drops| drops.epoch == epoch);
+    let is_reported =
+        |epoch| reports.iter().flat_map(|it| &it.drops).any(|drops| drops.epoch == epoch && drops.is_whole);
     assert_eq!([second - 1, second, second + 1].map(is_reported), [true, false, true]);
 }
 

@@ -147,9 +147,8 @@ impl Ledger {
             }
         });
         if !added.is_empty() {
-            let widened = Some((at, self.version));
             let notes = self.notes_mut(target);
-            (notes.widened, notes.shares.unshown, notes.own) = (widened, None, notes.own.or(own));
+            notes.own = notes.own.or(own);
         }
     }
 

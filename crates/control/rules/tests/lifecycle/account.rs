@@ -3,7 +3,6 @@
 use floodwall_model::Mitigation::{Blackhole, Filter};
 use floodwall_model::{
     Action, BuiltIn, Class, ClassLimit, ClassSet, Crossing, Escalation, Limit, Protocol, Row, Threshold,
-    Volume,
 };
 use floodwall_rules::{Block, Command};
 use floodwall_wire::edge::Counting;
@@ -132,58 +131,35 @@ fn hidden_drops_that_may_be_syns_hold_a_rule_until_it_is_lifted_to_look() {
     assert_goes_on_time(&mut rig, &second(Class::Udp, 300, [0, 0]));
 }
 
+fn against_tcp() -> Rig {
+    flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()])
+}
+
+/// The usual TCP and a SYN flood of its size give the same counter, if that is for the whole target.
 #[test]
-fn hidden_drops_beyond_the_usual_traffic_weigh_on_a_limit_that_no_crossing_named() {
-    let against_tcp = || flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
+fn a_hidden_syn_flood_that_mimics_the_usual_traffic_keeps_its_rule() {
+    let (mut rig, hidden) = (against_tcp(), second(Class::Syn, 0, [3 * SYN_LIMIT, 0]));
+    let id = rig.rule(VICTIM).id().clone();
+    assert!(matches!(rig.turns(VICTIM, &hidden), Some(120..=124)));
+    rig.hear(Crossing { limit: syn_limit(), ..rig.crossing(VICTIM, Class::Syn) });
+    rig.lead();
+    assert_eq!(rig.turns(VICTIM, &hidden), None);
+    assert!(*rig.rule(VICTIM).id() == id && !rig.rule(VICTIM).is_lifted());
+}
+
+#[test]
+fn ordinary_tcp_that_has_grown_under_a_filter_holds_its_rule_only_until_something_shows_what_it_is() {
     let hidden = second(Class::Tcp, 0, [3 * SYN_LIMIT, 0]);
-    assert_held(&mut against_tcp(), &hidden);
     assert_goes_on_time(&mut against_tcp(), &second(Class::Tcp, 3 * SYN_LIMIT, [3 * SYN_LIMIT, 0]));
-    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
-    assert_goes_on_time(&mut against_tcp(), &Second { usual, ..hidden });
-}
+    assert_goes_on_time(&mut against_tcp(), &Second { counted_as: Some(Class::Tcp), ..hidden.clone() });
+    assert_eq!(
+        assert_held(&mut against_tcp(), &Second { counted_as: Some(Class::Syn), ..hidden.clone() }),
+        floodwall_rules::Held::Flood
+    );
 
-#[test]
-fn usual_traffic_explains_no_drops_that_differ_from_it() {
-    let hidden = second(Class::Tcp, 0, [2 * SYN_LIMIT, 0]);
-    let in_larger_packets = Volume { bytes: 2 * SYN_LIMIT * 1000, ..packets(2 * SYN_LIMIT) };
-    for usual in [packets(SYN_LIMIT * 5 / 4), packets(SYN_LIMIT * 7 / 2), in_larger_packets] {
-        let mut rig = flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
-        assert_held(&mut rig, &Second { usual: vec![(Class::Tcp, usual)], ..hidden.clone() });
-    }
-}
-
-#[test]
-fn usual_traffic_explains_no_drops_once_syns_have_been_seen_to_rise() {
-    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
-    for is_in_proof in [false, true] {
-        let mut rig = Rig::new();
-        set_row(&mut rig, |row| row.limits.by_class = vec![syn_limit()]);
-        let mut proof = rig.crossing(VICTIM, Class::Tcp);
-        proof.traffic.extend(is_in_proof.then_some((Class::Syn, packets(SYN_LIMIT / 2))));
-        rig.hear(proof);
-        rig.pass(2, &Second::quiet());
-        let syns = if is_in_proof { 0 } else { SYN_LIMIT / 2 };
-        rig.pass(1, &Second { usual: usual.clone(), ..second(Class::Syn, syns, [0, 0]) });
-        assert_held(&mut rig, &Second { usual: usual.clone(), ..second(Class::Tcp, 0, [3 * SYN_LIMIT, 0]) });
-    }
-}
-
-/// The second is that of a host whose usual traffic goes on, which must not hold the rule.
-#[test]
-#[should_panic(expected = "right: None")]
-fn known_issue_a_hidden_syn_flood_that_mimics_the_usual_traffic_holds_its_rule() {
-    let mut rig = flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
-    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
-    assert_held(&mut rig, &Second { usual, ..second(Class::Syn, 0, [3 * SYN_LIMIT, 0]) });
-}
-
-/// The second is that of a hidden SYN flood beside the usual traffic, which must hold the rule.
-#[test]
-#[should_panic(expected = "lasted None")]
-fn known_issue_ordinary_tcp_that_has_grown_under_a_filter_holds_no_rule() {
-    let mut rig = flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()]);
-    let usual = vec![(Class::Tcp, packets(3 * SYN_LIMIT))];
-    assert_goes_on_time(&mut rig, &Second { usual, ..second(Class::Tcp, 0, [5 * SYN_LIMIT, 0]) });
+    let mut rig = against_tcp();
+    assert!(matches!(rig.turns(VICTIM, &hidden), Some(120..=124)));
+    assert_goes_on_time(&mut rig, &second(Class::Tcp, 3 * SYN_LIMIT, [0, 0]));
 }
 
 #[test]
@@ -259,8 +235,7 @@ fn a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_ru
     let mut rig = Rig::flooded();
     let (classes, (by, comment)) = (Protocol::Tcp.classes(), Default::default());
     rig.apply(Command::Block(Block { target: net(VICTIM), classes, action: None, by, comment })).unwrap();
-    let usual = vec![(Class::Tcp, packets(LIMIT * 3 / 2))];
-    rig.pass(100, &Second { usual, ..Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]) });
+    rig.pass(100, &Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]));
     assert!(rig.rule(VICTIM).filter.classes.contains(Class::Udp));
 }
 

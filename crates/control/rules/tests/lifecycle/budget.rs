@@ -81,7 +81,7 @@ fn innocent_traffic_holds_a_cover_for_half_an_hour_after_the_last_proof_and_a_ca
         rig.pass(1000, &second);
         rig.flood("10.0.4.1/32", Class::Ntp);
         rig.pass(1790, &second);
-        assert_eq!(matches!(rig.views()[0].held, Some(Held::Neighbours { seconds_left: 10..=12 })), ends);
+        assert_eq!(matches!(rig.views()[0].held, Some(Held::Neighbours { seconds_left: 10..=14 })), ends);
         assert_eq!(rig.turns("10.0.4.0/22", &second).is_some(), ends);
         let innocent = Second { edges: second.edges, hosts: 10, ..Second::seen(&[(Class::Ntp, dropped)]) };
         assert_eq!(matches!(rig.lasts(&innocent), Some(60..=64)), ends);

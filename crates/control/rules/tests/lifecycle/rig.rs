@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodwall_account::Account;
 use floodwall_model::*;
 use floodwall_rules::*;
 use floodwall_wire::delta::Detail;
-use floodwall_wire::edge::{Counting, Dropped, Drops, EdgeReport, Orphan};
-use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
+use floodwall_wire::edge::{Counting, EdgeReport, Orphan};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::reading::{Export, Reading, Readings};
 use ipnet::IpNet;
 
 pub(crate) const VICTIM: &str = "10.0.0.7/32";
@@ -74,10 +77,10 @@ pub(crate) struct Second {
     /// The part of each edge's drops that piled up in a stall.
     pub(crate) backlog: u64,
     pub(crate) counting: [Counting; 2],
+    /// The class that the edges' counters name, if they are not for the whole target.
+    pub(crate) counted_as: Option<Class>,
     /// What is seen is spread evenly over this many hosts of one subnet.
     pub(crate) hosts: u64,
-    /// The target's traffic before the flood.
-    pub(crate) usual: Vec<(Class, Volume)>,
     /// What is seen together with the floods inside the target that have no rule.
     pub(crate) with_unruled: Vec<(Class, Volume)>,
     /// A target that has another second of its own.
@@ -108,8 +111,8 @@ impl Second {
             abilities: Abilities::ALL,
             backlog: 0,
             counting: Default::default(),
+            counted_as: None,
             hosts: 1,
-            usual: Vec::new(),
             with_unruled: Vec::new(),
             apart: None,
         }
@@ -129,9 +132,24 @@ impl Second {
     }
 }
 
+fn dropped(target: IpNet, count: u64, backlog: u64, total: Total) -> Dropped {
+    let counter = Counter {
+        scope: Scope::WHOLE,
+        added: packets(count),
+        rate: packets(count),
+        backlog: packets(backlog),
+    };
+    Dropped { target, is_provisional: false, total, counters: [counter].into() }
+}
+
 pub(crate) struct Rig {
     pub(crate) ledger: Ledger,
     pub(crate) decider: Decider,
+    pub(crate) account: Account,
+    counts: Counts,
+    /// What each edge has dropped for each rule, and the version that it last reported.
+    totals: BTreeMap<(usize, RuleId), Volume>,
+    versions: [u64; 2],
     pub(crate) plan: Plan,
     plans: Plans,
     pub(crate) now: Time,
@@ -173,10 +191,21 @@ impl Rig {
             members,
             policy: Policy::default(),
         };
-        let (ledger, decider, late) = Default::default();
+        let (ledger, decider, account, counts, totals, versions, late) = Default::default();
         let plans = Plans::new(Arc::new(plan.clone()));
-        let mut rig =
-            Self { ledger, decider, plan, plans, now: Time(1_800_000_000_000), instant: Instant(1), late };
+        let mut rig = Self {
+            ledger,
+            decider,
+            account,
+            counts,
+            totals,
+            versions,
+            plan,
+            plans,
+            now: Time(1_800_000_000_000),
+            instant: Instant(1),
+            late,
+        };
         rig.ledger.apply_plan(&rig.plan, rig.now);
         rig.apply(Command::SealWith(SealKey([7; 32]))).unwrap();
         rig.pass(5, &Second::quiet());
@@ -234,12 +263,43 @@ impl Rig {
         );
     }
 
+    /// A replica says that a flood without a rule may be going on unseen.
     pub(crate) fn hear_unseen(&mut self, target: &str) {
-        self.decider.handle_evidence(
-            &"replica-0".into(),
-            Evidence::Unseen(vec![net(target)]),
-            context!(self),
-        );
+        for epoch in self.now.epoch() - 6..self.now.epoch() - 2 {
+            let readings = vec![Reading { target: net(target), ..Reading::default() }];
+            self.account().handle_readings(0, Readings { epoch, readings, ..Readings::default() });
+        }
+    }
+
+    fn account(&mut self) -> &mut Account {
+        self.counts.handle_time(&mut self.account, &self.plan, self.now, self.instant);
+        &mut self.account
+    }
+
+    fn count(&mut self) {
+        self.account();
+        let counted = self.counts.poll(&mut self.account, usize::MAX, context!(self));
+        self.decider.handle_counted(counted, context!(self));
+    }
+
+    fn tick(&mut self) {
+        self.decider.handle_tick(context!(self));
+        self.count();
+    }
+
+    fn hear_edge(&mut self, edge: &str, report: &EdgeReport) {
+        let (edge, now) = (edge.into(), self.now.epoch());
+        match &report.drops {
+            Some(drops) => self.account().handle_drops(&edge, drops),
+            None => self.account().handle_contact(&edge, now),
+        }
+        self.decider.handle_edge(&edge, report, context!(self));
+    }
+
+    /// The present second of an edge that drops this much with a provisional filter.
+    fn provisional_drops(&self, target: IpNet, count: u64) -> Option<Drops> {
+        let filters = vec![Dropped { is_provisional: true, ..dropped(target, count, 0, Total::default()) }];
+        Some(Drops { epoch: self.now.epoch(), is_whole: true, filters, ..Drops::default() })
     }
 
     pub(crate) fn flood(&mut self, target: &str, class: Class) {
@@ -268,21 +328,15 @@ impl Rig {
 
     /// Every controller forgets all but the ledger.
     pub(crate) fn restart(&mut self) {
-        self.decider = Decider::default();
+        (self.decider, self.account, self.counts) = Default::default();
     }
 
     /// An edge that has just dropped this much for an orphan presents it. Returns whether it is dismissed.
     pub(crate) fn present(&mut self, edge: &str, orphan: &Orphan, dropped: u64) -> bool {
-        let filters = vec![Dropped {
-            target: orphan.target,
-            rate: packets(dropped),
-            backlog: packets(0),
-            added: packets(dropped),
-        }];
-        let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
+        let drops = self.provisional_drops(orphan.target, dropped);
         let orphans = vec![Orphan { version: self.ledger.version(), ..orphan.clone() }];
         let report = EdgeReport { drops, orphans, ..EdgeReport::default() };
-        self.decider.handle_edge(&edge.into(), &report, context!(self));
+        self.hear_edge(edge, &report);
         let before = self.ledger.version();
         let dismissal = self.propose().into_iter().find(|command| matches!(command, Command::Dismiss(_)));
         self.apply(dismissal.unwrap_or(Command::Dismiss(Vec::new()))).unwrap();
@@ -309,7 +363,7 @@ impl Rig {
     pub(crate) fn stall(&mut self, ms: i64) {
         self.now = self.now.plus_ms(ms);
         self.instant = self.instant + std::time::Duration::from_millis(ms as u64);
-        self.decider.handle_tick(context!(self));
+        self.tick();
     }
 
     pub(crate) fn lead(&mut self) {
@@ -353,11 +407,18 @@ impl Rig {
     }
 
     pub(crate) fn edge_views(&self, rule: &Rule) -> Vec<EdgeView> {
-        self.decider.edges(rule, context!(self))
+        let mut edges = self.decider.edges(rule, context!(self));
+        edges.iter_mut().for_each(|edge| edge.count(rule, &self.account));
+        edges
     }
 
     pub(crate) fn drops(&self, rule: &Rule) -> Vec<(Epoch, Volume)> {
-        self.decider.drops(rule, context!(self))
+        let seconds = self
+            .account
+            .seconds(rule.target())
+            .filter(|epoch| (2..=120).contains(&(self.now.epoch() - epoch)));
+        let drops = seconds.map(|epoch| (epoch, self.account.second(rule.target(), epoch).dropping().least));
+        drops.filter(|(_, dropped)| *dropped != Volume::ZERO).collect()
     }
 
     /// Edges report a second as it ends, and replicas two seconds later.
@@ -365,7 +426,7 @@ impl Rig {
         for _ in 0..seconds {
             let epoch = self.now.epoch();
             for _ in 0..10 {
-                self.decider.handle_tick(context!(self));
+                self.tick();
                 self.lead();
                 self.now = self.now.plus_ms(100);
                 self.instant = self.instant + std::time::Duration::from_millis(100);
@@ -400,59 +461,59 @@ impl Rig {
             let Some(told) = told else { continue };
             let lacking =
                 Missing { kind: MissingKind::Collector, name: "collector-3".into(), reason: "down".into() };
-            let part = |filter: &Filter, of| {
+            let part = |filter: &Filter, of| -> ByClass {
                 let seen = second.of(filter.target).replicas[index].iter().flat_map(|told| &told.seen);
                 seen.map(|(class, count)| (*class, packets(count / of))).collect()
             };
+            let missing_part = told.missing_part.max(told.allowance as f32 / (2 * LIMIT) as f32);
+            let source_ports = told.seen.iter().map(|(_, count)| (123, packets(*count))).collect();
+            let detail = Some(Box::new(Detail { source_ports, ..Detail::default() }))
+                .filter(|_| !told.seen.is_empty());
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,
-                seen: part(&filter, 1),
-                in_second: part(&filter, 1),
-                with_unruled: second.with_unruled.clone(),
-                busiest: vec![(Level::Host, part(&filter, second.hosts)), (Level::Subnet, part(&filter, 1))],
-                usual: second.usual.clone(),
-                allowance: Some(packets(told.allowance)),
-                missing_part: told.missing_part,
-                missing: Vec::from_iter((told.allowance > 0).then_some(0)),
-                detail: Detail {
-                    source_ports: told.seen.iter().map(|(_, count)| (123, packets(*count))).collect(),
-                    ..Detail::default()
+                export: Export {
+                    own: part(&filter, 1),
+                    more: (missing_part == 0.0).then_some(Volume::ZERO),
+                    judged: part(&filter, 1).iter().chain(second.with_unruled.clone()).collect(),
+                    lacking: (missing_part < 1.0).then_some(missing_part),
+                    busiest: vec![
+                        (Level::Host, part(&filter, second.hosts)),
+                        (Level::Subnet, part(&filter, 1)),
+                    ],
+                    ..Export::default()
                 },
+                missing: Vec::from_iter((told.allowance > 0).then_some(0)),
+                detail: detail.clone(),
+                ..Reading::default()
             });
-            let evidence = Evidence::Readings { epoch, missing: vec![lacking], readings: readings.collect() };
-            self.decider.handle_evidence(&format!("replica-{index}").into(), evidence, context!(self));
+            let (is_all_heard, readings) = (missing_part < 1.0, readings.collect());
+            self.account()
+                .handle_readings(0, Readings { epoch, is_all_heard, missing: vec![lacking], readings });
         }
     }
 
     pub(crate) fn lose_a_controller(&mut self) {
-        self.decider.handle_lost_controller(&"other".into(), context!(self));
+        self.account().handle_controller(&"other".into(), true);
     }
 
     /// It last met the second edge so many seconds ago.
     pub(crate) fn regain_a_controller(&mut self, met_ago: Option<u64>) {
-        let met = Vec::from_iter(met_ago.map(|ago| ("edge-1".into(), std::time::Duration::from_secs(ago))));
-        self.decider.handle_edges_met(&"other".into(), &met, context!(self));
+        let met = met_ago.map(|ago| self.now.epoch() - ago as Epoch);
+        met.into_iter().for_each(|epoch| self.account().handle_contact(&"edge-1".into(), epoch));
+        self.account().handle_controller(&"other".into(), false);
     }
 
     /// An edge says that it is dropping a target that has no rule.
     pub(crate) fn report_provisional_drops(&mut self, edge: &str, target: &str) {
-        let filters = vec![Dropped {
-            target: net(target),
-            rate: packets(LIMIT),
-            backlog: packets(0),
-            added: packets(LIMIT),
-        }];
-        let drops = Some(Drops { epoch: self.now.epoch(), filters, uncounted: Vec::new() });
-        self.decider.handle_edge(
-            &edge.into(),
-            &EdgeReport { drops, ..EdgeReport::default() },
-            context!(self),
+        self.hear_edge(
+            edge,
+            &EdgeReport { drops: self.provisional_drops(net(target), LIMIT), ..EdgeReport::default() },
         );
     }
 
     /// An edge connects, and says nothing yet of what it holds.
     pub(crate) fn greet(&mut self, edge: &str) {
-        self.decider.handle_edge(&edge.into(), &EdgeReport::default(), context!(self));
+        self.hear_edge(edge, &EdgeReport::default());
     }
 
     pub(crate) fn large(&self) -> Vec<IpNet> {
@@ -466,7 +527,7 @@ impl Rig {
     /// An edge says this of the newest version.
     pub(crate) fn report(&mut self, edge: &str, report: EdgeReport) {
         let report = EdgeReport { installed: vec![(self.ledger.version(), self.now)], ..report };
-        self.decider.handle_edge(&edge.into(), &report, context!(self));
+        self.hear_edge(edge, &report);
     }
 
     fn report_drops(&mut self, epoch: Epoch, second: &Second) {
@@ -475,24 +536,38 @@ impl Rig {
                 continue;
             }
             let held = || self.ledger.filters().filter(|filter| !filter.classes.is_empty());
-            let filters = held().filter_map(|Filter { target, .. }| {
-                let rate = packets(second.of(target).edges[index].filter(|count| *count > 0)?);
-                Some(Dropped { target, rate, backlog: packets(second.backlog), added: rate })
+            let filters = held().filter_map(|filter| {
+                let count = second.of(filter.target).edges[index].filter(|count| *count > 0)?;
+                let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();
+                *volume += packets(count);
+                let total = Total { rule: rule_mark(&filter.rule_id), since: 0, volume: *volume };
+                let mut dropped = dropped(filter.target, count, second.backlog, total);
+                dropped.counters[0].scope.classes = second.counted_as.map_or(filter.stopped(), Into::into);
+                Some(dropped)
             });
             let filters = filters.collect();
             let targets = held().map(|filter| filter.target);
             let uncounted = targets.filter(|_| second.uncounted && index == 0).collect();
-            let drops = Some(Drops { epoch, filters, uncounted });
-            let report = EdgeReport {
-                installed: vec![(second.stuck_at.unwrap_or(self.ledger.version()), self.now)],
-                drops,
+            let version = second.stuck_at.unwrap_or(self.ledger.version());
+            let drops = Some(Drops {
+                epoch,
+                is_whole: true,
+                versions: [std::mem::replace(&mut self.versions[index], version), version],
+                has_every_filter: true,
                 counting: second.counting[index],
+                can_blackhole: second.abilities.blackhole,
+                filters,
+                uncounted,
+            });
+            let report = EdgeReport {
+                installed: vec![(version, self.now)],
+                drops,
                 room_for: second.room_for,
                 free_routes: second.free_routes,
                 abilities: second.abilities,
                 ..EdgeReport::default()
             };
-            self.decider.handle_edge(&format!("edge-{index}").into(), &report, context!(self));
+            self.hear_edge(&format!("edge-{index}"), &report);
         }
     }
 }

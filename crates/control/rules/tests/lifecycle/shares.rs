@@ -10,13 +10,6 @@ fn dropped(edges: [Option<u64>; 2]) -> Second {
     Second::quiet().dropped(edges)
 }
 
-/// For twenty minutes, which is past the benefit of the doubt.
-#[track_caller]
-fn assert_held_for_good_by(edge: &str, rig: &mut Rig, second: &Second) {
-    assert_held(rig, second);
-    assert_eq!(assert_held(rig, second), Held::SilentEdges(vec![edge.into()]));
-}
-
 /// For the ten minutes of the doubt, and no longer than the count after them.
 #[track_caller]
 fn assert_held_in_doubt_by(edge: &str, rig: &mut Rig, second: &Second) {
@@ -32,7 +25,7 @@ fn an_edges_share_outlives_a_restart_in_a_lull() {
     rig.pass(4, &Second::quiet());
     rig.restart();
     rig.pass(7, &Second::quiet());
-    assert_held_for_good_by("edge-0", &mut rig, &dropped([None, Some(0)]));
+    assert_held_in_doubt_by("edge-0", &mut rig, &dropped([None, Some(0)]));
 }
 
 #[test]
@@ -42,33 +35,39 @@ fn an_edges_share_of_a_pending_rule_outlives_a_restart() {
     rig.flood(VICTIM, Class::Udp);
     rig.pass(15, &dropped([Some(4 * LIMIT), None]));
     rig.restart();
-    assert_held_for_good_by("edge-0", &mut rig, &dropped([None, None]));
+    assert!(
+        matches!(assert_held(&mut rig, &dropped([None, None])), Held::SilentEdges(edges) if &*edges[0] == "edge-0")
+    );
 }
 
 #[test]
-fn a_restarted_controller_knows_which_dead_edges_carried_none_of_the_flood() {
-    for has_had_the_filter in [false, true] {
+fn only_a_controller_that_saw_the_flood_knows_which_dead_edges_carried_none_of_it() {
+    for (has_had_the_filter, is_restarted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut rig, second_edge) = (Rig::new(), has_had_the_filter.then_some(0));
         rig.pass(4, &dropped([Some(0), second_edge]));
         rig.flood(VICTIM, Class::Udp);
         rig.pass(10, &dropped([Some(4 * LIMIT), second_edge]));
-        rig.restart();
-        assert_goes_on_time(&mut rig, &dropped([Some(0), None]));
+        if is_restarted {
+            rig.restart();
+            assert_held_in_doubt_by("edge-1", &mut rig, &dropped([Some(0), None]));
+        } else {
+            assert_goes_on_time(&mut rig, &dropped([Some(0), None]));
+        }
     }
 }
 
 #[test]
 fn a_cover_is_held_by_the_silent_edge_that_held_a_rule_which_it_replaced() {
-    for (heard_for, is_for_good) in [(10, true), (1, false)] {
+    for (heard_for, has_dropped) in [(10, true), (1, false)] {
         let (mut rig, without) = (Rig::new(), dropped([None, Some(0)]));
         rig.replan(|plan| plan.policy.budget = 1);
         rig.flood("10.0.0.6/32", Class::Udp);
-        rig.pass(heard_for, &dropped([Some(u64::from(is_for_good) * 5 * LIMIT), Some(0)]));
+        rig.pass(heard_for, &dropped([Some(u64::from(has_dropped) * 5 * LIMIT), Some(0)]));
         rig.pass(6, &without);
         rig.flood(VICTIM, Class::Udp);
         assert_eq!(rig.targets(), ["10.0.0.6/31"]);
         assert_eq!(assert_held(&mut rig, &without), Held::SilentEdges(vec!["edge-0".into()]));
-        assert_eq!(rig.lasts(&without).is_none(), is_for_good);
+        assert!(matches!(rig.lasts(&without), Some(..=65)), "ten minutes and the count");
     }
 }
 

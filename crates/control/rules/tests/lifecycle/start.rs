@@ -107,7 +107,7 @@ fn a_rule_is_pending_then_installed_then_withdrawing_then_gone() {
     let last_edge_at = rig.now;
     assert_eq!(state(&rig), Some(State::Installed));
     rig.pass(1, &Second::quiet());
-    rig.decider = Decider::default();
+    rig.restart();
     assert_eq!((state(&rig), rig.views()[0].installed_at), (Some(State::Installed), Some(last_edge_at)));
 
     rig.pass(1, &Second::quiet());
@@ -190,7 +190,7 @@ fn an_alert_lasts_as_long_as_its_flood_and_a_minute_more() {
     }
     rig.pass(60, &Second::quiet());
     assert_eq!((rig.ledger.alerts().len(), rig.ledger.events_after(0).count()), (1, 1));
-    rig.pass(1, &Second::quiet());
+    rig.pass(4, &Second::quiet());
     assert_eq!(rig.ledger.alerts().len(), 0);
 }
 

@@ -1,19 +1,22 @@
 //! The lasting record of each rule and alert. It needs no leader.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use floodwall_attacks::{Head, Merged, Search, Steps, Unanswered};
-use floodwall_model::{Epoch, NodeName, Time, Volume};
+use floodwall_attacks::{CurveSecond, Head, Merged, Search, Steps, Unanswered};
+use floodwall_model::{Class, Epoch, NodeName, Protocol, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::present::Moment;
-use super::rule::{Rule, Share, Stage, Step, Story, Totals, class_shares};
+use super::rule::{Answer, Rule, Share, Stage, Step, Story, Totals, class_shares, known};
 use super::{DEFAULT_LIMIT, network};
 use crate::{Api, Error, schema};
 
 const MOST_ATTACKS: usize = 1000;
+const STRAY_SHARE: f64 = 0.05;
 /// The steps of a curve if the request does not say.
 const USUAL_STEPS: i64 = 1200;
 
@@ -29,6 +32,15 @@ pub struct Attack {
     #[serde(flatten)]
     pub rule: Rule,
     pub totals: Totals,
+    /// What was done about it, period by period.
+    #[serde(default)]
+    pub answers: Vec<Answer>,
+}
+
+impl Attack {
+    fn new(head: &Head, story: &Story) -> Self {
+        Self { rule: story.rule.clone(), totals: Totals::new(head, story), answers: story.answers.clone() }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -48,7 +60,8 @@ pub struct Record {
     #[serde(flatten)]
     pub attack: Attack,
     pub timeline: Vec<Step>,
-    /// Each kind of traffic's busiest second, of those that the routers saw of the flood.
+    /// The least that each kind of traffic was in its busiest second of the flood. A reflection is left out if it has no
+    /// more than a twentieth of the plain UDP.
     pub vectors: Vec<Share>,
     /// The edges that dropped any of it, the most first.
     pub edges: Vec<EdgeDrops>,
@@ -115,7 +128,7 @@ impl Record {
         }
         let drops = self.curve.iter().filter_map(|point| Some((point.epoch, point.dropped?)));
         story.drops = drops.filter(|(_, dropped)| self.step == 1 && *dropped != Volume::ZERO).collect();
-        Story { totals: Some(self.attack.totals), ..story }
+        Story { totals: Some(self.attack.totals), answers: self.attack.answers, ..story }
     }
 }
 
@@ -210,26 +223,10 @@ pub(super) async fn search(
     found.truncate(limit);
     let mut attacks = Vec::new();
     for record in found.iter().filter(|record| record.details.is_some()) {
-        let story = story_of(record)?;
-        attacks.push(Attack { totals: Totals::new(&record.head, &story), rule: story.rule });
+        attacks.push(Attack::new(&record.head, &story_of(record)?));
     }
     note_still_dropped(&api, &mut attacks);
     Ok(Json(Attacks { attacks, next, unheard }))
-}
-
-/// A customer's rules and alerts whose targets and times overlap those of one of them.
-pub(super) async fn overlapping(api: &Api, rule: &Rule) -> Result<Vec<Rule>, Error> {
-    let search = Search {
-        from: Some(rule.detected_at),
-        to: None,
-        before: rule.ended_at.map(|at| (at, "".into())),
-        customer: Some(rule.customer.clone()),
-        within: Some(rule.target),
-        text: String::new(),
-        limit: MOST_ATTACKS,
-    };
-    let found = api.attacks.search(search).await?.value;
-    found.iter().filter(|record| record.details.is_some()).map(|record| Ok(story_of(record)?.rule)).collect()
 }
 
 /// Goes by this controller's own ledger, so that it needs no leader.
@@ -265,6 +262,13 @@ impl CurveQuery {
     }
 }
 
+/// A few samples of a flood from random ports fall on a reflection's port, and are no vector of it.
+fn vectors(mut by_class: BTreeMap<Class, Volume>) -> Vec<Share> {
+    let plain = by_class.get(&Class::Udp).copied().unwrap_or_default().times(STRAY_SHARE);
+    by_class.retain(|class, it| class.protocol() != Protocol::Udp || it.larger(plain) != plain);
+    class_shares(by_class)
+}
+
 /// `None` if there is no such attack.
 pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Option<(Record, Story)>, Error> {
     let points = query.points.unwrap_or(USUAL_STEPS);
@@ -284,21 +288,21 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     let mut edges: Vec<_> = edges.collect();
     edges.sort_by_key(|edge| std::cmp::Reverse(edge.dropped.packets));
     let curve = steps.epochs.step_by(steps.step as usize).map(|epoch| {
-        let second = record.curve.0.get(&epoch).copied().unwrap_or_default();
+        let second = record.curve.0.get(&epoch).copied().unwrap_or(CurveSecond::UNKNOWN);
         CurvePoint {
             epoch,
-            seen: second.seen.volume,
-            dropped: second.dropped.volume,
+            seen: known(second.seen),
+            dropped: known(second.dropping),
             complete: second.is_complete(),
         }
     });
-    let mut attack = [Attack { totals: Totals::new(&record.head, &story), rule: story.rule.clone() }];
+    let mut attack = [Attack::new(&record.head, &story)];
     note_still_dropped(api, &mut attack);
     let [attack] = attack;
     let record = Record {
         attack,
         timeline: story.timeline.clone(),
-        vectors: class_shares(details.vectors),
+        vectors: vectors(details.vectors),
         edges,
         exporters: story.exporters.clone(),
         source_ports: story.source_ports.clone(),

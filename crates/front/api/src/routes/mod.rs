@@ -15,6 +15,7 @@ mod report;
 pub mod review;
 pub mod rule;
 pub mod rules;
+mod totals;
 pub mod traffic;
 
 use axum::body::Bytes;

@@ -2,16 +2,14 @@
 
 use std::collections::HashMap;
 
-use floodwall_attacks::{Attacks, Figure, Present};
+use floodwall_attacks::{Attacks, Present};
 use floodwall_controller::Handle;
-use floodwall_model::{NodeName, Time, Volume};
+use floodwall_model::{Action, Level, NodeName, Time, Volume};
 use floodwall_rules::{Context, Decider, Ledger, RuleView, State};
 use ipnet::IpNet;
 
-use super::rule::{Live, Rate, Rule, Stage, rate_limit};
+use super::rule::{Live, Rate, Rule, Stage, known, limit_name};
 
-/// Until a rule is this old, its readings are of seconds that the flood did not fill.
-const FIRST_READING_MS: i64 = 4000;
 /// The most names in one sentence.
 const NAMED: usize = 3;
 
@@ -19,6 +17,17 @@ const NAMED: usize = 3;
 pub(crate) fn some_of(names: &[impl ToString]) -> String {
     let named = names.iter().take(NAMED).map(ToString::to_string).collect::<Vec<_>>().join(", ");
     if names.len() > NAMED { format!("{named} and {} more", names.len() - NAMED) } else { named }
+}
+
+/// The level of the limit on all of a rule's target.
+fn level(rule: &floodwall_rules::Rule) -> Level {
+    let target = rule.target();
+    let by_length = match floodwall_model::subnet_of(target.addr()) {
+        _ if target.prefix_len() == target.max_prefix_len() => Level::Host,
+        subnet if subnet.contains(&target) => Level::Subnet,
+        _ => Level::Prefix,
+    };
+    rule.evidence.as_ref().map_or(by_length, |crossing| crossing.level)
 }
 
 /// What one controller knew of the edges at one moment.
@@ -42,24 +51,6 @@ impl Moment {
         rule.suppressed_until.take_if(|until| *until > self.now && in_force != Some(until));
     }
 
-    pub(crate) fn present(&self, rule: &floodwall_rules::Rule, attacks: &Attacks) -> Present {
-        let mut present = attacks.present(rule.target(), rule.id());
-        let is_new = self.now.ms_since(rule.detected_at) < FIRST_READING_MS;
-        if let Some(load) =
-            super::rule::measured_load(rule).filter(|load| is_new && present.load < Some(*load))
-        {
-            (present.seen, present.load) =
-                (Figure { volume: Some(rule.measured()), is_complete: false }, Some(load));
-        }
-        // What passes a rate limit and what it drops may be different packets, or the routers may export both.
-        let is_dropping = present.dropping.volume.is_some_and(|dropped| dropped != Volume::ZERO);
-        present.seen.is_complete &= !(is_dropping && rate_limit(rule.filter.action).is_some());
-        if rule.is_alert() {
-            present.dropping = Figure { volume: Some(Volume::ZERO), is_complete: true };
-        }
-        present
-    }
-
     pub(crate) fn rule(&self, view: &RuleView, attacks: &Attacks) -> Rule {
         let rule = &view.rule;
         let state = match view.state {
@@ -69,17 +60,22 @@ impl Moment {
             State::Alert => Stage::Alert,
         };
         let live = rule.ending.is_none().then(|| {
-            let Present { seen, dropping, load, limit } = self.present(rule, attacks);
+            let Present { seen, dropping, offered, load } = attacks.present(rule);
+            let is_limited = rule.filter.action != Action::Drop;
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
             Live {
                 limit: view.limit.map(Rate::from),
-                seen: seen.volume,
-                seen_complete: seen.is_complete,
-                dropping: dropping.volume,
-                dropping_complete: dropping.is_complete,
-                load,
-                load_limit: limit.map(Rate::from),
-                dropped: (dropping.volume.is_some() || view.dropped != Volume::ZERO).then_some(view.dropped),
+                seen: known(seen),
+                seen_complete: seen.most.is_some() && !(is_limited && dropping.least != Volume::ZERO),
+                dropping: known(dropping),
+                dropping_complete: dropping.most.is_some(),
+                offered: known(offered),
+                offered_at_most: offered.most,
+                load: load.map(|load| load.least),
+                load_at_most: load.and_then(|load| load.most),
+                load_limit: load.map(|load| load.limit.limit.into()),
+                load_limit_name: load.map(|load| limit_name(level(rule), load.limit)),
+                dropped: (known(dropping).is_some() || view.dropped != Volume::ZERO).then_some(view.dropped),
                 quiet_seconds: view.quiet_seconds,
                 hold_seconds: rule.hold_seconds,
                 held: view.held.as_ref().map(ToString::to_string),

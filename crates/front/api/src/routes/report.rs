@@ -4,8 +4,7 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 
-use super::attacks::{CurveQuery, must_find, overlapping};
-use super::rule::Source;
+use super::attacks::{CurveQuery, must_find};
 use crate::{Api, Error, report};
 
 /// A report for the customer: one HTML file with a plot, which loads nothing else and holds no operator's remarks.
@@ -14,11 +13,9 @@ use crate::{Api, Error, report};
 pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let mut record = must_find(&api, &id, CurveQuery::whole(report::POINTS)).await?;
     report::hide_other_customers(&mut record, &api.plan()?.customers);
-    let is_alert = record.attack.rule.origin == Source::Alert;
-    let others = if is_alert { overlapping(&api, &record.attack.rule).await? } else { Vec::new() };
     let headers = [
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_SECURITY_POLICY, report::POLICY),
     ];
-    Ok((headers, report::render(&record, &others, api.controller.now())).into_response())
+    Ok((headers, report::render(&record, api.controller.now())).into_response())
 }

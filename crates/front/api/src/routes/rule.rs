@@ -1,14 +1,15 @@
 //! A rule as JSON.
 
-use floodwall_attacks::Head;
 use floodwall_model::{
-    Action, Class, ClassLimit, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time, Volume,
+    Action, Bounds, Class, ClassLimit, ClassSet, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time,
+    Volume,
 };
-use floodwall_rules::{Change, EdgeView, EndedBy, Origin, Unblocked};
+use floodwall_rules::{Attack, Change, EdgeView, EndedBy, Origin, Unblocked};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use super::totals::Totals;
 use crate::schema;
 
 /// A block rule, or an alert: a flood that is reported and not blocked.
@@ -130,10 +131,19 @@ pub struct Live {
     pub dropping: Option<Volume>,
     /// False if some edge has not counted it, so that `dropping` is a lower bound.
     pub dropping_complete: bool,
-    /// The larger of the two as a multiple of `load_limit`.
+    /// The least that was sent at the target in that second, whether it was seen, dropped or both.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub offered: Option<Volume>,
+    /// The most that it can have been. Behind a rate limit that is more. Null if a router or an edge is missing.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub offered_at_most: Option<Volume>,
+    /// The least and the most that the traffic under `load_limit` was, as multiples of that limit.
     pub load: Option<f64>,
-    /// The limit that was crossed, at its value in the plan in force, or `limit` if none was.
+    pub load_at_most: Option<f64>,
+    /// Of the target's limits in the plan in force, the one that it is furthest over, or nearest to.
     pub load_limit: Option<Rate>,
+    /// Its name, as in `crossed_limit`.
+    pub load_limit_name: Option<String>,
     /// What the edges have dropped since this controller started. Null if none has counted.
     #[schema(value_type = Option<schema::Volume>)]
     pub dropped: Option<Volume>,
@@ -208,15 +218,25 @@ impl Rule {
     /// What it matches, such as `tcp,ntp` or `all over 100 Mbps`.
     pub fn matches(&self) -> String {
         let is_whole = |protocol: &&Protocol| self.signatures.iter().all(|one| one.protocol() != **protocol);
-        let whole = self.protocols.iter().filter(is_whole).map(Protocol::to_string);
-        let names: Vec<_> = whole.chain(self.signatures.iter().map(Class::to_string)).collect();
-        let is_everything = self.signatures.is_empty() && names.len() == Protocol::ALL.len();
-        let what = if is_everything { "all".into() } else { names.join(",") };
-        match self.rate_limit_bps {
-            Some(bps) => format!("{what} over {}", floodwall_config::rate::scaled(bps as f64, "bps")),
-            None => what,
-        }
+        let signatures = self.signatures.iter().copied().collect();
+        let classes = self.protocols.iter().filter(is_whole).fold(signatures, |all, it| all | it.classes());
+        in_words(classes, self.rate_limit_bps)
     }
+}
+
+fn in_words(classes: ClassSet, rate_limit_bps: Option<u64>) -> String {
+    let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
+    let names = Vec::from_iter(whole.chain(classes.signatures().map(|class| class.to_string())));
+    let what = if classes == ClassSet::ALL { "all".into() } else { names.join(",") };
+    match rate_limit_bps {
+        Some(bps) => format!("{what} over {}", floodwall_config::rate::scaled(bps as f64, "bps")),
+        None => what,
+    }
+}
+
+/// The lower end of some bounds, unless nothing is known.
+pub(super) fn known(bounds: Bounds) -> Option<Volume> {
+    (bounds != Bounds::UNKNOWN).then_some(bounds.least)
 }
 
 pub(super) fn limit_name(level: Level, ClassLimit { classes, .. }: ClassLimit) -> String {
@@ -254,6 +274,9 @@ pub struct Story {
     #[schema(value_type = Option<i64>)]
     pub span_end: Option<Time>,
     pub timeline: Vec<Step>,
+    /// What was done about the attack, period by period.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub answers: Vec<Answer>,
     /// Each enforcer's `name`, `state`, `installed_at`, `trouble`, `dropped` and `peak`.
     #[schema(value_type = Vec<Object>)]
     pub edges: Vec<EdgeView>,
@@ -285,9 +308,37 @@ pub struct Step {
     /// Set if this step says that a flood or a reload changed the rule.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub changes_filter: bool,
-    /// Set if the rule may have had another action before this step, such as a rate limit.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_change_action: bool,
+}
+
+/// A period in which one rule treated an attack in one way. An alert can be answered by a wider rule.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    #[schema(value_type = i64)]
+    pub from: Time,
+    #[schema(value_type = Option<i64>)]
+    pub until: Option<Time>,
+    #[schema(value_type = String)]
+    pub rule_id: RuleId,
+    #[schema(value_type = String)]
+    pub target: IpNet,
+    #[schema(value_type = String)]
+    pub mitigation: Mitigation,
+    /// What it stopped, such as `tcp,ntp` or `all over 100 Mbps`.
+    pub stopped: String,
+}
+
+/// The story that an attack's record keeps.
+pub fn tell(rule: &floodwall_rules::Rule, attack: &Attack) -> String {
+    let answers = attack.answers.iter().map(|it| Answer {
+        from: it.from,
+        until: it.until,
+        rule_id: it.rule.clone(),
+        target: it.target,
+        mitigation: it.step,
+        stopped: in_words(it.classes, rate_limit(it.action)),
+    });
+    let story = Story { answers: answers.collect(), ..Story::recorded(rule) };
+    serde_json::to_string(&story).expect("a story has a JSON form")
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -308,15 +359,20 @@ impl Story {
                 .iter()
                 .map(|step| Step {
                     at: step.at,
-                    what: step.change.to_string(),
+                    what: match &step.change {
+                        Change::Peaked(peak) => {
+                            format!("peaked at {}", floodwall_config::rate::traffic(*peak))
+                        }
+                        change => change.to_string(),
+                    },
                     mitigation: if let Change::Stepped { to, .. } = step.change { Some(to) } else { None },
                     changes_filter: matches!(
                         step.change,
                         Change::Widened { .. } | Change::Narrowed { .. } | Change::Replanned
                     ),
-                    may_change_action: matches!(step.change, Change::Replanned | Change::TakenOver { .. }),
                 })
                 .collect(),
+            answers: Vec::new(),
             edges: Vec::new(),
             drops: Vec::new(),
             classes: class_shares(record.evidence.iter().flat_map(|crossing| crossing.traffic.clone())),
@@ -341,47 +397,4 @@ fn shares(volumes: &[(impl ToString, Volume)]) -> Vec<Share> {
         .collect();
     shares.sort_by_key(|share| std::cmp::Reverse(share.packets));
     shares
-}
-
-/// What an attack came to.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Totals {
-    /// The most that was sent at the target in one second. Null if nothing was measured.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub peak: Option<Volume>,
-    /// The whole flood: what was seen while it was over the limit, or what was dropped, whichever is more.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub volume: Option<Volume>,
-    /// Behind a rate limit, or if the rule may have had one, what was seen and what was dropped together. That is the whole
-    /// flood if the routers do not export what they drop. Null for other rules, and if some second lacks a router or an edge.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub volume_at_most: Option<Volume>,
-    /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
-    #[schema(value_type = Option<schema::Volume>)]
-    pub dropped: Option<Volume>,
-    /// The first second that was over the limit, if any was.
-    pub flood_from: Option<i64>,
-    /// For how long from then it was over the limit, any pauses included.
-    pub flood_seconds: Option<u64>,
-    /// False if the figures are lower bounds: some second lacks a router or an edge, or `volume_at_most` is set.
-    pub complete: bool,
-}
-
-impl Totals {
-    pub(super) fn new(head: &Head, Story { rule, timeline, .. }: &Story) -> Self {
-        let (totals, complete) = (&head.totals, head.is_complete());
-        let known = |volume: Volume| (complete || volume != Volume::ZERO).then_some(volume);
-        let may_have_been_limited = timeline.iter().any(|step| step.may_change_action);
-        let is_split =
-            (may_have_been_limited || rule.rate_limit_bps.is_some()) && totals.dropped != Volume::ZERO;
-        Self {
-            volume_at_most: (is_split && complete).then(|| totals.seen + totals.dropped),
-            peak: known(totals.peak),
-            volume: known(totals.volume()),
-            dropped: known(totals.dropped).filter(|_| rule.origin != Source::Alert),
-            flood_from: totals.flood.map(|(first, _)| first),
-            flood_seconds: totals.flood_seconds(),
-            complete: complete && !is_split,
-        }
-    }
 }

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
 use floodwall_model::{Action, Class, ClassSet, Protocol, Time};
-use floodwall_rules::{Block, Command, Context, Decider, RuleView, Withdrawal};
+use floodwall_rules::{Block, Command, RuleView, Withdrawal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -180,10 +180,14 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
     let mut story = Story::recorded(&record);
     if let Some(view) = view {
         story.rule = moment.rule(&view, &api.attacks);
-        let at_edges = |decider: &Decider, context: Context<'_>| {
-            (decider.edges(&record, context), decider.drops(&record, context))
-        };
-        (story.edges, story.drops) = api.controller.glance(at_edges).unwrap_or_default();
+        story.edges =
+            api.controller.glance(|decider, context| decider.edges(&record, context)).unwrap_or_default();
+        let (account, now) = (api.controller.account(), api.controller.now().epoch());
+        story.edges.iter_mut().for_each(|edge| edge.count(&record, &account));
+        let seconds =
+            account.seconds(record.target()).filter(|it| (record.detected_at.epoch()..now - 1).contains(it));
+        let drops = seconds.map(|epoch| (epoch, account.second(record.target(), epoch).dropping().least));
+        story.drops = drops.filter(|(_, dropped)| *dropped != Default::default()).collect();
     } else if record.ending.is_none() {
         story.rule = show_alerts(api, std::slice::from_ref(&record)).await.pop().unwrap_or(story.rule);
     }

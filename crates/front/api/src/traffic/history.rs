@@ -6,7 +6,7 @@ use std::ops::Range;
 use floodwall_model::Epoch;
 use floodwall_query::SavedMinute;
 pub use floodwall_wire::query::Peak;
-use floodwall_wire::query::{MAX_MINUTES, Subject};
+use floodwall_wire::query::{MAX_MINUTES, Subject, SubjectPeaks};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Traffic;
@@ -34,5 +34,10 @@ impl Traffic {
     /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
     pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
         Ok(self.reader.peaks(epochs).await?)
+    }
+
+    /// The same, and each row's busiest host in the classes that can have limits.
+    pub async fn peaks_by_subject(&self, epochs: Range<Epoch>) -> Result<(Vec<Peak>, SubjectPeaks), Error> {
+        Ok(self.reader.peaks_by_subject(epochs).await?)
     }
 }

@@ -5,15 +5,13 @@ mod report;
 mod series;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use floodwall_controller::Handle;
-use floodwall_model::{Epoch, Plans, Time};
-use floodwall_query::{Aggregators, Reader};
+use floodwall_controller::{Handle, Shards};
+use floodwall_model::{Epoch, Time};
+use floodwall_query::Reader;
 pub use floodwall_query::{Period, View};
 pub use floodwall_sketch::Breakdown;
 use floodwall_sketch::Question;
-use floodwall_wire::query::{Reply, Request};
 
 pub use self::history::Peak;
 pub use self::report::{Report, Row};
@@ -75,30 +73,5 @@ impl Traffic {
             view.as_ref().ok().is_none_or(|view| view.period.is_young_everywhere(self.now()))
         };
         self.latest.get_checked(&breakdown, may_share, load).await
-    }
-}
-
-/// The aggregators, as a controller reaches them.
-struct Shards(Handle);
-
-impl Aggregators for Shards {
-    fn now(&self) -> Time {
-        self.0.now()
-    }
-
-    fn has_true_time(&self) -> bool {
-        self.0.has_true_time()
-    }
-
-    fn plans(&self) -> Option<Plans> {
-        Some(self.0.plans_or_files())
-    }
-
-    async fn committed_shards(&self) -> Option<usize> {
-        self.0.read(|_, context| context.plan.shards.into()).await.ok()
-    }
-
-    fn ask(&self, replica: &str, request: Request, timeout: Duration) -> impl Future<Output = Reply> + Send {
-        self.0.ask(replica, request, timeout)
     }
 }

@@ -6,6 +6,7 @@
 //! `Deserialize` reads what was stored, by position. `Serialize` exists only for [`crate::unchanged::same`].
 
 mod access;
+pub(crate) mod attacks;
 mod automatic;
 mod command;
 mod hooks;

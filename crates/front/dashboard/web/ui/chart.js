@@ -305,7 +305,7 @@ class Chart {
         null,
         swatch(color),
         h("span", null, label),
-        volumes[index] ? rate(volumes[index], this.#unit, seconds) : UNKNOWN,
+        volumes[index] ? bounded(rate(volumes[index], this.#unit, seconds), mayGrow(point)) : UNKNOWN,
       );
     patch(
       this.#tip,

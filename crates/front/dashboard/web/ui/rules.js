@@ -65,17 +65,28 @@ export function matched({ mitigation, protocols, signatures, rate_limit_bps }) {
   return rate_limit_bps ? `${what} over ${si(rate_limit_bps, "bit/s")}` : what;
 }
 
-/** Whether more may be sent at the target than is seen or dropped. @param {NonNullable<Rule["live"]>} live */
-const mayBeMore = (live) => !live.seen_complete || !live.dropping_complete;
+/** A figure is shown as a range if its ends differ by more than this share. */
+const SHOWN_DOUBT = 0.1;
 
-/**
- * What is being sent at the target. Some routers export what they drop, so the two cannot be added.
- * @param {Rule} rule @param {Unit} unit
- */
+/** @param {number | null | undefined} least @param {number | null | undefined} most @param {(value: number) => string} show */
+function between(least, most, show) {
+  if (least == null || (most == null && least === 0)) return UNKNOWN;
+  const isRange = most != null && most > (1 + SHOWN_DOUBT) * least && show(most) !== show(least);
+  return isRange ? `${show(least)} to ${show(most)}` : bounded(show(least), most == null);
+}
+
+/** What is being sent at the target, whether it is seen, dropped or both. @param {Rule} rule @param {Unit} unit */
 export function offered({ live }, unit) {
-  const [most] = [live?.seen, live?.dropping].filter((volume) => !!volume).sort((a, b) => b[unit] - a[unit]);
-  const isUnknown = !live || !most || (mayBeMore(live) && most[unit] === 0);
-  return isUnknown ? UNKNOWN : bounded(rate(most, unit), mayBeMore(live));
+  const show = (/** @type {number} */ amount) => rate({ packets: amount, bytes: amount }, unit);
+  return between(live?.offered?.[unit], live?.offered_at_most?.[unit], show);
+}
+
+/** For how long a flood was over a limit. @param {Totals | undefined} totals */
+export function lasted(totals) {
+  if (!totals?.flood_seconds) return UNKNOWN;
+  const hasAll = totals.complete || totals.volume_at_most;
+  const [least, most] = [duration(1000 * totals.flood_seconds), totals.flood_seconds_at_most];
+  return most ? `${least} to ${duration(1000 * most)}` : bounded(least, !hasAll);
 }
 
 /** What the edges drop, for one rule or for many. @param {Rule["live"] | Tally | undefined} of @param {Unit} unit */
@@ -83,13 +94,14 @@ export function dropping(of, unit) {
   return bounded(rate(of?.dropping, unit), !of?.dropping_complete);
 }
 
-/** The traffic as a multiple of the limit that it crossed: now, or for an ended rule at its detection. @param {Rule} rule */
+/** The traffic as a multiple of the limit that it is furthest over: now, or for an ended rule at its detection. @param {Rule} rule */
 export function load({ live, measured_load, crossed_limit }) {
-  const times = live ? live.load : measured_load;
-  if (times === null || (live && mayBeMore(live) && times === 0)) return UNKNOWN;
-  const figure = bounded(`${times.toFixed(times < 10 ? 1 : 0)}×`, !!live && mayBeMore(live));
-  const isOfPart = crossed_limit && !["host", "subnet", "prefix"].includes(crossed_limit);
-  return h(times >= 1 ? "span" : "span.muted", null, figure, isOfPart && ` ${crossed_limit}`);
+  const [least, most] = live ? [live.load, live.load_at_most] : [measured_load, measured_load];
+  const figure = between(least, most, (times) => `${times.toFixed(times < 10 ? 1 : 0)}×`);
+  if (figure === UNKNOWN) return UNKNOWN;
+  const name = live ? live.load_limit_name : crossed_limit;
+  const isOfPart = name && !["host", "subnet", "prefix"].includes(name);
+  return h(Number(least) >= 1 ? "span" : "span.muted", null, figure, isOfPart && ` ${name}`);
 }
 
 /** @param {number} until */

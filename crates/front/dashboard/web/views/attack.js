@@ -9,7 +9,7 @@ import { COLORS } from "../series.js";
 import { askToBlock, askToWithdraw } from "../ui/actions.js";
 import { chartPair } from "../ui/chart.js";
 import { bar, empty, facts, figure, mainPanel, panel, slot, state, swatch, table } from "../ui/parts.js";
-import { customerLink, dropping, load, matched, offered, outlook, ruleState } from "../ui/rules.js";
+import { customerLink, dropping, lasted, load, matched, offered, outlook, ruleState } from "../ui/rules.js";
 
 /** @import { Tone } from "../ui/parts.js" */
 
@@ -154,7 +154,6 @@ function title(rule) {
 function headline(rule, totals) {
   const { live: now, detected_at, installed_at, origin } = rule;
   const [bound, total] = [now?.load_limit, (/** @type {string} */ text) => bounded(text, !totals?.complete)];
-  const lasted = totals?.flood_seconds ? duration(1000 * totals.flood_seconds) : UNKNOWN;
   const since = !now && totals?.flood_from ? 1000 * totals.flood_from : detected_at;
   return [
     now && [
@@ -184,7 +183,7 @@ function headline(rule, totals) {
     ],
     figure(
       now ? "Age" : "Flood lasted",
-      now ? duration(live.now() - detected_at) : total(lasted),
+      now ? duration(live.now() - detected_at) : lasted(totals),
       `from ${day(since)} ${time(since)}`,
     ),
     h(

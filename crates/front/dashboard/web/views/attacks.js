@@ -11,6 +11,7 @@ import {
   customerLink,
   dropping,
   edgeCount,
+  lasted,
   load,
   matched,
   offered,
@@ -210,6 +211,8 @@ function began({ detected_at, totals }) {
 
 /** @param {Attack} attack */
 function stopped(attack) {
+  const wider = attack.origin === "alert" && attack.answers.at(-1);
+  if (wider) return `${wider.stopped}, by the rule on ${target(wider.target)}`;
   if (attack.origin === "alert") return h("span.bad", null, "not blocked");
   if (attack.installed_at !== null) return matched(attack);
   return attack.totals.dropped?.packets
@@ -238,7 +241,7 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Stopped", stopped, "text"],
       [
         "Flood lasted",
-        total(({ flood_seconds }) => (flood_seconds ? duration(1000 * flood_seconds) : UNKNOWN)),
+        ({ totals }) => lasted(totals),
         "num",
       ],
       ["Peak", total(({ peak }) => rate(peak, "packets")), "num"],

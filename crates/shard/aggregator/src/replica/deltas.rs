@@ -72,10 +72,7 @@ impl Replica {
                 window.add_close(stream, delta.sequence, close, now.instant);
             }
         }
-        for attribution in delta.attributions {
-            let counted_part = |exporter| self.arbiter.counted_part(stream.0, exporter);
-            self.readings.handle_attribution(stream.0, attribution, counted_part, &self.detector);
-        }
+        self.handle_attributions(stream.0, delta.attributions, now);
     }
 
     fn count(&mut self, delivered: Delivered, read_at: Time, now: Now) {

@@ -15,9 +15,6 @@ use crate::window::Window;
 
 /// A window that has not changed for this long should be the same on every replica.
 const STEADY: Duration = Duration::from_secs(1);
-/// The least time between two requests for the siblings' flood shares.
-const SHARES_INTERVAL: Duration = Duration::from_secs(3);
-const SHARES_PER_MESSAGE: usize = 64;
 
 impl Replica {
     pub fn handle_sibling(&mut self, from: &NodeName, exchange: Exchange, now: Now) {
@@ -42,13 +39,6 @@ impl Replica {
                 self.siblings.handle_copy(from, epoch, now.instant);
                 self.adopt(epoch, *window, has_restarted, now);
             }
-            Exchange::FetchShares(targets) => {
-                for shares in self.readings.export_shares(&targets, &self.streams).chunks(SHARES_PER_MESSAGE)
-                {
-                    self.outputs.push_back(Output::Sibling(from.clone(), Exchange::Shares(shares.to_vec())));
-                }
-            }
-            Exchange::Shares(shares) => self.readings.handle_shares(shares, &mut self.streams),
         }
         self.fetch(now);
     }
@@ -71,21 +61,12 @@ impl Replica {
         }
         if self.windows.adopt(epoch, (copy, counts), has_restarted, &mut self.streams, now) {
             self.metrics.windows_copied.inc();
-            // A replica that missed deltas may have missed a flood's peak with them.
-            self.readings.doubt_shares();
         }
     }
 
     pub(super) fn fetch(&mut self, now: Now) {
         for (source, epoch) in self.siblings.poll_fetches(&self.windows, now) {
             self.outputs.push_back(Output::Sibling(source, Exchange::FetchWindow(epoch)));
-        }
-        if now.instant >= self.next_shares && !self.is_behind && self.siblings.count_live(now.instant) > 0 {
-            let targets = self.readings.take_share_requests();
-            if !targets.is_empty() {
-                self.next_shares = now.instant + SHARES_INTERVAL;
-                self.tell_siblings(&Exchange::FetchShares(targets));
-            }
         }
     }
 

@@ -6,6 +6,7 @@ mod exchange;
 mod minutes;
 mod outdated;
 mod queries;
+mod reading;
 mod replay;
 mod tick;
 
@@ -14,17 +15,16 @@ use std::sync::Arc;
 
 use floodwall_alarm::Detector;
 use floodwall_archive::{Draft, Late, WindowCounts};
-use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
 use floodwall_wire::delta::Ack;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::replica::{Exchange, WindowCopy};
-use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use crate::dual::Arbiter;
-use crate::readings::Readings;
+use crate::readings::{Mending, Readings};
 use crate::siblings::Siblings;
 use crate::streams::{CollectorId, SILENCE, Streams};
 use crate::windows::Windows;
@@ -46,6 +46,8 @@ pub enum Output {
         copy: WindowCopy,
         counts: Snapshot,
     },
+    /// For another thread, and from there for every controller.
+    Mend(Mending, Snapshot),
     /// For the archive: by minute, windows that are not expected to change again.
     Rested(Vec<(Epoch, Vec<WindowCounts>)>),
     /// For the archive: a minute whose windows have settled, or have changed since.
@@ -65,7 +67,6 @@ pub struct Replica {
     plans: Plans,
     /// The collectors of each plan, by version.
     collectors: BTreeMap<u64, Vec<CollectorId>>,
-    rules: BTreeMap<IpNet, ClassSet>,
     rules_version: u64,
     /// The plan of the seconds that are being read now.
     reading_plan: Arc<Plan>,
@@ -92,7 +93,6 @@ pub struct Replica {
     attentive_from: Instant,
     last_attentive: Instant,
     next_beat: Instant,
-    next_shares: Instant,
     outputs: VecDeque<Output>,
     metrics: Metrics,
 }
@@ -104,7 +104,6 @@ impl Replica {
             shard,
             plans: plans.clone(),
             collectors: BTreeMap::new(),
-            rules: BTreeMap::new(),
             rules_version: 0,
             reading_plan: plans.at(now.time.epoch()).clone(),
             streams: Streams::default(),
@@ -125,7 +124,6 @@ impl Replica {
             attentive_from: now.instant + SILENCE,
             last_attentive: now.instant,
             next_beat: now.instant,
-            next_shares: now.instant,
             outputs: VecDeque::new(),
             metrics,
         };

@@ -7,7 +7,6 @@ use floodwall_model::Epoch;
 use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
-use crate::readings::Sources;
 use crate::window::Circumstances;
 use crate::windows::is_past_keeping;
 use crate::{Now, minute_of};
@@ -31,18 +30,7 @@ impl Replica {
         }
         self.fetch(now);
         if now.instant >= self.attentive_from {
-            let sources = Sources {
-                shard: self.shard,
-                detector: &self.detector,
-                collectors: &self.collectors[&self.plans.at(now.time.epoch() - 2).version],
-                streams: &self.streams,
-                siblings: &self.siblings,
-                now: now.instant,
-                epoch: now.time.epoch(),
-                is_behind: self.is_behind,
-            };
-            self.outputs
-                .extend(self.readings.poll(&self.windows, &sources).into_iter().map(Output::Evidence));
+            self.read(now);
             self.draft_minutes(now);
         }
         if now.time.epoch() != self.ticked.time.epoch() {
@@ -116,18 +104,11 @@ impl Replica {
     }
 
     fn tidy(&mut self, now: Now) {
-        let plan = self.plans.at(now.time.epoch() - 2);
-        if plan.version != self.reading_plan.version {
-            self.reading_plan = plan.clone();
-            // A target that moves here with its row has had the start of its flood watched elsewhere.
-            let mine = self.rules.keys().copied().filter(|target| self.reads(*target)).collect();
-            self.set_read(mine, false);
-        }
         self.windows.forget_old(now);
         self.offer_rested(now);
         self.arbiter.tidy(now.time, now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);
-        self.readings.forget_gone(&self.windows);
+        self.tidy_readings(now);
         self.drafted = self.drafted.split_off(&self.windows.horizon());
         for ((minute, collector), read_at) in std::mem::take(&mut self.late) {
             let (collector, is_past_keeping) =

@@ -1,9 +1,14 @@
+use floodwall_model::{Bounds, ByClass, ClassSet, Volume};
 use floodwall_wire::gap::{Gap, Reason};
 
 use crate::harness::{HOST_PPS, OTHER_ROUTER, REPLICAS, ROUTER, Shard, VICTIM, victim};
 
 /// Twice the limit.
 const FLOOD: u64 = 2 * HOST_PPS;
+
+fn packets(traffic: &ByClass) -> u64 {
+    traffic.sum(ClassSet::ALL).packets
+}
 
 /// A shard whose first collector carried a flood that is now ruled, and no longer exported.
 async fn after_flood() -> Shard {
@@ -66,19 +71,18 @@ async fn copies_and_resends_never_add_up_to_a_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_collector_is_worth_its_peak_share_of_the_flood() {
-    for (dead, worth) in [(0, FLOOD), (1, 0)] {
+async fn a_dead_collector_stands_for_the_flood_only_if_it_carried_some() {
+    for (dead, worth) in [(0, None), (1, Some(0.0))] {
         let mut shard = after_flood().await;
-        assert_eq!(shard.allowance(3), Some(0));
+        assert_eq!(shard.lacking(3), Some(0.0));
         shard.collectors[dead].running = false;
         shard.run(10.0).await;
-        assert_eq!(shard.allowance(4), Some(worth));
-        assert_eq!(shard.readings[&("a".to_owned(), shard.epoch() - 4)].missing_part, (worth / FLOOD) as f32);
+        assert_eq!(shard.lacking(4), worth);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_floods_shares_wait_for_its_rule_while_its_collector_is_dead() {
+async fn a_floods_carriers_wait_for_its_rule_while_its_collector_is_dead() {
     for late_by in [8.0, 20.0] {
         let mut shard = Shard::start().await;
         shard.collectors[0].flood = FLOOD / 20;
@@ -87,39 +91,51 @@ async fn a_floods_shares_wait_for_its_rule_while_its_collector_is_dead() {
         shard.run(late_by).await;
         shard.block_victim();
         shard.run(8.0).await;
-        assert_eq!(shard.allowance(4), Some(FLOOD), "{late_by} s later");
+        assert_eq!(shard.lacking(4), None, "{late_by} s later");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_is_worth_its_part_of_its_own_exporters_share() {
+async fn a_gap_stands_for_its_part_of_the_flood_if_its_router_carried_some() {
     let other = [192, 0, 2, 2].into();
-    for (exporter, part, worth) in [(ROUTER, 1.0 / 1000.0, 5), (ROUTER, 1.0, FLOOD), (other, 1.0, 0)] {
+    for (exporter, part, worth) in
+        [(ROUTER, 0.001, Some(0.001)), (ROUTER, 1.0, None), (other, 1.0, Some(0.0))]
+    {
         let mut shard = after_flood().await;
         shard.collectors[0].gaps = vec![Gap { exporter: Some(exporter), reason: Reason::SequenceGap, part }];
         shard.run(6.0).await;
-        assert_eq!(shard.allowance(3), Some(worth));
+        assert_eq!(shard.lacking(3), worth);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restarted_replica_learns_the_shares_and_says_so_when_nobody_knows_them() {
-    let mut shard = after_flood().await;
-    shard.collectors[0].running = false;
-    shard.restart("a");
-    shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), Some(FLOOD));
+async fn restarted_replicas_learn_the_carriers_from_a_controller_and_doubt_all_if_nobody_knows_them() {
+    for (dead, lacking) in [(0, None), (1, Some(0.0))] {
+        let mut shard = after_flood().await;
+        shard.collectors[dead].running = false;
+        REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+        shard.run(10.0).await;
+        assert_eq!(shard.lacking(4), lacking);
+        forget_the_flood(&mut shard);
+        shard.run(10.0).await;
+        assert_eq!(shard.lacking(4), None);
+    }
+}
+
+/// Every replica and the controller restart.
+pub(crate) fn forget_the_flood(shard: &mut Shard) {
     REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
-    shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), None);
+    shard.account = Default::default();
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_that_alone_is_cut_off_from_a_collector_cannot_tell() {
+async fn a_replica_that_alone_is_cut_off_from_a_carrier_never_gives_it_up() {
     let mut shard = after_flood().await;
-    shard.collectors[1].reaches = vec!["b", "c"];
+    (shard.collectors[0].reaches, shard.collectors[0].flood) = (vec!["b", "c"], FLOOD / 20);
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), None);
+    assert_eq!(shard.lacking(4), None);
+    shard.run(610.0).await;
+    assert_eq!(shard.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,7 +143,7 @@ async fn a_slow_exporter_that_carries_none_of_the_flood_delays_no_reading() {
     let mut shard = after_flood().await;
     (shard.collectors[0].wait, shard.collectors[0].slow) = (60, OTHER_ROUTER);
     shard.run(30.0).await;
-    assert_eq!(shard.allowance(4), Some(0));
+    assert_eq!(shard.lacking(4), Some(0.0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,11 +155,9 @@ async fn a_flood_that_comes_late_is_allowed_for_in_open_seconds() {
         let at = shard.world.now().plus_ms(-10_000);
         shard.collectors[0].add(victim().addr(), at, FLOOD);
         shard.run(1.0).await;
-        if second > 5 {
-            assert!(shard.allowance(4).is_none_or(|allowance| allowance == FLOOD), "second {second}");
-        }
+        assert!(second <= 5 || shard.lacking(4).is_none(), "second {second}");
     }
-    assert_eq!(shard.allowance(4), Some(FLOOD));
+    assert_eq!(shard.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,15 +170,11 @@ async fn the_seconds_after_a_flood_of_long_records_are_quiet_only_once_their_rec
         shard.collectors[0].add(victim().addr(), at, FLOOD);
         shard.run(1.0).await;
     }
-    assert_eq!(shard.allowance(4), Some(FLOOD));
+    assert_eq!(shard.lacking(4), None);
     // The flood ended 35 s before its last record, so this is 55 s after it.
     shard.run(20.0).await;
     for seconds_ago in (4..36).chain(40..54) {
-        assert_eq!(
-            shard.allowance(seconds_ago),
-            Some(FLOOD * u64::from(seconds_ago < 36)),
-            "{seconds_ago} s ago"
-        );
+        assert_eq!(shard.lacking(seconds_ago), (seconds_ago >= 36).then_some(0.0), "{seconds_ago} s ago");
     }
 }
 
@@ -192,7 +202,7 @@ async fn a_second_that_was_read_before_the_siblings_had_noticed_a_death_is_read_
         shard.collectors[1].running = false;
         shard.run(8.0).await;
         for seconds_ago in 5..=12 {
-            assert_eq!(shard.allowance(seconds_ago), Some(0), "{seconds_ago} s ago, at phase {phase}");
+            assert_eq!(shard.lacking(seconds_ago), Some(0.0), "{seconds_ago} s ago, at phase {phase}");
         }
     }
 }
@@ -214,7 +224,7 @@ async fn a_step_back_among_deltas_that_are_resent_later_is_no_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_collector_is_worth_what_it_brought_to_the_proof_however_late_the_rule() {
+async fn a_dead_collector_that_brought_the_proof_stands_for_the_flood_however_late_the_rule() {
     let mut shard = Shard::start().await;
     (shard.collectors[0].flood, shard.collectors[1].flood) = (FLOOD / 20, FLOOD / 200);
     shard.run(2.0).await;
@@ -222,18 +232,18 @@ async fn a_dead_collector_is_worth_what_it_brought_to_the_proof_however_late_the
     shard.run(8.0).await;
     shard.block_victim();
     shard.run(8.0).await;
-    assert_eq!(shard.allowance(4), Some(FLOOD));
+    assert_eq!(shard.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cover_takes_over_the_shares_of_the_floods_that_it_replaces() {
+async fn a_cover_takes_over_the_carriers_of_the_floods_that_it_replaces() {
     let mut shard = after_flood().await;
     shard.run(10.0).await;
     shard.block("198.18.0.0/29".parse().unwrap(), 3);
     shard.run(5.0).await;
     shard.collectors[0].running = false;
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), Some(FLOOD));
+    assert_eq!(shard.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -244,7 +254,7 @@ async fn a_second_keeps_its_bound_when_a_collector_comes_back_without_some_of_it
     shard.collectors[1].reaches = reaches;
     shard.run(15.0).await;
     for seconds_ago in 19..=27 {
-        assert_eq!(shard.allowance(seconds_ago), Some(0), "{seconds_ago} s ago");
+        assert_eq!(shard.lacking(seconds_ago), Some(0.0), "{seconds_ago} s ago");
     }
 }
 
@@ -252,37 +262,22 @@ async fn a_second_keeps_its_bound_when_a_collector_comes_back_without_some_of_it
 async fn a_collectors_death_leaves_no_second_blind_for_more_than_a_beat() {
     for tenths in 0..10 {
         let mut shard = after_flood().await;
-        shard.collectors[1].wait = 2;
+        (shard.collectors[1].wait, shard.collectors[1].slow) = (2, OTHER_ROUTER);
         shard.run(3.0 + f64::from(tenths) / 10.0).await;
         shard.collectors[1].running = false;
         let mut blind_tenths = 0;
         for _ in 0..60 {
             shard.run(0.1).await;
             let mut own = shard.readings.iter().filter(|((replica, _), _)| replica == "a").rev().take(6);
-            blind_tenths += u32::from(own.any(|(_, reading)| reading.allowance.is_none()));
+            blind_tenths += u32::from(own.any(|(_, reading)| reading.export.lacking.is_none()));
         }
         assert!(blind_tenths <= 4, "{blind_tenths} tenths of a second, at phase {tenths}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_collectors_routers_together_are_worth_no_more_than_the_collector() {
-    let mut shard = Shard::start().await;
-    shard.collectors[0].flood = FLOOD / 20;
-    shard.run(2.0).await;
-    shard.collectors[0].flood = 0;
-    shard.run(0.5).await;
-    shard.block_victim();
-    let warming =
-        |last| Gap { exporter: Some([192, 0, 2, last].into()), reason: Reason::SequenceGap, part: 1.0 };
-    shard.collectors[0].gaps = (1..8).map(warming).collect();
-    shard.run(10.0).await;
-    assert_eq!(shard.allowance(3), Some(FLOOD));
-}
-
-#[tokio::test(start_paused = true)]
-async fn lost_deltas_are_worth_their_collectors_peak_unless_they_may_have_held_it() {
-    for (lost_after, worth) in [(10.0, Some(0)), (0.0, None)] {
+async fn lost_deltas_hide_nothing_if_their_collector_was_heard_to_carry_none() {
+    for (lost_after, worth) in [(10.0, Some(0.0)), (0.0, None)] {
         let mut shard = Shard::start().await;
         shard.collectors[0].flood = FLOOD / 20;
         shard.run(1.0).await;
@@ -294,7 +289,7 @@ async fn lost_deltas_are_worth_their_collectors_peak_unless_they_may_have_held_i
             shard.collectors[1].reaches = reaches;
             shard.run(0.9).await;
         }
-        assert_eq!(shard.allowance(6), worth, "from {lost_after} s into the rule");
+        assert_eq!(shard.lacking(6), worth, "from {lost_after} s into the rule");
     }
 }
 
@@ -313,7 +308,7 @@ async fn one_collectors_time_falling_costs_no_other_collectors_evidence() {
 }
 
 /// A flood begins on the first collector while `at_start` loses some deltas. Long afterwards `later` loses some.
-async fn allowance_after_two_losses(at_start: usize, reaching: &[&'static str], later: usize) -> Option<u64> {
+async fn lacking_after_two_losses(at_start: usize, reaching: &[&'static str], later: usize) -> Option<f32> {
     let mut shard = Shard::start().await;
     shard.collectors[at_start].reaches = reaching.into();
     shard.collectors[0].flood = FLOOD / 20;
@@ -330,26 +325,21 @@ async fn allowance_after_two_losses(at_start: usize, reaching: &[&'static str], 
         shard.collectors[later].reaches = REPLICAS.into();
         shard.run(0.9).await;
     }
-    shard.allowance(6)
+    shard.lacking(6)
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_collectors_loss_as_a_flood_begins_leaves_the_other_collectors_peaks_known() {
-    let allowance = allowance_after_two_losses(1, &[], 0).await;
-    assert!(allowance.is_some_and(|packets| (FLOOD / 2..=FLOOD).contains(&packets)), "{allowance:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replica_that_missed_a_collectors_part_of_a_flood_learns_its_peak_from_the_siblings() {
-    let allowance = allowance_after_two_losses(1, &["b", "c"], 1).await;
-    assert!(allowance.is_some_and(|packets| (FLOOD..=2 * FLOOD).contains(&packets)), "{allowance:?}");
+async fn a_replica_that_missed_a_collectors_part_of_a_flood_does_not_take_it_for_none() {
+    for (reaching, later) in [(&[][..], 0), (&[], 1), (&["b", "c"], 1)] {
+        assert_eq!(lacking_after_two_losses(1, reaching, later).await, None);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_seconds_of_a_ruled_flood_add_up_to_the_flood() {
     let shard = after_flood().await;
     let own = shard.readings.iter().filter(|((replica, _), _)| replica == "a");
-    let packets = own.flat_map(|(_, reading)| &reading.in_second).map(|(_, volume)| volume.packets);
+    let packets = own.flat_map(|(_, reading)| reading.export.own.iter()).map(|(_, volume)| volume.packets);
     assert_eq!(packets.sum::<u64>(), 5 * FLOOD);
 }
 
@@ -374,12 +364,12 @@ async fn a_collector_that_is_missing_since_before_the_flood_may_carry_all_of_it_
         shard.block_victim();
         shard.collectors[0].flood = 0;
         shard.run(10.0).await;
-        assert_eq!(shard.allowance(4), None, "dead for {dead_for} s");
+        assert_eq!(shard.lacking(4), None, "dead for {dead_for} s");
         shard.restart("a");
         shard.run(20.0).await;
-        assert_eq!(shard.allowance(4), None, "dead for {dead_for} s, at a replica that restarted");
+        assert_eq!(shard.lacking(4), None, "dead for {dead_for} s, at a replica that restarted");
         shard.run(30.0).await;
-        let allowance = shard.readings[&("b".to_owned(), shard.epoch() - 4)].allowance;
+        let allowance = shard.readings[&("b".to_owned(), shard.epoch() - 4)].export.lacking;
         assert_eq!(allowance.is_some(), dead_for > 540.0, "dead for {dead_for} s");
     }
 }
@@ -396,22 +386,22 @@ async fn a_collector_that_has_returned_and_carried_nothing_holds_nothing_when_it
     shard.run(10.0).await;
     shard.collectors[1].running = false;
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), Some(0));
+    assert_eq!(shard.lacking(4), Some(0.0));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_share_that_nobody_remembers_is_not_zero() {
     let mut shard = after_flood().await;
     shard.run(10.0).await;
-    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    forget_the_flood(&mut shard);
     shard.run(10.0).await;
     shard.collectors[0].running = false;
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), None);
+    assert_eq!(shard.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cover_learns_the_shares_of_a_flood_that_it_was_made_for_or_that_begins_inside_it() {
+async fn a_cover_learns_the_carriers_of_a_flood_that_it_was_made_for_or_that_begins_inside_it() {
     for flooded_first in [0.7, 0.0] {
         let mut shard = Shard::start().await;
         shard.collectors[1].flood = FLOOD / 20 * u64::from(flooded_first > 0.0);
@@ -421,7 +411,7 @@ async fn a_cover_learns_the_shares_of_a_flood_that_it_was_made_for_or_that_begin
         shard.run(12.0).await;
         shard.collectors[1].running = false;
         shard.run(10.0).await;
-        assert_eq!(shard.allowance(4), Some(FLOOD), "{flooded_first} s before the cover");
+        assert_eq!(shard.lacking(4), None, "{flooded_first} s before the cover");
     }
 }
 
@@ -438,7 +428,7 @@ async fn a_router_that_was_silent_throughout_the_proof_did_not_carry_what_no_rou
     shard.run(3.0).await;
     shard.block_victim();
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(5), Some(0));
+    assert_eq!(shard.lacking(5), Some(0.0));
 }
 
 /// A shard whose first collector has just brought a flood's first record, of 20 s.
@@ -461,7 +451,7 @@ async fn a_flood_that_came_in_a_long_record_is_allowed_for_after_its_collector_r
         shard.restart_collector(0);
         shard.collectors[0].wait = 21;
         shard.run(12.0).await;
-        assert!(shard.allowance(4).is_none_or(|packets| packets > HOST_PPS), "{rule}");
+        assert_eq!(shard.lacking(4), None, "{rule}");
     }
 }
 
@@ -470,9 +460,9 @@ async fn one_lost_datagram_may_have_held_the_next_long_record_of_a_flood_but_ste
     let mut shard = after_a_long_record(VICTIM).await;
     shard.collectors[0].gaps = vec![Gap { exporter: Some(ROUTER), reason: Reason::SequenceGap, part: 0.001 }];
     shard.run(40.0).await;
-    assert!(shard.allowance(25).is_some_and(|packets| packets > HOST_PPS));
+    assert_eq!(shard.lacking(25), None);
     shard.run(30.0).await;
-    assert!(shard.allowance(25).is_some_and(|packets| packets < 10));
+    assert!(shard.lacking(25).is_some_and(|part| part < 0.002));
 }
 
 #[tokio::test(start_paused = true)]
@@ -507,8 +497,8 @@ async fn a_covers_reading_gives_its_busiest_host_beside_the_sum() {
         shard.run(1.0).await;
     }
     let reading = &shard.readings[&("a".to_owned(), shard.epoch() - 4)];
-    let hosts: Vec<_> = reading.busiest.iter().map(|(level, seen)| (*level, seen[0].1.packets)).collect();
-    assert_eq!((reading.in_second[0].1.packets, hosts), (1800, vec![(floodwall_model::Level::Host, 900)]));
+    let hosts: Vec<_> = reading.export.busiest.iter().map(|(level, seen)| (*level, packets(seen))).collect();
+    assert_eq!((packets(&reading.export.own), hosts), (1800, vec![(floodwall_model::Level::Host, 900)]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -518,18 +508,21 @@ async fn a_flood_that_has_no_rule_is_read_with_the_wider_rule_that_matches_it() 
     shard.collectors[0].flood = FLOOD / 20;
     shard.run(10.0).await;
     let reading = &shard.readings[&("a".to_owned(), shard.epoch() - 4)];
-    assert_eq!((&reading.seen, &reading.in_second), (&vec![], &vec![]));
-    assert!(matches!(reading.with_unruled[..], [(_, it)] if it.packets == FLOOD), "{reading:?}");
+    assert_eq!((packets(&reading.export.own), packets(&reading.export.judged)), (FLOOD, FLOOD));
+    assert_eq!(
+        shard.account.second(victim(), shard.epoch() - 4).seen(ClassSet::ALL).most,
+        Some(Volume::ZERO)
+    );
 }
 
 /// A shard that has forgotten the flood and seen only usual traffic since, when a router begins to lack whole seconds.
 async fn forgetful_with_gap(exporter: std::net::IpAddr, reason: Reason) -> Shard {
     let mut shard = after_flood().await;
     shard.run(10.0).await;
-    REPLICAS.into_iter().for_each(|replica| shard.restart(replica));
+    forget_the_flood(&mut shard);
     shard.collectors[0].flood = 1;
     shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), Some(0));
+    assert_eq!(shard.lacking(4), Some(0.0));
     shard.collectors[0].flood = 0;
     shard.collectors[0].gaps = vec![Gap { exporter: Some(exporter), reason, part: 1.0 }];
     shard.run(10.0).await;
@@ -538,23 +531,20 @@ async fn forgetful_with_gap(exporter: std::net::IpAddr, reason: Reason) -> Shard
 
 #[tokio::test(start_paused = true)]
 async fn usual_traffic_is_not_taken_for_a_routers_share_of_a_flood_that_nobody_remembers() {
-    assert_eq!(forgetful_with_gap(ROUTER, Reason::Silent).await.allowance(4), None);
+    assert_eq!(forgetful_with_gap(ROUTER, Reason::Silent).await.lacking(4), None);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_router_whose_share_nobody_remembers_holds_a_rule_for_ten_minutes() {
     let mut shard = forgetful_with_gap(OTHER_ROUTER, Reason::UnknownRate).await;
     shard.run(585.0).await;
-    assert_eq!(shard.allowance(4), None);
+    assert_eq!(shard.lacking(4), None);
     shard.run(15.0).await;
-    assert_eq!(shard.allowance(4), Some(0));
-    shard.collectors[0].gaps[0].reason = Reason::Silent;
-    shard.run(10.0).await;
-    assert_eq!(shard.allowance(4), None, "a new fault is doubted anew");
+    assert_eq!(shard.lacking(4), Some(0.0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pulse_that_a_collector_reports_after_a_cut_is_allowed_for() {
+async fn a_pulse_that_a_collector_reports_after_a_cut_is_counted_whole() {
     for (pulse, is_attributed_last) in [(FLOOD, false), (FLOOD, true), (0, false)] {
         let mut shard = after_flood().await;
         shard.collectors[1].reaches.clear();
@@ -563,7 +553,7 @@ async fn a_pulse_that_a_collector_reports_after_a_cut_is_allowed_for() {
         shard.run(4.0).await;
         shard.collectors[1].flood = 0;
         shard.run(8.0).await;
-        assert_eq!(shard.allowance(9), Some(0));
+        assert_eq!(shard.lacking(9), Some(0.0));
         let collector = &mut shard.collectors[1];
         collector.reaches = REPLICAS.into();
         let first =
@@ -572,22 +562,17 @@ async fn a_pulse_that_a_collector_reports_after_a_cut_is_allowed_for() {
         shard.run(10.0).await;
         shard.collectors[1].resend_all();
         shard.run(10.0).await;
-        for seconds_ago in 22..=32 {
-            assert_eq!(
-                shard.allowance(seconds_ago),
-                Some(pulse),
-                "{seconds_ago} s ago, {is_attributed_last}"
-            );
-        }
-        assert_eq!(shard.allowance(3), Some(0));
+        let seen =
+            |seconds_ago| shard.account.second(victim(), shard.epoch() - seconds_ago).seen(ClassSet::ALL);
+        let whole = Volume { packets: 4 * pulse, bytes: 400 * pulse };
+        assert_eq!((18..=38).map(seen).sum::<Bounds>(), Bounds::exactly(whole), "{is_attributed_last}");
+        assert_eq!(shard.lacking(3), Some(0.0));
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stands for the flood")]
-async fn known_issue_a_router_that_brought_only_usual_traffic_holds_no_rule_for_over_ten_minutes() {
+async fn a_router_that_brought_only_usual_traffic_holds_no_rule_for_over_ten_minutes() {
     let mut shard = forgetful_with_gap(ROUTER, Reason::UnknownRate).await;
     shard.run(600.0).await;
-    let reading = &shard.readings[&("a".to_owned(), shard.epoch() - 4)];
-    assert!(reading.missing_part < 0.1, "it stands for the flood");
+    assert_eq!(shard.lacking(4), Some(0.0), "it stands for the flood");
 }

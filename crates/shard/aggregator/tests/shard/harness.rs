@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwall_account::Account;
 use floodwall_alarm::Forwarder;
 use floodwall_fakes::{World, member};
 use floodwall_model::{
@@ -16,9 +17,10 @@ use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketcher};
 use floodwall_wire::Message;
 use floodwall_wire::delta::{Attribution, Close, Delta, Detail};
 use floodwall_wire::dual::{Clues, Folded, Parcel, Source, Stretch};
-use floodwall_wire::evidence::{Evidence, Reading};
+use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::{Awaited, Gap};
 use floodwall_wire::query::{Part, Query, Reply, Request};
+use floodwall_wire::reading::Reading;
 use ipnet::IpNet;
 use tokio::task::JoinHandle;
 
@@ -90,8 +92,6 @@ pub(crate) struct Collector {
     pub(crate) flood: u64,
     /// The same through `OTHER_ROUTER`.
     pub(crate) beside: u64,
-    /// Its alarms say whose their sources are, and it describes every eighth second of a ruled victim.
-    pub(crate) names_routers: bool,
     /// How many seconds after its end a window is closed.
     pub(crate) wait: Epoch,
     /// The router that it waits for.
@@ -129,7 +129,6 @@ impl Collector {
             reaches: REPLICAS.to_vec(),
             flood: 0,
             beside: 0,
-            names_routers: false,
             wait: 1,
             slow: ROUTER,
             lags: Vec::new(),
@@ -230,7 +229,7 @@ impl Collector {
             series: Vec::new(),
         });
         self.forwarder.poll_alarms(self.env.clock.instant(), now, |shard, mut alarm| {
-            alarm.clues.extend(clues.iter().filter(|_| self.names_routers).cloned());
+            alarm.clues.extend(clues.iter().cloned());
             if shard == 0 {
                 self.env.net.broadcast(self.reaches.iter().copied(), &Message::Alarm(alarm));
             }
@@ -255,7 +254,7 @@ impl Collector {
         let carriers = routers.iter().filter(|(.., packets)| *packets > 0);
         let exporters: Vec<_> = carriers.map(|(_, router, packets)| (*router, second(*packets))).collect();
         let is_attributed = !exporters.is_empty() && now.0 % 1000 < 50;
-        let is_described = self.names_routers && now.epoch() % 8 == 0;
+        let is_described = now.epoch() % 8 == 0;
         let source_networks = Vec::from_iter(is_described.then(|| (victim(), second(1))));
         let detail = Detail { exporters, source_networks, ..Detail::default() };
         let attribution = Attribution { target: victim(), epoch: now.epoch() - 1, detail };
@@ -303,12 +302,12 @@ pub(crate) struct Shard {
     pub(crate) world: World,
     pub(crate) collectors: Vec<Collector>,
     pub(crate) crossings: Vec<(String, Crossing)>,
-    /// The newest reading of the victim by each replica in each second.
+    /// The newest reading of the widest target by each replica in each second.
     pub(crate) readings: BTreeMap<(String, Epoch), Reading>,
     /// The targets of each message of readings.
     pub(crate) read_together: BTreeMap<(String, Epoch), Vec<Vec<IpNet>>>,
-    /// The last second in which a replica said that the victim's flood may be going on unseen.
-    pub(crate) unseen_in: Option<Epoch>,
+    /// That of a controller which hears every replica, and tells them who carried each flood.
+    pub(crate) account: Account,
     pub(crate) posted_answers: Vec<Reply>,
     plans: Plans,
     replicas: BTreeMap<&'static str, (JoinHandle<()>, Monitor)>,
@@ -346,7 +345,7 @@ impl Shard {
             crossings: Vec::new(),
             readings: BTreeMap::new(),
             read_together: BTreeMap::new(),
-            unseen_in: None,
+            account: Account::default(),
             plans,
             replicas: BTreeMap::new(),
             controller,
@@ -494,14 +493,24 @@ impl Shard {
                 self.crossings
                     .extend(crossings.into_iter().map(|crossing| (from.name.to_string(), crossing)));
             }
-            Message::Evidence(Evidence::Unseen(targets)) if targets.contains(&victim()) => {
-                self.unseen_in = Some(self.epoch());
-            }
-            Message::Evidence(Evidence::Readings { epoch, readings, .. }) => {
-                let targets = readings.iter().map(|reading| reading.target).collect();
-                self.read_together.entry((from.name.to_string(), epoch)).or_default().push(targets);
-                self.readings
-                    .extend(readings.into_iter().map(|reading| ((from.name.to_string(), epoch), reading)));
+            Message::Evidence(Evidence::Readings(readings)) => {
+                let (key, each) = ((from.name.to_string(), readings.epoch), &readings.readings);
+                self.read_together
+                    .entry(key.clone())
+                    .or_default()
+                    .push(each.iter().map(|it| it.target).collect());
+                let is_meant =
+                    |it: &&Reading| self.readings.get(&key).is_none_or(|old| it.target.contains(&old.target));
+                let widest = each.iter().find(is_meant).cloned();
+                if let Some(mut reading) = widest {
+                    // A bound holds even if a later reading has none.
+                    let before = self.readings.get(&key).filter(|old| old.target == reading.target);
+                    reading.export.lacking =
+                        reading.export.lacking.or(before.and_then(|old| old.export.lacking));
+                    self.readings.insert(key, reading);
+                }
+                self.account.handle_time(self.epoch(), self.collectors[0].plans.newest());
+                self.net.send(&from.name, &Message::Carriers(self.account.handle_readings(0, readings)));
             }
             _ => {}
         }
@@ -537,8 +546,8 @@ impl Shard {
         }
     }
 
-    /// The allowance, in packets, that replica `a` gave the victim so many seconds ago.
-    pub(crate) fn allowance(&self, seconds_ago: Epoch) -> Option<u64> {
-        self.readings[&("a".to_owned(), self.epoch() - seconds_ago)].allowance.map(|volume| volume.packets)
+    /// The part of the flood that replica `a` says may be missing from so many seconds ago. `None` is all of it.
+    pub(crate) fn lacking(&self, seconds_ago: Epoch) -> Option<f32> {
+        self.readings[&("a".to_owned(), self.epoch() - seconds_ago)].export.lacking
     }
 }

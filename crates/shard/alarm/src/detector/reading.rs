@@ -3,21 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Class, Epoch, Level, Row, Time, Volume};
+use floodwall_model::{
+    ByClass, Class, ClassLimit, ClassSet, Crossing, Epoch, Level, Row, Time, Volume, subnet_of,
+};
 use floodwall_wire::alarm::{SLICE_MS, TOTAL_SLICES};
 use floodwall_wire::dual::Source;
 use ipnet::IpNet;
 use itertools::Itertools;
 
-use super::aside::Aside;
+use super::aside::{Aside, inside};
 use super::series::{Amount, Piece, Series, Share, Slice, units};
 use super::track::Test;
+use super::tree::Node;
 use super::{CollectorId, Detector};
-use crate::SECOND;
+use crate::{HORIZON, SECOND};
 
 /// A target's own traffic, doubted or not: all that is not trusted, less what narrower rules match or will, and less what
 /// goes to never-block ranges inside it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Seen {
     /// In the busiest span that ends in the second, so that a pulse across two seconds shows whole.
     pub classes: Vec<(Class, Volume)>,
@@ -26,10 +29,8 @@ pub struct Seen {
     /// The same for the hosts and subnets inside it that are nearest to each of their limits. Empty if it is over its
     /// own, as under a carpet, which would take long to sort by host.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
-    /// What each collector has lately brought of the second itself.
-    pub collectors: Vec<(CollectorId, Volume)>,
-    /// The same by source, without what came in totals.
-    pub sources: Vec<((CollectorId, Source), Volume)>,
+    /// The highest load of any of its limits, chosen or not, in the spans that end in the second.
+    pub load: f64,
 }
 
 impl Detector {
@@ -40,19 +41,8 @@ impl Detector {
         };
         let second = self.slices_of(epoch);
         let range = reach(&second);
-        let (mut shares, mut past, mut collectors) = (Vec::new(), Vec::new(), Vec::<Amount>::new());
-        let mut sources = BTreeMap::<_, Amount>::new();
-        let recent = |piece: &Piece| {
-            if piece.share.first() < range.end {
-                shares.push(piece.share);
-                collectors.resize(collectors.len().max(usize::from(piece.collector) + 1), Amount::default());
-                let amount = piece.share.within(&second);
-                collectors[usize::from(piece.collector)] += amount;
-                if piece.source != Piece::TOTAL && piece.share.last >= second.start {
-                    *sources.entry((piece.collector, piece.source)).or_default() += amount;
-                }
-            }
-        };
+        let (mut shares, mut past) = (Vec::new(), Vec::new());
+        let recent = |piece: &Piece| shares.extend((piece.share.first() < range.end).then_some(piece.share));
         self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
         shares.append(&mut past);
 
@@ -61,8 +51,7 @@ impl Detector {
             classes: by_class(shares.iter(), &span),
             in_second: by_class(shares.iter(), &second),
             busiest: if load < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
-            collectors: volumes((0..).zip(collectors)),
-            sources: volumes(sources),
+            load,
         }
     }
 
@@ -87,6 +76,133 @@ impl Detector {
         let others = part(self.tree.aside(target, Test::Chosen), false);
         let shares = part(self.tree.ruled_or_spared(target).collect(), true).chain(others).collect_vec();
         by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
+    }
+
+    /// Sets whether a prefix stays watched however quiet it is, so that it can be read.
+    pub fn set_reading(&mut self, target: IpNet, is_read: bool) {
+        if is_read && self.read.insert(target) {
+            self.watchlist.add(target);
+            self.watch_ruled(target);
+        } else if !is_read && self.read.remove(&target) {
+            self.watchlist.remove(target);
+        }
+    }
+
+    /// A second's traffic to a target's own row, in the classes that are given for each part of it. Never-block ranges
+    /// count only while the flood is on them.
+    pub fn traffic(&self, target: IpNet, epoch: Epoch, classes_at: impl Fn(IpNet) -> ClassSet) -> ByClass {
+        let Some(row) = self.plan.customers.row_around(target) else { return ByClass::default() };
+        let track = self.tree.nodes.get(&target).and_then(|node| node.track.as_ref());
+        let is_on_spared = track.is_some_and(|it| it.proved[Test::Spared as usize].is_some())
+            && !self.tree.rules.contains_key(&target);
+        let aside: Aside = inside(&self.tree.spared, target).filter(|_| !is_on_spared).collect();
+        let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
+        self.tree.all_but(
+            &aside,
+            (target, row, Test::Chosen),
+            second.start,
+            |piece| recent.push((self.destination(piece), &piece.share)),
+            |to, share| past.push((to, share)),
+        );
+        let counted =
+            recent.into_iter().chain(past).filter(|(to, share)| classes_at(*to).contains(share.tag.class()));
+        by_class(counted.map(|(_, share)| share), &second).into_iter().collect()
+    }
+
+    /// A total names only the first address of its host or subnet.
+    fn destination(&self, piece: &Piece) -> IpNet {
+        let (host, subnet) = (IpNet::from(piece.host), subnet_of(piece.host));
+        let is_in = |node: &Node| node.log.recent().iter().any(|other| std::ptr::eq(other, piece));
+        let is_subnets = piece.source == Piece::TOTAL
+            && subnet.addr() == piece.host
+            && !self.tree.nodes.get(&host).is_some_and(is_in);
+        if is_subnets { subnet } else { host }
+    }
+
+    /// A second's traffic to the rows inside a target, less these ranges and what narrower rules match.
+    pub fn inner_rows(&self, target: IpNet, epoch: Epoch, except: &[IpNet]) -> ByClass {
+        let spared = except.iter().map(|range| (*range, ClassSet::ALL));
+        let aside: Aside = self.tree.ruled_or_spared(target).chain(spared).collect();
+        let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
+        for row in self.plan.customers.inside(target).filter(|row| row.prefix != target) {
+            let case = (row.prefix, row, Test::Chosen);
+            self.tree.all_but(&aside, case, second.start, |it| recent.push(&it.share), |_, it| past.push(it));
+        }
+        by_class(recent.into_iter().chain(past), &second).into_iter().collect()
+    }
+
+    /// What each collector and source has lately brought of a target's own traffic in some seconds and classes. What came in
+    /// totals has no source.
+    pub fn sources(
+        &self,
+        target: IpNet,
+        epochs: Range<Epoch>,
+        classes: ClassSet,
+    ) -> Vec<((CollectorId, Option<Source>), Volume)> {
+        let Some(row) = self.plan.customers.row_around(target) else { return Vec::new() };
+        let (span, mut sums) = (
+            self.slices_of(epochs.start).start..self.slices_of(epochs.end).start,
+            BTreeMap::<_, Amount>::new(),
+        );
+        let recent = |&Piece { ref share, collector, source, .. }: &Piece| {
+            if share.first() < span.end && classes.contains(share.tag.class()) {
+                *sums.entry((collector, Some(source).filter(|it| *it != Piece::TOTAL))).or_default() +=
+                    share.within(&span);
+            }
+        };
+        self.tree.own((target, row, Test::Chosen), span.start, recent, |_, _| {});
+        volumes(sums)
+    }
+
+    /// A crossing that only holds a rule, if its target is over its limit right now and is not judged here. That is so for a
+    /// cover, and for a row that has been removed. Its next reading would come too late to keep the rule from ending.
+    pub fn flood_is_back(&self, target: IpNet) -> Option<Crossing> {
+        let is_judged = self.tree.nodes.get(&target).is_some_and(|node| node.track.is_some());
+        let row = self.plan.customers.row_around(target).filter(|_| !is_judged)?;
+        let (present, limit) = (self.slice(self.now), row.chosen_limit(target));
+        let (range, mut recent, mut past) = (present - 2 * SECOND..present + 1, Vec::new(), Vec::new());
+        self.tree.own(
+            (target, row, Test::Chosen),
+            range.start,
+            |it| recent.push(&it.share),
+            |_, it| past.push(it),
+        );
+        let series = Series::new(range, recent.into_iter().chain(past));
+        let end = series.ends().rfind(|end| series.span(*end, SECOND).load(units(limit)) >= 1.0)?;
+        Some(Crossing {
+            target,
+            level: Level::Prefix,
+            limit: ClassLimit { classes: ClassSet::ALL, limit },
+            plan: self.plan.version,
+            built_in: false,
+            span_end: self.time(end),
+            traffic: Vec::new(),
+            matched: ClassSet::NONE,
+            classes: ClassSet::NONE,
+            arrived_at: self.now,
+            detected_at: self.now,
+        })
+    }
+
+    /// The first second that is kept in which a target was over a limit.
+    pub fn onset(&self, target: IpNet) -> Option<Epoch> {
+        let (row, oldest) = (self.plan.customers.row_around(target)?, self.slice(self.now) - HORIZON);
+        let (mut shares, mut past) = (Vec::new(), Vec::new());
+        self.tree.own(
+            (target, row, Test::Chosen),
+            oldest,
+            |it| shares.push(it.share),
+            |_, it| past.push(*it),
+        );
+        shares.append(&mut past);
+        let range =
+            shares.iter().map(Share::first).min()?.max(oldest)..shares.iter().map(|it| it.last + 1).max()?;
+        let each = Test::BuiltIn.limits(row, target).into_iter().filter_map(|limit| {
+            let series =
+                Series::new(range.clone(), shares.iter().filter(|it| limit.classes.contains(it.tag.class())));
+            series.ends().find(|end| series.span(*end, SECOND).load(units(limit.limit)) >= 1.0)
+        });
+        each.min().map(|end| self.time(end - 1).epoch())
     }
 
     fn slices_of(&self, epoch: Epoch) -> Range<Slice> {

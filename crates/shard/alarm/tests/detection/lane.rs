@@ -330,7 +330,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
             matches!(seen.classes[..], [(Ntp, volume)] if volume.packets.abs_diff(4_000_000) < 10_000),
             "{seen:?}"
         );
-        assert_eq!(seen.collectors.iter().map(|(_, volume)| volume.packets).sum::<u64>(), 4_000_000);
+        assert_eq!(seen.in_second.iter().map(|(_, volume)| volume.packets).sum::<u64>(), 4_000_000);
         let next = shard.play();
         assert!(
             targets(&next) == ["10.1.2.3/32"]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use floodwall_model::{Epoch, Volume};
-use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request, Subject};
+use floodwall_wire::query::{Peak, Peaks, Piece, Reply, Request, Subject, SubjectPeaks};
 use ipnet::IpNet;
 
 use crate::{Aggregators, Error, Reader};
@@ -19,7 +19,12 @@ type Name = (IpNet, String);
 impl<A: Aggregators> Reader<A> {
     /// Each row's busiest seconds under each of its names, in the saved minutes that start in `epochs`.
     pub async fn peaks(&self, epochs: Range<Epoch>) -> Result<Vec<Peak>, Error> {
-        let Peaks { rows: parts, pieces } = self.peaks_of_shards(&epochs).await?;
+        Ok(self.peaks_by_subject(epochs).await?.0)
+    }
+
+    /// The same, and each row's busiest host in the classes that can have limits.
+    pub async fn peaks_by_subject(&self, epochs: Range<Epoch>) -> Result<(Vec<Peak>, SubjectPeaks), Error> {
+        let Peaks { rows: parts, pieces, by_subject } = self.peaks_of_shards(&epochs).await?;
         let mut rows = BTreeMap::<Name, Peak>::new();
         for peak in parts {
             rows.entry((peak.row, peak.customer.clone()))
@@ -38,7 +43,7 @@ impl<A: Aggregators> Reader<A> {
                 rows.entry(name).and_modify(|peak| peak.prefix = peak.prefix.zip(sum, u64::max));
             }
         }
-        Ok(rows.into_values().collect())
+        Ok((rows.into_values().collect(), by_subject))
     }
 
     /// A shard's part of a minute that is not saved as a whole would pass for all of it, so it is left out.
@@ -69,6 +74,7 @@ impl<A: Aggregators> Reader<A> {
             (self.replicas.over_minutes(epochs, &request, answer).await?, BTreeSet::new());
         for (minutes, shard) in shards.into_iter().filter_map(|(_, answer)| answer) {
             held.extend(minutes);
+            all.by_subject.raise(&shard.by_subject);
             all.rows.extend(shard.rows);
             all.pieces.extend(shard.pieces);
         }

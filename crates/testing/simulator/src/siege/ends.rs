@@ -5,7 +5,7 @@ use floodwall_rules::{EndedBy, Rule};
 
 use super::Siege;
 use super::routers::Passage;
-use super::script::{ROUTERS, Trouble, collector_of, enforcer_of};
+use super::script::{EdgeKind, ROUTERS, Trouble, collector_of, enforcer_of};
 use crate::Outcome;
 use crate::record::seconds;
 
@@ -158,7 +158,8 @@ impl Case<'_> {
                     it.dropped_by == Some(self.rule.target()) || (is_of_use && self.is_dropped_by_wider(it));
                 let may_be_of_class = on.classes.contains(it.class)
                     || (it.class == Class::Tcp && on.classes.contains(Class::Syn));
-                is_in_counter && may_be_of_class && it.is_counted && (is_open || !it.is_exported)
+                let is_posted = it.is_counted && self.siege.script.edges[it.router] != EdgeKind::Counts;
+                is_in_counter && may_be_of_class && is_posted && (is_open || !it.is_exported)
             };
             let surely = |it: &Passage| self.is_judged(it) && on.classes.contains(it.class);
             let twice = truth.sum(epoch, |it| is_open && surely(it) && it.is_exported && it.is_counted);

@@ -2,9 +2,10 @@
 //!
 //! The other seeds test detection and counting under every fault, with one flood on each target. Here floods nest, rows nest,
 //! usual traffic goes on under the filters, and edges differ in what they tell of their drops. The routers note what became of
-//! every packet, and each rule's end is judged by that [`Truth`].
+//! every packet, and each rule's end and record are judged by that [`Truth`].
 
 mod ends;
+mod records;
 mod routers;
 mod script;
 
@@ -35,6 +36,7 @@ pub(crate) struct Siege {
     pub(crate) truth: Truth,
     /// Every rule and alert, as it last stood.
     pub(crate) rules: BTreeMap<RuleId, Arc<Rule>>,
+    pub(crate) records: Vec<floodwall_attacks::Record>,
 }
 
 pub(crate) fn run(seed: u64) -> Outcome {
@@ -42,6 +44,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
     crate::runtime(seed).block_on(async {
         let (siege, mut outcome) = (play(Script::draw(&mut rng), rng.random()).await, Outcome::default());
         ends::check(&siege, &mut outcome);
+        records::check(&siege, &mut outcome);
         outcome
     })
 }
@@ -50,6 +53,7 @@ async fn play(script: Script, seed: u64) -> Siege {
     let world = World::new(seed, script.plan.members.clone());
     tracing::info!("{:?}, {:?}", script.edges, script.troubles);
     let (mut cluster, mut routers) = (Cluster::new(world.clone(), &script.plan), Routers::new(&script));
+    cluster.keeps_records = true;
     let mut rules = BTreeMap::new();
     while world.now() < script.end {
         let now = world.now();
@@ -63,7 +67,7 @@ async fn play(script: Script, seed: u64) -> Siege {
         }
         sleep(Duration::from_millis(STEP_MS as u64)).await;
     }
-    Siege { script, truth: routers.truth, rules }
+    Siege { script, truth: routers.truth, rules, records: records::read(&cluster).await }
 }
 
 fn impose(script: &Script, cluster: &mut Cluster, now: Time) {

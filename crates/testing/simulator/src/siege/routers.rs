@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use floodwall_model::{Class, Epoch, Filter, Time, Volume};
+use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
 
 use super::script::{EdgeKind, ROUTERS, Script, Trouble, collector_of, enforcer_of};
@@ -88,7 +89,9 @@ impl Routers {
             let passages = std::mem::take(&mut router.passages);
             if let Some(enforcer) = enforcers[number] {
                 let counted = passages.iter().filter(|it| it.is_counted);
-                enforcer.add_drops(counted.filter_map(|it| Some((it.dropped_by?, LOT))));
+                enforcer.count_drops(
+                    counted.filter_map(|it| Some((it.dropped_by?, router.scope_of(it, script), LOT))),
+                );
                 router.filters = enforcer.filters().into_iter().map(|held| held.filter).collect();
             }
             let exported: Vec<_> = passages.into_iter().filter(|it| it.is_exported).collect();
@@ -113,6 +116,17 @@ impl Router {
                 && !filter.except.iter().any(|it| it.contains(&host))
         });
         hits.map(|filter| filter.target).max_by_key(IpNet::prefix_len)
+    }
+
+    /// That of the counter which a dropped packet raises.
+    fn scope_of(&self, &Passage { host, class, router, .. }: &Passage, script: &Script) -> Scope {
+        let row = script.plan.customers.row_around(host.into()).map(|row| row.prefix);
+        let around =
+            self.filters.iter().map(|filter| filter.target).chain(row).filter(|it| it.contains(&host));
+        match script.edges[router] {
+            EdgeKind::Counts => Scope { classes: class.into(), cell: around.max_by_key(IpNet::prefix_len) },
+            _ => Scope::WHOLE,
+        }
     }
 
     /// In NetFlow v5.

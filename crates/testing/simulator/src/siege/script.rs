@@ -29,6 +29,8 @@ pub(crate) enum EdgeKind {
     ExportsAndPosts,
     /// One counter for each filter's whole target.
     Posts,
+    /// One counter for each class and cell, as nftables has.
+    Counts,
 }
 
 impl EdgeKind {
@@ -230,9 +232,12 @@ fn troubles(rng: &mut StdRng, plan: &Plan) -> Vec<(Range<Time>, Trouble)> {
 
 impl Script {
     pub(crate) fn draw(rng: &mut StdRng) -> Self {
-        use EdgeKind::{Exports, ExportsAndPosts, Posts};
+        use EdgeKind::{Counts, Exports, ExportsAndPosts, Posts};
         // An edge that posts nothing has dropped nothing, so one that only exports cannot stand beside one that does not.
-        let kinds: &[_] = pick(rng, &[&[Exports, ExportsAndPosts][..], &[Posts], &[Posts, ExportsAndPosts]]);
+        let kinds: &[_] = pick(
+            rng,
+            &[&[Exports, ExportsAndPosts][..], &[Posts], &[Counts], &[Posts, ExportsAndPosts, Counts]],
+        );
         let edges = std::array::from_fn(|_| pick(rng, kinds));
         let rows =
             vec![row("acme", "198.18.0.0/16".parse().expect("it is a prefix"), [HOST_PPS, SUBNET_PPS, 1e9])];

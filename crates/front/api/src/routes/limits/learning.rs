@@ -3,8 +3,8 @@
 //! A row's sustained traffic is the highest level that it reached in three slices of the period. One brief flood
 //! touches two slices at most, so it teaches nothing, while a nightly backup or an evening peak does. Repeated floods
 //! would reach three, so some slices are left out first. A slice in which the row had a rule always is, since a limit
-//! learned from it would end that block. A slice with an alert for an attack is, unless most slices had one: then it is
-//! how the row lives.
+//! learned from it would end that block. A slice with an alert is too. Alerts that recur may be attacks or a daily peak,
+//! and only the operator can say which. A row that has never been seen under its limit has no other traffic to learn from.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,16 +26,28 @@ pub(super) struct Alert {
     pub(super) length: i64,
     /// All of its excess was SYNs, fragments or reflections.
     pub(super) has_only_signatures: bool,
+    /// Its flood lasts to the end of the period.
+    pub(super) goes_on: bool,
 }
 
-/// The seconds of those of a row's alerts that are taken for attacks. An alert is the row's own traffic only if it is long,
+/// The seconds of each of a row's alerts, and what it may be. An alert can be the row's own traffic only if it is long,
 /// has more than flood signatures, and is a habit: such alerts began on three days, or on each day of a shorter period.
-pub(super) fn attacks_among(alerts: &[Alert], period: &Range<Epoch>) -> impl Iterator<Item = Range<Epoch>> {
+pub(super) fn sort_alerts(
+    alerts: &[Alert],
+    period: &Range<Epoch>,
+) -> impl Iterator<Item = (Range<Epoch>, Flood)> {
     let may_be_own = |it: &Alert| it.length >= BRIEF_SECONDS && !it.has_only_signatures;
     let day = |alert: &Alert| (alert.seconds.start - period.start).max(0) / DAY;
     let days: BTreeSet<i64> = alerts.iter().filter(|alert| may_be_own(alert)).map(day).collect();
     let is_habit = days.len() >= SLICES_TO_SUSTAIN.min(((period.end - period.start) / DAY) as usize);
-    alerts.iter().filter(move |alert| !(is_habit && may_be_own(alert))).map(|alert| alert.seconds.clone())
+    alerts.iter().map(move |alert| {
+        let flood = match alert {
+            Alert { goes_on: true, has_only_signatures: false, .. } => Flood::Lasting,
+            _ if is_habit && may_be_own(alert) => Flood::Habit,
+            _ => Flood::Alert,
+        };
+        (alert.seconds.clone(), flood)
+    })
 }
 
 /// The highest few values, highest first, of each level's packets and bytes.
@@ -61,6 +73,10 @@ impl Highest {
 /// What happened to a row in a slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flood {
+    /// An alert that still stands, for more than flood signatures.
+    Lasting,
+    /// A long one that comes back day after day.
+    Habit,
     Alert,
     /// It may have had anything, since the record of attacks lacks that time.
     Unwatched,
@@ -75,7 +91,11 @@ pub(super) struct History {
     unflooded: Highest,
     blocked_slices: usize,
     unwatched_slices: usize,
+    /// Those with any alert but a habit.
     alerted_slices: usize,
+    has_habit: bool,
+    /// It has had traffic in a slice without a lasting alert.
+    has_rested: bool,
     /// The start of the slice that had the row's most bytes in a second.
     pub(super) peak_at: Epoch,
 }
@@ -86,11 +106,13 @@ impl History {
             self.peak_at = start;
         }
         self.all.add(peaks);
+        self.has_rested |= flood != Some(Flood::Lasting);
+        self.has_habit |= flood == Some(Flood::Habit);
         match flood {
             Some(Flood::Rule) => return self.blocked_slices += 1,
             Some(Flood::Unwatched) => return self.unwatched_slices += 1,
-            Some(Flood::Alert) => self.alerted_slices += 1,
-            None => self.unflooded.add(peaks),
+            Some(Flood::Alert | Flood::Lasting) => self.alerted_slices += 1,
+            Some(Flood::Habit) | None => self.unflooded.add(peaks),
         }
         self.unblocked.add(peaks);
     }
@@ -109,6 +131,12 @@ impl History {
         } else {
             Some(self.unflooded.reached(slices - self.alerted_slices))
         }
+    }
+
+    /// Whether [`Self::sustained`] rests on alerts that may as well be attacks.
+    pub(super) fn has_recurring_alerts(&self, slices: usize) -> bool {
+        let slices = slices.saturating_sub(self.blocked_slices + self.unwatched_slices);
+        self.has_habit || (self.has_rested && 2 * self.alerted_slices > slices)
     }
 
     pub(super) fn had_flood(&self) -> bool {
@@ -189,22 +217,15 @@ mod tests {
                 seconds: day * DAY..day * DAY + 5 * 3600,
                 length: 5 * 3600,
                 has_only_signatures,
+                goes_on: false,
             };
-            attacks_among(&days.iter().map(alert).collect::<Vec<_>>(), &(0..period_days * DAY)).count()
+            let (alerts, period) = (Vec::from_iter(days.iter().map(alert)), 0..period_days * DAY);
+            sort_alerts(&alerts, &period).filter(|(_, flood)| *flood == Flood::Alert).count()
         };
         assert_eq!([attacks(&[2], false, 7), attacks(&[2, 5], false, 7)], [1, 2], "attacks of five hours");
         assert_eq!([attacks(&[0, 2, 5], false, 7), attacks(&[0, 1], false, 2)], [0, 0], "an evening peak");
         assert_eq!(attacks(&[0, 2, 5], true, 7), 3, "a reflection that comes back");
         assert_eq!([attacks(&[0], false, 1), attacks(&[0], true, 1)], [0, 1], "one day shows no habit");
-    }
-
-    /// An evening peak leaves the same alerts, and must be learned.
-    #[test]
-    #[should_panic(expected = "learned as traffic")]
-    fn known_issue_a_plain_udp_flood_that_comes_on_three_days_is_an_attack() {
-        let flood =
-            |day: i64| Alert { seconds: day * DAY..day * DAY + 600, length: 600, has_only_signatures: false };
-        assert_eq!(attacks_among(&[0, 2, 5].map(flood), &(0..7 * DAY)).count(), 3, "learned as traffic");
     }
 
     #[test]

@@ -7,7 +7,8 @@ pub mod suggest;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use floodwall_model::{Customers, Epoch, Plan, RowId, Volume, subnet_of};
+use floodwall_attacks::{Record, Search};
+use floodwall_model::{BySubject, Customers, Epoch, Plan, RowId, Time, Volume, subnet_of};
 use floodwall_rules::policy::outermost;
 use ipnet::IpNet;
 
@@ -22,6 +23,10 @@ const LONGEST_PERIOD: i64 = 92 * DAY;
 const MOST_SLICES: i64 = 170;
 /// The lengths that a slice may have, in minutes. The replicas keep the peaks of whole hours ready.
 const SLICE_MINUTES: [i64; 12] = [1, 2, 5, 10, 20, 30, 60, 120, 240, 360, 720, 1440];
+
+/// The latest 100,000 attacks are read.
+const ATTACKS_A_PAGE: usize = 500;
+const MOST_PAGES: usize = 200;
 
 /// A stretch of saved minutes, cut into slices.
 #[derive(Clone, Debug)]
@@ -54,19 +59,47 @@ impl Period {
             .map(move |at| at.max(start)..end.min(at + length))
     }
 
+    /// Shows `visit` the record of each attack that had not ended before the period, newest first.
+    async fn attacks(
+        &self,
+        api: &Api,
+        mut visit: impl FnMut(&Record) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let from = Some(Time::start_of(self.epochs.start));
+        let mut search = Search { from, limit: ATTACKS_A_PAGE, ..Search::default() };
+        for _ in 0..MOST_PAGES {
+            let page = api.attacks.search(search.clone()).await?.value;
+            page.iter().filter(|record| record.details.is_some()).try_for_each(&mut visit)?;
+            search.before = page.get(ATTACKS_A_PAGE - 1).map(|last| last.head.key());
+            if search.before.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Shows `reader` every slice that has saved traffic, oldest first.
     async fn read<R: Reader>(&self, api: &Api, mut reader: R) -> Result<(R, Saved), Error> {
         let mut saved = Saved::default();
         for slice in self.slices() {
-            let peaks = api.traffic.peaks(slice.clone()).await?;
+            let (peaks, by_subject) = api.traffic.peaks_by_subject(slice.clone()).await?;
             if peaks.is_empty() {
                 continue;
             }
             saved.slices.push(slice.start);
             let visit = move || {
+                let mut hosts = BTreeMap::<RowId, BySubject>::new();
+                for (row, peaks) in by_subject.rows.iter().filter(|_| !by_subject.is_lacking) {
+                    reader
+                        .customers()
+                        .covering(*row)
+                        .into_iter()
+                        .for_each(|id| hosts.entry(id).or_default().raise(peaks));
+                }
                 for (row, peaks) in by_row(peaks, reader.customers(), &mut saved.split_rows) {
                     saved.first_slices.entry(row).or_insert(slice.start);
                     reader.handle_peaks(row, &slice, peaks);
+                    reader.handle_subjects(row, &slice, hosts.get(&row).ok_or(peaks[0]));
                 }
                 (reader, saved)
             };
@@ -148,6 +181,8 @@ fn rows_with_exempt_traffic(Plan { customers, policy, .. }: &Plan) -> BTreeSet<R
 trait Reader: Send + 'static {
     fn customers(&self) -> &Customers;
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
+    /// Follows those with its busiest host in each set of classes, or in all together if no more was saved.
+    fn handle_subjects(&mut self, _: RowId, _: &Range<Epoch>, _: Result<&BySubject, Volume>) {}
 }
 
 #[cfg(test)]

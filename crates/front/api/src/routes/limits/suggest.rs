@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use floodwall_attacks::Search;
 use floodwall_config::{Cells, RowEdits, edit_rows, rate};
 use floodwall_model::{Customers, Epoch, Level, Limit, Plan, Protocol, RowId, Time, Unit, Volume, chance};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, attacks_among};
+use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, sort_alerts};
 use super::{DAY, Peaks, Period, Reader, rows_with_exempt_traffic};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
@@ -21,7 +20,7 @@ use crate::routes::attacks::story_of;
 use crate::routes::plans::texts::InForce;
 use crate::routes::present::some_of;
 use crate::routes::rule::{Rule, Source};
-use crate::routes::{cluster, most};
+use crate::routes::{cluster, most, network};
 use crate::{Api, Error, schema};
 
 const USUAL_HEADROOM: f64 = 3.0;
@@ -29,11 +28,10 @@ const USUAL_HEADROOM: f64 = 3.0;
 const USUAL_FLOOR: Limit = Limit { pps: 200_000, bps: 2_000_000_000 };
 /// From this worth on, a flood at twice the limit is detected within a second.
 const GOOD_WORTH: f64 = 100.0;
+/// A flood that goes on has been recorded up to this long ago.
+const LATEST_SECONDS: i64 = 10;
 /// An alert or a rule ends this long after its flood.
 const QUIET_SECONDS: i64 = 60;
-/// The latest 100,000 floods are left out by name. An earlier one is left out only if it was brief and rare.
-const FLOODS_A_PAGE: usize = 500;
-const MOST_PAGES: usize = 200;
 
 #[derive(Deserialize, IntoParams)]
 pub(in crate::routes) struct SuggestQuery {
@@ -50,6 +48,8 @@ pub(in crate::routes) struct SuggestQuery {
     /// Let a limit fall.
     #[serde(default)]
     lower: bool,
+    /// Networks, with commas between. The recurring alerts of the rows in them are their own traffic, and are learned.
+    own: Option<String>,
     /// The most proposals and floods to list: 100 by default, and 0 for all.
     limit: Option<usize>,
 }
@@ -113,6 +113,8 @@ type Floods = HashMap<RowId, Vec<(Range<Epoch>, Flood)>>;
 
 struct Learner {
     plan: Arc<Plan>,
+    /// The operator says that the recurring alerts of the rows in these are their own traffic.
+    own: Vec<IpNet>,
     floods: Floods,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
@@ -141,13 +143,15 @@ pub(in crate::routes) async fn suggest(
     Query(query): Query<SuggestQuery>,
 ) -> Result<Json<Suggestions>, Error> {
     let (period, terms) = (Period::new(&api, query.from, query.to)?, terms(&api, &query).await?);
+    let own = query.own.iter().flat_map(|list| list.split(',')).map(|it| network(it.trim()));
+    let own = own.collect::<Result<Vec<_>, _>>()?;
     let lane = api.history_lane.clone();
     let work = async move {
         let now = InForce::read(&api).await?;
-        let (plan, (floods, habits)) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
+        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
         let times = api.attacks.unwatched().await;
         let unwatched = period.slices().filter(|it| times.touches(it)).map(|it| it.start).collect();
-        let learner = Learner { plan, floods, unwatched, histories: HashMap::new() };
+        let learner = Learner { plan, own, floods, unwatched, histories: HashMap::new() };
         let (learner, saved) = period.read(&api, learner).await?;
         let is_late = |first: &Epoch| first - period.epochs.start >= DAY;
         // A new cluster's first quiet hour would otherwise pass for a week.
@@ -161,7 +165,7 @@ pub(in crate::routes) async fn suggest(
         }
         offload(move || {
             let (mut all, edits) = learner.conclude(&period, &saved.slices, terms, most(query.limit));
-            all.warnings.extend(saved.warnings(&now.plan.customers).chain(habits_warning(&habits)));
+            all.warnings.extend(saved.warnings(&now.plan.customers));
             all.based_on = now.version;
             all.customers = edit_rows(&now.with(None, None)?.customers, edits)?;
             Ok(all)
@@ -196,48 +200,39 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or an alert for an attack, from the record of attacks. Also the rows that
-/// had alerts which are taken for their own traffic.
-async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<(Floods, BTreeSet<IpNet>), Error> {
+/// When each row had an automatic rule or an alert, from the record of attacks.
+async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
     let (mut floods, mut alerts) = (Floods::new(), HashMap::<RowId, Vec<Alert>>::new());
-    let mut search =
-        Search { from: Some(Time::start_of(period.epochs.start)), limit: FLOODS_A_PAGE, ..Search::default() };
-    for _ in 0..MOST_PAGES {
-        let page = api.attacks.search(search.clone()).await?.value;
-        for record in page.iter().filter(|record| record.details.is_some()) {
-            let Rule { origin, target, protocols, signatures, .. } = story_of(record)?.rule;
-            let Some(row) = plan.customers.covering(target) else { continue };
-            let head = &record.head;
-            let measured = head.totals.flood.map(|(first, last)| first - 1..last + 2);
-            // A rule in force keeps its row out to the end.
-            let until = if origin == Source::Alert { period.epochs.end } else { Epoch::MAX };
-            let is_known = head.is_complete() && (origin == Source::Alert || head.ended_at.is_some());
-            let seconds = flooded(measured.clone(), head.began_at, head.ended_at, is_known, until);
-            match origin {
-                Source::Alert => {
-                    let is_signed =
-                        |protocol: &Protocol| signatures.iter().any(|it| it.protocol() == *protocol);
-                    let has_only_signatures = !protocols.is_empty() && protocols.iter().all(is_signed);
-                    let length = measured.map_or(0, |measured| measured.end - measured.start);
-                    alerts.entry(row).or_default().push(Alert { seconds, length, has_only_signatures });
-                }
-                // Otherwise an operator has taken over an automatic rule.
-                Source::Operator if record.head.totals.flood.is_none() => {}
-                _ => floods.entry(row).or_default().push((seconds, Flood::Rule)),
+    let add = |record: &floodwall_attacks::Record| {
+        let Rule { origin, target, protocols, signatures, .. } = story_of(record)?.rule;
+        let Some(row) = plan.customers.covering(target) else { return Ok(()) };
+        let head = &record.head;
+        let last_second = head.totals.flood.map(|(_, last)| last);
+        let measured = head.totals.flood.map(|(first, last)| first - 1..last + 2);
+        // A rule in force keeps its row out to the end.
+        let until = if origin == Source::Alert { period.epochs.end } else { Epoch::MAX };
+        let is_known = head.is_complete() && (origin == Source::Alert || head.ended_at.is_some());
+        let seconds = flooded(measured.clone(), head.began_at, head.ended_at, is_known, until);
+        match origin {
+            Source::Alert => {
+                let is_signed = |protocol: &Protocol| signatures.iter().any(|it| it.protocol() == *protocol);
+                let has_only_signatures = !protocols.is_empty() && protocols.iter().all(is_signed);
+                let length = measured.map_or(0, |measured| measured.end - measured.start);
+                let goes_on =
+                    head.ended_at.is_none() && last_second >= Some(period.epochs.end - LATEST_SECONDS);
+                alerts.entry(row).or_default().push(Alert { seconds, length, has_only_signatures, goes_on });
             }
+            // Otherwise an operator has taken over an automatic rule.
+            Source::Operator if record.head.totals.flood.is_none() => {}
+            _ => floods.entry(row).or_default().push((seconds, Flood::Rule)),
         }
-        search.before = page.get(FLOODS_A_PAGE - 1).map(|last| last.head.key());
-        if search.before.is_none() {
-            break;
-        }
-    }
-    let mut habits = BTreeSet::new();
+        Ok(())
+    };
+    period.attacks(api, add).await?;
     for (row, alerts) in alerts {
-        let attacks: Vec<_> = attacks_among(&alerts, &period.epochs).map(|it| (it, Flood::Alert)).collect();
-        habits.extend((attacks.len() < alerts.len()).then(|| plan.customers.row(row).prefix));
-        floods.entry(row).or_default().extend(attacks);
+        floods.entry(row).or_default().extend(sort_alerts(&alerts, &period.epochs));
     }
-    Ok((floods, habits))
+    Ok(floods)
 }
 
 /// The seconds in which an attack may have gone on. Unless its record has them all, it lasted as long as its rule or
@@ -258,7 +253,9 @@ fn flooded(
 }
 
 fn habits_warning(rows: &BTreeSet<IpNet>) -> Option<String> {
-    naming("long alerts that recur cannot be told from a daily peak, and are learned as traffic; check", rows)
+    let why = "alerts that recur may be attacks or a daily peak, so their rows keep their limits; look at their \
+               attacks, and name as own those of these whose traffic it is:";
+    naming(why, rows)
 }
 
 fn not_raised_warning(rows: &BTreeSet<IpNet>) -> Option<String> {
@@ -281,11 +278,15 @@ impl Learner {
         most: usize,
     ) -> (Suggestions, RowEdits) {
         let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
-        let idle = History::default();
+        let (idle, mut undecided) = (History::default(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
             let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
+            let is_vouched_for = self.own.iter().any(|network| network.contains(&row.prefix));
+            let is_undecided = history.has_recurring_alerts(saved.len()) && !is_vouched_for;
+            let learned = learned.filter(|_| !is_undecided);
+            undecided.extend(is_undecided.then_some(row.prefix));
             let sustained = learned.unwrap_or_default();
             let (customer, prefix) = (|| row.customer.clone(), row.prefix);
             let (mut cells, mut exceeds) = (Cells::new(), learned.is_none());
@@ -339,7 +340,7 @@ impl Learner {
         left_out.truncate(most);
         let unwatched = saved.iter().filter(|start| self.unwatched.contains(start)).count();
         let mut warnings = warnings(period, saved.len() - unwatched, unwatched);
-        warnings.extend(not_raised_warning(&not_raised));
+        warnings.extend(not_raised_warning(&not_raised).into_iter().chain(habits_warning(&undecided)));
         let suggestions = Suggestions {
             based_on: self.plan.version,
             from: saved[0],
@@ -378,23 +379,28 @@ mod tests {
 
     use super::*;
 
+    const TERMS: Terms =
+        Terms { headroom: 3.0, floor: USUAL_FLOOR, least_worth: USUAL_FLOOR, may_lower: false };
+
+    fn learner(rows: &str, policy: Policy) -> Learner {
+        let text = format!("customer,prefix,host_pps\n{rows}");
+        let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
+        let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let (own, floods, unwatched, histories) = Default::default();
+        Learner { plan, own, floods, unwatched, histories }
+    }
+
     #[test]
     fn traffic_that_may_count_towards_no_limit_raises_none_and_makes_none_block_it() {
-        let text =
-            "customer,prefix,host_pps\na,10.0.0.0/24,200k\nb,10.0.1.0/24,\nc,2001:db8::/48,200k".into();
-        let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let period = Period { epochs: 0..60, slice_seconds: 60 };
-        let terms = Terms { headroom: 3.0, floor: USUAL_FLOOR, least_worth: USUAL_FLOOR, may_lower: false };
         let is_written = |policy| {
-            let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
-            let plan =
-                Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-            let (floods, unwatched, histories) = Default::default();
-            let mut learner = Learner { plan: plan.clone(), floods, unwatched, histories };
+            let mut learner = learner("a,10.0.0.0/24,200k\nb,10.0.1.0/24,\nc,2001:db8::/48,200k", policy);
+            let plan = learner.plan.clone();
             for row in 0..3 {
                 learner.handle_peaks(row, &period.epochs, [Volume { packets: 1_000_000, bytes: 0 }; 3]);
             }
-            let (_, edits) = learner.conclude(&period, &[0], terms, 9);
+            let (_, edits) = learner.conclude(&period, &[0], TERMS, 9);
             let cells = plan.customers.rows().iter().map(|row| edits[&row.prefix].as_ref().unwrap());
             assert!(cells.clone().all(|cells| cells.contains_key("host_bps")));
             Vec::from_iter(cells.map(|cells| cells.contains_key("host_pps")))
@@ -413,27 +419,66 @@ mod tests {
 
     #[test]
     fn a_flood_at_a_time_that_the_record_of_attacks_lacks_is_not_learned() {
-        let text = "customer,prefix,host_pps\nacme,10.0.0.0/16,200k".into();
-        let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
-        let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
-        let (members, policy) = Default::default();
-        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members, policy });
         let period = Period { epochs: 0..360, slice_seconds: 60 };
-        let terms = Terms { headroom: 3.0, floor: USUAL_FLOOR, least_worth: USUAL_FLOOR, may_lower: false };
         let suggest = |unwatched: &[Epoch]| {
-            let (unwatched, (floods, histories)) = (unwatched.iter().copied().collect(), Default::default());
-            let mut learner = Learner { plan: plan.clone(), floods, unwatched, histories };
+            let mut learner = learner("acme,10.0.0.0/16,200k", Policy::default());
+            learner.unwatched.extend(unwatched);
             for slice in period.slices() {
                 let packets = if slice.start < 180 { 1_000_000 } else { 10 };
                 learner.handle_peaks(0, &slice, [Volume { packets, bytes: 0 }; 3]);
             }
             let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
-            learner.conclude(&period, &saved, terms, 9).0
+            learner.conclude(&period, &saved, TERMS, 9).0
         };
         assert!(!suggest(&[]).proposals.is_empty());
         let Suggestions { proposals, left_out, warnings, .. } = suggest(&[0, 60, 120]);
         assert_eq!((proposals.len(), left_out.len()), (0, 1));
         assert!(warnings[0].starts_with("3 slice(s) are left out"), "{warnings:?}");
+    }
+
+    /// Whether a row's limits are rewritten, if it has alerts for 1 Mpps in these seconds and little else.
+    fn is_learned(period: &Period, floods: &[Range<Epoch>], own: &[&str]) -> bool {
+        let alerts = Vec::from_iter(floods.iter().map(|seconds| Alert {
+            seconds: seconds.clone(),
+            length: seconds.end - seconds.start,
+            has_only_signatures: false,
+            goes_on: seconds.end == period.epochs.end,
+        }));
+        let mut learner = learner("acme,10.0.0.0/16,200k", Policy::default());
+        learner.own = own.iter().map(|it| it.parse().unwrap()).collect();
+        learner.floods.insert(0, sort_alerts(&alerts, &period.epochs).collect());
+        for slice in period.slices() {
+            let is_flooded = floods.iter().any(|it| it.start < slice.end && slice.start < it.end);
+            learner.handle_peaks(
+                0,
+                &slice,
+                [Volume { packets: if is_flooded { 1_000_000 } else { 10 }, bytes: 0 }; 3],
+            );
+        }
+        let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+        learner.conclude(period, &saved, TERMS, 9).0.proposals.iter().any(|it| it.proposed.pps == 3_000_000)
+    }
+
+    #[test]
+    fn a_plain_udp_flood_that_comes_on_three_days_is_learned_only_if_the_operator_calls_it_traffic() {
+        let week = Period { epochs: 0..7 * DAY, slice_seconds: 3600 };
+        let floods = [0, 2, 5].map(|day| day * DAY..day * DAY + 600);
+        assert!(!is_learned(&week, &floods, &[]) && !is_learned(&week, &floods, &["10.1.0.0/16"]));
+        assert!(is_learned(&week, &floods, &["10.0.0.0/8"]));
+    }
+
+    #[test]
+    fn a_young_cluster_learns_no_flood_unless_it_has_never_seen_the_row_without_it() {
+        for (end, flood, expected) in [
+            (120, 45..75, false),
+            (60, 9..39, false),
+            (600, 100..500, false),
+            (600, 100..600, false),
+            (600, 5..600, true),
+        ] {
+            let period = Period { epochs: 0..end, slice_seconds: 60 };
+            assert_eq!(is_learned(&period, std::slice::from_ref(&flood), &[]), expected, "{flood:?}");
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::{Cache, Life};
 use crate::offload::offload;
-use crate::routes::rule::{Rule, Story};
+use crate::routes::rule::{Rule, Story, known};
 use crate::routes::rules::{self, InForce, Suppression, overlap};
 use crate::{Api, Error};
 
@@ -44,11 +44,7 @@ async fn load(api: Api) -> Result<Arc<Listing>, Error> {
             .into_iter()
             .map(|view| (view.rule.clone(), Some(view.into())));
         let entries = rules.chain(alerts.into_iter().map(|alert| (alert, None)));
-        let entries = entries.map(|(rule, view)| Entry {
-            present: in_force.moment.present(&rule, &api.attacks),
-            rule,
-            view,
-        });
+        let entries = entries.map(|(rule, view)| Entry { present: api.attacks.present(&rule), rule, view });
         Arc::new(Listing { entries: entries.collect(), in_force })
     };
     Ok(offload(join).await)
@@ -83,13 +79,13 @@ impl RuleCounts {
         let in_force =
             entries.iter().filter(|entry| matches!(stage(entry), Stage::Pending | Stage::Installed));
         let drops: Vec<_> = in_force.map(|entry| entry.present.dropping).collect();
-        let is_known = drops.is_empty() || drops.iter().any(|figure| figure.volume.is_some());
+        let is_known = drops.is_empty() || drops.iter().any(|it| known(*it).is_some());
         Self {
             rules: drops.len(),
             pending: count(Stage::Pending),
             alerts: count(Stage::Alert),
-            dropping: is_known.then(|| drops.iter().filter_map(|figure| figure.volume).sum()),
-            dropping_complete: drops.iter().all(|figure| figure.is_complete),
+            dropping: is_known.then(|| drops.iter().map(|it| it.least).sum()),
+            dropping_complete: drops.iter().all(|it| it.most.is_some()),
             budget: all.budget,
             paused: all.paused,
             suppressions: all.suppressions.len(),
@@ -164,10 +160,7 @@ impl Selection {
     fn select(&self, all: &Listing, plan: &floodwall_model::Plan) -> (Page, Vec<usize>) {
         let mut wanted: Vec<_> =
             all.entries.iter().enumerate().filter(|(_, entry)| self.matches(&entry.rule)).collect();
-        // Traffic that is both exported and dropped must count once.
-        let size = |entry: &Entry, unit: fn(Volume) -> u64| {
-            Reverse(entry.present.seen.volume.map(unit).max(entry.present.dropping.volume.map(unit)))
-        };
+        let size = |entry: &Entry, unit: fn(Volume) -> u64| Reverse(unit(entry.present.offered.least));
         match self.order {
             Order::Newest => wanted.sort_by_cached_key(|(_, entry)| Reverse(entry.rule.detected_at)),
             Order::Packets => wanted.sort_by_cached_key(|(_, entry)| size(entry, |volume| volume.packets)),

@@ -52,7 +52,7 @@ export const limitsTab = () => {
   }
 
   function learn() {
-    const terms = { headroom: entered("headroom"), lower: entered("lower") };
+    const terms = { headroom: entered("headroom"), lower: entered("lower"), own: entered("own") || undefined };
     propose((from) =>
       callPatiently("GET", "suggestions", { from, ...terms }).catch((error) => {
         error.message = error.message.replace("give a later --from", "choose a shorter period");
@@ -120,6 +120,11 @@ export const limitsTab = () => {
         h("input", { name: "headroom", type: "number", value: 3, min: 1.25, step: 0.25 }),
       ),
       h("select", { name: "lower", "aria-label": "Lowering" }, lower),
+      h("input", {
+        name: "own",
+        placeholder: "Rows whose alerts are their own",
+        "aria-label": "Rows whose recurring alerts are their own traffic",
+      }),
       button("Learn and preview", learn, isBusy),
       button("Preview the plan in force", () => propose(async () => ({})), isBusy),
       button("Preview a file…", chooseFile, isBusy),
@@ -204,13 +209,20 @@ function learned(all) {
   ];
 }
 
+/** @param {{ alert: string | null, doubt?: string }} finding */
+function outcomeOf({ alert, doubt }) {
+  if (doubt) return chip("warn", `cannot tell: ${doubt}`);
+  return alert ? chip("warn", `alert: ${alert}`) : chip("bad", "blocked");
+}
+
 /** @param {any} preview */
 function previewed({ past, now, from, slices, warnings: notes }) {
-  /** @param {string} lead @param {{ blocks: number, alerts: number, findings: any[] }} all @param {boolean} isPast */
-  const part = (lead, { blocks, alerts, findings }, isPast) => [
+  /** @param {string} lead @param {{ blocks: number, alerts: number, doubts: number, findings: any[], doubted: any[] }} all @param {boolean} isPast */
+  const part = (lead, { blocks, alerts, doubts, findings, doubted }, isPast) => [
     empty(h("strong", null, `${lead}: ${whole(blocks)} blocked, and ${whole(alerts)} with only an alert.`)),
-    findings.length > 0 &&
-      table(findings, [
+    doubts > 0 && h("p.empty.warn", null, `The counts leave ${whole(doubts)} more open.`),
+    findings.length + doubted.length > 0 &&
+      table([...findings, ...doubted], [
         ["Customer", (row) => row.customer, "name"],
         [
           "Target",
@@ -219,12 +231,12 @@ function previewed({ past, now, from, slices, warnings: notes }) {
               ? `${row.level} of ${row.target}`
               : row.target,
         ],
-        ["Peak, at most", (row) => traffic(row.peak), "num"],
+        ["Peak", (row) => traffic(row.peak), "num"],
         ["Limit", (row) => limitOf(row.limit), "num"],
-        isPast && ["When", (row) => `in ${row.slices} of ${slices} slices, last ${moment(row.last * 1000)}`],
-        ["Outcome", (row) => (row.alert ? chip("warn", `alert: ${row.alert}`) : chip("bad", "blocked"))],
+        isPast && ["When", (row) => `in ${row.slices} of ${Math.max(slices, row.slices)} slices, last ${moment(row.last * 1000)}`],
+        ["Outcome", outcomeOf],
       ]),
-    cutShort(findings.length, blocks + alerts, "`floodwall preview` lists them all."),
+    cutShort(findings.length + doubted.length, blocks + alerts + doubts, "`floodwall preview` lists them all."),
   ];
   return [
     warnings(notes),

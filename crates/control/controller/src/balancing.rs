@@ -1,15 +1,13 @@
 //! Has the leader measure the shards' loads, and move rows when they stay uneven.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_controller::{Handle, balance};
 use floodwall_model::{Epoch, MissingKind, Place};
+use floodwall_query::{Period, Reader};
 use floodwall_sketch::{Breakdown, By, Key, Question, Scope};
 use tokio::time::sleep;
 
-use crate::offload::offload;
-use crate::traffic::{Period, Traffic};
+use crate::{Handle, Shards, balance};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 /// Rows move only if a second look, this long after the first, finds the shards uneven too.
@@ -19,7 +17,9 @@ const REST_AFTER_MOVE: Duration = Duration::from_secs(300);
 /// A window that is this many seconds old has its prompt exporters' records.
 const SETTLED_AFTER: Epoch = 5;
 
-pub(crate) async fn run(controller: Handle, traffic: Arc<Traffic>) {
+/// It never returns.
+pub async fn keep_balanced(controller: Handle) {
+    let traffic = Reader::new(Shards(controller.clone()));
     loop {
         sleep(BETWEEN_LOOKS).await;
         if look(&controller, &traffic).await.is_none() {
@@ -36,7 +36,7 @@ pub(crate) async fn run(controller: Handle, traffic: Arc<Traffic>) {
 }
 
 /// The newest plan's version and the moves that it calls for, if there are any and this controller leads.
-async fn look(controller: &Handle, traffic: &Traffic) -> Option<(u64, Vec<Place>)> {
+async fn look(controller: &Handle, traffic: &Reader<Shards>) -> Option<(u64, Vec<Place>)> {
     let (plan, epoch) = (controller.plans()?.newest().clone(), controller.now().epoch() - SETTLED_AFTER);
     if plan.shards < 2 || epoch < plan.from || controller.leader()? != *controller.name() {
         return None;
@@ -55,5 +55,5 @@ async fn look(controller: &Handle, traffic: &Traffic) -> Option<(u64, Vec<Place>
         });
         (plan.version, balance(&plan, &records.collect::<Vec<_>>(), &ruled))
     };
-    Some(offload(choose).await).filter(|(_, places)| !places.is_empty())
+    tokio::task::spawn_blocking(choose).await.ok().filter(|(_, places)| !places.is_empty())
 }

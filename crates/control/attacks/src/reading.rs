@@ -1,0 +1,128 @@
+//! What the account's seconds say of one attack. Nothing is added up here.
+
+use floodwall_account::{Account, Load, Second};
+use floodwall_model::{Bounds, Class, ClassLimit, ClassSet, Crossing, Epoch, Limit, Plan, Volume};
+use floodwall_rules::Rule;
+
+use crate::curve::CurveSecond;
+
+/// The limits on an attack's target under one plan. A second that is over any of them is part of the flood.
+#[derive(Debug)]
+pub(crate) struct TargetLimits {
+    /// The one whose crossing began the attack comes first.
+    all: Vec<ClassLimit>,
+    /// The limit on all classes together. While the target is under that, the classes that are neither stopped nor over a
+    /// limit are the customer's own. With `None`, all traffic counts as the flood's.
+    overall: Option<Limit>,
+}
+
+impl TargetLimits {
+    pub(crate) fn of(rule: &Rule, plan: &Plan) -> Self {
+        let target = rule.target();
+        let Some(row) = plan.customers.row_around(target) else {
+            return Self {
+                all: rule.evidence.iter().map(|crossing| crossing.limit).collect(),
+                overall: None,
+            };
+        };
+        let on_all = |limit| ClassLimit { classes: ClassSet::ALL, limit };
+        let crossed =
+            rule.evidence.as_ref().and_then(|Crossing { limit, level, built_in, .. }| match limit.classes {
+                ClassSet::ALL if *built_in => Some(on_all(row.limits.at(*level))),
+                ClassSet::ALL => Some(on_all(row.limits.chosen(*level))),
+                classes => row.limits.by_class.iter().copied().find(|limit| limit.classes == classes),
+            });
+        let mut all = vec![crossed.unwrap_or(on_all(row.limit(target))), on_all(row.chosen_limit(target))];
+        if target.prefix_len() == target.max_prefix_len() {
+            all.extend(&row.limits.by_class);
+        }
+        Self { all, overall: crossed.map(|_| row.limit(target)) }
+    }
+
+    /// The load that the `own` classes of a second put on each limit.
+    fn loads(&self, second: &Second, own: ClassSet) -> impl Iterator<Item = Load> {
+        let on_own = self.all.iter().map(move |it| ClassLimit { classes: it.classes & own, ..*it });
+        on_own.filter_map(|limit| second.load(&[limit]))
+    }
+
+    /// The load on the limit that a second is surely furthest over, or else may be over, or else is nearest to.
+    fn worst(&self, second: &Second) -> Option<Load> {
+        let doubted = self.loads(second, ClassSet::ALL).filter(|load| load.most >= Some(1.0));
+        let doubted = doubted.reduce(|worst, next| if next.most > worst.most { next } else { worst });
+        second.load(&self.all).map(|sure| doubted.filter(|_| sure.least < 1.0).unwrap_or(sure))
+    }
+
+    /// Those of the `own` classes that cannot be told to be the customer's ordinary traffic.
+    fn flood_classes(&self, second: &Second, own: ClassSet, stopped: ClassSet) -> ClassSet {
+        if self.overall.is_none_or(|overall| overall.load(second.offered(own).least) >= 1.0) {
+            return own;
+        }
+        let crossed = self.loads(second, own).filter(|load| load.least >= 1.0).map(|load| load.limit);
+        own & crossed.chain(self.all.first().copied()).fold(stopped, |all, limit| all | limit.classes)
+    }
+
+    /// The `own` classes of a second as the record keeps them, and their vectors if they are a flood.
+    pub(crate) fn read(
+        &self,
+        second: &Second,
+        own: ClassSet,
+        stopped: ClassSet,
+    ) -> (CurveSecond, Vec<(Class, Volume)>) {
+        let classes = self.flood_classes(second, own, stopped);
+        let read = CurveSecond {
+            seen: second.seen(classes),
+            dropping: second.dropping(),
+            offered: second.offered(classes),
+            dropped: second.dropped().least,
+            is_flood: self.loads(second, own).any(|load| load.least >= 1.0),
+            may_be_flood: self.loads(second, own).any(|load| load.most >= Some(1.0)),
+        };
+        let mut vectors = if read.is_flood { second.vectors() } else { Vec::new() };
+        vectors.retain(|(class, _)| classes.contains(*class));
+        (read, vectors)
+    }
+}
+
+/// The traffic that crossed a limit in the span that proved a rule's flood.
+pub(crate) fn proof(rule: &Rule) -> impl Iterator<Item = (Class, Volume)> + Clone {
+    let crossings = rule.evidence.iter();
+    crossings.flat_map(|it| it.traffic.iter().copied().filter(|(class, _)| it.limit.classes.contains(*class)))
+}
+
+/// How an attack fares now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Present {
+    pub seen: Bounds,
+    pub dropping: Bounds,
+    /// What is sent at the target, whether it is seen, dropped or both.
+    pub offered: Bounds,
+    /// That as a multiple of the limit which it is furthest over. `None` if nothing is known.
+    pub load: Option<Load>,
+}
+
+impl Present {
+    pub(crate) fn of(rule: &Rule, plan: &Plan, account: &Account, now: Epoch) -> Self {
+        let (limits, latest) = (TargetLimits::of(rule, plan), account.latest(rule.target(), now));
+        let second = latest.as_ref().map(|(_, second)| second.clone()).unwrap_or_default();
+        let classes = limits.flood_classes(&second, ClassSet::ALL, rule.filter.stopped());
+        let mut present = Self {
+            seen: second.seen(classes),
+            dropping: if rule.is_alert() { Bounds::exactly(Volume::ZERO) } else { second.dropping() },
+            offered: second.offered(classes),
+            load: latest.as_ref().and_then(|_| limits.worst(&second)),
+        };
+        // Until the account has a later second, the proof is the newest word on the flood.
+        let read_in = latest.map_or(now - floodwall_account::DUE_SECONDS, |(epoch, _)| epoch);
+        if let Some(&Crossing { limit, .. }) =
+            rule.evidence.as_ref().filter(|it| read_in <= it.detected_at.epoch())
+        {
+            let proved = Bounds::at_least(proof(rule).map(|(_, volume)| volume).sum());
+            let least = limit.limit.load(proved.least);
+            if present.load.is_none_or(|load| load.least < least) {
+                (present.seen, present.offered) = (proved, proved);
+                present.load = Some(Load { least, most: None, limit });
+            }
+        }
+        present
+    }
+}

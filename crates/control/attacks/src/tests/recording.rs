@@ -1,0 +1,267 @@
+//! What records and the live figures make of the account.
+
+use floodwall_model::{Action, Class, ClassSet, Plan, Plans, Row};
+use floodwall_rules::Command;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::Present;
+
+fn present(controller: &Controller, now: Epoch) -> Present {
+    let rule = controller.ledger.rule(target()).unwrap();
+    Present::of(rule, controller.plans.newest(), &controller.account, now)
+}
+
+fn seen(class: Class, count: u64) -> Traffic {
+    Traffic { seen: vec![(class, count)], ..Traffic::default() }
+}
+
+fn dropped(classes: ClassSet, count: u64) -> Traffic {
+    Traffic { dropped: vec![(classes, count / 2)], ..Traffic::default() }
+}
+
+/// Each record's customer, seconds and packets, newest first.
+fn totals(controller: &Controller) -> Vec<(String, Option<u64>, u64)> {
+    let heads = controller.search(Search::default()).into_iter().map(|record| record.head);
+    heads.map(|it| (it.customer, it.totals.flood_seconds(), it.totals.volume().packets)).collect()
+}
+
+#[test]
+fn an_ended_attack_keeps_its_true_peak_volume_and_seconds() {
+    let Record { head, details, curve } = throughout().get(1);
+    assert_eq!((head.totals.peak, head.totals.volume()), (packets(5000), packets(100_000)));
+    assert_eq!((head.totals.flood, head.is_complete()), (Some((START, START + 19)), true));
+    assert_eq!(details.unwrap().edges["edge-1"].dropped, packets(50_000));
+    assert_eq!(curve.0[&(START + 15)].dropping, Bounds::exactly(packets(5000)));
+}
+
+#[test]
+fn drops_are_whole_or_marked_and_never_too_many_whatever_each_controller_misses_and_copies() {
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut all = [(); 3].map(|()| Controller::under_attack());
+        for epoch in START..START + 30 {
+            for controller in &mut all {
+                match rng.random_range(0..40) {
+                    0 => controller.restart(epoch + 1),
+                    1..3 => {}
+                    _ => (0..2).for_each(|_| controller.hear(epoch..epoch + 1)),
+                }
+            }
+            let [from, to] = [(); 2].map(|()| rng.random_range(0..12));
+            if from.max(to) < 3 && !all[from].ids(Search::default()).is_empty() {
+                store::merge(&all[to].database, vec![all[from].get(1)]).unwrap();
+            }
+        }
+        all.iter_mut().for_each(|controller| controller.end(START + 30));
+        let head = all.iter().map(|controller| controller.get(1)).reduce(Record::merge).unwrap().head;
+        let dropped = head.totals.dropped.packets;
+        assert!(dropped == 100_000 || dropped < 100_000 && !head.is_complete(), "seed {seed}: {dropped}");
+    }
+}
+
+#[test]
+fn seconds_that_a_controller_missed_are_a_gap_until_a_peers_record_is_merged() {
+    let mut restarted = Controller::under_attack();
+    restarted.hear(START..START + 5);
+    restarted.restart(START + 15);
+    restarted.hear(START + 15..START + 80);
+    restarted.end(START + 80);
+    let (own, peer) = (restarted.get(1), throughout().get(1));
+    assert!(!own.head.is_complete() && !own.curve.0.contains_key(&(START + 10)));
+
+    store::set_new(&restarted.database, false).unwrap();
+    let news = || store::news_among(&restarted.database, vec![peer.head.clone()], |_| true).unwrap();
+    assert_eq!(news().len(), 1);
+    store::merge(&restarted.database, vec![peer.clone(), peer.clone()]).unwrap();
+    assert_eq!(restarted.get(1), peer);
+    assert_eq!(news(), []);
+}
+
+/// NTP over the host's limit for 5 s, and SYN at twice its own limit, and under the host's, for 60 s.
+fn mixed_flood(counters: [ClassSet; 2]) -> Controller {
+    let mut controller = Controller::new();
+    controller.block("r1", START, ClassSet::from(Class::Ntp) | Class::Syn.into());
+    controller.play(START..START + 60, |age| Traffic {
+        dropped: vec![(counters[0], if age < 5 { 1000 } else { 0 }), (counters[1], 400)],
+        ..Traffic::default()
+    });
+    controller
+}
+
+#[test]
+fn a_second_vector_has_its_own_load_and_duration_where_each_class_is_counted() {
+    let mut controller = mixed_flood([Class::Ntp.into(), Class::Syn.into()]);
+    let load = present(&controller, START + 61).load.unwrap();
+    assert_eq!((load.least, load.most, load.limit.classes), (2.0, Some(2.0), Class::Syn.into()));
+    controller.end(START + 60);
+    let totals = controller.get(1).head.totals;
+    assert_eq!((totals.flood_seconds(), totals.flood_seconds_at_most()), (Some(60), None));
+}
+
+#[test]
+fn a_counter_for_a_whole_target_gives_both_ends_of_the_load_and_the_duration() {
+    let mut controller = mixed_flood([ClassSet::ALL; 2]);
+    let load = present(&controller, START + 61).load.unwrap();
+    assert_eq!((load.least, load.most, load.limit.classes), (0.0, Some(2.0), Class::Syn.into()));
+    controller.play(START + 60..START + 61, |_| dropped(ClassSet::ALL, 0));
+    controller.save(START + 75);
+    let Record { head, details, .. } = controller.get(1);
+    assert_eq!((head.totals.flood_seconds(), head.totals.flood_seconds_at_most()), (Some(5), Some(60)));
+    assert!(!details.unwrap().vectors.contains_key(&Class::Syn));
+
+    controller.play(START + 80..START + 81, |_| dropped(ClassSet::ALL, 3000));
+    let load = present(&controller, START + 82).load.unwrap();
+    assert_eq!((load.least, load.limit.classes), (3.0, ClassSet::ALL));
+}
+
+#[test]
+fn the_present_is_the_proof_at_first_and_unknown_once_it_has_grown_old() {
+    let mut controller = Controller::under_attack();
+    assert_eq!(present(&controller, START + 1).offered, Bounds::at_least(packets(1001)));
+    controller.hear(START..START + 5);
+    assert_eq!(present(&controller, START + 6).offered, Bounds::exactly(packets(5000)));
+    let old = present(&controller, START + 20);
+    assert_eq!((old.offered, old.dropping, old.load), (Bounds::UNKNOWN, Bounds::UNKNOWN, None));
+}
+
+#[test]
+fn behind_a_rate_limit_the_flood_is_what_passed_and_what_was_dropped() {
+    let mut controller = Controller::new();
+    let mut plan = Plan::clone(controller.plans.newest());
+    let action = Action::RateLimit { bps: 800_000 };
+    plan.customers = vec![Row { action, ..plan.customers.rows()[0].clone() }].into();
+    controller.plans = Plans::new(plan.into());
+    controller.block("r1", START, ClassSet::ALL);
+    controller.play(START..START + 10, |_| Traffic {
+        seen: vec![(Class::Udp, 2000)],
+        ..dropped(ClassSet::ALL, 2000)
+    });
+    assert_eq!(present(&controller, START + 11).load.unwrap().least, 4.0);
+    controller.end(START + 10);
+    let totals = controller.get(1).head.totals;
+    assert_eq!(
+        (totals.peak, totals.was_limited, totals.volume_at_most()),
+        (packets(4000), true, packets(40_000))
+    );
+}
+
+#[test]
+fn what_a_flow_cache_shows_before_the_detection_adds_to_what_is_dropped_after_it() {
+    let mut controller = Controller::new();
+    controller.play(START - 2..START + 28, |age| seen(Class::Udp, if age < 0 { 0 } else { 3000 }));
+    controller.block("r1", START + 30, ClassSet::ALL);
+    controller.play(START + 30..START + 50, |age| dropped(ClassSet::ALL, if age < 40 { 3000 } else { 0 }));
+    controller.end(START + 50);
+    assert_eq!(totals(&controller), [("Acme".into(), Some(40), 38 * 3000)]);
+    assert_eq!(controller.ids(Search { to: Some(START + 1), ..Search::default() }), ["r1"]);
+}
+
+#[test]
+fn a_rule_that_ends_in_mid_flood_has_totals_that_are_lower_bounds() {
+    for seconds in [1, 8] {
+        let mut controller = Controller::under_attack();
+        controller.hear(START..START + seconds + 1);
+        controller.end(START + seconds);
+        let head = controller.get(1).head;
+        assert_eq!((head.totals.dropped, head.is_complete()), (packets(5000 * (seconds as u64 + 1)), false));
+    }
+}
+
+#[test]
+fn a_controller_that_hears_late_of_a_change_of_hands_gives_each_owner_its_own_seconds() {
+    for late in [0, 20, 400] {
+        let mut controller = Controller::under_attack();
+        controller.play(START..START + 4, |_| dropped(ClassSet::ALL, 2000));
+        let flood = |age| dropped(ClassSet::ALL, if age < 10 { 2000 } else { 9000 });
+        controller.is_current = false;
+        controller.play(START + 4..START + 4 + late, flood);
+        controller.is_current = true;
+        controller.replan(START + 10, "Bolt", 1000);
+        controller.play(START + 4 + late..START + 30 + late, flood);
+        controller.apply(&Command::HandOver, Time::start_of(START + 30 + late));
+        controller.end(START + 30 + late);
+        let [bolt, acme] = &totals(&controller)[..] else { panic!("there are not two records") };
+        assert_eq!(*acme, ("Acme".into(), Some(10), 20_000));
+        assert!(late > 100 || *bolt == ("Bolt".into(), Some(20 + late as u64), 9000 * (20 + late as u64)));
+    }
+}
+
+#[test]
+fn seconds_outlast_the_account_while_there_is_no_leader() {
+    let mut controller = Controller::under_attack();
+    controller.is_current = false;
+    controller.hear(START..START + 400);
+    controller.is_current = true;
+    controller.end(START + 400);
+    let head = controller.get(1).head;
+    assert_eq!((head.totals.flood_seconds(), head.is_complete()), (Some(20), true));
+}
+
+#[test]
+fn a_controller_that_hears_late_of_an_end_keeps_and_shows_nothing_of_the_next_flood() {
+    let mut controller = Controller::under_attack();
+    controller.hear(START..START + 25);
+    controller.is_current = false;
+    controller.play(START + 40..START + 60, |_| seen(Class::Udp, 90_000));
+    let (account, plans) = (&controller.account, &controller.plans);
+    let shown =
+        controller.recorder.unsaved("r1", Sources { account, plans, now: Time::start_of(START + 62) });
+    assert!(shown.unwrap().curve.0.keys().all(|epoch| *epoch < START + 40));
+    controller.is_current = true;
+    controller.end(START + 30);
+    controller.save(START + 80);
+    assert_eq!(controller.get(1).head.totals.peak, packets(5000));
+}
+
+#[test]
+fn a_rule_and_an_alert_on_one_target_share_no_packet() {
+    let mut controller = Controller::new();
+    controller.block("r1", START, Class::Syn.into());
+    controller.play(START..START + 10, |_| seen(Class::Syn, 2000));
+    controller.alert(target(), START + 10);
+    let both = |_| Traffic { seen: vec![(Class::Syn, 2000), (Class::Ntp, 3000)], ..Traffic::default() };
+    controller.play(START + 10..START + 20, both);
+    controller.save(START + 40);
+    assert_eq!(totals(&controller), [("Acme".into(), Some(10), 30_000), ("Acme".into(), Some(20), 40_000)]);
+}
+
+#[test]
+fn each_second_is_judged_by_the_limit_of_its_time() {
+    let mut controller = Controller::under_attack();
+    controller.replan(START + 20, "Acme", 500);
+    controller.play(START..START + 20, |age| seen(Class::Udp, if age < 5 { 3000 } else { 600 }));
+    controller.end(START + 20);
+    assert_eq!(totals(&controller), [("Acme".into(), Some(5), 15_000)]);
+}
+
+#[test]
+fn a_long_step_shows_its_busiest_second_and_is_incomplete_if_any_is() {
+    let mut controller = Controller::under_attack();
+    controller.hear(START..START + 25);
+    controller.hear(START + 26..START + 80);
+    controller.end(START + 80);
+    let steps = Vec::from_iter(controller.get(20).curve.0.into_values());
+    assert_eq!(steps[1].offered.least, packets(5000));
+    assert_eq!(Vec::from_iter(steps.iter().map(|step| step.is_complete())), [true, false, true, true, true]);
+}
+
+#[test]
+fn every_alert_is_recorded_and_then_forgotten_though_more_end_at_once_than_the_history_holds() {
+    const ALERTS: u32 = 15_100;
+    let mut controller = Controller::new();
+    for host in 0..ALERTS {
+        controller.alert(std::net::IpAddr::from((0xc612_0000 + host).to_be_bytes()).into(), START);
+    }
+    controller.save(START + 1);
+    let all = controller.ledger.alerts().map(|alert| (alert.target(), alert.id().clone(), alert.version));
+    controller.apply(&Command::Quiet(all.collect()), Time::start_of(START + 61));
+    controller.save(START + 62);
+    let records =
+        store::search(&controller.database, &Search { limit: usize::MAX, ..Search::default() }).unwrap();
+    let ended = records.iter().filter(|record| record.head.ended_at == Some(Time::start_of(START + 61)));
+    assert_eq!(ended.count(), ALERTS as usize);
+    (0..2).for_each(|round| controller.save(START + 300 + round));
+    assert!(controller.recorder.is_idle());
+}

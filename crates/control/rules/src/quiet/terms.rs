@@ -1,0 +1,109 @@
+//! The limits that a rule's or an alert's traffic must be under.
+
+use floodwall_account::{Ceiling, Terms, Wide};
+use floodwall_model::{ClassLimit, ClassSet, Level, Limit, Plan, Row};
+
+use crate::ledger::Notes;
+use crate::{Origin, Rule, policy};
+
+/// What an operator's rule matches for good is no part of a flood that has widened it.
+pub(super) fn terms(rule: &Rule, notes: &Notes, plan: &Plan) -> Terms {
+    let (mut ceilings, own) = (ceilings(rule, plan), notes.own.unwrap_or_default());
+    ceilings.iter_mut().for_each(|it| it.on.classes = it.on.classes.without(own));
+    Terms { ceilings, flooded: rule.filter.classes, peak: notes.peak(rule) }
+}
+
+/// `None` for a host's rule.
+pub(super) fn wide(rule: &Rule, plan: &Plan) -> Option<Wide> {
+    let (target, except) = (rule.target(), &rule.filter.except);
+    (target.prefix_len() < target.max_prefix_len()).then(|| {
+        let inner = plan.customers.inside(target).map(|row| row.prefix).filter(|row| *row != target);
+        let mut inner_rows = policy::outermost(inner.chain(except.iter().copied()));
+        inner_rows.retain(|row| except.binary_search(row).is_err());
+        let limit = overall_limit(rule, plan).filter(|_| rule.is_automatic()).unwrap_or(Limit::NONE);
+        Wide { except: except.clone(), inner_rows, limit }
+    })
+}
+
+/// Drops that reach this are a flood on a target or on one of the rows inside it, wherever they were going.
+pub(super) fn with_inner_rows(rule: &Rule, plan: &Plan) -> Limit {
+    let (target, customers) = (rule.target(), &plan.customers);
+    let inner = customers.inside(target).filter(|row| row.prefix != target).map(|row| row.limit(row.prefix));
+    let own = customers.row_around(target).map_or(Limit::NONE, |row| row.limit(target));
+    inner.fold(own, |sum, it| Limit {
+        pps: sum.pps.saturating_add(it.pps),
+        bps: sum.bps.saturating_add(it.bps),
+    })
+}
+
+/// The limit on all of a rule's traffic, or the tightest that any of a cover's floods crossed.
+pub(crate) fn overall_limit(rule: &Rule, plan: &Plan) -> Option<Limit> {
+    let overall = ceilings(rule, plan).into_iter().filter(|it| it.on.classes == ClassSet::ALL);
+    overall.map(|it| it.on.limit).reduce(Limit::tighter)
+}
+
+/// The limits that a rule's traffic must be under.
+///
+/// A cover stands for as long as its floods' own rules would, and its innocent addresses must not add up to hold it. So
+/// each host or subnet inside it is held to the limits that those rules would have.
+fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
+    let target = rule.target();
+    let Some(row) = plan.customers.row_around(target) else {
+        return Vec::new();
+    };
+    let ceiling = |on: ClassLimit, each| Ceiling {
+        on,
+        each,
+        is_crossed: rule.crossed.iter().any(|crossed| crossed.classes == on.classes),
+    };
+    let overall = |limit, each| ceiling(ClassLimit { classes: ClassSet::ALL, limit }, each);
+    let by_class = |each| row.limits.by_class.iter().map(move |on| ceiling(*on, each));
+    // A limit that nobody chose starts no rule, and so holds none, unless a converted rule was proved by it.
+    let is_by_chosen = !rule.is_alert() && rule.evidence.as_ref().is_none_or(|proof| proof.plan != 0);
+    let chosen = row.chosen_limit(target);
+    if is_cover(rule) {
+        let mut ceilings = vec![overall(chosen, None)];
+        for crossed in &rule.crossed {
+            let limit = if is_by_chosen { as_raised(crossed, row) } else { crossed.limit };
+            let each =
+                if crossed.classes == ClassSet::ALL { level_of(limit, row) } else { Some(Level::Host) };
+            ceilings.push(ceiling(ClassLimit { limit, ..*crossed }, each));
+        }
+        let hosts = Some(Level::Host);
+        if ceilings.iter().any(|it| it.each == hosts) {
+            ceilings.extend(by_class(hosts).chain([overall(row.limits.chosen(Level::Host), hosts)]));
+        }
+        return ceilings;
+    }
+    let crossed = rule.crossed.iter().find(|crossed| crossed.classes == ClassSet::ALL);
+    let limit = match crossed {
+        _ if chosen != Limit::NONE => chosen,
+        // An alert's flood may be over a built-in limit, and a reload may have changed that.
+        Some(_) if rule.is_alert() => row.limit(target),
+        Some(crossed) if !is_by_chosen && row.limit(target) != Limit::NONE => crossed.limit,
+        _ if rule.crossed.is_empty() => row.limit(target),
+        _ => Limit::NONE,
+    };
+    let is_host = target.prefix_len() == target.max_prefix_len();
+    [overall(limit, None)].into_iter().chain(by_class(None).filter(|_| is_host)).collect()
+}
+
+/// The narrowest level that a limit may be of. Rules do not record that, and a wider one only holds a cover longer.
+fn level_of(limit: Limit, row: &Row) -> Option<Level> {
+    let may_be = |chosen: Limit| chosen != Limit::NONE && chosen.tighter(limit) == limit;
+    [Level::Host, Level::Subnet].into_iter().find(|level| may_be(row.limits.chosen(*level)))
+}
+
+/// Whether a rule stands for floods on other targets, even if an operator has taken it over.
+fn is_cover(rule: &Rule) -> bool {
+    rule.origin == Origin::Cover || rule.evidence.as_ref().is_some_and(|proof| proof.target != rule.target())
+}
+
+/// A limit that was crossed, or the row's tightest of that kind if they have all been raised above it.
+fn as_raised(crossed: &ClassLimit, row: &Row) -> Limit {
+    let overall =
+        Level::ALL.map(|level| ClassLimit { classes: ClassSet::ALL, limit: row.limits.chosen(level) });
+    let alike = overall.iter().chain(&row.limits.by_class).filter(|limit| limit.classes == crossed.classes);
+    let Limit { pps, bps } = alike.map(|limit| limit.limit).fold(Limit::NONE, Limit::tighter);
+    Limit { pps: pps.max(crossed.limit.pps), bps: bps.max(crossed.limit.bps) }
+}

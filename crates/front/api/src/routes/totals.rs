@@ -1,0 +1,75 @@
+//! An attack's totals as JSON.
+
+use floodwall_attacks::Head;
+use floodwall_model::Volume;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::rule::{Source, Story};
+use crate::schema;
+
+/// What an attack came to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    /// The most that was sent at the target in one second. Null if nothing was measured.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub peak: Option<Volume>,
+    /// Behind a rate limit, the most that `peak` can have been. It is set whenever `volume_at_most` is.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub peak_at_most: Option<Volume>,
+    /// What was seen of the flood before its detection, and after that what was seen or what was dropped, whichever is more.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub volume: Option<Volume>,
+    /// Behind a rate limit, what was seen and what was dropped together. That is the whole
+    /// flood if the routers do not export what they drop. Null for other rules, and if some second lacks a router or an edge.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub volume_at_most: Option<Volume>,
+    /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped: Option<Volume>,
+    /// The first second that was over the limit, if any was.
+    pub flood_from: Option<i64>,
+    /// For how long from then it was over the limit, any pauses included.
+    pub flood_seconds: Option<u64>,
+    /// Set if it may have been for longer, though nothing is missing. An edge's counter can cover classes whose limits differ.
+    pub flood_seconds_at_most: Option<u64>,
+    /// False if the figures are lower bounds: some second lacks a router or an edge, or one of them has an `_at_most`.
+    pub complete: bool,
+}
+
+impl Totals {
+    pub(super) fn new(head: &Head, Story { rule, answers, .. }: &Story) -> Self {
+        let (totals, has_all, is_alert) = (&head.totals, head.is_complete(), rule.origin == Source::Alert);
+        let known = |volume: Volume| (has_all || volume != Volume::ZERO).then_some(volume);
+        // What proved an alert's flood counts for the rule that dropped it.
+        let proved = if is_alert && !answers.is_empty() { Volume::ZERO } else { totals.peak };
+        let is_split = has_all && totals.was_limited;
+        let flood_seconds_at_most = totals.flood_seconds_at_most().filter(|_| has_all);
+        Self {
+            peak: known(totals.peak),
+            peak_at_most: is_split.then(|| totals.peak_at_most.larger(totals.peak)),
+            volume: known(totals.volume().larger(proved)),
+            volume_at_most: is_split.then(|| totals.volume_at_most().larger(proved)),
+            dropped: known(totals.dropped).filter(|_| !is_alert),
+            flood_from: totals.flood.map(|(first, _)| first),
+            flood_seconds: totals.flood_seconds(),
+            flood_seconds_at_most,
+            complete: has_all && !is_split && flood_seconds_at_most.is_none(),
+        }
+    }
+
+    /// Whether every router and edge had reported every second.
+    pub fn has_all(&self) -> bool {
+        self.complete || self.volume_at_most.is_some() || self.flood_seconds_at_most.is_some()
+    }
+
+    /// Such as `20 s`, `5 to 60 s`, or `20 s` after `at_least`.
+    pub fn lasted(&self, at_least: &str) -> Option<String> {
+        let seconds = self.flood_seconds?;
+        Some(match self.flood_seconds_at_most {
+            Some(most) => format!("{seconds} to {most} s"),
+            None if self.has_all() => format!("{seconds} s"),
+            None => format!("{at_least}{seconds} s"),
+        })
+    }
+}

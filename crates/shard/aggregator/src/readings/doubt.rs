@@ -1,0 +1,81 @@
+//! What a second's absences could hide of one flood.
+//!
+//! A router or collector that has carried the flood stands for all of it while it is not heard. So does one that was heard in
+//! none of the flood's seconds, and so has had no chance to show. The others count for nothing.
+//!
+//! Some datagram is lost in every second of a large network, so loss cannot be treated like that. It stands for its part of
+//! the flood.
+
+use floodwall_account::DOUBTED_SECONDS;
+use floodwall_model::Epoch;
+use floodwall_wire::reading::{Carriers, Sender};
+
+use super::absences::{Absence, Kind};
+
+/// The most absences that one reading names.
+const MOST_NAMED: usize = 8;
+
+pub(super) struct Doubt {
+    /// The part of the flood that may be missing, or `None` for all of it.
+    pub(super) lacking: Option<f32>,
+    /// Why, as places among the absences.
+    pub(super) causes: Vec<usize>,
+}
+
+/// Whether two senders can be the same.
+pub(super) fn overlap(one: Sender, other: Sender) -> bool {
+    one.0 == other.0 && one.1.zip(other.1).is_none_or(|(a, b)| a == b)
+}
+
+fn may_carry(carriers: &Carriers, sender: Sender) -> bool {
+    let has_carried = match sender {
+        (_, Some(exporter)) => carriers.exporters.binary_search(&exporter),
+        (collector, None) => carriers.collectors.binary_search(&collector),
+    };
+    let unshown =
+        &carriers.unshown[carriers.unshown.partition_point(|(collector, _)| *collector < sender.0)..];
+    has_carried.is_ok() || unshown.iter().take_while(|it| it.0 == sender.0).any(|it| overlap(*it, sender))
+}
+
+/// Any sender may have carried a flood whose `carriers` are unknown. It was last seen in `flooded_through`, as far as is known.
+pub(super) fn weigh<'a>(
+    absences: impl Iterator<Item = (usize, &'a Absence)>,
+    (carriers, flooded_through): (Option<&Carriers>, Epoch),
+    [epoch, now]: [Epoch; 2],
+) -> Doubt {
+    let (mut causes, mut is_hidden, mut silent_routers) = (Vec::new(), false, 0);
+    let (mut of_collectors, mut of_routers, mut most_of_one) = (0.0_f32, 0.0_f32, 0.0_f32);
+    for (place, absence) in
+        absences.filter(|(_, it)| carriers.is_none_or(|known| may_carry(known, it.sender)))
+    {
+        let part = match absence.kind {
+            // Had the flood gone on, later seconds would have had a record of their own.
+            Kind::Gap { lag: Some(lag), is_too_slow, .. }
+                if (if is_too_slow { now } else { epoch }) <= flooded_through + lag =>
+            {
+                1.0
+            }
+            Kind::Gap { part, .. } => part,
+            _ => 1.0,
+        };
+        match absence.sender.1 {
+            _ if part == 0.0 => continue,
+            Some(_) if part >= 1.0 && absence.kind != Kind::Awaited => silent_routers += 1,
+            _ if part >= 1.0 => is_hidden = true,
+            Some(_) => (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part)),
+            None => of_collectors = of_collectors.max(part),
+        }
+        causes.extend((causes.len() < MOST_NAMED).then_some(place));
+    }
+    // Among thousands of routers, one or another is silent in every minute.
+    let are_most_heard = match carriers {
+        Some(known) => 2 * silent_routers < known.exporters.len(),
+        None => epoch - flooded_through >= 2 * DOUBTED_SECONDS,
+    };
+    is_hidden |= silent_routers > 0 && !(are_most_heard && epoch - flooded_through >= DOUBTED_SECONDS);
+    let largest_share = carriers.map_or(1.0, |known| known.peaks[0] as f32 / known.peaks[1].max(1) as f32);
+    Doubt {
+        lacking: (!is_hidden).then(|| of_collectors + most_of_one.min(of_routers * largest_share)),
+        causes,
+    }
+}

@@ -1,0 +1,224 @@
+//! What a replica remembers of one flood that it reads: its seconds, and who carried it.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_account::DUE_SECONDS;
+use floodwall_model::{ClassSet, Epoch, Volume};
+use floodwall_wire::delta::{ATTRIBUTION_STANDS, Attribution};
+use floodwall_wire::reading::{CarrierNews, Carriers, Mark, Sender, collector_mark, exporter_mark};
+use ipnet::IpNet;
+use rangemap::RangeSet;
+
+use super::Sources;
+use super::absences::{Absence, Kind};
+use super::detail::Details;
+use super::doubt::overlap;
+use crate::streams::CollectorId;
+
+/// Traffic up to this load in the second before a flood is the target's usual traffic.
+const USUAL_LOAD: f64 = 0.75;
+/// A router carries the flood once it brings this many times its usual traffic. Those that do not stay under the limit together.
+const RISE: f64 = 1.25;
+/// The carriers are told again this often, for controllers that have restarted.
+const RETOLD_SECONDS: Epoch = 16;
+
+#[derive(Default)]
+pub(super) struct Flood {
+    /// The first second that is read, and the first of which the detector has all that the collectors had.
+    pub(super) from: Epoch,
+    pub(super) whole_from: Epoch,
+    /// The last second that is read, once its rule has ended or its target has left this shard.
+    pub(super) until: Option<Epoch>,
+    /// Those that have been proved, or that its rule has matched.
+    pub(super) classes: ClassSet,
+    /// What its rule matches, or last matched.
+    pub(super) matched: ClassSet,
+    /// The first second that was over a limit, and the last in which it was proved.
+    pub(super) onset: Option<Epoch>,
+    pub(super) proved_in: Option<Epoch>,
+    /// `None` until this replica has seen the flood, or been told of it.
+    pub(super) carriers: Option<Carriers>,
+    /// Who was heard in its earlier seconds says nothing of what has been proved since.
+    pub(super) has_widened: bool,
+    /// When the controllers were last told of the carriers, unless those have changed since.
+    told_in: Option<Epoch>,
+    /// The packets that each sender brought in a second before the flood, in order.
+    usual: Vec<(Sender, u64)>,
+    /// The seconds whose last reading left the whole flood in doubt.
+    pub(super) doubted: RangeSet<Epoch>,
+    /// What collectors have attributed to seconds whose alarms were lost.
+    unheard: BTreeMap<(Epoch, CollectorId), Volume>,
+    pub(super) details: Details,
+}
+
+fn insert(marks: &mut Vec<Mark>, mark: Mark) -> bool {
+    marks.binary_search(&mark).map_err(|place| marks.insert(place, mark)).is_err()
+}
+
+impl Flood {
+    pub(super) fn new(whole_from: Epoch) -> Self {
+        Self { from: whole_from, whole_from, ..Self::default() }
+    }
+
+    /// Who carried it, and the last second in which it may have been seen.
+    pub(super) fn known(&self) -> (Option<&Carriers>, Epoch) {
+        (
+            self.carriers.as_ref(),
+            self.carriers.as_ref().map_or(self.whole_from, |known| known.flooded_through),
+        )
+    }
+
+    /// Takes a second that is being read, and the target's load in it. Returns whether it was flooded.
+    pub(super) fn handle_second(
+        &mut self,
+        (target, epoch): (IpNet, Epoch),
+        load: f64,
+        absences: &[Absence],
+        sources: &Sources,
+    ) -> bool {
+        let classes = if self.classes.is_empty() { ClassSet::ALL } else { self.classes };
+        let brought = |epochs| {
+            let mut sums = BTreeMap::<Sender, u64>::new();
+            for ((collector, source), volume) in sources.detector.sources(target, epochs, classes) {
+                let exporter = source.and_then(|source| sources.streams.exporter_of(collector, source));
+                let sender = (collector_mark(sources.streams.name(collector)), exporter.map(exporter_mark));
+                *sums.entry(sender).or_default() += volume.packets.min(1 << 48);
+            }
+            Vec::from_iter(sums)
+        };
+        if self.onset == Some(epoch + 2) && load <= USUAL_LOAD && self.carriers.is_none() {
+            self.usual = brought(epoch..epoch + 1);
+        }
+        let is_flooded = load >= 1.0 || self.proved_in == Some(epoch);
+        if is_flooded {
+            // The busiest span reaches into the second before.
+            let is_onset = self.carriers.as_ref().is_none_or(|known| known.flooded_through < epoch - 1);
+            self.note_absences(epoch, absences);
+            (epoch - Epoch::from(is_onset)..=epoch)
+                .for_each(|second| self.note_carriers(&brought(second..second + 1)));
+        }
+        // A flow cache's records of the flood come at any time, and their source is soon forgotten.
+        if let Some((known, onset)) = self.carriers.as_ref().zip(self.onset)
+            && !known.unshown.is_empty()
+            && epoch > sources.epoch - DUE_SECONDS
+        {
+            let mut late = brought(onset..known.flooded_through + 1);
+            late.retain(|(sender, _)| known.unshown.iter().any(|it| overlap(*it, *sender)));
+            let seconds = (known.flooded_through + 1 - onset).max(1) as u64;
+            late.iter_mut().for_each(|(_, packets)| *packets = packets.div_ceil(seconds));
+            self.note_carriers(&late);
+        }
+        is_flooded
+    }
+
+    /// Whoever is heard in one of the flood's seconds has shown whether it carries any.
+    fn note_absences(&mut self, epoch: Epoch, absences: &[Absence]) {
+        let is_first = std::mem::take(&mut self.has_widened) || self.carriers.is_none();
+        let known = self.carriers.get_or_insert_default();
+        let unheard = absences.iter().filter(|it| !matches!(it.kind, Kind::Gap { .. })).map(|it| it.sender);
+        let mut unshown: Vec<_> =
+            unheard.filter(|it| is_first || known.unshown.iter().any(|was| overlap(*was, *it))).collect();
+        unshown.sort_unstable();
+        unshown.dedup();
+        if is_first || unshown != known.unshown {
+            self.told_in = None;
+        }
+        (known.unshown, known.flooded_through) = (unshown, known.flooded_through.max(epoch));
+    }
+
+    fn note_carriers(&mut self, brought: &[(Sender, u64)]) {
+        let Some(known) = &mut self.carriers else { return };
+        for &(sender, packets) in brought {
+            let at_collector = &self.usual[self.usual.partition_point(|(other, _)| other.0 < sender.0)..];
+            let alike = at_collector
+                .iter()
+                .take_while(|(other, _)| other.0 == sender.0)
+                .filter(|it| overlap(it.0, sender));
+            if packets as f64 > RISE * alike.map(|(_, usual)| *usual as f64).sum::<f64>() {
+                let is_new = insert(&mut known.collectors, sender.0)
+                    | sender.1.is_some_and(|it| insert(&mut known.exporters, it));
+                self.told_in.take_if(|_| is_new);
+                known.peaks[0] = known.peaks[0].max(sender.1.map_or(0, |_| packets));
+            }
+        }
+        known.peaks[1] =
+            known.peaks[1].max(brought.iter().map(|(_, packets)| *packets).fold(0, u64::saturating_add));
+    }
+
+    /// Takes what a collector has counted of the traffic that the rule matches. Its alarms name no routers for that.
+    pub(super) fn handle_attribution(
+        &mut self,
+        collector: CollectorId,
+        Attribution { epoch, detail, .. }: Attribution,
+        counted_part: impl Fn(IpAddr) -> f64,
+        sources: &Sources,
+    ) {
+        // Nobody knows yet whether a second was flooded if it has not been read, or its records have only now come.
+        let may_be_flooded = epoch <= self.known().1 + 1 || epoch < sources.epoch - DUE_SECONDS;
+        if may_be_flooded && self.onset.is_none_or(|onset| onset <= epoch) {
+            let mark = collector_mark(sources.streams.name(collector));
+            let each = detail
+                .exporters
+                .iter()
+                .map(|(address, volume)| ((mark, Some(exporter_mark(*address))), volume.packets));
+            self.note_carriers(&Vec::from_iter(each));
+        }
+        if sources.detector.has_heard(collector, epoch) != Some(true) {
+            let counted =
+                detail.exporters.iter().map(|(address, volume)| volume.times(counted_part(*address)));
+            *self.unheard.entry((epoch, collector)).or_default() += counted.sum();
+        }
+        if !detail.source_networks.is_empty() {
+            self.details.add(epoch, detail, counted_part);
+        }
+    }
+
+    /// About how much the rule matched at the collectors whose alarms of a second were lost.
+    pub(super) fn unheard_in(&self, epoch: Epoch, sources: &Sources) -> Volume {
+        let standing = self.unheard.range((epoch + 1 - ATTRIBUTION_STANDS, 0)..(epoch + 1, 0));
+        let latest: BTreeMap<_, _> = standing.map(|((_, collector), volume)| (*collector, *volume)).collect();
+        let lost = latest
+            .into_iter()
+            .filter(|(collector, _)| sources.detector.has_heard(*collector, epoch) != Some(true));
+        lost.map(|(_, volume)| volume).sum()
+    }
+
+    pub(super) fn poll_news(&mut self, now: Epoch) -> CarrierNews {
+        match &self.carriers {
+            None => CarrierNews::Wanted,
+            Some(_) if self.told_in.is_some_and(|told| (0..RETOLD_SECONDS).contains(&(now - told))) => {
+                CarrierNews::Unchanged
+            }
+            Some(known) => {
+                self.told_in = Some(now);
+                CarrierNews::Known(Box::new(known.clone()))
+            }
+        }
+    }
+
+    /// Makes a cover stand for another flood too.
+    pub(super) fn inherit(&mut self, theirs: Option<Carriers>) {
+        self.told_in = None;
+        self.carriers = self.carriers.take().zip(theirs).map(|(mut own, theirs)| {
+            let mut unshown = [&own.unshown[..], &theirs.unshown].concat();
+            unshown.sort_unstable();
+            unshown.dedup();
+            own.join(theirs);
+            Carriers { unshown, ..own }
+        });
+    }
+
+    pub(super) fn forget_before(&mut self, horizon: Epoch) {
+        while self
+            .unheard
+            .first_entry()
+            .filter(|first| first.key().0 < horizon)
+            .map(|first| first.remove())
+            .is_some()
+        {}
+        if self.doubted.first().is_some_and(|first| first.end <= horizon) {
+            self.doubted.remove(Epoch::MIN..horizon);
+        }
+    }
+}

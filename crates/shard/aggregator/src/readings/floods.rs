@@ -1,0 +1,243 @@
+//! Which targets a replica reads: those that have a rule, and the floods that it has proved without one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_account::cells::{Cells, around, inside};
+use floodwall_alarm::Detector;
+use floodwall_model::{ClassSet, Crossing, Epoch, Plan, subnet_of};
+use floodwall_wire::reading::Carriers;
+use ipnet::IpNet;
+
+use super::flood::Flood;
+use crate::windows::Windows;
+
+/// The most floods without a rule that are read. A storm can bring a hundred thousand.
+const MOST_UNRULED: usize = 2000;
+/// Such a flood is read until it has had this many quiet seconds in a row, by when its alert has ended.
+const UNRULED_SECONDS: Epoch = 72;
+/// Collectors send at least this many earlier seconds of a target that comes to be watched.
+const BACKFILLED_SECONDS: Epoch = 3;
+/// A flood is read from this many seconds before it was first over a limit.
+const LEAD_SECONDS: Epoch = 3;
+/// A target is kept for this long after its last second's window has settled.
+const LINGER_SECONDS: Epoch = 10;
+
+/// No rule ends sooner than this after its flood.
+const NEARLY_A_HOLD: Epoch = 50;
+/// The most proofs that wait for the next poll.
+const MOST_PROOFS: usize = 1 << 17;
+
+/// A target, the second in which it was over a limit, and the classes of its flood.
+type Proof = (IpNet, Epoch, ClassSet);
+
+#[derive(Default)]
+pub(crate) struct Floods {
+    pub(super) by_target: BTreeMap<IpNet, Flood>,
+    /// What each rule of the whole cluster matches.
+    rules: BTreeMap<IpNet, ClassSet>,
+    /// Those that are on neither a host nor a subnet.
+    wide_rules: BTreeSet<IpNet>,
+    /// The targets that are read and have no rule.
+    unruled: BTreeSet<IpNet>,
+    proofs: Vec<Proof>,
+    /// The targets to read in seconds that have had their turn.
+    pub(super) looks: BTreeSet<(Epoch, IpNet)>,
+}
+
+impl Floods {
+    pub(crate) fn rules(&self) -> &BTreeMap<IpNet, ClassSet> {
+        &self.rules
+    }
+
+    fn begin(&mut self, target: IpNet, detector: &mut Detector, now: Epoch) -> &mut Flood {
+        let flood = self.by_target.entry(target).or_insert_with(|| {
+            detector.set_reading(target, true);
+            let mut flood = Flood::new(now - BACKFILLED_SECONDS);
+            flood.onset = detector.onset(target);
+            flood.from = flood.onset.map_or(flood.from, |onset| flood.from.min(onset - LEAD_SECONDS));
+            flood.until = Some(flood.from - 1);
+            flood
+        });
+        if let Some(until) = flood.until.take() {
+            // The attacks around it have taken these seconds' traffic for their own.
+            for other in around(&self.by_target, target).map(|(wider, _)| wider).chain([target]) {
+                self.looks.extend((until + 1..now - 1).map(|epoch| (epoch, other)));
+            }
+        }
+        self.by_target.get_mut(&target).expect("it was just entered")
+    }
+
+    /// A target's flood. One that has no rule comes to be read, if there is room.
+    fn flood(&mut self, target: IpNet, detector: &mut Detector, now: Epoch) -> Option<&mut Flood> {
+        if !self.rules.contains_key(&target)
+            && self.unruled.len() < MOST_UNRULED
+            && self.unruled.insert(target)
+        {
+            self.begin(target, detector, now).matched = ClassSet::NONE;
+        }
+        self.by_target.get_mut(&target)
+    }
+
+    pub(crate) fn handle_carriers(
+        &mut self,
+        target: IpNet,
+        theirs: Carriers,
+        detector: &mut Detector,
+        now: Epoch,
+    ) {
+        match self.flood(target, detector, now).map(|flood| &mut flood.carriers) {
+            Some(Some(known)) => known.join(theirs),
+            Some(unknown) => *unknown = Some(theirs),
+            None => {}
+        }
+    }
+
+    /// It only takes note, since the proof is on its way to a filter.
+    pub(crate) fn handle_proof(&mut self, crossing: &Crossing) {
+        if self.proofs.len() < MOST_PROOFS {
+            self.proofs.push((crossing.target, crossing.span_end.plus_ms(-1).epoch(), crossing.classes));
+        }
+    }
+
+    pub(crate) fn take_in_proofs(&mut self, detector: &mut Detector, now: Epoch) {
+        std::mem::take(&mut self.proofs).into_iter().for_each(|proof| self.take_in(proof, detector, now));
+    }
+
+    fn take_in(&mut self, (target, epoch, classes): Proof, detector: &mut Detector, now: Epoch) {
+        let Some(flood) = self.flood(target, detector, now) else { return };
+        flood.has_widened |= !classes.without(flood.classes).is_empty();
+        flood.classes = flood.classes | classes.as_matched();
+        flood.onset = flood.onset.or(Some(epoch));
+        if flood.proved_in.replace(epoch) != Some(epoch) && epoch < now - 1 {
+            self.looks.insert((epoch, target));
+        }
+    }
+
+    /// Takes the rules that have begun, changed or ended. `is_here` says which targets are this shard's.
+    pub(crate) fn handle_rules(
+        &mut self,
+        changes: &[(IpNet, Option<ClassSet>)],
+        (plan, is_here): (&Plan, impl Fn(IpNet) -> bool),
+        detector: &mut Detector,
+        now: Epoch,
+    ) {
+        self.take_in_proofs(detector, now);
+        for (target, matched) in
+            changes.iter().filter_map(|(target, matched)| Some((*target, (*matched)?.as_matched())))
+        {
+            self.rules.insert(target, matched);
+            let is_wide = target != target.addr().into() && target != subnet_of(target.addr());
+            self.wide_rules.extend(is_wide.then_some(target));
+            self.unruled.remove(&target);
+            if !is_here(target) {
+                continue;
+            }
+            // A cover stands for the floods of the rules that it replaces, which the edges may have hidden for long. Other
+            // shards know those on their own pieces of it, and nobody knows those that were too many to read.
+            let is_cover = !self.by_target.contains_key(&target)
+                && !plan.is_spread(target)
+                && self.unruled.len() < MOST_UNRULED;
+            let inner =
+                inside(&self.by_target, target).take_while(|_| is_cover).filter(|(_, it)| it.until.is_none());
+            // One that has only just been proved passes its carriers on when it is read.
+            let carriers =
+                |flood: &Flood| flood.carriers.clone().or(flood.proved_in.map(|_| Default::default()));
+            let mut inherited = inner.map(|(_, flood)| carriers(flood)).collect::<Vec<_>>().into_iter();
+            let flood = self.begin(target, detector, now);
+            (flood.classes, flood.matched) = (flood.classes | matched, matched);
+            if let Some(first) = inherited.next() {
+                flood.carriers = first;
+                inherited.for_each(|theirs| flood.inherit(theirs));
+            }
+        }
+        for (target, _) in changes.iter().filter(|(_, matched)| matched.is_none()) {
+            self.rules.remove(target);
+            self.wide_rules.remove(target);
+            self.by_target.entry(*target).and_modify(|flood| _ = flood.until.get_or_insert(now + 1));
+        }
+    }
+
+    /// From `epoch` on, a new plan says which targets are this shard's.
+    pub(crate) fn handle_move(
+        &mut self,
+        epoch: Epoch,
+        is_here: impl Fn(IpNet) -> bool,
+        detector: &mut Detector,
+        now: Epoch,
+    ) {
+        for (target, flood) in self.by_target.iter_mut().filter(|(target, _)| !is_here(**target)) {
+            flood.until.get_or_insert(epoch - 1);
+            self.unruled.remove(target);
+        }
+        for (target, matched) in
+            Vec::from_iter(self.rules.iter().filter(|(it, _)| is_here(**it)).map(|(a, b)| (*a, *b)))
+        {
+            let flood = self.begin(target, detector, now);
+            (flood.classes, flood.matched) = (flood.classes | matched, matched);
+        }
+    }
+
+    /// Lets go of the floods that are over. Call it once a second.
+    pub(crate) fn tidy(&mut self, windows: &Windows, detector: &mut Detector, now: Epoch) {
+        let is_over = |target: &IpNet| {
+            let flood = &self.by_target[target];
+            let since = flood
+                .known()
+                .1
+                .max(flood.proved_in.unwrap_or(flood.whole_from))
+                .max(windows.horizon() - UNRULED_SECONDS);
+            since < now && flood.doubted.gaps(&(since..now)).any(|run| run.end - run.start >= UNRULED_SECONDS)
+        };
+        for target in Vec::from_iter(self.unruled.extract_if(.., is_over)) {
+            self.by_target.entry(target).and_modify(|flood| flood.until = Some(now));
+        }
+        let settled_before =
+            windows.ledgers.iter().find(|(_, it)| it.is_pending()).map_or(now, |(epoch, _)| *epoch);
+        self.by_target.retain(|target, flood| {
+            flood.forget_before(windows.horizon() - UNRULED_SECONDS);
+            let is_read =
+                flood.until.is_none_or(|until| (settled_before - LINGER_SECONDS..=now + 1).contains(&until));
+            if !is_read {
+                detector.set_reading(*target, false);
+            }
+            is_read
+        });
+    }
+
+    /// The floods that have just come back under rules which may be about to end, and which the detector does not judge.
+    pub(crate) fn returned(&self, detector: &Detector, now: Epoch) -> Vec<Crossing> {
+        let is_due = |target: &&IpNet| {
+            self.by_target.get(target).is_some_and(|it| now - it.known().1 >= NEARLY_A_HOLD)
+        };
+        self.wide_rules.iter().filter(is_due).filter_map(|target| detector.flood_is_back(*target)).collect()
+    }
+
+    /// Tells the cover around a flood without a rule of its own who has carried that.
+    pub(super) fn pass_to_cover(&mut self, target: IpNet) {
+        if !self.rules.contains_key(&target)
+            && let Some(carriers) = self.by_target.get(&target).and_then(|flood| flood.carriers.as_ref())
+            && let Some((cover, _)) = around(&self.rules, target).next()
+        {
+            let carriers = carriers.clone();
+            self.by_target.entry(cover).and_modify(|cover| cover.inherit(Some(carriers)));
+        }
+    }
+
+    /// The cells of a target in a second, among the attacks that had not ended by then.
+    pub(super) fn cells(&self, target: IpNet, epoch: Epoch, plan: &Plan) -> Cells {
+        let row_of = |prefix| plan.customers.row_around(prefix).map(|row| row.prefix);
+        let row = row_of(target);
+        let is_in_row = |wider: &IpNet| row.is_some_and(|row| row.contains(wider));
+        let floods = around(&self.by_target, target)
+            .take_while(|(it, _)| is_in_row(it))
+            .chain(inside(&self.by_target, target));
+        let floods = floods.filter(|(_, flood)| flood.until.is_none_or(|until| epoch <= until));
+        let rules = around(&self.rules, target)
+            .take_while(|(it, _)| is_in_row(it))
+            .chain(inside(&self.rules, target));
+        let others =
+            floods.map(|(other, flood)| (other, flood.matched)).chain(rules.map(|(other, it)| (other, *it)));
+        let others: BTreeMap<_, _> = others.filter(|(other, _)| row_of(*other) == row).collect();
+        Cells::of((target, self.by_target.get(&target).map_or(ClassSet::NONE, |flood| flood.matched)), others)
+    }
+}

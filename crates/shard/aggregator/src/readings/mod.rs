@@ -1,0 +1,221 @@
+//! Tells the controllers' accounts how every attack of the shard fared in each second.
+//!
+//! A second is read about two seconds after its end, whether or not its window has settled, and again each time that the
+//! settled window changes. A target whose flood it left in doubt is read again as soon as that doubt is gone.
+
+mod absences;
+mod detail;
+mod doubt;
+mod flood;
+mod floods;
+mod mending;
+mod sheet;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::ops::Bound::{self, Excluded, Unbounded};
+use std::time::Duration;
+
+use floodwall_alarm::Detector;
+use floodwall_model::{Epoch, Instant, Plan, Plans, ShardId};
+use floodwall_wire::delta::{ATTRIBUTION_STANDS, Attribution};
+use floodwall_wire::evidence::Evidence;
+use ipnet::IpNet;
+
+use self::absences::Absences;
+use self::doubt::weigh;
+use self::floods::Floods;
+pub use self::mending::Mending;
+use self::sheet::Sheet;
+use crate::siblings::Siblings;
+use crate::streams::{CollectorId, Streams};
+use crate::window::Window;
+use crate::windows::Windows;
+
+/// A settled window is read this long after its end, which gives its totals time to arrive.
+const READ_SETTLED: Duration = Duration::from_millis(1500);
+/// An open one waits a little longer, since most settle by then and need only one reading.
+const READ_OPEN: Duration = Duration::from_millis(2400);
+/// The least time between two readings of one second.
+const READ_AGAIN: Duration = Duration::from_secs(1);
+/// The least time between two reviews of the doubts, for each flood.
+const REVIEW: Duration = Duration::from_micros(30);
+/// The most seconds read in one poll, so that a backlog of them does not hold up detection.
+const SECONDS_PER_POLL: usize = 2;
+/// The readings that are due are spread over this many polls, as making all at once would hold up detection and answers.
+const POLLS: usize = 5;
+/// A replica that is behind makes no more than this.
+const FEWEST_PER_POLL: usize = 16;
+
+/// Whether a shard reads a target. The first reads one whose row has been removed, so that its rule can still go quiet.
+pub(crate) fn reads(shard: ShardId, plan: &Plan, target: IpNet) -> bool {
+    shard == plan.shard_for(target).unwrap_or(0)
+}
+
+/// What a reading is made from, beside the window itself.
+pub(crate) struct Sources<'a> {
+    pub(crate) shard: ShardId,
+    pub(crate) plans: &'a Plans,
+    pub(crate) detector: &'a Detector,
+    /// Those of the plan.
+    pub(crate) collectors: &'a [CollectorId],
+    pub(crate) streams: &'a Streams,
+    pub(crate) siblings: &'a Siblings,
+    pub(crate) now: Instant,
+    pub(crate) epoch: Epoch,
+    /// The replica has no time to spare.
+    pub(crate) is_behind: bool,
+}
+
+/// What one poll has read.
+#[derive(Default)]
+pub(crate) struct Read {
+    pub(crate) evidence: Vec<Evidence>,
+    pub(crate) mendings: Vec<Mending>,
+}
+
+pub(crate) struct Readings {
+    pub(crate) floods: Floods,
+    absences: Absences,
+    started_at: Instant,
+    /// When each second last had its turn, and the version of its window then.
+    read: BTreeMap<Epoch, (Instant, u64)>,
+    /// The seconds that are being read, each with the last target that has been.
+    turns: VecDeque<(Epoch, Bound<IpNet>)>,
+    per_poll: usize,
+    reviewed_at: Instant,
+}
+
+impl Readings {
+    pub(crate) fn new(now: Instant) -> Self {
+        let (floods, absences, read, turns) = Default::default();
+        Self { floods, absences, started_at: now, read, turns, per_poll: FEWEST_PER_POLL, reviewed_at: now }
+    }
+
+    /// `counted_part` tells how much of each exporter's records are no copies.
+    pub(crate) fn handle_attribution(
+        &mut self,
+        collector: CollectorId,
+        attribution @ Attribution { target, epoch, .. }: Attribution,
+        counted_part: impl Fn(IpAddr) -> f64,
+        sources: &Sources,
+    ) {
+        let Some(flood) = self.floods.by_target.get_mut(&target).filter(|it| it.from <= epoch) else {
+            return;
+        };
+        let is_unheard = sources.detector.has_heard(collector, epoch) != Some(true);
+        flood.handle_attribution(collector, attribution, counted_part, sources);
+        // The windows of a cut may have been mended and read before this was resent.
+        let stands = (epoch..epoch + ATTRIBUTION_STANDS).filter(|_| is_unheard);
+        self.floods.looks.extend(stands.map(|epoch| (epoch, target)));
+    }
+
+    pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Read {
+        if self.turns.is_empty() {
+            self.begin_turns(windows, sources);
+        }
+        if sources.now - self.reviewed_at >= REVIEW * self.floods.by_target.len() as u32 && !sources.is_behind
+        {
+            self.reviewed_at = sources.now;
+            self.read.retain(|epoch, _| windows.ledgers.contains_key(epoch));
+            self.review_doubts(windows, sources);
+        }
+        let mut read = Read::default();
+        let most = |due: usize| if sources.is_behind { FEWEST_PER_POLL } else { due.max(FEWEST_PER_POLL) };
+        self.take_looks(
+            most(self.floods.looks.len().div_ceil(POLLS).max(4 * FEWEST_PER_POLL)),
+            windows,
+            sources,
+            &mut read,
+        );
+        self.take_turns(most(self.per_poll), windows, sources, &mut read);
+        read
+    }
+
+    fn is_due(&self, epoch: Epoch, window: &Window, sources: &Sources) -> bool {
+        let now = sources.now;
+        match self.read.get(&epoch) {
+            None if window.is_pending() => now - window.ends_at >= READ_OPEN,
+            None => now - window.ends_at >= READ_SETTLED,
+            // Windows that are being mended change all the time.
+            Some(_) if window.is_pending() || sources.is_behind => false,
+            Some((at, version)) => now - *at >= READ_AGAIN && *version != window.version,
+        }
+    }
+
+    /// Lines up the newest seconds that are due.
+    fn begin_turns(&mut self, windows: &Windows, sources: &Sources) {
+        // Earlier windows lack deltas that went to the replica's previous life.
+        let whole_from = self.started_at + READ_SETTLED;
+        let is_due = |(epoch, window): &(&Epoch, &Window)| {
+            window.ends_at >= whole_from && self.is_due(**epoch, window, sources)
+        };
+        let due: Vec<_> = windows.ledgers.iter().rev().filter(is_due).collect();
+        self.per_poll = (self.floods.by_target.len() * due.len()).div_ceil(POLLS);
+        for (epoch, window) in due.into_iter().take(SECONDS_PER_POLL).rev() {
+            // A replica that is behind mends nothing, so it reads the second again later.
+            self.read.insert(*epoch, (sources.now, if sources.is_behind { 0 } else { window.version }));
+            self.turns.push_back((*epoch, Unbounded));
+        }
+    }
+
+    fn take_turns(&mut self, mut left: usize, windows: &Windows, sources: &Sources, read: &mut Read) {
+        while left > 0
+            && let Some((epoch, after)) = self.turns.pop_front()
+        {
+            let mut rest = self.floods.by_target.range((after, Unbounded)).map(|(target, _)| *target);
+            let targets = Vec::from_iter(rest.by_ref().take(left));
+            left -= targets.len();
+            if let Some(last) = targets.last().filter(|_| rest.next().is_some()) {
+                self.turns.push_front((epoch, Excluded(*last)));
+            }
+            self.read_second(epoch, &targets, windows, sources, read);
+        }
+    }
+
+    /// A second that has not had its turn needs no look.
+    fn take_looks(&mut self, most: usize, windows: &Windows, sources: &Sources, read: &mut Read) {
+        let looks = std::iter::from_fn(|| self.floods.looks.pop_first());
+        let looks = Vec::from_iter(looks.filter(|(epoch, _)| self.read.contains_key(epoch)).take(most));
+        for of_second in looks.chunk_by(|one, other| one.0 == other.0) {
+            let targets = Vec::from_iter(of_second.iter().map(|(_, target)| *target));
+            self.read_second(of_second[0].0, &targets, windows, sources, read);
+        }
+    }
+
+    fn read_second(
+        &mut self,
+        epoch: Epoch,
+        targets: &[IpNet],
+        windows: &Windows,
+        sources: &Sources,
+        read: &mut Read,
+    ) {
+        let Some(window) = windows.ledgers.get(&epoch) else { return };
+        let mut sheet = Sheet::new(epoch, window, self.absences.of(epoch, window, sources), sources);
+        targets.iter().for_each(|target| sheet.add(*target, &mut self.floods));
+        sheet.finish(read);
+    }
+
+    /// Finds the doubts that are gone although their windows have not changed: a flow cache has reported, the siblings have
+    /// confirmed a silence, or the carriers have become known. They go from the start of a run of seconds.
+    fn review_doubts(&mut self, windows: &Windows, sources: &Sources) {
+        let mut absences = BTreeMap::new();
+        let Some(oldest) = self.read.keys().next().copied() else { return };
+        for (target, flood) in &self.floods.by_target {
+            let mut is_gone = |epoch: &Epoch| {
+                windows.ledgers.get(epoch).is_some_and(|window| {
+                    let absences =
+                        absences.entry(*epoch).or_insert_with(|| self.absences.of(*epoch, window, sources));
+                    weigh(absences.iter().enumerate(), flood.known(), [*epoch, sources.epoch])
+                        .lacking
+                        .is_some()
+                })
+            };
+            for run in flood.doubted.iter() {
+                let gone = (run.start.max(oldest)..run.end).take_while(&mut is_gone);
+                self.floods.looks.extend(gone.map(|epoch| (epoch, *target)));
+            }
+        }
+    }
+}

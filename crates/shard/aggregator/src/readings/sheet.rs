@@ -1,0 +1,146 @@
+//! One second's readings, as they are made.
+
+use std::sync::Arc;
+
+use floodwall_account::cells::Cells;
+use floodwall_alarm::Seen;
+use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::query::Status;
+use floodwall_wire::reading::{Export, Reading, Readings};
+use ipnet::IpNet;
+
+use super::absences::Absence;
+use super::doubt::{Doubt, weigh};
+use super::floods::Floods;
+use super::mending::{Lacking, Mending};
+use super::{Read, Sources};
+use crate::window::Window;
+
+pub(super) struct Sheet<'a> {
+    epoch: Epoch,
+    window: &'a Window,
+    absences: Vec<Absence>,
+    sources: &'a Sources<'a>,
+    plan: &'a Arc<Plan>,
+    readings: Vec<Reading>,
+    /// The absences that the readings name, by their places.
+    named: Vec<usize>,
+    to_mend: Vec<Lacking>,
+}
+
+impl<'a> Sheet<'a> {
+    pub(super) fn new(
+        epoch: Epoch,
+        window: &'a Window,
+        absences: Vec<Absence>,
+        sources: &'a Sources<'a>,
+    ) -> Self {
+        let (readings, named, to_mend) = Default::default();
+        Self { epoch, window, absences, sources, plan: sources.plans.at(epoch), readings, named, to_mend }
+    }
+
+    pub(super) fn add(&mut self, target: IpNet, floods: &mut Floods) {
+        let Self { epoch, window, sources, .. } = *self;
+        let is_read = floods
+            .by_target
+            .get(&target)
+            .is_some_and(|it| (it.from..=it.until.unwrap_or(Epoch::MAX)).contains(&epoch));
+        if !is_read || !super::reads(sources.shard, self.plan, target) {
+            return;
+        }
+        let cells = floods.cells(target, epoch, self.plan);
+        let flood = floods.by_target.get_mut(&target).expect("it is read");
+        let seen = sources.detector.reading(target, epoch);
+        let Traffic { own, judged, inner_rows } = Traffic::of((target, epoch), &seen, &cells, sources);
+        let is_flooded = flood.handle_second((target, epoch), seen.load, &self.absences, sources);
+
+        let absences = || self.absences.iter().enumerate();
+        let Doubt { lacking, causes } = weigh(absences(), flood.known(), [epoch, sources.epoch]);
+        let is_watched = epoch >= flood.whole_from;
+        match lacking {
+            None => flood.doubted.insert(epoch..epoch + 1),
+            Some(_) if flood.doubted.contains(&epoch) => flood.doubted.remove(epoch..epoch + 1),
+            Some(_) => {}
+        }
+        let has_all_alarms = is_watched && !self.absences.iter().any(|it| it.is_counted);
+        if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
+            let lacking =
+                weigh(absences().filter(|(_, it)| !it.is_counted), flood.known(), [epoch, sources.epoch])
+                    .lacking;
+            self.to_mend.push(Lacking { target, cells: cells.clone(), own: own.clone(), lacking });
+        }
+        let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
+        let export = Export {
+            own,
+            more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
+            inner_attacks: cells.inner_attacks() as u32,
+            judged: ByClass::from_iter(judged.into_iter().chain(unheard)),
+            lacking: lacking.filter(|_| is_watched),
+            busiest: seen.busiest.into_iter().map(|(level, it)| (level, it.into_iter().collect())).collect(),
+            inner_rows,
+        };
+        let (detail, carriers) = (flood.details.take(epoch), flood.poll_news(sources.epoch));
+        let missing = causes.into_iter().filter_map(|place| self.name(place)).collect();
+        self.readings.push(Reading { target, export, missing, detail, carriers });
+        if is_flooded {
+            floods.pass_to_cover(target);
+        }
+    }
+
+    /// The place of an absence among those that are named.
+    fn name(&mut self, place: usize) -> Option<u16> {
+        let is_same = |named: &usize| self.absences[*named].lack == self.absences[place].lack;
+        let index = self.named.iter().position(is_same).unwrap_or_else(|| {
+            self.named.push(place);
+            self.named.len() - 1
+        });
+        index.try_into().ok()
+    }
+
+    pub(super) fn finish(self, read: &mut Read) {
+        let Self { epoch, window, absences, sources, plan, mut readings, named, to_mend } = self;
+        readings.iter_mut().for_each(|reading| reading.missing.dedup());
+        let missing = named
+            .into_iter()
+            .map(|place| absences[place].lack.describe(sources.streams, sources.shard))
+            .collect();
+        let is_all_heard = !absences.iter().any(Absence::is_whole);
+        read.evidence.push(Evidence::Readings(Readings { epoch, is_all_heard, missing, readings }));
+        if !to_mend.is_empty() {
+            let is_complete = window.status == Status::Complete;
+            read.mendings.push(Mending { epoch, plan: plan.clone(), is_complete, targets: to_mend });
+        }
+    }
+}
+
+/// The fields of an [`Export`] that have these names.
+struct Traffic {
+    own: ByClass,
+    judged: Vec<(Class, Volume)>,
+    inner_rows: ByClass,
+}
+
+impl Traffic {
+    fn of(
+        (target, epoch): (IpNet, Epoch),
+        seen: &Seen,
+        cells: &Cells,
+        &Sources { detector, plans, .. }: &Sources,
+    ) -> Self {
+        if target.prefix_len() == target.max_prefix_len() {
+            let own =
+                seen.in_second.iter().copied().filter(|(class, _)| cells.classes_at(target).contains(*class));
+            return Self { own: own.collect(), judged: seen.classes.clone(), inner_rows: ByClass::default() };
+        }
+        let (with_unruled, permit) =
+            (detector.with_unruled(target, epoch), floodwall_policy::permit(plans.at(epoch), target));
+        Self {
+            own: detector.traffic(target, epoch, |part| cells.classes_at(part)),
+            judged: if with_unruled.is_empty() { seen.classes.clone() } else { with_unruled },
+            inner_rows: permit
+                .map(|permit| detector.inner_rows(target, epoch, &permit.except))
+                .unwrap_or_default(),
+        }
+    }
+}

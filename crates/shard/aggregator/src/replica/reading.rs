@@ -1,0 +1,108 @@
+//! A replica's part in the account: it reads the targets of rules and of its own proofs.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::ClassSet;
+use floodwall_wire::delta::Attribution;
+use floodwall_wire::evidence::Evidence;
+use floodwall_wire::reading::Carriers;
+use ipnet::IpNet;
+
+use super::{Output, Replica};
+use crate::Now;
+use crate::dual::Arbiter;
+use crate::readings::{Readings, Sources, reads};
+use crate::streams::CollectorId;
+use crate::windows::Windows;
+
+/// How often the targets that the detector does not judge are looked at for a flood that is back.
+const LOOK_OUT_MS: i64 = 200;
+
+impl Replica {
+    /// Takes the whole committed rule set: each target, and what its rule matches.
+    pub fn handle_rules(&mut self, version: u64, rules: BTreeMap<IpNet, ClassSet>) {
+        self.rules_version = version;
+        let before = self.readings.floods.rules();
+        let put = rules.iter().filter(|(target, classes)| before.get(target) != Some(&classes.as_matched()));
+        let removed =
+            before.keys().filter(|target| !rules.contains_key(target)).map(|target| (*target, None));
+        let changes: Vec<_> = put.map(|(target, classes)| (*target, Some(*classes))).chain(removed).collect();
+        let here = (&*self.reading_plan, |target| reads(self.shard, &self.reading_plan, target));
+        self.readings.floods.handle_rules(&changes, here, &mut self.detector, self.ticked.time.epoch());
+        self.detector.set_rules(&rules);
+    }
+
+    /// Takes what a controller knows of who carried some floods.
+    pub fn handle_carriers(&mut self, carriers: Vec<(IpNet, Carriers)>) {
+        for (target, carriers) in carriers {
+            self.readings.floods.handle_carriers(
+                target,
+                carriers,
+                &mut self.detector,
+                self.ticked.time.epoch(),
+            );
+        }
+    }
+
+    pub(super) fn handle_attributions(
+        &mut self,
+        collector: CollectorId,
+        attributions: Vec<Attribution>,
+        now: Now,
+    ) {
+        let (readings, sources, _, arbiter) = self.for_reading(now);
+        for attribution in attributions {
+            let counted_part = |exporter| arbiter.counted_part(collector, exporter);
+            readings.handle_attribution(collector, attribution, counted_part, &sources);
+        }
+    }
+
+    /// Reads the seconds that are due.
+    pub(super) fn read(&mut self, now: Now) {
+        self.readings.floods.take_in_proofs(&mut self.detector, now.time.epoch());
+        if now.time.0 / LOOK_OUT_MS != self.ticked.time.0 / LOOK_OUT_MS && !self.is_behind {
+            let crossings = self.readings.floods.returned(&self.detector, now.time.epoch());
+            let evidence = (!crossings.is_empty())
+                .then_some(Evidence::Crossings { rules_version: self.rules_version, crossings });
+            self.outputs.extend(evidence.map(Output::Evidence));
+        }
+        let (readings, sources, windows, _) = self.for_reading(now);
+        let read = readings.poll(windows, &sources);
+        self.outputs.extend(read.evidence.into_iter().map(Output::Evidence));
+        for mending in read.mendings {
+            let counts = self.windows.snapshot(mending.epoch);
+            self.outputs.push_back(Output::Mend(mending, counts));
+        }
+    }
+
+    /// Follows the plan, and lets go of the floods that are over.
+    pub(super) fn tidy_readings(&mut self, now: Now) {
+        let (epoch, floods) = (now.time.epoch(), &mut self.readings.floods);
+        let plan = self.plans.at(epoch - 2);
+        if plan.version != self.reading_plan.version {
+            self.reading_plan = plan.clone();
+            floods.handle_move(
+                plan.from,
+                |target| reads(self.shard, plan, target),
+                &mut self.detector,
+                epoch,
+            );
+        }
+        floods.tidy(&self.windows, &mut self.detector, epoch);
+    }
+
+    fn for_reading(&mut self, now: Now) -> (&mut Readings, Sources<'_>, &Windows, &Arbiter) {
+        let sources = Sources {
+            shard: self.shard,
+            plans: &self.plans,
+            detector: &self.detector,
+            collectors: &self.collectors[&self.plans.at(now.time.epoch() - 2).version],
+            streams: &self.streams,
+            siblings: &self.siblings,
+            now: now.instant,
+            epoch: now.time.epoch(),
+            is_behind: self.is_behind,
+        };
+        (&mut self.readings, sources, &self.windows, &self.arbiter)
+    }
+}
