@@ -3,7 +3,7 @@
 Input: an nftables edge and a FlowSpec edge under each release in turn (`floodwall-0.3.0` and the others on the PATH), with
 rules on a host, and on a /24 that spares a never-block address and another customer. Every node is then upgraded, as
 docs/upgrading.md says. Real packets are sent throughout, and the router is asked after each update. With --control the
-nodes are only restarted.
+nodes are only restarted. From 0.5.0, the enforcers come back on stale files, in which their edges are simulated.
 
 Right: at every moment both edges drop what the rules match, and nothing that they spare. The rules end up `installed`.
 """
@@ -48,9 +48,15 @@ for number, release in enumerate(["floodwall-0.3.0", "floodwall-0.4.0", "floodwa
         need(is_installed, 30, "the rules")
         time.sleep(3)
         watched, cluster.binary = release, cluster.binary if CONTROL else new
+        present, stale = cluster.dir, cluster.root + "/stale"
+        cluster.dir = shutil.copytree(present, stale, ignore=shutil.ignore_patterns("data"))
+        os.symlink(present + "/data", stale + "/data")
+        cluster.edit(lambda text: re.sub(r"(?m)^edge = .*", "", text))
         for step in (cluster.stop, cluster.start):
             for name in cluster.nodes:
+                cluster.dir = stale if "enforcer" in name and "0.5.0" in release and not CONTROL else present
                 step(name)
+        cluster.dir = present
         cluster.wait_ready()
         time.sleep(3)
         if not wait_for(lambda router=router: is_installed() and CONTROL == ("pass" in router.flows().values()), 30):

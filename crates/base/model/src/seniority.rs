@@ -11,6 +11,8 @@ use crate::ClassSet;
 pub struct Seniority {
     /// Oldest first. A part that none of them touches is not committed yet.
     pub grants: Vec<Grant>,
+    /// The pieces that were cut off another when the filter came to spare more, and in which version. Sorted.
+    pub offcuts: Vec<(IpNet, u64)>,
     /// Its grants from before this version go ahead of other filters', because it was large when routes became scarcer.
     pub favoured_before: u64,
 }
@@ -39,6 +41,11 @@ impl Seniority {
             self.grants.reserve_exact(1);
             self.grants.insert(self.grants.partition_point(|old| old.version <= new.version), new);
         }
+    }
+
+    /// The version before which a piece has no turn, whatever its grants.
+    pub fn cut_in(&self, piece: IpNet) -> u64 {
+        self.offcuts.binary_search_by_key(&piece, |(piece, _)| *piece).map_or(0, |at| self.offcuts[at].1)
     }
 
     pub fn is_large(&self) -> bool {

@@ -13,20 +13,7 @@ use crate::remainder;
 pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
     new.seniority = old.seniority.clone();
     if new.except != old.except {
-        // A piece that is cut up leaves its place to the widest of its parts.
-        let pieces = remainder(old.target, &old.except).into_iter().filter_map(|piece| {
-            Some((piece, remainder(piece, &new.except).into_iter().min_by_key(IpNet::prefix_len)?))
-        });
-        new.seniority.grants.clear();
-        for (piece, range) in pieces {
-            let of_piece = old
-                .seniority
-                .grants
-                .iter()
-                .filter(|it| it.range.contains(&piece) || piece.contains(&it.range));
-            new.seniority.grants.extend(of_piece.map(|grant| Grant { range, ..*grant }));
-        }
-        new.seniority.grants.sort_by_key(|grant| grant.version);
+        new.seniority.offcuts = offcuts(new, old, version);
     }
     if old.classes == ClassSet::ALL && new.classes != ClassSet::ALL {
         // All protocols took one route.
@@ -34,6 +21,26 @@ pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
         new.seniority.grants.iter_mut().for_each(|grant| grant.classes = first);
     }
     begin(new, [], version, false);
+}
+
+/// A piece that is cut up leaves its turn to the widest of its parts. Pieces that join leave theirs to the whole.
+fn offcuts(new: &Filter, old: &Filter, version: u64) -> Vec<(IpNet, u64)> {
+    let (before, after) = (remainder(old.target, &old.except), remainder(new.target, &new.except));
+    let origin = |piece: &IpNet| {
+        before[..before.partition_point(|it| it <= piece)].last().copied().filter(|it| it.contains(piece))
+    };
+    let mut offcuts = Vec::new();
+    for parts in after.chunk_by(|one, next| origin(one) == origin(next)) {
+        let widest = parts.iter().min_by_key(|part| part.prefix_len());
+        let turn = |part: &IpNet| {
+            let joined =
+                before[before.partition_point(|it| it < part)..].iter().take_while(|it| part.contains(*it));
+            let givers = origin(part).filter(|_| Some(part) == widest).into_iter().chain(joined.copied());
+            givers.map(|piece| old.seniority.cut_in(piece)).min().unwrap_or(version)
+        };
+        offcuts.extend(parts.iter().map(|part| (*part, turn(part))).filter(|(_, turn)| *turn > 0));
+    }
+    offcuts
 }
 
 /// Dates from `version` whatever of a filter has no seniority. The pieces that hold its `floods` come first.
@@ -52,6 +59,8 @@ pub fn inherit(cover: &mut Filter, member: &Filter) {
         let range = piece_around(grant.range, cover);
         cover.seniority.grant(Grant { range, ..*grant });
     }
+    cover.seniority.offcuts.extend(&member.seniority.offcuts);
+    cover.seniority.offcuts.sort();
     cover.seniority.favoured_before = cover.seniority.favoured_before.max(member.seniority.favoured_before);
 }
 

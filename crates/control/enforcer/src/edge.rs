@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Settings;
-use floodwall_model::{ClassSet, Filter, Match, Mitigation, Volume};
+use floodwall_model::{ClassSet, Filter, Instant, Match, Mitigation, Volume};
 use floodwall_policy::{Guard, seniority};
 use floodwall_wire::drops::Scope;
 use floodwall_wire::edge::Part;
@@ -27,6 +27,8 @@ use crate::installed::Shortfall;
 use crate::wanted::{Authority, Budget, Filters, Order};
 
 const INSPECT_EVERY: Duration = Duration::from_secs(1);
+/// A new order cuts a reading short, unless the last whole one began longer ago than this.
+const READ_WITHIN: Duration = Duration::from_millis(1400);
 /// An edge that takes longer than this to be read and set has failed.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// What is not committed yet takes its turn after all that is, as if its versions began here.
@@ -157,6 +159,10 @@ pub(crate) struct Keeper {
     order: Option<Order>,
     /// This process has begun to set the edge.
     has_applied: bool,
+    /// An order has come that has not been applied.
+    has_news: bool,
+    is_reading_due: bool,
+    read_at: Instant,
 }
 
 /// Whether a kind of edge does anything for a filter.
@@ -203,6 +209,9 @@ impl Keeper {
             changed,
             order: None,
             has_applied: false,
+            has_news: false,
+            is_reading_due: false,
+            read_at: Instant::default(),
         }
     }
 
@@ -238,9 +247,9 @@ impl Keeper {
         while self.handle.installed().binding.settings == self.settings {
             tokio::select! {
                 biased;
-                _ = ticker.tick() => is_known = false,
+                _ = ticker.tick() => self.is_reading_due = true,
                 Some(order) = self.orders.recv() => self.handle_order(order),
-                () = async {}, if is_known && !edge.is_read() => {}
+                () = async {}, if is_known && (self.has_news || self.is_reading_due) => {}
             }
             self.take_orders();
             let result = tokio::time::timeout(PATIENCE, self.reconcile(&mut edge, is_known)).await;
@@ -264,32 +273,39 @@ impl Keeper {
     }
 
     async fn reconcile(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<(), EdgeError> {
-        if !is_known {
-            self.count(edge.inspect().await?);
-            self.handle.installed().has_answered = true;
+        if !is_known || !self.has_news {
+            self.is_reading_due = !self.read(edge, is_known).await?;
         }
         self.take_orders();
+        self.has_news = false;
         let Some(order) = self.order.clone() else { return Ok(()) };
         edge.compile(&self.filters, Terms::of(&order));
         self.has_applied |= order.authority > Authority::Saved || edge.is_empty() || edge.seems_to_agree();
         if self.has_applied {
             edge.apply(Terms::of(&order)).await?;
         }
-        if !edge.is_read() {
-            // The next block need not wait for this reading, except once a second.
-            tokio::select! {
-                biased;
-                Some(order) = self.orders.recv(), if is_known => {
-                    self.handle_order(order);
-                    return Ok(());
-                }
-                drops = edge.inspect() => self.count(drops?),
-            }
+        if (self.is_reading_due || !edge.is_read()) && !self.read(edge, is_known).await? {
+            return Ok(());
         }
         self.note_what_is_installed(edge, &order);
         let early = std::mem::take(&mut self.early_drops);
         self.pass_on(early);
         edge.check()
+    }
+
+    /// Returns whether the reading was finished. That of a full edge is slow, and the next block should not wait for it.
+    async fn read(&mut self, edge: &mut impl Edge, is_known: bool) -> Result<bool, EdgeError> {
+        let began = self.handle.clock.instant();
+        tokio::select! {
+            biased;
+            Some(order) = self.orders.recv(), if is_known && began - self.read_at < READ_WITHIN => {
+                self.handle_order(order);
+                return Ok(false);
+            }
+            drops = edge.inspect() => self.count(drops?),
+        }
+        (self.read_at, self.handle.installed().has_answered) = (began, true);
+        Ok(true)
     }
 
     fn count(&mut self, drops: Vec<Counted>) {
@@ -363,7 +379,7 @@ impl Keeper {
                 seniority::begin(Arc::make_mut(filter), [], UNCOMMITTED + self.arrivals, true);
             }
         }
-        self.order = Some(order);
+        (self.order, self.has_news) = (Some(order), true);
     }
 
     /// Gives what is provisional in a filter a turn for routes, in the order in which it came.

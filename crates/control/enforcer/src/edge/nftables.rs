@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
 
-use floodwall_model::Volume;
+use floodwall_model::{Match, Volume};
 use ipnet::IpNet;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -35,9 +35,14 @@ const PRIORITY: i64 = -450;
 pub(super) struct Nftables {
     /// The filters' chains, by name.
     wanted: BTreeMap<String, Chain>,
+    /// What each of them was made from.
+    sources: BTreeMap<IpNet, Source>,
     table: Known,
     has_written: bool,
 }
+
+/// A filter's spared ranges, its matches and the cells inside it.
+type Source = (Vec<IpNet>, Vec<Match>, Vec<IpNet>);
 
 /// The table as it was last listed, with the changes since.
 #[derive(Debug, Default)]
@@ -71,6 +76,7 @@ impl Edge for Nftables {
     }
 
     fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
+        let (mut old, sources) = (std::mem::take(&mut self.wanted), std::mem::take(&mut self.sources));
         let chains = filters.iter().map(|(&target, filter)| {
             let narrower = filters.range(target..).skip(1).map(|(inner, _)| *inner);
             let cells =
@@ -80,8 +86,10 @@ impl Edge for Nftables {
                 before.last().is_some_and(|spared| spared.contains(cell))
             };
             let cells: Vec<_> = cells.filter(|cell| !is_spared(cell)).take(MOST_CELLS + 1).collect();
-            let matches = matches_of(filter, terms.trusted).collect();
-            (chain_name(target), Chain::filter(target, &filter.except, matches, &cells))
+            let source = (filter.except.clone(), matches_of(filter, terms.trusted).collect(), cells);
+            let (name, source) = (chain_name(target), &*self.sources.entry(target).or_insert(source));
+            let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
+            (name, chain.unwrap_or_else(|| Chain::filter(target, &source.0, source.1.clone(), &source.2)))
         });
         self.wanted = chains.collect();
     }

@@ -132,6 +132,7 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
             for is_large in [false, true] {
                 let Some(grant) = seniority.oldest(piece, part.classes(), is_large) else { continue };
                 let Grant { version, classes, .. } = seniority.grants[grant];
+                let version = version.max(seniority.cut_in(piece));
                 let is_favoured = is_large && version < seniority.favoured_before;
                 claims.push(Claim {
                     rank: (!is_favoured, version, filter.target, grant),

@@ -270,6 +270,24 @@ fn a_prefix_with_many_holes_takes_what_is_free_and_shuts_no_later_flood_out() {
         [true, false, true]
     );
     assert_eq!(bench.fit().0.needed, 1, "covers are asked for in vain");
+
+    let mut changed = Filter::clone(&bench.filters[&net("10.1.0.0/16")]);
+    changed.except.pop();
+    bench.put(changed);
+    assert!(is_dropped(&bench, "10.2.0.1"));
+}
+
+#[test]
+#[should_panic(expected = "the newest filter is gone")]
+fn known_issue_a_rate_limit_that_widens_over_a_wider_drop_displaces_nobody() {
+    let mut bench = Bench::new(3);
+    let limit =
+        |class| Filter { action: Action::RateLimit { bps: 8000 }, ..filter(net("10.1.0.7/32"), &[class]) };
+    bench.put(filter(net("10.1.0.0/24"), &[Class::Dns]));
+    bench.put(limit(Class::Ntp));
+    bench.put(filter(net("10.2.0.1/32"), &[Class::Udp]));
+    bench.put(limit(Class::Udp));
+    assert!(is_dropped(&bench, "10.2.0.1"), "the newest filter is gone");
 }
 
 #[test]

@@ -58,11 +58,19 @@ impl Chain {
             matches.insert(at, Match { selector, ..matches[at] });
         }
         matches.sort_by_key(|it| it.action.allowed_bps());
-        for Match { selector, action } in matches {
+        let hit = |Match { selector, action }| {
             let is_rest = selector == Selector::whole(Protocol::Tcp);
-            let counter =
-                chain.count(target, if is_rest { Class::Tcp.into() } else { selector.classes() }, cells);
-            for test in tests(selector, target) {
+            (tests(selector, target), if is_rest { Class::Tcp.into() } else { selector.classes() }, action)
+        };
+        // Every rule and counter is listed each second, so a drop of all six protocols takes one of each.
+        let whole = Protocol::ALL.map(|it| Match { selector: Selector::whole(it), action: Action::Drop });
+        let rest = whole.iter().all(|it| matches.contains(it)).then(|| {
+            matches.retain(|it| it.action == Action::Drop && !whole.contains(it));
+            (vec![String::new()], ClassSet::ALL.without(Class::Syn.into()), Action::Drop)
+        });
+        for (tests, classes, action) in matches.into_iter().map(hit).chain(rest) {
+            let counter = chain.count(target, classes, cells);
+            for test in tests {
                 match action {
                     Action::Drop => chain.rules.push(format!("{test} {counter} drop")),
                     Action::RateLimit { bps } => {
