@@ -47,6 +47,8 @@ the sketch. The files follow the data's path.
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)
+- [Routes that are safe in any order](safe-routes.md)
+- [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)
 - [Reading the customer file](customer-file.md)

@@ -194,20 +194,18 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     let block = plan.flood(carpet, SUBNET_LIMIT * 2.05, 8.0..12.0);
     (block.during.end, block.except) = (COUNTING, vec![net("100.64.2.128/28")]);
     let (mut run, daemon, router) = start_with_bgp(setting, plan)?;
-    let has_all = |_: &mut Run| targets.iter().all(|&target| router.discards(target));
+    let pieces = ["0/25", "144/28", "160/27", "192/26"].map(|end| net(&format!("100.64.2.{end}")));
+    let has_all = |_: &mut Run| [host, six].iter().chain(&pieces).all(|&target| router.discards(target));
     run.at(8.0).expect_within(3.0, "P1: the router has the FlowSpec routes in time", has_all);
     let (blackholes, specs) = (router.routes("ipv4"), router.routes("ipv4-flowspec"));
     let is_blackhole =
         |(key, paths): &(String, String)| *key == willing.to_string() && paths.contains("192.0.2.1");
     let holds = matches!(&blackholes[..], [route] if is_blackhole(route));
     run.expect(holds, "only a customer who opts in is blackholed", format!("{blackholes:?}"));
-    let spares =
-        |(key, paths): &(String, String)| key.contains("100.64.2.128/28") && !paths.contains("\"rate\"");
     let keys: Vec<&String> = specs.iter().map(|(key, _)| key).collect();
-    run.expect(specs.len() == 4, "the router has no route beyond the rules'", format!("{keys:?}"));
     run.expect(
-        specs.iter().any(spares),
-        "a route with no action spares another's range",
+        specs.len() == 2 + pieces.len(),
+        "the router has no route beyond the rules'",
         format!("{keys:?}"),
     );
 
@@ -313,6 +311,7 @@ pub(super) fn moving(setting: &Setting) -> Result<Report> {
     for (time, from, to) in [(14.0, BGP.1, NFTABLES.1), (30.0, NFTABLES.1, BGP.1)] {
         run.at(time).kill(EDGE)?;
         run.cluster.edit_settings(from, to)?;
+        run.operate("reload")?;
         run.restart(EDGE, Disk::Own)?;
         for tenth in 0..100 {
             run.at(time + f64::from(tenth) / 10.0);

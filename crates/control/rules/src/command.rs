@@ -89,6 +89,7 @@ pub struct Decisions {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most decisions are starts")]
 pub enum Decision {
     /// Puts a new rule in force. `evidence` is kept for the record.
     Start { filter: Filter, customer: String, evidence: Crossing, hold_seconds: u32, floods: Floods },

@@ -94,7 +94,7 @@ fn response(record: &Record) -> String {
         ),
         (Mitigation::Filter, Some(_)) => (
             format!("Each edge dropped this traffic, and let the rest of it through: {matches}."),
-            format!("drop this traffic at each edge: {matches}"),
+            format!("drop this traffic at each edge, and let the rest of it through: {matches}"),
         ),
     };
     let outcome = match (rule.installed_at, record.edges.is_empty()) {

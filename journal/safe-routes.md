@@ -1,0 +1,66 @@
+# Routes that are safe in any order
+
+## The problem
+
+A FlowSpec rule was one wide block, and a route with no action for each range that it spared. A router that got the block first dropped
+never-block addresses and other customers. After a session reset that was about half of 100 such addresses, and at a full edge one was
+dropped for 0.2 ms while its route was exchanged. Nothing in the enforcer can order what GoBGP or a reflector sends a new session.
+
+What a full edge held also depended on what it had held before. The enforcer saved that, read it back from GoBGP, and guessed what a redirect
+stood for. If it lost its disk while GoBGP restarted, a waiting rule took a working filter's place.
+
+## Cutting targets up
+
+| option | against |
+| --- | --- |
+| Hold blocks back while there is no session. | It was [tried and undone](bugs/blocks-withheld-without-a-session.md), since it let floods through. |
+| Speak BGP ourselves. | It orders nothing beyond a reflector, and each restart would withdraw every block. Not built. |
+| **Announce only the prefixes that are left.** | Chosen. One hole turns 2 routes into 8 in a /24, 16 in a /16 and 80 in an IPv6 /48, for each protocol. |
+
+The price is real. With a budget of 10, two floods in five protocols on either side of a never-block address used to share a cover of six routes. That
+cover now takes 15, so it is not made, and the second flood gets four of its five routes. A cover across a hole never saves more than a cover inside
+each piece, so a short edge gets only those. Cutting out a trusted source would take up to 32 routes for every piece, so it keeps its route with no action.
+
+## What fits
+
+Each filter now carries *grants*: which classes it gained in which version of the rule set. An edge ranks every route by its oldest grant, and takes
+routes in that order. These were considered on the way.
+
+| design | what went wrong |
+| --- | --- |
+| Whole filters in order, skipping those that do not fit. | When a rule ends, a skipped one comes to fit and pushes out a later one that was working. Reasoned, not built. |
+| A cover as one more entry at the back. | At a full edge it never gets a turn, and its members have already gone. So each of its routes takes the turn of the oldest member that it replaces. |
+| Large floods first. | Simplest, but a large flood would then displace a working filter. Only a plan that makes routes scarcer moves them ahead. |
+| Strictly in order, with no share. | A /16 with 200 holes needs 1,600 routes and would shut out every later flood. Beyond a tenth of the budget, its routes only use free places. |
+
+Which floods are large used to reach the edges as advice each second, which a restarted edge lacked. It is now committed, as one more grant.
+
+A test plays 400 random histories of new rules, widenings, covers, growth and ends at an edge of 20 routes, and demands that no packet which was
+dropped passes afterwards. I expected the first version to pass it. It failed twice:
+
+- Two filters that shared a route took one place, and needed two when one of them changed. Each now keeps its own.
+- Within one grant, routes went in the order of the filter's matches, which a widening can change.
+
+My first guess at the cause was that a cover turned its ordinary members into large ones. Mending that did not help, though it is kept.
+Reading the code afterwards found a third fault: when a filter's holes changed, each piece got a grant and so a share of its own. Such pieces are now listed apart.
+
+One case is still open. A rate limit must repeat the stricter rules around it. If an old rule changes so that it needs one more repetition, that route
+has the old turn and displaces the newest. Letting repetitions use only free places would end that, but any new rule could then weaken a drop to a rate limit.
+
+## Matches that overlap
+
+Routers obey the first route that matches, and compare port and length ranges as bytes. So the common part of a lenient route and a stricter match
+does not always come first. Subtracting the one from the other would be free of any order, but "all but UDP" is five routes, each with a rate limit of its
+own. A lenient route is therefore cut only in the fields that both have, and the common part then wins by having more fields. A router written from
+RFC 8955's rules, which reads the routes' bytes, agrees with "the stricter wins" for 200 packets on each of 3,000 random sets of seven matches.
+
+## ICMP
+
+Protocol 58 over IPv4 counted as `icmp`, so a rule needed a second route, which Nokia's manual does not allow and a full edge left out. Paying for both
+would double the price of every ICMP rule for packets that no host answers. They now count as `other`, whose route holds them for nothing.
+
+## Upgrading
+
+An upgraded enforcer finds wide blocks and their sparing routes in GoBGP. It announces the pieces, withdraws the block, and withdraws the sparing
+route a second later. From each of the three releases, real packets through nftables and a check after every BGP update found no gap and no false
+drop. An edge that is nearly full may have no room for all the pieces.
