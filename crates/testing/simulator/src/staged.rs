@@ -137,3 +137,18 @@ fn an_edge_that_restarted_in_an_outage_of_the_controllers_takes_filters_before_t
 fn an_edge_with_an_empty_disk_takes_filters_after_an_outage_of_the_controllers() {
     assert_blocks_after_an_outage(Disk::Wiped);
 }
+
+/// Every node restarts while one controller is down, so the others cannot vote. A carpet begins in second 136.
+#[test]
+fn a_carpet_is_blocked_after_most_nodes_restart_together_whatever_the_edges_disk_holds() {
+    for disk in [Disk::Intact, Disk::OldCopy, Disk::Wiped] {
+        let others = ["controller-0", "controller-1", "aggregator-0-0", "aggregator-0-1", "aggregator-0-2", "collector-0"];
+        let mut faults = vec![
+            (82.71, 141.7, Fault::ClockJump("controller-1".into(), 5000)),
+            (93.87, 141.7, crash("controller-2", Disk::Intact)),
+            (120.65, 128.96, crash("enforcer-0", disk)),
+        ];
+        faults.extend(others.map(|node| (121.45, 128.96, crash(node, Disk::Intact))));
+        assert_holds(45_003_937, &faults);
+    }
+}
