@@ -19,7 +19,7 @@ Each line was needed for the cases beside it. All of their tests failed on 0.5.0
 | Dismissals are committed, and void the proof. | A follower put back what the leader had dismissed. |
 | Filters need the assent of a majority. A wide one needs an assent that was asked for after its proof. | A site that had just been cut off blocked a /24 for floods on its hosts. |
 | A pause or a withdrawal is acknowledged when no controller that lacks it can hold an assent. | A filter came up to five seconds into a pause. |
-| A controller with no leader gets vetoes from two replicas, and lends their plan to an enforcer that has none. | Floods passed at an edge with an empty disk. So did that of seed 45003801, whose faults are the same before and after. |
+| A controller with no leader gets vetoes from two replicas, and lends their plan to an enforcer that has none. One replica's copy will do if it equals the controller's own, which seed 33001948 needed. | Floods passed at an edge with an empty disk. So did that of seed 45003801, whose faults are the same before and after. |
 | A controller signs its plans with a key that is made from its own. | A collector with one replica missed plans once the controllers had restarted. |
 
 Seed 45003937 draws other faults now. Its old run shows two controllers that could not vote, and an edge on an old disk that took nothing until

@@ -152,8 +152,10 @@ impl Downlink {
         self.env.net.set_members(members, 0);
     }
 
-    /// Asks the replicas for the plan that follows version `held`, and returns it once two have sent the same.
-    pub fn poll_missed_plan(&mut self, held: u64) -> Option<Arc<Plan>> {
+    /// Asks the replicas for the plan that follows version `held`, and returns it once two have sent the same, or one has
+    /// sent what is `expected`.
+    pub fn poll_missed_plan(&mut self, held: u64, expected: Option<Arc<Plan>>) -> Option<Arc<Plan>> {
+        self.missed.expected = expected;
         self.missed.poll(held, &self.env, &self.roster)
     }
 

@@ -142,7 +142,14 @@ fn an_edge_with_an_empty_disk_takes_filters_after_an_outage_of_the_controllers()
 #[test]
 fn a_carpet_is_blocked_after_most_nodes_restart_together_whatever_the_edges_disk_holds() {
     for disk in [Disk::Intact, Disk::OldCopy, Disk::Wiped] {
-        let others = ["controller-0", "controller-1", "aggregator-0-0", "aggregator-0-1", "aggregator-0-2", "collector-0"];
+        let others = [
+            "controller-0",
+            "controller-1",
+            "aggregator-0-0",
+            "aggregator-0-1",
+            "aggregator-0-2",
+            "collector-0",
+        ];
         let mut faults = vec![
             (82.71, 141.7, Fault::ClockJump("controller-1".into(), 5000)),
             (93.87, 141.7, crash("controller-2", Disk::Intact)),

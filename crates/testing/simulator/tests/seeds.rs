@@ -69,7 +69,6 @@ fn every_promise_holds_under_the_seeds_that_once_failed() {
 fn the_seeds_that_show_known_issues_break_no_other_promise() {
     let issues = BTreeMap::from([
         (33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled")),
-        (33_001_948, ("P1: ", "was due at enforcer-0")),
         (33_021_048, ("an undisturbed window is complete", "true time is uncertain")),
         (33_021_226, ("within 4 s", ": Open [")),
         (33_021_235, ("an undisturbed window is complete", "true time is uncertain")),

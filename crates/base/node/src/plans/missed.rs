@@ -1,7 +1,8 @@
 //! Plans that reach a controller through the replicas, while no leader can bring it up to date.
 //!
 //! Replicas prove floods under the newest plan that any controller has given them, and a controller cannot judge that
-//! proof without the plan. As for a collector, two replicas must send the same bytes.
+//! proof without the plan. As for a collector, two replicas must send the same bytes. One is enough to show that a plan in
+//! the controller's own log was committed.
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,8 @@ pub(crate) struct Missed {
     /// How many replicas it has asked so far, so that they take turns.
     turn: usize,
     copies: Copies,
+    /// What the controller expects to be sent.
+    pub(crate) expected: Option<Arc<Plan>>,
     decoding: Option<Offloaded<io::Result<Arc<Plan>>>>,
 }
 
@@ -41,7 +44,7 @@ impl Missed {
         let now = env.clock.instant();
         if self.asked.is_none_or(|(after, at)| after != held || now - at >= RETRY) {
             let ahead = roster.replicas_ahead(&env.net, held);
-            if ahead.len() > 1 {
+            if ahead.len() + usize::from(self.expected.is_some()) > 1 {
                 let asked = ahead.iter().cycle().skip(self.turn % ahead.len()).take(ASKED.min(ahead.len()));
                 env.net.broadcast(asked, &Message::ToController(ToController::WantPlanAfter(held)));
                 (self.asked, self.turn) = (Some((held, now)), self.turn + ASKED);
@@ -51,8 +54,13 @@ impl Missed {
     }
 
     pub(crate) fn handle_plan(&mut self, from: &NodeName, bytes: Bytes, env: &Env) {
-        if let Some(bytes) = self.copies.confirm(from, bytes).filter(|_| self.decoding.is_none()) {
+        if let Some(bytes) = self.copies.confirm(from, bytes.clone()) {
             self.decoding = Some(env.disk.compute(move || super::decode(&bytes)));
+        } else if let Some(plan) = self.expected.clone().filter(|_| self.decoding.is_none()) {
+            let compare = move || {
+                (super::encode(&plan) == bytes).then_some(plan).ok_or(io::ErrorKind::InvalidData.into())
+            };
+            self.decoding = Some(env.disk.compute(compare));
         }
     }
 }

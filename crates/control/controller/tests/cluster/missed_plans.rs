@@ -143,3 +143,13 @@ async fn a_flood_on_a_target_whose_rules_end_was_missed_is_blocked_under_its_fin
         assert_eq!(cluster.rules(leader).await.unwrap(), ahead);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_that_has_the_controllers_own_plan_is_enough_for_an_edge_with_an_empty_disk() {
+    let mut cluster = after_missing(true, async |_| {}).await;
+    REPLICAS[1..].iter().chain(&[EDGE]).for_each(|name| cluster.kill(name));
+    cluster.world.restore_disk(EDGE, DiskImage::default());
+    cluster.start(EDGE).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(is_blocked(&cluster, 1).await);
+}
