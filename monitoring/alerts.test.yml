@@ -324,3 +324,16 @@ tests:
             exp_annotations:
               summary: "Hook noc rejected or missed events"
               runbook: docs/monitoring.md#floodwallhookmissedevents
+  - interval: 1m
+    input_series:
+      - {series: floodwall_controller_shed_lines_total, values: "0 0 0 900x10"}
+    alert_rule_test:
+      - {alertname: FloodwallControllerOverloaded, eval_time: 2m}
+      - alertname: FloodwallControllerOverloaded
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: "A controller sheds evidence"
+              runbook: docs/monitoring.md#floodwallcontrolleroverloaded
+      - {alertname: FloodwallControllerOverloaded, eval_time: 10m}

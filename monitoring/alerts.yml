@@ -172,6 +172,12 @@ groups:
         annotations:
           summary: "The rule budget is nearly spent"
           runbook: docs/monitoring.md#floodwallrulebudgetlow
+      - alert: FloodwallControllerOverloaded
+        expr: sum(increase(floodwall_controller_shed_lines_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller sheds evidence"
+          runbook: docs/monitoring.md#floodwallcontrolleroverloaded
       - alert: FloodwallBlockingPaused
         expr: max(floodwall_controller_paused) == 1
         for: 10m

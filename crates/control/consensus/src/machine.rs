@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::database::{Change, Contents};
 use crate::inheritance::{Image, Inheritance, decode};
-use crate::store::Store;
+use crate::store::{Store, command_bytes};
 use crate::types::{Encoded, LogId, SnapshotMeta, Types, encode};
 
 /// State that every member computes alike from the same commands.
@@ -121,6 +121,15 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
         self.apply_inherited(&mut inherited).await
     }
 
+    /// Commits wait while a snapshot is written. So a large one is not replaced until the log has grown to match it.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        if force || is_outgrown(&self.store.contents()) {
+            Some(self.get_snapshot_builder().await)
+        } else {
+            None
+        }
+    }
+
     /// A copy that stands still while the original goes on.
     async fn get_snapshot_builder(&mut self) -> Self {
         Self {
@@ -152,6 +161,14 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Applier<M> {
         self.store.write(|contents| unless_older(contents, &self.applied, &bytes)).await?;
         Ok(Snapshot { meta: self.applied.clone(), snapshot: bytes })
     }
+}
+
+fn is_outgrown(contents: &Contents) -> bool {
+    /// What it costs to keep and replay an entry, however short, in bytes of snapshot.
+    const ENTRY_BYTES: usize = 8 << 10;
+    let since = contents.log.range(contents.snapshot_id().map_or(0, |id| id.index + 1)..);
+    let grown: usize = since.map(|(_, entry)| ENTRY_BYTES + command_bytes(entry)).sum();
+    contents.snapshot.as_ref().is_none_or(|(_, bytes)| grown >= bytes.len())
 }
 
 /// The leader's snapshot can arrive while an older one is being built here.

@@ -51,6 +51,7 @@ impl Input {
 pub(crate) struct Accountant {
     queue: UnboundedSender<Input>,
     waiting: Arc<AtomicUsize>,
+    shed: AtomicUsize,
     _task: JoinSet<Option<()>>,
 }
 
@@ -59,11 +60,14 @@ impl Accountant {
         let ((queue, inputs), waiting, mut task) =
             (unbounded_channel(), Arc::<AtomicUsize>::default(), JoinSet::new());
         task.spawn(Task { handle, counts: Counts::default(), waiting: waiting.clone() }.run(inputs));
-        Self { queue, waiting, _task: task }
+        Self { queue, waiting, shed: AtomicUsize::new(0), _task: task }
     }
 
     pub(crate) fn send(&self, mut input: Input) {
         let waiting = self.waiting.load(Relaxed);
+        if waiting > MOST_WAITING {
+            self.shed.fetch_add(input.lines(), Relaxed);
+        }
         match &mut input {
             Input::Readings(..) if waiting > MOST_WAITING => return,
             Input::Drops(..) if waiting > 2 * MOST_WAITING => return,
@@ -73,6 +77,11 @@ impl Accountant {
         }
         self.waiting.fetch_add(input.lines(), Relaxed);
         _ = self.queue.send(input);
+    }
+
+    /// How many lines have been shed since the last call.
+    pub(crate) fn take_shed(&self) -> usize {
+        self.shed.swap(0, Relaxed)
     }
 
     pub(crate) fn send_met(&self, by: &NodeName, met: Vec<(NodeName, Duration)>, now: Instant) {

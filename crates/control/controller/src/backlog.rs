@@ -2,71 +2,188 @@
 //!
 //! Raft's messages share a connection and an inbox with evidence, so the controller takes everything in at once and
 //! works it off in slices, crossings first. Consensus then never waits for longer than one slice.
+//!
+//! What is too much or too old is shed, which costs only time. Replicas repeat a crossing while its flood has no rule,
+//! and an edge says again each second how it stands.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use floodwall_model::{Crossing, NodeName};
-use floodwall_wire::edge::EdgeReport;
+use floodwall_model::{Crossing, Instant, NodeName};
+use floodwall_wire::edge::{EdgeReport, Lacks};
 use floodwall_wire::evidence::Evidence;
 
 /// The most crossings in a slice.
 const SLICE: usize = 512;
-/// Past this many crossings the oldest go. Aggregators repeat a crossing while its flood has no rule.
-const CROSSINGS: usize = 200_000;
-/// Past this many readings and reports, they go ahead of crossings. Without them no rule could end.
-const RECORDS: usize = 4096;
+/// For each queue. A line is one target's part of a message, and takes up to about 250 bytes.
+const MOST_LINES: usize = 400_000;
+/// No older crossing could start a rule.
+const MOST_AGE: Duration = Duration::from_secs(10);
+/// Reports that have waited this long take turns with crossings, or their edges would seem to be out of reach.
+const REPORTS_WAIT: Duration = Duration::from_millis(500);
 
 pub(crate) enum Work {
     Evidence(NodeName, Evidence),
     Report(NodeName, EdgeReport),
 }
 
+impl Work {
+    fn lines(&self) -> usize {
+        1 + match self {
+            Self::Evidence(_, Evidence::Crossings { crossings, .. }) => crossings.len(),
+            Self::Evidence(..) => 0,
+            Self::Report(_, EdgeReport { lacks, drops, orphans, .. }) => {
+                let drops = drops.as_ref().map_or(0, |drops| drops.filters.len() + drops.uncounted.len());
+                orphans.len() + drops + if let Lacks::Only(targets) = lacks { targets.len() } else { 0 }
+            }
+        }
+    }
+
+    /// Takes a slice from its end, unless that would be all of it.
+    fn split(&mut self) -> Option<Self> {
+        let Self::Evidence(replica, Evidence::Crossings { rules_version, crossings }) = self else {
+            return None;
+        };
+        let crossings = crossings.split_off(crossings.len().checked_sub(SLICE + 1)? + 1);
+        Some(Self::Evidence(
+            replica.clone(),
+            Evidence::Crossings { rules_version: *rules_version, crossings },
+        ))
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with when it arrived.
+    waiting: VecDeque<(Instant, Work)>,
+    lines: usize,
+}
+
+impl Queue {
+    fn push(&mut self, at: Instant, work: Work) {
+        self.lines += work.lines();
+        self.waiting.push_back((at, work));
+    }
+
+    fn pop(&mut self) -> Option<(Instant, Work)> {
+        self.waiting.pop_front().inspect(|(_, work)| self.lines -= work.lines())
+    }
+
+    fn has_waited(&self, long: Duration, now: Instant) -> bool {
+        self.waiting.front().is_some_and(|(at, _)| now - *at >= long)
+    }
+
+    /// Returns how many lines went.
+    fn shed(&mut self, now: Instant) -> usize {
+        let before = self.lines;
+        while (self.lines > MOST_LINES && self.waiting.len() > 1) || self.has_waited(MOST_AGE, now) {
+            self.pop();
+        }
+        before - self.lines
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// Each message's sender, and the version of its rule set.
-    crossings: VecDeque<((NodeName, u64), Vec<Crossing>)>,
-    crossing_count: usize,
-    /// Every edge reports as a second ends, with a line for each flood. A new flood must not wait behind that.
-    records: VecDeque<Work>,
+    crossings: Queue,
+    /// Every edge reports as a second ends. A new flood must not wait behind that.
+    reports: Queue,
+    was_report: bool,
+    shed: usize,
 }
 
 impl Backlog {
-    pub(crate) fn push(&mut self, work: Work) {
-        let Work::Evidence(replica, Evidence::Crossings { rules_version, crossings }) = work else {
-            return self.records.push_back(work);
-        };
-        self.crossing_count += crossings.len();
-        self.crossings.push_back(((replica, rules_version), crossings));
-        while self.crossing_count > CROSSINGS && self.crossings.len() > 1 {
-            self.crossing_count -= self.crossings.pop_front().map_or(0, |(_, oldest)| oldest.len());
+    pub(crate) fn push(&mut self, mut work: Work, now: Instant) {
+        if let Work::Evidence(_, Evidence::Crossings { crossings, .. }) = &mut work
+            && crossings.len() > SLICE
+        {
+            crossings.sort_by_key(urgency);
         }
+        let queue = if matches!(work, Work::Report(..)) { &mut self.reports } else { &mut self.crossings };
+        queue.push(now, work);
+        self.shed += queue.shed(now);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.crossings.is_empty() && self.records.is_empty()
+        self.crossings.lines + self.reports.lines == 0
     }
 
     pub(crate) fn has_crossings(&self) -> bool {
-        !self.crossings.is_empty()
+        self.crossings.lines > 0
     }
 
-    /// Whether the controller must stop taking in more.
-    pub(crate) fn is_full(&self) -> bool {
-        self.records.len() > RECORDS
+    /// How many lines have been shed since the last call.
+    pub(crate) fn take_shed(&mut self) -> usize {
+        std::mem::take(&mut self.shed)
     }
 
     /// Messages take turns, so one with a single new flood passes one with a storm's repeats.
-    pub(crate) fn pop(&mut self) -> Option<Work> {
-        if self.crossings.is_empty() || self.is_full() {
-            return self.records.pop_front();
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<Work> {
+        self.shed += self.crossings.shed(now) + self.reports.shed(now);
+        self.was_report =
+            !self.has_crossings() || (!self.was_report && self.reports.has_waited(REPORTS_WAIT, now));
+        if self.was_report {
+            return self.reports.pop().map(|(_, work)| work);
         }
-        let ((replica, rules_version), mut crossings) = self.crossings.pop_front()?;
-        if crossings.len() > SLICE {
-            let slice = crossings.split_off(crossings.len() - SLICE);
-            self.crossings
-                .push_back(((replica.clone(), rules_version), std::mem::replace(&mut crossings, slice)));
-        }
-        self.crossing_count -= crossings.len();
-        Some(Work::Evidence(replica, Evidence::Crossings { rules_version, crossings }))
+        let (at, mut work) = self.crossings.pop()?;
+        let Some(slice) = work.split() else { return Some(work) };
+        self.crossings.push(at, work);
+        Some(slice)
+    }
+}
+
+/// Floods that get past their rules come before those that only hold one, and the newest first.
+fn urgency(crossing: &Crossing) -> impl Ord + use<> {
+    (!crossing.classes.without(crossing.matched).is_empty(), crossing.detected_at)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{ClassLimit, ClassSet, Level, Limit, Time};
+
+    use super::*;
+
+    /// Crossings that were first proved at these times.
+    fn crossings(detected_at: impl IntoIterator<Item = i64>) -> Work {
+        let crossing = |at| Crossing {
+            target: "192.0.2.1/32".parse().unwrap(),
+            level: Level::Host,
+            limit: ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1, bps: 1 } },
+            plan: 1,
+            built_in: false,
+            span_end: Time(at),
+            traffic: Vec::new(),
+            matched: ClassSet::NONE,
+            classes: ClassSet::ALL,
+            arrived_at: Time(at),
+            detected_at: Time(at),
+        };
+        let crossings = detected_at.into_iter().map(crossing).collect();
+        Work::Evidence("replica".into(), Evidence::Crossings { rules_version: 0, crossings })
+    }
+
+    fn newest(work: Work) -> Option<Time> {
+        let Work::Evidence(_, Evidence::Crossings { crossings, .. }) = work else { return None };
+        crossings.iter().map(|crossing| crossing.detected_at).max()
+    }
+
+    #[test]
+    fn a_new_flood_passes_a_storm_and_reports_that_have_waited_take_turns() {
+        let (mut backlog, later) = (Backlog::default(), Instant(0) + REPORTS_WAIT);
+        (0..9).for_each(|_| backlog.push(Work::Report("edge".into(), EdgeReport::default()), Instant(0)));
+        backlog.push(crossings([7].into_iter().chain([1; 5000])), Instant(0));
+        backlog.push(crossings([9]), Instant(0));
+        let turns = [Instant(0), Instant(0), later, later].map(|now| newest(backlog.pop(now).unwrap()));
+        assert_eq!(turns, [Some(Time(7)), Some(Time(9)), None, Some(Time(1))]);
+        assert_eq!(backlog.take_shed(), 0);
+    }
+
+    #[test]
+    fn what_is_too_much_or_too_old_is_shed_and_counted() {
+        let mut backlog = Backlog::default();
+        (0..50).for_each(|_| backlog.push(crossings([1; 9999]), Instant(0)));
+        assert_eq!(backlog.take_shed(), 500_000 - MOST_LINES);
+        assert!(backlog.pop(Instant(0) + MOST_AGE).is_none() && backlog.is_empty());
+        assert_eq!(backlog.take_shed(), MOST_LINES);
     }
 }

@@ -42,6 +42,10 @@ const LONGEST_PROPOSAL_GAP: Duration = Duration::from_millis(100);
 /// The most events that are taken in, and the most slices of crossings that are judged, before the controller acts.
 const BATCH: usize = 256;
 const SLICES: usize = 8;
+/// For how long after it last shed something a controller says so.
+const OVERLOADED_FOR: Duration = Duration::from_secs(10);
+const OVERLOADED: &str =
+    "it is overloaded and sheds evidence, so rules may start and end late; give it more cores";
 
 pub(crate) async fn run(
     handle: Handle,
@@ -111,6 +115,7 @@ struct Driver {
     proposal_gap: Duration,
     propose_at: Instant,
     backlog: Backlog,
+    shed_at: Option<Instant>,
     accountant: Accountant,
     relay: Relay,
     /// What it proposes as the leader if the ledger has no key yet.
@@ -138,6 +143,7 @@ impl Driver {
             proposal_gap: Duration::ZERO,
             propose_at: Instant::default(),
             backlog: Backlog::default(),
+            shed_at: None,
             accountant: Accountant::start(handle.clone()),
             relay: Relay::default(),
             seal_key: SealKey(downlink.env.rng.random()),
@@ -212,6 +218,7 @@ impl Driver {
     fn handle_tick(&mut self) -> bool {
         self.follow_touch();
         self.follow_missed();
+        self.follow_shedding();
         self.publish_changes();
         let (env, consensus, leader) = (&self.downlink.env, &self.handle.0.consensus, self.handle.leader());
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
@@ -224,10 +231,25 @@ impl Driver {
         self.has_served |= plans.as_ref().is_some_and(|plans| !(self.has_new_files && is_imminent(plans)));
         let trouble = self.handle.trouble().map(|trouble| trouble.to_string());
         env.monitor.set_ready(self.has_served && trouble.is_none());
+        let trouble = trouble.or(self.shed_at.map(|_| OVERLOADED.into()));
         env.monitor.set_detail(&Detail { leader, caught_up: self.caught_up, trouble });
         plans.iter().for_each(|plans| self.relay.handle_tick(plans.newest(), &env.net));
         drop(plans);
-        self.decide(Decider::handle_tick).is_some()
+        let installations = self.decide(|decider, context| {
+            decider.handle_tick(context);
+            decider.poll_installations()
+        });
+        installations.map(|it| self.metrics.observe_installations(it)).is_some()
+    }
+
+    fn follow_shedding(&mut self) {
+        let (lines, now) =
+            (self.backlog.take_shed() + self.accountant.take_shed(), self.handle.0.clock.instant());
+        self.metrics.shed_lines.inc_by(lines as u64);
+        self.shed_at.take_if(|at| now - *at >= OVERLOADED_FOR);
+        if lines > 0 && self.shed_at.replace(now).is_none() {
+            tracing::warn!("{OVERLOADED}");
+        }
     }
 
     fn follow_touch(&mut self) {
@@ -293,8 +315,7 @@ impl Driver {
     fn handle_events(&mut self, first: Event) -> bool {
         self.handle_event(first);
         for _ in 1..BATCH {
-            let next = (!self.backlog.is_full()).then(|| self.downlink.next().now_or_never());
-            let Some(event) = next.flatten() else { break };
+            let Some(event) = self.downlink.next().now_or_never() else { break };
             self.handle_event(event);
         }
         self.work() | std::mem::take(&mut self.has_new_assent)
@@ -372,7 +393,7 @@ impl Driver {
     fn take_evidence(&mut self, replica: NodeName, evidence: Evidence) {
         match evidence {
             Evidence::Readings(readings) => self.accountant.send(Input::Readings(replica, readings)),
-            crossings => self.backlog.push(Work::Evidence(replica, crossings)),
+            crossings => self.backlog.push(Work::Evidence(replica, crossings), self.handle.0.clock.instant()),
         }
     }
 
@@ -381,7 +402,7 @@ impl Driver {
             report.drops = Some(drops.provisional());
             self.accountant.send(Input::Drops(enforcer.clone(), Some(Box::new(drops))));
         }
-        self.backlog.push(Work::Report(enforcer, report));
+        self.backlog.push(Work::Report(enforcer, report), self.handle.0.clock.instant());
     }
 
     /// Whether another controller leads, and the report's edge cannot reach it.
@@ -393,7 +414,7 @@ impl Driver {
     fn work(&mut self) -> bool {
         let has_crossings = self.backlog.has_crossings();
         for _ in 0..SLICES {
-            let Some(work) = self.backlog.pop() else { break };
+            let Some(work) = self.backlog.pop(self.handle.0.clock.instant()) else { break };
             self.decide(|decider, context| match work {
                 Work::Evidence(replica, evidence) => decider.handle_evidence(&replica, evidence, context),
                 Work::Report(enforcer, report) => {

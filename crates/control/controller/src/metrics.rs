@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub(crate) log_bytes: Gauge,
     pub(crate) provisional_filters: Counter,
     pub(crate) failed_commits: Counter,
+    pub(crate) shed_lines: Counter,
     pub(crate) commit_seconds: Histogram,
     rules: Gauge,
     pending_rules: Gauge,
@@ -24,8 +25,6 @@ pub(crate) struct Metrics {
     alerts: Gauge,
     paused: Gauge,
     install_seconds: Histogram,
-    /// Rules that began by this version of the rule set are in `install_seconds`, or predate this process.
-    timed_version: Option<u64>,
 }
 
 impl Metrics {
@@ -51,28 +50,29 @@ impl Metrics {
             log_bytes: add(monitor, "log_bytes", "The part of the Raft log that no snapshot has replaced"),
             provisional_filters: add(monitor, "provisional_filters", "Filters sent ahead of their commit"),
             failed_commits: add(monitor, "failed_commits", "Decisions of this leader that found no majority"),
+            shed_lines: add(
+                monitor,
+                "shed_lines",
+                "Lines of evidence and of edges' reports that it had no time for",
+            ),
             pending_rules: add(monitor, "pending_rules", "Rules that are not yet at every enforcer"),
             rule_budget: add(monitor, "rule_budget", "The most rules that may be in force"),
             paused: add(monitor, "paused", "Whether an operator has paused blocking"),
             commit_seconds,
             install_seconds,
-            timed_version: None,
         }
     }
 
-    pub(crate) fn observe(&mut self, ledger: &Ledger, plan: &Plan) {
+    pub(crate) fn observe(&self, ledger: &Ledger, plan: &Plan) {
         self.rules.set(ledger.rules().len() as i64);
-        self.pending_rules.set(ledger.rules().filter(|rule| rule.installed_at.is_none()).count() as i64);
         self.rule_budget.set(plan.policy.budget.into());
         self.alerts.set(ledger.unanswered() as i64);
         self.paused.set(ledger.is_paused().into());
-        let installed = self.timed_version.unwrap_or(0).max(ledger.installed_version());
-        let Some(timed) = self.timed_version.replace(installed) else { return };
-        for rule in ledger.rules().filter(|rule| rule.first_version > timed && rule.evidence.is_some()) {
-            if let Some(installed_at) = rule.installed_at {
-                self.install_seconds.observe(installed_at.ms_since(rule.detected_at) as f64 / 1000.0);
-            }
-        }
+    }
+
+    pub(crate) fn observe_installations(&self, (pending, took_ms): (usize, Vec<i64>)) {
+        self.pending_rules.set(pending as i64);
+        took_ms.into_iter().for_each(|ms| self.install_seconds.observe(ms as f64 / 1000.0));
     }
 }
 
@@ -81,6 +81,6 @@ impl Metrics {
 pub(crate) struct Detail {
     pub(crate) leader: Option<NodeName>,
     pub(crate) caught_up: bool,
-    /// Why it takes no part in commits.
+    /// Why it takes no part in commits, or that it is overloaded.
     pub(crate) trouble: Option<String>,
 }

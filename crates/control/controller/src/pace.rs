@@ -42,6 +42,8 @@ const STAND_IN_FOR: Duration = Duration::from_millis(1500);
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
     nodes: u32,
+    /// The least time between the leader's commits, however few the nodes are.
+    pub(crate) least_gap: Duration,
     /// The version of the rule set that they were last sent.
     pub(crate) published: Option<u64>,
     written_at: Option<Instant>,
@@ -75,7 +77,10 @@ impl Pace {
             let due = after(Some(since), hold);
             self.spent_until.map_or(due, |spent| due.max(spent + LEAST_SAVED))
         });
-        let committed = (version > self.published).then(|| after(self.published_at, commit_gap));
+        let commit_gap =
+            (commit_gap * self.nodes).max(self.least_gap.mul_f64(commit_gap.div_duration_f64(COMMIT_GAP)));
+        let committed =
+            (version > self.published).then(|| self.published_at.map_or(now, |at| at + commit_gap));
         Some(provisional.into_iter().chain(committed).min()?.max(after(self.written_at, GAP)))
     }
 

@@ -1,5 +1,7 @@
 //! What a controller has to tell the other nodes about rules.
 
+use std::time::Duration;
+
 use floodwall_model::{Instant, Plan, Role};
 use floodwall_rules::{Context, Decider};
 use floodwall_wire::rules::{Provisional, RuleUpdate};
@@ -11,6 +13,8 @@ const EDGES: &[Role] = &[Role::Enforcer];
 const WATCHERS: &[Role] = &[Role::Aggregator, Role::Collector];
 /// A watcher goes through the whole set at each change, so for pacing it counts as this many edges.
 const WATCHER_COST: usize = 8;
+/// For the same reason it gets this long between changes for each rule, which is a second for 100,000.
+const WATCHER_GAP: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -54,6 +58,7 @@ impl Publisher {
     ) -> Writes {
         let (mut writes, now) = (Writes::default(), context.instant);
         let version = (!context.is_tentative).then(|| context.ledger.version());
+        self.watchers.least_gap = WATCHER_GAP * context.ledger.rules().len() as u32;
         let leaves_to_leader = self.edges.holds(follows, now);
         let patience = self.edges.patience(follows, now);
         // A commit that overtook its provisional filter, or made a cover, is as urgent as that filter.

@@ -31,6 +31,8 @@ const SAVE_DELAY: Duration = Duration::from_millis(200);
 /// In a longer rush it is saved this often, and once more when the enforcer stops. The controllers have every rule,
 /// and this copy only serves an enforcer that restarts out of their reach.
 const SAVE_GAP: Duration = Duration::from_secs(1);
+/// The set is written whole, so a storm's is saved less often.
+const SAVE_GAP_PER_RULE: Duration = Duration::from_micros(100);
 
 /// Opens the enforcer's disk. The future is the node; it never returns.
 pub async fn start(
@@ -261,8 +263,9 @@ impl Driver {
         let Some(version) = self.wanted.version().filter(|_| !self.is_saved && self.saving.is_none()) else {
             return;
         };
+        let gap = SAVE_GAP.max(SAVE_GAP_PER_RULE * self.wanted.committed().len() as u32);
         let settled = (self.rules_at + SAVE_DELAY).min(*self.unsaved_at.get_or_insert(instant) + SAVE_GAP);
-        if instant < *self.save_at.insert(settled.max(self.saved_at + SAVE_GAP)) {
+        if instant < *self.save_at.insert(settled.max(self.saved_at + gap)) {
             return;
         }
         self.saving = Some(self.store.save(self.to_save(version)));

@@ -18,6 +18,8 @@ use ipnet::IpNet;
 
 /// A filter that has waited this long asks the leader to settle it.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// The most orphans in one report, which is then about a megabyte. The others follow as those are settled.
+const ORPHANS_AT_ONCE: usize = 4096;
 
 /// In a storm an enforcer runs with a cold cache, where a tree costs a miss at each level.
 pub(crate) type ByTarget<T> = HashMap<IpNet, T, FixedState>;
@@ -120,7 +122,12 @@ impl Provisionals {
             warrants: awaiting.warrants.iter().map(|(_, warrant)| warrant.clone()).collect(),
             has_dropped: has_dropped(target),
         };
-        self.by_target.iter().filter(|(_, awaiting)| awaiting.is_orphan).map(orphan).collect()
+        self.by_target
+            .iter()
+            .filter(|(_, awaiting)| awaiting.is_orphan)
+            .take(ORPHANS_AT_ONCE)
+            .map(orphan)
+            .collect()
     }
 
     /// Whether a filter is overdue, and no settlement has made it an orphan yet.

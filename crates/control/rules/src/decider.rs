@@ -3,10 +3,7 @@
 //! Every controller runs a decider and feeds it everything, leader or not, so a new leader has the waiting
 //! crossings at hand. Quiet seconds are [counted apart](crate::Counts).
 
-use std::collections::btree_map::IterMut;
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::Peekable;
-use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_model::{ClassSet, Crossing, Epoch, Instant, NodeName, Plan, Plans, RuleId, Time, Volume};
@@ -17,6 +14,7 @@ use ipnet::IpNet;
 
 use crate::edges::Edges;
 use crate::flood::{self, Flood};
+use crate::installations::Installations;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{Alerts, Heard, Standing, TimeSteps};
@@ -57,6 +55,8 @@ pub struct Decider {
     pub(crate) alert_ends: Alerts,
     /// The rules whose standings may call for a command.
     pub(crate) called: BTreeSet<IpNet>,
+    /// Those that are being proposed, which can take several entries of the log.
+    pub(crate) calling: BTreeSet<IpNet>,
     pub(crate) heard: Heard,
     /// The ledger's stamp when its alerts were last followed.
     alerts_stamp: Option<u64>,
@@ -65,7 +65,12 @@ pub struct Decider {
     /// The first second that this decider listened to, or the first since true time stepped.
     pub(crate) since: Epoch,
     time: TimeSteps,
+    pub(crate) installations: Installations,
+    /// The alerts whose floods rules have come to block.
+    pub(crate) answered: BTreeSet<IpNet>,
     followed_version: u64,
+    /// The ledger's stamp then, unless it was tentative. The log may have taken another course since.
+    followed_stamp: Option<u64>,
     keep_filters_until: Option<Instant>,
     next_recount: Instant,
     pub(crate) recounted: bool,
@@ -162,28 +167,38 @@ impl Decider {
     }
 
     pub fn handle_commit(&mut self, context: Context<'_>) {
-        self.followed_version = context.ledger.version();
-        let mut watches = self.watches.iter_mut().peekable();
-        let is_new =
-            |rule: &&Arc<Rule>| seek(&mut watches, rule.target()).is_none_or(|watch| watch.id != *rule.id());
-        for rule in context.ledger.rules().filter(is_new).collect::<Vec<_>>() {
-            self.watch(rule, context);
-        }
-        self.pending.sweep(context);
-        if self.watches.len() > context.ledger.rules().len() {
-            let ended = self.watches.extract_if(.., |target, _| context.ledger.rule(*target).is_none());
-            for crossing in ended.filter_map(|(_, watch)| watch.last_crossing).collect::<Vec<_>>() {
-                let ended_on_quiet =
-                    context.ledger.past(crossing.target).is_some_and(|past| past.quiet_after.is_some());
-                let is_back =
-                    ended_on_quiet && holds_only(&crossing) && is_fresh(crossing.arrived_at, context.now);
-                if is_back
-                    && self.keep_filters_until.is_none_or(|until| context.instant >= until + KEEP_FILTERS_FOR)
-                {
-                    self.keep_filters_until = Some(context.instant + KEEP_FILTERS_FOR);
-                }
-                self.handle_crossing(crossing, context.ledger.version(), context);
+        let ledger = context.ledger;
+        let has_changed = std::mem::replace(&mut self.followed_version, ledger.version()) != ledger.version();
+        let stamp =
+            std::mem::replace(&mut self.followed_stamp, (!context.is_tentative).then(|| ledger.stamp()));
+        let touched: Vec<_> = match stamp.and_then(|stamp| ledger.touched_since(stamp)) {
+            Some(touched) => touched.collect(),
+            None if context.is_tentative && !has_changed => Vec::new(),
+            None => ledger.rules().map(|rule| rule.target()).chain(self.watches.keys().copied()).collect(),
+        };
+        let mut last_crossings = Vec::new();
+        for &target in &touched {
+            if let Some(rule) = ledger.rule(target) {
+                self.watch(rule, context);
+                self.installations.handle_change(rule);
+            } else {
+                self.called.remove(&target);
+                last_crossings.extend(self.watches.remove(&target).and_then(|watch| watch.last_crossing));
             }
+            let answered = ledger.alerts_in(target).filter(|alert| ledger.blocking(alert).is_some());
+            self.answered.extend(answered.map(|alert| alert.target()));
+        }
+        self.pending.sweep(&touched, context);
+        for crossing in last_crossings {
+            let ended_on_quiet = ledger.past(crossing.target).is_some_and(|past| past.quiet_after.is_some());
+            let is_back =
+                ended_on_quiet && holds_only(&crossing) && is_fresh(crossing.arrived_at, context.now);
+            if is_back
+                && self.keep_filters_until.is_none_or(|until| context.instant >= until + KEEP_FILTERS_FOR)
+            {
+                self.keep_filters_until = Some(context.instant + KEEP_FILTERS_FOR);
+            }
+            self.handle_crossing(crossing, ledger.version(), context);
         }
     }
 
@@ -202,6 +217,10 @@ impl Decider {
             self.recounted = true;
             self.edges.follow(context.plan);
             self.handle_commit(context);
+            self.installations.take_turn(context.ledger);
+            let ledger = context.ledger;
+            self.answered
+                .retain(|target| ledger.alert(*target).is_some_and(|it| ledger.blocking(it).is_some()));
             self.pending.resend(RENEW_WARRANTS, context.instant);
         }
     }
@@ -292,14 +311,17 @@ impl Decider {
     }
 
     fn watch(&mut self, rule: &Rule, context: Context<'_>) -> &mut RuleTracker {
-        let new = || RuleTracker {
-            id: rule.id().clone(),
-            known_since: context.now,
-            proved_in: context.now.epoch(),
-            standing: Standing::default(),
-            last_crossing: None,
+        let mut new = || {
+            self.installations.handle_start(rule);
+            RuleTracker {
+                id: rule.id().clone(),
+                known_since: context.now,
+                proved_in: context.now.epoch(),
+                standing: Standing::default(),
+                last_crossing: None,
+            }
         };
-        let watch = self.watches.entry(rule.target()).or_insert_with(new);
+        let watch = self.watches.entry(rule.target()).or_insert_with(&mut new);
         if watch.id != *rule.id() {
             *watch = new();
         }
@@ -345,15 +367,6 @@ impl Decider {
             }
         }
     }
-}
-
-/// Moves on to a target's watch. Reports are sorted by target, so one pass finds all of theirs.
-fn seek<'a>(
-    watches: &mut Peekable<IterMut<'a, IpNet, RuleTracker>>,
-    target: IpNet,
-) -> Option<&'a mut RuleTracker> {
-    while watches.next_if(|(other, _)| **other < target).is_some() {}
-    watches.next_if(|(other, _)| **other == target).map(|(_, watch)| watch)
 }
 
 /// Whether a crossing only says that traffic which a rule matches is over the limit again. That has passed no test of

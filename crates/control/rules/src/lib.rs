@@ -12,6 +12,7 @@ mod decider;
 mod edges;
 mod escalation;
 mod flood;
+mod installations;
 mod journal;
 mod ledger;
 mod orphans;

@@ -72,8 +72,6 @@ pub(crate) struct Pending {
     has_unannounced: bool,
     /// The floods whose provisional filters hold a place in the budget.
     places: BTreeSet<IpNet>,
-    /// The ledger's stamp at the last sweep.
-    stamp: u64,
     /// The last targets that were swept and decided in turn.
     swept: Option<IpNet>,
     decided: Option<IpNet>,
@@ -201,17 +199,13 @@ impl Pending {
     }
 
     /// Drops the floods that the ledger answers, and those whose evidence is too old.
-    pub(crate) fn sweep(&mut self, context: Context<'_>) {
+    pub(crate) fn sweep(&mut self, touched: &[IpNet], context: Context<'_>) {
         let ledger = context.ledger;
         let inside = |range: IpNet| {
             self.floods.range(range..).map(|(it, _)| *it).take_while(move |it| range.contains(it))
         };
-        let mut due = match ledger.touched_since(self.stamp) {
-            Some(touched) => Vec::from_iter(touched.flat_map(inside)),
-            None => Vec::from_iter(self.floods.keys().copied()),
-        };
+        let mut due = Vec::from_iter(touched.iter().copied().flat_map(inside));
         due.extend(in_turn(&self.floods, &mut self.swept, SWEPT_AT_ONCE).into_iter().map(Flood::target));
-        self.stamp = ledger.stamp();
         due.into_iter().for_each(|target| self.judge_again(target, context));
         for (target, _) in self.doubted.extract_if(.., |_, flood| flood.rules_version <= ledger.version()) {
             if !self.floods.contains_key(&target) && !self.unconfirmed.contains(&target) {

@@ -80,6 +80,11 @@ impl EdgeView {
 impl Decider {
     /// The rules in force by target, then those being withdrawn. A target is listed once.
     pub fn rules(&self, context: Context<'_>) -> Vec<RuleView> {
+        self.listed(context).iter().map(|rule| self.view(rule, context)).collect()
+    }
+
+    /// The rules behind those views, for a caller that views a storm's a few at a time.
+    pub fn listed(&self, context: Context<'_>) -> Vec<Arc<Rule>> {
         let ledger = context.ledger;
         let reachable = self.edges.by_name.values().filter(|edge| edge.is_reachable(context.instant));
         let removed_through = reachable.filter_map(|edge| edge.version()).min().unwrap_or(u64::MAX);
@@ -95,7 +100,7 @@ impl Decider {
                 !rule.is_alert() && ledger.rule(rule.target()).is_none() && listed.insert(rule.target())
             });
 
-        ledger.rules().chain(withdrawing).map(|rule| self.view(rule, context)).collect()
+        ledger.rules().chain(withdrawing).cloned().collect()
     }
 
     /// One of the ledger's alerts: a flood that is going on and not blocked.
@@ -158,7 +163,7 @@ impl Decider {
         edges.collect()
     }
 
-    fn view(&self, rule: &Arc<Rule>, context: Context<'_>) -> RuleView {
+    pub fn view(&self, rule: &Arc<Rule>, context: Context<'_>) -> RuleView {
         let mut rule = rule.clone();
         // The ledger has the correction only one commit later.
         if let Some(at) = self.late_commit(&rule, context.now) {

@@ -13,6 +13,9 @@ use super::{Counted, Held, Standing};
 use crate::ledger::HOLD_SECONDS;
 use crate::{Command, Context, Decider, Rule, StepTo};
 
+/// The most rules in one entry of the log.
+const CALLED_AT_ONCE: usize = 4096;
+
 fn count_after(seconds: &Range<Epoch>, last: Epoch) -> u32 {
     u32::try_from(seconds.end - seconds.start.max(last + 1)).unwrap_or(0)
 }
@@ -85,7 +88,11 @@ impl Decider {
     /// The commands that the counts call for. One that is lost comes up again with the next second.
     pub(crate) fn poll_counted(&mut self, context: Context<'_>) -> Vec<Command> {
         let (ledger, mut lists) = (context.ledger, Lists::default());
-        for rule in std::mem::take(&mut self.called).into_iter().filter_map(|target| ledger.rule(target)) {
+        if self.calling.is_empty() {
+            self.calling = std::mem::take(&mut self.called);
+        }
+        let targets = Vec::from_iter(std::iter::from_fn(|| self.calling.pop_first()).take(CALLED_AT_ONCE));
+        for rule in targets.into_iter().filter_map(|target| ledger.rule(target)) {
             if let Some(watch) = self.watch_of(rule) {
                 lists.add_records(rule, &watch.standing);
                 if watch.standing.version == rule.version {

@@ -76,19 +76,31 @@ pub(super) struct InForce {
     pub(super) suppressions: Vec<Suppression>,
 }
 
+/// Evidence waits while rules are viewed, and each view looks at every edge.
+const RULES_AT_ONCE: usize = 4096;
+
 pub(super) async fn in_force(api: &Api) -> Result<InForce, Error> {
     let read = api.controller.read(|decider, context| {
         let suppressions =
             context.ledger.suppressions(context.now).map(|(target, until)| Suppression { target, until });
-        InForce {
-            views: decider.rules(context),
+        let mut rules = decider.listed(context);
+        let rest = rules.split_off(rules.len().min(RULES_AT_ONCE));
+        let first = InForce {
+            views: rules.iter().map(|rule| decider.view(rule, context)).collect(),
             moment: Moment::new(decider, context),
             paused: context.ledger.is_paused(),
             budget: context.plan.policy.budget,
             suppressions: suppressions.collect(),
-        }
+        };
+        (first, rest)
     });
-    let mut all = read.await?;
+    let (mut all, rest) = read.await?;
+    for batch in rest.chunks(RULES_AT_ONCE) {
+        // The lock is not fair, so evidence gets it only if it stays free for a moment.
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        api.controller
+            .glance(|decider, context| all.views.extend(batch.iter().map(|it| decider.view(it, context))));
+    }
     all.suppressions.sort_by_key(|suppression| suppression.until);
     Ok(all)
 }
