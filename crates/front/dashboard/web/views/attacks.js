@@ -239,11 +239,7 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Target", ruleLink],
       ["Customer", (attack) => customerLink(attack.customer), "name"],
       ["Stopped", stopped, "text"],
-      [
-        "Flood lasted",
-        ({ totals }) => lasted(totals),
-        "num",
-      ],
+      ["Flood lasted", ({ totals }) => lasted(totals), "num"],
       ["Peak", total(({ peak }) => rate(peak, "packets")), "num"],
       ["", total(({ peak }) => rate(peak, "bytes")), "num"],
       ["Volume", total(({ volume }) => si(volume?.bytes, "B")), "num"],

@@ -52,7 +52,11 @@ export const limitsTab = () => {
   }
 
   function learn() {
-    const terms = { headroom: entered("headroom"), lower: entered("lower"), own: entered("own") || undefined };
+    const terms = {
+      headroom: entered("headroom"),
+      lower: entered("lower"),
+      own: entered("own") || undefined,
+    };
     propose((from) =>
       callPatiently("GET", "suggestions", { from, ...terms }).catch((error) => {
         error.message = error.message.replace("give a later --from", "choose a shorter period");
@@ -209,7 +213,7 @@ function learned(all) {
   ];
 }
 
-/** @param {{ alert: string | null, doubt?: string }} finding */
+/** @param {any} finding */
 function outcomeOf({ alert, doubt }) {
   if (doubt) return chip("warn", `cannot tell: ${doubt}`);
   return alert ? chip("warn", `alert: ${alert}`) : chip("bad", "blocked");
@@ -222,21 +226,32 @@ function previewed({ past, now, from, slices, warnings: notes }) {
     empty(h("strong", null, `${lead}: ${whole(blocks)} blocked, and ${whole(alerts)} with only an alert.`)),
     doubts > 0 && h("p.empty.warn", null, `The counts leave ${whole(doubts)} more open.`),
     findings.length + doubted.length > 0 &&
-      table([...findings, ...doubted], [
-        ["Customer", (row) => row.customer, "name"],
+      table(
+        [...findings, ...doubted],
         [
-          "Target",
-          (row) =>
-            isPast || (row.level === "host" && target(row.target) === row.target)
-              ? `${row.level} of ${row.target}`
-              : row.target,
+          ["Customer", (row) => row.customer, "name"],
+          [
+            "Target",
+            (row) =>
+              isPast || (row.level === "host" && target(row.target) === row.target)
+                ? `${row.level} of ${row.target}`
+                : row.target,
+          ],
+          ["Peak", (row) => traffic(row.peak), "num"],
+          ["Limit", (row) => limitOf(row.limit), "num"],
+          isPast && [
+            "When",
+            (row) =>
+              `in ${row.slices} of ${Math.max(slices, row.slices)} slices, last ${moment(row.last * 1000)}`,
+          ],
+          ["Outcome", outcomeOf],
         ],
-        ["Peak", (row) => traffic(row.peak), "num"],
-        ["Limit", (row) => limitOf(row.limit), "num"],
-        isPast && ["When", (row) => `in ${row.slices} of ${Math.max(slices, row.slices)} slices, last ${moment(row.last * 1000)}`],
-        ["Outcome", outcomeOf],
-      ]),
-    cutShort(findings.length + doubted.length, blocks + alerts + doubts, "`floodwall preview` lists them all."),
+      ),
+    cutShort(
+      findings.length + doubted.length,
+      blocks + alerts + doubts,
+      "`floodwall preview` lists them all.",
+    ),
   ];
   return [
     warnings(notes),
