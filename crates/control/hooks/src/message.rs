@@ -63,6 +63,7 @@ pub(crate) fn pagerduty(
     };
     let rule = &event.rule;
     let severity = match (&rule.origin, rule.filter.step()) {
+        _ if rule.dropped_by().is_some() => "warning",
         _ if reach == Reach::None => "critical",
         (Origin::Alert(_), _) | (_, Mitigation::Blackhole) => "critical",
         (_, Mitigation::Divert) => "error",
@@ -96,6 +97,7 @@ fn headline(event: &Event, reach: Reach) -> String {
     let rule = &event.rule;
     let state = match (rule.filter.step(), rule.filter.action) {
         _ if event.kind == EventKind::End => "Ended",
+        _ if rule.dropped_by().is_some() => "Flood under a wider rule",
         _ if rule.is_alert() => "Flood not blocked",
         _ if rule.is_lifted() => "Block lifted, to see whether the flood goes on",
         _ if reach == Reach::None => "Not blocked, since no edge has its rule yet",
@@ -127,7 +129,10 @@ fn peak(rule: &Rule) -> Option<String> {
 
 fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
     let effect = match (&rule.origin, rule.filter.step()) {
-        (Origin::Alert(why), _) => format!("none, because {why}"),
+        (Origin::Alert(why), _) => match rule.dropped_by() {
+            Some(wider) => format!("the rule on {wider}"),
+            None => format!("none, because {why}"),
+        },
         (_, Mitigation::Blackhole) => "blackhole: all traffic to the target is dropped".into(),
         (_, Mitigation::Divert) => "diverted to the scrubbing centre".into(),
         (_, Mitigation::Filter) => format!("filter on {}", names(rule.filter.classes)),

@@ -371,7 +371,10 @@ impl Reconciler {
 /// Changes with what an incident says of its rule.
 fn print(rule: &Rule) -> u64 {
     let said = postcard::to_stdvec(&(&rule.filter, &rule.origin, rule.is_lifted()));
-    xxhash_rust::xxh3::xxh3_64(&said.expect("a rule has a postcard form"))
+    xxhash_rust::xxh3::xxh3_64_with_seed(
+        &said.expect("a rule has a postcard form"),
+        rule.dropped_by().is_some().into(),
+    )
 }
 
 #[cfg(test)]

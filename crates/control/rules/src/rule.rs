@@ -118,6 +118,15 @@ impl Rule {
         matches!(self.origin, Origin::Alert(_))
     }
 
+    /// For an alert, the target of the wider rule that it was last said to be dropped by.
+    pub fn dropped_by(&self) -> Option<IpNet> {
+        self.timeline.iter().rev().find_map(|step| match step.change {
+            Change::DroppedBy(wider) => Some(Some(wider)),
+            Change::Unblocked(_) => Some(None),
+            _ => None,
+        })?
+    }
+
     /// Whether evidence started it, and no operator has taken it over.
     pub(crate) fn is_automatic(&self) -> bool {
         matches!(self.origin, Origin::Automatic | Origin::Cover)
@@ -269,6 +278,8 @@ pub enum Change {
     Narrowed {
         removed: ClassSet,
     },
+    /// An alert's flood is now dropped by the rule on this wider target.
+    DroppedBy(IpNet),
 }
 
 impl fmt::Display for Change {
@@ -284,6 +295,7 @@ impl fmt::Display for Change {
             Self::TakenOver { by } => write!(f, "taken over by {by}"),
             Self::Replanned => f.write_str("adjusted to a new configuration"),
             Self::Unblocked(why) => write!(f, "not blocked: {why}"),
+            Self::DroppedBy(wider) => write!(f, "dropped by the rule on {wider}"),
             Self::Ended(by) => write!(f, "ended: {by}"),
             Self::Lifted => f.write_str("filter lifted, to see whether the flood goes on"),
             Self::Stepped { to, .. } => f.write_str(match to {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Epoch, Plans, Time};
+use floodwall_model::{Action, Crossing, Epoch, Plans, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
-use crate::{Attack, Ledger, Rule};
+use crate::{Attack, EventKind, Ledger, Rule};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -211,7 +211,16 @@ impl Ledger {
         });
         for (target, over) in Vec::from_iter(inside) {
             self.attacks.edit((target, true), |attack| attack.answer_with(over.as_deref(), at));
+            if let Some(alert) = self.alert(target).filter(|alert| alert.dropped_by() != self.dropping(alert))
+            {
+                self.put_alert(Rule::clone(alert), EventKind::Change, at);
+            }
         }
+    }
+
+    /// The target of the rule that drops all of an alert's flood.
+    pub(super) fn dropping(&self, alert: &Rule) -> Option<IpNet> {
+        self.rule_over(alert).filter(|rule| rule.filter.action == Action::Drop).map(|rule| rule.target())
     }
 
     /// The narrowest rule that matches all of an alert's flood.

@@ -180,16 +180,12 @@ impl Ledger {
     }
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
-        self.touch(evidence.target, at);
-        if let Some(shared) = self.alerts.get_mut(&evidence.target) {
-            let classes = shared.filter.classes | evidence.classes.as_matched();
-            if shared.origin != Origin::Alert(why) || shared.filter.classes != classes {
-                let alert = Arc::make_mut(shared);
+        if let Some(known) = self.alert(evidence.target) {
+            let classes = known.filter.classes | evidence.classes.as_matched();
+            if known.origin != Origin::Alert(why) || known.filter.classes != classes {
+                let mut alert = Rule::clone(known);
                 (alert.origin, alert.filter.classes) = (Origin::Alert(why), classes);
-                alert.note(at, Change::Unblocked(why));
-                self.journal.record(EventKind::Change, at, shared);
-                let alert = shared.clone();
-                self.follow(&alert, at);
+                self.put_alert(alert, EventKind::Change, at);
             }
             return;
         }
@@ -205,14 +201,21 @@ impl Ledger {
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);
-        alert.note(at, Change::Unblocked(why));
         if self.alerts.len() >= ALERTS {
             self.end_oldest_alerts(ALERTS / 10, alert.id(), at);
         }
+        self.put_alert(alert, EventKind::Start, at);
+    }
+
+    /// Notes what now becomes of an alert's flood, and tells the hooks.
+    pub(super) fn put_alert(&mut self, mut alert: Rule, kind: EventKind, at: Time) {
+        let Origin::Alert(why) = alert.origin else { return };
+        alert.note(at, self.dropping(&alert).map_or(Change::Unblocked(why), Change::DroppedBy));
         let alert = Arc::new(alert);
-        self.journal.record(EventKind::Start, at, &alert);
+        self.journal.record(kind, at, &alert);
         self.follow(&alert, at);
-        self.alerts.insert(evidence.target, alert);
+        self.touch(alert.target(), at);
+        self.alerts.insert(alert.target(), alert);
     }
 
     fn end_oldest_alerts(&mut self, count: usize, successor: &RuleId, at: Time) {

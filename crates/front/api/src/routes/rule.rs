@@ -42,6 +42,10 @@ pub struct Rule {
     pub origin: Source,
     /// Why an alert's flood is not blocked, or who made an operator's rule and why.
     pub reason: Option<String>,
+    /// For an alert, the target of the wider rule that drops its flood.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub dropped_by: Option<IpNet>,
     /// `host`, `subnet` or `prefix`: the level whose limit was crossed.
     #[schema(value_type = Option<String>)]
     pub level: Option<Level>,
@@ -195,6 +199,7 @@ impl Rule {
             lifted: rule.is_lifted(),
             origin,
             reason,
+            dropped_by: rule.dropped_by(),
             level: evidence.map(|crossing| crossing.level),
             crossed: evidence.map(|crossing| crossing.limit.limit.into()),
             crossed_limit: evidence.map(|crossing| limit_name(crossing.level, crossing.limit)),

@@ -133,11 +133,11 @@ fn check_totals(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record,
         dropped <= most && (dropped >= least || !head.is_complete()),
         || format!("{} on {}: {dropped}, and truly {least} to {most}", head.id, head.target),
     );
-    if siege.script.troubles.is_empty()
-        && rule.ending.as_ref().is_some_and(|it| it.by == EndedBy::Quiet)
-        && head.totals.flood.is_none_or(|(_, it)| it < last - 6)
-    {
-        outcome.require("records: without faults, each is complete", head.is_complete(), || {
+    if siege.script.troubles.is_empty() && rule.ending.as_ref().is_some_and(|it| it.by == EndedBy::Quiet) {
+        // A flood that comes back just as its rule ends goes on beyond the record.
+        let is_cut_short = head.totals.flood.is_some_and(|(_, flood_end)| flood_end >= last - 2);
+        let is_whole = head.is_complete() || is_cut_short && curve.0.values().all(|it| it.is_complete());
+        outcome.require("records: without faults, each is complete", is_whole, || {
             let lacking = curve.0.iter().filter(|(_, it)| !it.is_complete()).map(|(epoch, _)| second(*epoch));
             let flood = head.totals.flood.map(|(first, last)| second(first)..=second(last));
             format!(

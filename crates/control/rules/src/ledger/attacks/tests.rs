@@ -136,6 +136,9 @@ fn an_alert_is_answered_while_a_wider_rule_drops_all_of_its_flood() {
     assert_eq!(log.ledger.unanswered_alerts().count(), 0);
     log.after(1).withdraw(SUBNET);
     assert_eq!(log.ledger.unanswered_alerts().count(), 1);
+    let told = log.ledger.events_after(0).filter(|event| event.rule.is_alert());
+    let told = Vec::from_iter(told.map(|event| event.rule.dropped_by().is_some()));
+    assert_eq!(told, [false, true, false, true, false]);
 }
 
 #[test]
