@@ -124,7 +124,7 @@ impl Arbiter {
         is_clear
     }
 
-    /// Takes the clues in an alarm. Returns whether [`Self::relations`] may have changed.
+    /// Takes the clues in an alarm. Returns whether [`Self::relations`] or [`Self::has_shared`] may have changed.
     pub(crate) fn handle_clues(
         &mut self,
         id: CollectorId,
@@ -132,7 +132,7 @@ impl Arbiter {
         clues: &[Clues],
         now: Instant,
     ) -> bool {
-        let mut is_news = false;
+        let (had_shared, mut is_news) = (self.has_shared(), false);
         for clues in clues {
             let feed = Feed::new(clues.source, id);
             self.hear(feed, name, now);
@@ -142,7 +142,7 @@ impl Arbiter {
                 self.shared.extend(self.receivers.elders(feed).next().map(|_| feed));
             }
         }
-        is_news
+        is_news || had_shared != self.has_shared()
     }
 
     fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {

@@ -46,7 +46,7 @@ fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
     breaks.retain(|earlier| now.ms_since(earlier.end) < BREAKS.0);
     let is_full = breaks.len() >= BREAKS.1;
     let joined = breaks.pop_back_if(|last| is_full || last.end == new.start);
-    breaks.push_back(joined.map_or(new.start, |earlier| earlier.start)..new.end);
+    breaks.push_back(joined.map_or(new.start, |earlier| earlier.start.min(new.start))..new.end);
 }
 
 pub(super) struct Collectors {
@@ -89,6 +89,11 @@ impl Collectors {
         (stream.read_at, stream.heard_at) = (alarm.read_at, now);
         stream.kept_from = alarm.read_at.plus_ms(-1000 * i64::from(alarm.kept_seconds));
         stream.answered = answered.unwrap_or(stream.answered);
+    }
+
+    /// Some of what a collector read in this time has been left out.
+    pub(super) fn skip(&mut self, id: CollectorId, times: Range<Time>, now: Time) {
+        note_break(&mut self.streams[usize::from(id)].skipped, times, now);
     }
 
     /// By collector.

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
-use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
+use floodwall_model::{ClassSet, FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
 use ipnet::IpNet;
 
@@ -62,11 +62,29 @@ impl Detector {
         }
         pieces.clear();
         self.pieces = pieces;
+        if self.has_dual_export {
+            self.refuse_totals(collector, alarm);
+        }
         for totals in alarm.totals.chunks(BATCH) {
             totals.iter().zip(&mut places).for_each(|(total, place)| *place = self.tree.find(total.target));
             for (total, place) in totals.iter().zip(places) {
                 place.into_iter().for_each(|place| self.add_total((collector, read), total, place));
             }
+        }
+    }
+
+    /// A total names no router, so one that was on its way as a second export began may hold a copy of another's packets.
+    /// Its time counts as unheard, and is then read from the windows, which count each router once.
+    fn refuse_totals(&mut self, collector: CollectorId, alarm: &Alarm) {
+        let ages = alarm.totals.iter().map(|total| i64::from(total.lag) + i64::from(total.length) + 1);
+        if let Some(oldest) = ages.max() {
+            self.is_skipping = true;
+            self.collectors.skip(
+                collector,
+                alarm.read_at.plus_ms(-oldest * SLICE_MS)..alarm.read_at,
+                self.now,
+            );
+            alarm.totals.iter().for_each(|total| self.watchlist.total(total.target, ClassSet::NONE));
         }
     }
 
@@ -161,6 +179,7 @@ impl Detector {
             if self.is_skipping {
                 return;
             }
+            self.totalled_through = self.totalled_through.max(Some(share.last));
             node.log.push(Piece {
                 share,
                 host: target.addr(),
@@ -179,7 +198,13 @@ impl Detector {
             Some(tree.place_around(piece.host, plan.customers.row(plan.customers.owner(piece.host)?)))
         };
         let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
-        let is_skipped = self.is_skipping && self.tree.is_covered(place, piece.share.tag);
+        // A second export's first records can be old enough for their copies to be in a total.
+        let may_be_totalled = self.has_dual_export && Some(piece.share.first()) <= self.totalled_through;
+        let is_skipped =
+            (self.is_skipping || may_be_totalled) && self.tree.is_covered(place, piece.share.tag);
+        if is_skipped && may_be_totalled {
+            self.collectors.skip(piece.collector, self.time(piece.share.first())..self.now, self.now);
+        }
         let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
         if !is_skipped {
             node.log.push(*piece);

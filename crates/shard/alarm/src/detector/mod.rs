@@ -97,6 +97,8 @@ pub struct Detector {
     folded: log::Folded,
     warm: Vec<warmth::Warm>,
     has_dual_export: bool,
+    /// The last slice of any total that has been taken in.
+    totalled_through: Option<Slice>,
     is_behind: bool,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
@@ -129,6 +131,7 @@ impl Detector {
             folded: log::Folded::default(),
             warm: Vec::new(),
             has_dual_export: false,
+            totalled_through: None,
             is_behind: false,
             is_skipping: false,
             aged_at: now,

@@ -342,6 +342,20 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
 }
 
 #[test]
+fn totals_that_may_hold_a_second_export_are_not_read_and_their_second_counts_as_unheard() {
+    let (mut shard, target) = (shard(), "10.1.2.3/32".parse().unwrap());
+    shard.send(&victim(), Ntp, 4000, 0..12_000);
+    shard.play_until(6300);
+    shard.detector.set_dual_export(true, Default::default());
+    shard.play_until(10_500);
+    let read = |second| {
+        let seen = shard.detector.reading(target, START.epoch() + second).in_second;
+        (seen[0].1.packets == 4_000_000, shard.detector.has_heard(0, START.epoch() + second))
+    };
+    assert_eq!([3, 5, 8].map(read), [(true, Some(true)), (false, Some(false)), (true, Some(true))]);
+}
+
+#[test]
 fn a_flood_whose_rule_is_withdrawn_is_proved_again() {
     let mut shard = shard();
     shard.send(&victim(), Udp, 200, 0..12_000);
