@@ -92,7 +92,8 @@ pub(crate) fn proof(rule: &Rule) -> impl Iterator<Item = (Class, Volume)> + Clon
 /// How an attack fares now.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Present {
-    pub seen: Bounds,
+    /// `None` if no replica has read a recent second.
+    pub seen: Option<Bounds>,
     pub dropping: Bounds,
     /// What is sent at the target, whether it is seen, dropped or both.
     pub offered: Bounds,
@@ -106,7 +107,7 @@ impl Present {
         let second = latest.as_ref().map(|(_, second)| second.clone()).unwrap_or_default();
         let classes = limits.flood_classes(&second, ClassSet::ALL, rule.filter.stopped());
         let mut present = Self {
-            seen: second.seen(classes),
+            seen: second.is_read().then(|| second.seen(classes)),
             dropping: if rule.is_alert() { Bounds::exactly(Volume::ZERO) } else { second.dropping() },
             offered: second.offered(classes),
             load: latest.as_ref().and_then(|_| limits.worst(&second)),
@@ -119,7 +120,7 @@ impl Present {
             let proved = Bounds::at_least(proof(rule).map(|(_, volume)| volume).sum());
             let least = limit.limit.load(proved.least);
             if present.load.is_none_or(|load| load.least < least) {
-                (present.seen, present.offered) = (proved, proved);
+                (present.seen, present.offered) = (Some(proved), proved);
                 present.load = Some(Load { least, most: None, limit });
             }
         }

@@ -199,7 +199,8 @@ impl Recorder {
     /// Takes up the changes of rules that leave their attacks as they are, such as installations, for the targets that
     /// [`Self::poll_records`] takes next.
     pub(crate) fn refresh(&mut self, ledger: &Ledger) {
-        for open in self.open.range_mut(after(self.saved_through)).take(BATCH).flat_map(|(_, all)| all) {
+        let batch = self.batch();
+        for open in self.open.range_mut(after(self.saved_through)).take(batch).flat_map(|(_, all)| all) {
             if let Some(rule) = in_force(ledger, &open.attack).filter(|it| !Arc::ptr_eq(it, &open.rule)) {
                 (open.rule, open.details_saved_at) = (rule.clone(), None);
             }
@@ -237,7 +238,7 @@ impl Recorder {
     /// Adds the parts of the next targets' records that are due to be saved. Returns whether the round is over.
     pub(crate) fn poll_records(&mut self, sources: Sources<'_>, records: &mut Vec<Record>) -> bool {
         let (now, current_in, tell) = (sources.now, self.current_at.epoch(), self.tell);
-        let (slowing, is_current) = ((self.targets.len() / MANY).clamp(1, 10) as i64, self.is_current(now));
+        let (slowing, is_current) = (self.slowing() as i64, self.is_current(now));
         let is_due = |since: Time, period_ms: i64| !(0..period_ms * slowing).contains(&now.ms_since(since));
         let mut over = Vec::new();
         let is_done = self.visit_next(|place, on_target| {
@@ -268,14 +269,23 @@ impl Recorder {
         is_done
     }
 
+    fn slowing(&self) -> usize {
+        (self.targets.len() / MANY).clamp(1, 10)
+    }
+
+    /// Targets that are saved less often have more seconds to read, so fewer are taken at a time.
+    fn batch(&self) -> usize {
+        BATCH / self.slowing()
+    }
+
     fn visit_next(&mut self, mut visit: impl FnMut(usize, &mut [Open])) -> bool {
-        let mut visited = 0;
-        for (target, on_target) in self.open.range_mut(after(self.saved_through)).take(BATCH) {
+        let (mut visited, batch) = (0, self.batch());
+        for (target, on_target) in self.open.range_mut(after(self.saved_through)).take(batch) {
             (0..on_target.len()).for_each(|place| visit(place, on_target));
             (self.saved_through, visited) = (Some(*target), visited + 1);
         }
-        self.saved_through.take_if(|_| visited < BATCH);
-        visited < BATCH
+        self.saved_through.take_if(|_| visited < batch);
+        visited < batch
     }
 
     fn forget(&mut self, id: &RuleId) {

@@ -65,8 +65,9 @@ impl Moment {
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
             Live {
                 limit: view.limit.map(Rate::from),
-                seen: known(seen),
-                seen_complete: seen.most.is_some() && !(is_limited && dropping.least != Volume::ZERO),
+                seen: seen.map(|seen| seen.least),
+                seen_complete: seen.is_some_and(|seen| seen.most.is_some())
+                    && !(is_limited && dropping.least != Volume::ZERO),
                 dropping: known(dropping),
                 dropping_complete: dropping.most.is_some(),
                 offered: known(offered),
