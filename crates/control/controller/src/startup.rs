@@ -81,7 +81,7 @@ pub(crate) async fn report(handle: &Handle, base: Base, texts: Option<PackedText
         let candidate = (is_edit && !registry.holds(meaning)).then(|| registry.version() + 1);
         let found = if is_edit && !is_doubtful || registry.has(&draft) && registry.revision().is_none() {
             Found::Draft(Box::new(draft))
-        } else if is_known {
+        } else if is_known || registry.has(&draft) {
             Found::Known
         } else {
             Found::Unusable

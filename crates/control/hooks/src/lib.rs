@@ -105,6 +105,20 @@ impl Sender {
         event
     }
 
+    /// A rule that began before the ledger had heard of any edge does not say whether they are simulated.
+    fn with_kinds_of_edge(&self, mut event: Event) -> Event {
+        let known = event.rule.edge_kinds;
+        if !known.simulated && !known.real && !event.rule.is_alert() {
+            let edges = self.controller.glance(|decider, context| decider.edges(&event.rule, context));
+            let kinds = &mut Arc::make_mut(&mut event.rule).edge_kinds;
+            for edge in edges.iter().flatten().filter(|edge| edge.state == EdgeState::Installed) {
+                kinds.simulated |= edge.simulated;
+                kinds.real |= !edge.simulated;
+            }
+        }
+        event
+    }
+
     /// A read needs a majority, so a leader that wakes from a pause learns by one that it is deposed.
     async fn still_leads(&self) -> bool {
         self.controller.read(|_, _| courier::leads(&self.controller)).await.unwrap_or(false)

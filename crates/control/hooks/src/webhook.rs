@@ -135,7 +135,7 @@ async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Rea
     let describe = async |event: &Event| {
         let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
         let reach = if blocks { sender.reach(event).await } else { Reach::All };
-        (sender.with_recorded_peak(event).await, reach)
+        (sender.with_kinds_of_edge(sender.with_recorded_peak(event).await), reach)
     };
     let news = futures_util::future::join_all(events.iter().map(describe)).await;
     // That took time, in which a successor may have delivered these events and later ones.
