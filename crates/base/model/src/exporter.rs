@@ -31,6 +31,8 @@ pub struct ExporterHealth {
     pub clock_error_ms: Option<i64>,
     /// How closely its records can be placed in time.
     pub clock_precision_ms: i64,
+    /// The greatest recent doubt about when one of its packets passed. A flood then needs more samples to prove itself.
+    pub slack_ms: i64,
     /// The longest recent time from a flow's first packet to the sending of its record.
     pub export_lag_ms: i64,
     /// How long after its end a window waits for this exporter.

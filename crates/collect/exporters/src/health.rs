@@ -7,6 +7,7 @@ use floodwall_model::{ExporterHealth, ExporterState};
 use crate::clock::EXACT;
 use crate::exporter::Exporter;
 use crate::gaps::Reason;
+use crate::lags::LONGEST_LAG;
 use crate::sequence::REORDERING;
 use crate::span::{Ms, SECOND, Span};
 use crate::stream::{Stream, WARM_UP};
@@ -71,6 +72,7 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         sampling_rate_overridden: router.sampling_rate.is_some(),
         clock_error_ms: wall_offset.map(|offset| -offset - shift),
         clock_precision_ms: most(&|stream| stream.timeline.precision()).unwrap_or(SECOND),
+        slack_ms: most(&|stream| stream.slack.get()).unwrap_or(0),
         export_lag_ms: most(&|stream| stream.lags.seen()).unwrap_or(0),
         wait_ms: most(&|stream| stream.wait(router)).unwrap_or(SHORTEST_WAIT),
         fast_enough: most(&|stream| stream.lag(router)).is_some_and(|lag| lag <= PROMPT),
@@ -115,7 +117,13 @@ fn other_faults(health: &ExporterHealth, exporter: &Exporter, now: Ms) -> Vec<St
     {
         faults.push(format!("announces 1 in {one} and 1 in {other} by turns, so it may be two routers that cannot be told apart: give each its own observation domain"));
     }
-    if health.counters.records == 0 && health.counters.filtered_records > 0 {
+    if exporter.streams.values().any(|stream| now - stream.unbounded_at < LONGEST_LAG) {
+        faults.push("sends flows that do not say how long they lasted, which prove no flood: export both of their times, or set active_timeout_s for it".to_owned());
+    }
+    if exporter.rates.fault(now).is_none()
+        && health.counters.records == 0
+        && health.counters.filtered_records > 0
+    {
         faults.push("every record is left out: check count_egress and external_interfaces".to_owned());
     }
     faults

@@ -3,18 +3,25 @@
 //! A record's own span is believed, however long, since a cap would squeeze a slow download into a flood. Two things
 //! shorten it. Some routers repeat a flow's first start in every record, so a record begins where the last one of the
 //! same flow ended. And a span of over twice the active timeout cannot be true.
+//!
+//! A record that does not give its length is taken to have lasted as long as it can have: until its datagram, for the
+//! active timeout, or since its flow was last exported. If nothing bounds it, it keeps its [`Record::lacks`].
 
 use std::hash::BuildHasher;
 
-use floodwall_flow::{Datagram, FlowTimes, Record, StreamId};
+use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Record, StreamId};
 use foldhash::quality::FixedState;
 
 use crate::span::{Ms, SECOND};
 
-/// An earlier record shortens a later one only if it ended this much sooner.
-const LEAST_ADVANCE: Ms = SECOND;
-/// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once.
-const REMEMBERED: Ms = SECOND * 9 / 10;
+/// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once, which adds under
+/// a ninth to any second. The second length is for records of so few packets that they cannot matter.
+const REMEMBERED: (Ms, Ms) = (350, 900);
+const FEW_PACKETS: u64 = 4;
+/// No cache is known to hold a flow for longer. An uptime of zero that lies further back was never set.
+const LONGEST_TIMEOUT: Ms = 1_800 * SECOND;
+/// Records with the same addresses and ports that come sooner than this are of different flows.
+const SHORTEST_TIMEOUT: Ms = SECOND / 2;
 /// A cache that is scanned every second, and counts in whole seconds, can find a flow this long after its timeout.
 const LATEST_SCAN: Ms = 3 * SECOND;
 /// 1 MiB in all.
@@ -45,10 +52,21 @@ pub(crate) struct FlowEnds {
 }
 
 impl FlowEnds {
-    /// Corrects the times of the records that are to be counted now. Returns how many end before they start.
+    /// Corrects the times of the records that are to be counted now. Returns how many end before they start. `sent_unix_ms`
+    /// is when the datagram left, by the router's time of day.
     #[inline]
-    pub(crate) fn correct(&mut self, datagram: &mut Datagram, timeout: Option<Ms>, now: Ms) -> usize {
-        for (place, record) in datagram.records.iter().enumerate() {
+    pub(crate) fn correct(
+        &mut self,
+        datagram: &mut Datagram,
+        timeout: Option<Ms>,
+        sent_unix_ms: impl Fn() -> Option<i64>,
+        now: Ms,
+    ) -> usize {
+        for place in 0..datagram.records.len() {
+            if lacks_a_time(&datagram.records[place]) {
+                self.complete(datagram, place, timeout, sent_unix_ms(), now);
+            }
+            let record = &datagram.records[place];
             let (start, length) = match record.times {
                 FlowTimes::Uptime { start_ms, end_ms } => {
                     (Some(start_ms.into()), end_ms.wrapping_sub(start_ms).cast_signed().into())
@@ -57,12 +75,65 @@ impl FlowEnds {
                 FlowTimes::Lasting { ms } => (None, ms.into()),
                 FlowTimes::Unknown | FlowTimes::AtExport => continue,
             };
-            if (0..REMEMBERED).contains(&length) || record.sampling_rate.is_none() {
+            let remembered = if record.packets > FEW_PACKETS { REMEMBERED.0 } else { REMEMBERED.1 };
+            if (0..remembered).contains(&length) || record.sampling_rate.is_none() {
                 continue;
             }
             self.long.push((place, length, start.map(|start| flow(&datagram.header.stream, record, start))));
         }
         if self.long.is_empty() { 0 } else { self.shorten(&mut datagram.records, timeout, now) }
+    }
+
+    /// Gives a record the time that it lacks.
+    #[cold]
+    fn complete(
+        &mut self,
+        datagram: &mut Datagram,
+        place: usize,
+        timeout: Option<Ms>,
+        sent: Option<i64>,
+        now: Ms,
+    ) {
+        let (header, boot, record) = (datagram.header, datagram.boot_unix_ms, &mut datagram.records[place]);
+        if record.sampling_rate.is_none()
+            || (record.packets <= 1 && record.times == FlowTimes::Unknown && timeout.is_none())
+        {
+            return;
+        }
+        if record.lacks.take() == Some(FlowEnd::End) {
+            let sent = header.unix_ms.zip(sent).map(|(second, sent)| sent.clamp(second, second + SECOND - 1));
+            let uptime =
+                header.uptime_ms.or(sent.zip(boot).map(|(sent, boot)| sent.wrapping_sub(boot) as u32));
+            match (&mut record.times, uptime, sent) {
+                _ if record.packets <= 1 => return,
+                (FlowTimes::Uptime { start_ms, end_ms }, Some(uptime), _) => {
+                    return *end_ms =
+                        start_ms.wrapping_add_signed(uptime.wrapping_sub(*start_ms).cast_signed().max(0));
+                }
+                (FlowTimes::Unix { start_ms, end_ms }, _, Some(sent)) => {
+                    return *end_ms = sent.max(*start_ms);
+                }
+                _ => record.times = FlowTimes::Unknown,
+            }
+        }
+        let has_no_length = record.packets <= 1 && record.times != FlowTimes::Unknown;
+        let length = has_no_length
+            .then_some(0)
+            .or(timeout)
+            .or_else(|| self.since_last_export(&header.stream, record, now));
+        record.lacks = length.is_none().then_some(FlowEnd::Start);
+        if record.times == FlowTimes::Unknown {
+            record.times = FlowTimes::Lasting { ms: 0 };
+        }
+        set_length(&mut record.times, length.unwrap_or(0));
+    }
+
+    /// A cache has one entry for a flow, so a record began after the last one left.
+    fn since_last_export(&mut self, stream: &StreamId, record: &Record, now: Ms) -> Option<Ms> {
+        self.buckets.resize(BUCKETS, Bucket::default());
+        let flow = flow(stream, record, i64::MIN);
+        let since = self.buckets[flow as usize % BUCKETS].note(flow, record.packets, now, now);
+        since.filter(|since| *since >= SHORTEST_TIMEOUT).map(|since| since.min(LONGEST_TIMEOUT))
     }
 
     fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) -> usize {
@@ -85,14 +156,32 @@ impl FlowEnds {
                 continue;
             }
             let kept = timeout.filter(|timeout| rest > timeout + LATEST_SCAN.max(*timeout)).unwrap_or(rest);
-            match &mut record.times {
-                FlowTimes::Uptime { start_ms, end_ms } => *start_ms = end_ms.wrapping_sub(kept as u32),
-                FlowTimes::Unix { start_ms, end_ms } => *start_ms = *end_ms - kept,
-                FlowTimes::Lasting { ms } => *ms = kept as u32,
-                FlowTimes::Unknown | FlowTimes::AtExport => {}
-            }
+            set_length(&mut record.times, kept);
         }
         reversed
+    }
+}
+
+/// Zero is no time, unless it is an uptime and the router may have just booted.
+#[inline(always)]
+fn lacks_a_time(record: &Record) -> bool {
+    record.lacks.is_some()
+        || match record.times {
+            FlowTimes::Uptime { start_ms: 0, end_ms } => {
+                record.packets <= 1 || Ms::from(end_ms) > LONGEST_TIMEOUT
+            }
+            FlowTimes::Unix { start_ms: 0, .. } | FlowTimes::Unknown => true,
+            _ => false,
+        }
+}
+
+/// Moves a flow's start.
+fn set_length(times: &mut FlowTimes, length: Ms) {
+    match times {
+        FlowTimes::Uptime { start_ms, end_ms } => *start_ms = end_ms.wrapping_sub(length as u32),
+        FlowTimes::Unix { start_ms, end_ms } => *start_ms = *end_ms - length,
+        FlowTimes::Lasting { ms } => *ms = length as u32,
+        FlowTimes::Unknown | FlowTimes::AtExport => {}
     }
 }
 
@@ -116,7 +205,7 @@ impl Bucket {
         if let Some(entry) = entries.iter_mut().find(|entry| entry.flow == flow) {
             let advance = Ms::from(length.wrapping_sub(entry.length).cast_signed());
             *entry = Entry { length: if advance > 0 { length } else { entry.length }, ..new };
-            return (advance >= LEAST_ADVANCE).then_some(advance);
+            return (advance > 0).then_some(advance);
         }
         let weakest = entries.iter_mut().min_by_key(|entry| (entry.length > 0, entry.claim));
         if let Some(entry) = weakest.filter(|entry| entry.length == 0 || entry.claim <= claim) {

@@ -5,9 +5,7 @@
 //! exporter's health. [`Exporters`] is the way in.
 
 mod agents;
-mod backlog;
 mod boot;
-mod buffer;
 mod clock;
 mod duplicates;
 mod exporter;
@@ -16,27 +14,22 @@ mod gaps;
 mod header_rate;
 mod health;
 mod held;
-mod holdover;
 mod lags;
 mod lengths;
 mod numbering;
 mod pace;
 mod placer;
 mod ports;
+mod queue;
 mod rate_changes;
-mod ration;
 mod sample_loss;
 mod senders;
 mod sequence;
 mod sift;
 mod span;
-mod stall;
 mod stream;
 mod succession;
-mod suspicion;
 mod timeline;
-mod timer;
-mod turns;
 mod twins;
 mod usual;
 mod windows;

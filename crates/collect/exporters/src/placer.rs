@@ -1,9 +1,12 @@
 //! Gives each record of a datagram the stretch of time in which its traffic passed. This runs for every record.
 
 use floodwall_flow::{Datagram, FlowTimes, Record};
+use floodwall_model::Slack;
+use floodwall_wire::alarm::SLICE_MS;
 
 use crate::boot::Boot;
 use crate::clock::{BELIEVABLE, Ceiling, Fence, Scale, Stamp};
+use crate::queue::Taken;
 use crate::span::{Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
@@ -11,8 +14,10 @@ pub(crate) const TOLERANCE: Ms = 25;
 
 /// Among flows with good times, one that ended up to this long ago has only waited in the cache.
 const OLDEST: Ms = 86_400 * SECOND;
-/// A flow in whole seconds that says it is this long cannot have been a ninth longer.
-const ROUNDING_HARMLESS: Ms = 9 * SECOND;
+/// So much doubt is no slack, since the detector itself rounds every time to a slice of this length.
+pub(crate) const GRAIN: Ms = SLICE_MS;
+/// A time in whole seconds stands for the middle of its second.
+const WHOLE_SECONDS: Slack = Slack { early_ms: 500, late_ms: 500 - GRAIN as u16 };
 
 /// Which of a router's clocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,18 +106,6 @@ fn length(start_ms: u32, end_ms: u32) -> Ms {
     end_ms.wrapping_sub(start_ms).cast_signed().into()
 }
 
-/// Where a flow in whole seconds passed, and the part of it that is evidence there. Each of its ends lies somewhere in
-/// its second. A short one fills those seconds. A longer one runs from middle to middle, so as to meet the next record of
-/// its flow, and is evidence at the least rate that it can have had.
-fn unround(from: Ms, to: Ms) -> (Span, f64) {
-    let length = to - from;
-    if length <= SECOND {
-        return (Span { from: from + TOLERANCE, to: to + SECOND - 1 - TOLERANCE }, 1.0);
-    }
-    let proved = if length < ROUNDING_HARMLESS { length as f64 / (length + SECOND) as f64 } else { 1.0 };
-    (Span { from: from + SECOND / 2, to: to + SECOND / 2 - 1 }, proved)
-}
-
 /// Places the records of one datagram.
 pub(crate) struct Placer {
     pub(crate) dating: Dating,
@@ -124,10 +117,8 @@ pub(crate) struct Placer {
     pub(crate) arrived: Ms,
     /// The main clock's reading, if it is finer than a second.
     pub(crate) reading: Option<Stamp>,
-    /// How much later than their datagram the records with no times are placed.
-    pub(crate) later: Ms,
-    /// What a flow with no times is taken to have lasted.
-    pub(crate) unknown_span: Ms,
+    /// When the records ended that have no believable time.
+    pub(crate) taken: Taken,
     pub(crate) fine_stamps: bool,
     /// The other clock is only a [`Boot`]'s estimate.
     pub(crate) is_other_estimated: bool,
@@ -140,14 +131,18 @@ pub(crate) struct Placed {
     pub(crate) is_untimed: bool,
     /// Its time was a good one until a step or a correction of the clock. It is no evidence.
     pub(crate) is_astray: bool,
-    /// The part of its packets that is evidence, since it may have lasted longer than its span.
+    /// `None` if it is too much to state, and so to prove anything.
+    pub(crate) slack: Option<Slack>,
+    /// How much earlier than its span it most likely passed. That is within its slack.
+    pub(crate) sooner: Ms,
+    /// The part of its packets that is evidence, since it may have been sampled at another rate.
     pub(crate) proved: f64,
 }
 
 impl Placer {
     /// The time of records that have none but their datagram's.
     pub(crate) fn datagram_time(&self) -> Ms {
-        self.later + if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
+        if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
     /// See [`Scale::hidden`].
@@ -194,7 +189,7 @@ impl Placer {
         let scale =
             kind.and_then(|kind| if kind == self.kind { Some(&self.main) } else { self.other.as_ref() });
         let Some(Scale { header, lateness, fence, has_stepped, stamps_well, .. }) = scale else {
-            return self.ending_now(self.length_of(times), times != FlowTimes::AtExport, self.is_astray());
+            return self.ending_now(Self::length_of(times), times != FlowTimes::AtExport, self.is_astray());
         };
         let (from, to) = (header + flow.from, header + flow.to);
         // A flow that began before a step back can seem to end before its start.
@@ -203,30 +198,41 @@ impl Placer {
             let is_too_late = (1..=*lateness).contains(&(to - self.arrived - BELIEVABLE.to));
             return self.ending_now(to - from, true, *has_stepped || is_too_late || self.is_astray());
         }
-        let (span, proved) = if self.fine_stamps { (Span { from, to }, 1.0) } else { unround(from, to) };
-        let is_untimed = self.is_other_estimated && kind != Some(self.kind);
-        Placed { span, fence: *fence, is_untimed, is_astray: false, proved }
+        let slack = if self.fine_stamps { Slack::NONE } else { WHOLE_SECONDS };
+        let middle = Ms::from(slack.early_ms);
+        Placed {
+            span: Span { from: from + middle, to: to + middle },
+            fence: *fence,
+            is_untimed: self.is_other_estimated && kind != Some(self.kind),
+            is_astray: false,
+            slack: Some(slack),
+            sooner: 0,
+            proved: 1.0,
+        }
     }
 
     /// How long a flow lasted, where no clock says when. Left at one moment, a long one would be a burst.
     #[inline(always)]
-    fn length_of(&self, times: FlowTimes) -> Ms {
+    fn length_of(times: FlowTimes) -> Ms {
         match times {
-            FlowTimes::AtExport => 0,
             FlowTimes::Uptime { start_ms, end_ms } => length(start_ms, end_ms),
             FlowTimes::Lasting { ms } => ms.into(),
-            FlowTimes::Unknown | FlowTimes::Unix { .. } => self.unknown_span,
+            FlowTimes::AtExport | FlowTimes::Unknown | FlowTimes::Unix { .. } => 0,
         }
     }
 
     #[inline(always)]
     fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed {
-        let to = self.datagram_time();
+        let (to, Taken { surely, likely }) = (self.datagram_time(), self.taken);
+        let [early, late] =
+            [to - surely.from - GRAIN, surely.to - to].map(|ms| u16::try_from(ms.max(0)).ok());
         Placed {
             span: Span { from: to - length.max(0), to },
             fence: self.main.fence,
             is_untimed,
             is_astray,
+            slack: early.zip(late).map(|(early_ms, late_ms)| Slack { early_ms, late_ms }),
+            sooner: (to - likely).min(early.map_or(Ms::MAX, Ms::from)),
             proved: 1.0,
         }
     }

@@ -10,6 +10,7 @@ use floodwall_flow::{Datagram, FlowTimes, Header};
 use crate::boot::Boot;
 use crate::clock::{Arrival, Clock, STEADY, Scale, Slews, Stamp};
 use crate::placer::{Dating, Kind, Placer, TOLERANCE};
+use crate::queue::Taken;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
@@ -126,7 +127,13 @@ impl Timeline {
     /// Whether the later datagrams of a burst may yet correct what is known of its clocks.
     #[inline]
     pub(crate) fn awaits_burst(&self) -> bool {
-        self.has_stamps() && self.most(|clock| clock.coarseness() > STEADY || clock.may_drain())
+        self.is_late() || (self.has_stamps() && self.most(Clock::coarseness) > STEADY)
+    }
+
+    /// Whether its newest datagrams have come later than its clocks explain.
+    #[inline]
+    pub(crate) fn is_late(&self) -> bool {
+        self.most(Clock::may_drain)
     }
 
     pub(crate) fn doubted_since(&self) -> Option<Ms> {
@@ -268,13 +275,7 @@ impl Timeline {
 
     /// Prepares to place a datagram's records. `lag` is the longest that is usual for this stream.
     #[inline]
-    pub(crate) fn placer(
-        &mut self,
-        datagram: &Datagram,
-        arrived: Ms,
-        timeout: Option<Ms>,
-        lag: Ms,
-    ) -> Placer {
+    pub(crate) fn placer(&mut self, datagram: &Datagram, arrived: Ms, lag: Ms) -> Placer {
         let header = &datagram.header;
         let (sent, reading) = (self.sent(header, arrived), self.main.reading(header));
         if sent.to < arrived {
@@ -297,8 +298,7 @@ impl Timeline {
             sent,
             arrived,
             reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
-            later: 0,
-            unknown_span: timeout.unwrap_or(0),
+            taken: Taken { surely: sent, likely: sent.to },
             fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }
     }

@@ -21,11 +21,6 @@ impl Usual {
         Self { rounds: [0; ROUNDS], known: 0, round: 0, round_began: now, median: 0 }
     }
 
-    /// Begins afresh, as if every second so far had had this value.
-    pub(crate) fn reset(&mut self, value: Ms) {
-        (self.rounds, self.known, self.median) = ([value; ROUNDS], ROUNDS, value);
-    }
-
     pub(crate) fn observe(&mut self, value: Ms, now: Ms) {
         self.round = self.round.max(value);
         if now - self.round_began >= SECOND {
@@ -43,17 +38,24 @@ impl Usual {
     }
 }
 
-/// How many of something come in a millisecond.
+/// How many of something come in a millisecond. A second with under a third as many as usual replaces all before it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Rate {
     count: f32,
     time: f32,
+    /// The count and the time since it became so thin.
+    thin: (f32, f32),
 }
 
 impl Rate {
-    pub(crate) fn observe(&mut self, count: usize, elapsed: Ms) {
+    pub(crate) fn observe(&mut self, count: f32, elapsed: Ms) {
         let kept = RATE_MEMORY / (RATE_MEMORY + elapsed as f32);
-        (self.count, self.time) = (self.count * kept + count as f32, self.time * kept + elapsed as f32);
+        (self.count, self.time) = (self.count * kept + count, self.time * kept + elapsed as f32);
+        let (few, time, was_thin) = (self.thin.0 + count, self.thin.1 + elapsed as f32, self.thin.1 > 0.0);
+        self.thin = if 3.0 * few < self.get() * time { (few, time) } else { (0.0, 0.0) };
+        if was_thin && elapsed > 0 && time >= SECOND as f32 && 3.0 * (few + 3.0) < self.get() * time {
+            (self.count, self.time) = std::mem::take(&mut self.thin);
+        }
     }
 
     /// Makes it as if so many times as many had come.
@@ -61,8 +63,12 @@ impl Rate {
         self.count *= factor;
     }
 
+    pub(crate) fn is_known(self) -> bool {
+        self.time >= 200.0
+    }
+
     /// Zero until it has been watched for a fifth of a second.
     pub(crate) fn get(self) -> f32 {
-        if self.time < 200.0 { 0.0 } else { self.count / self.time }
+        if self.is_known() { self.count / self.time } else { 0.0 }
     }
 }

@@ -30,6 +30,8 @@ pub struct Verdict {
     pub epoch: Epoch,
     /// Empty if the collector has all of it.
     pub gaps: Vec<Gap>,
+    /// The greatest slack of the records that may belong in it.
+    pub precision_ms: u16,
 }
 
 pub(crate) struct Closed {
@@ -54,14 +56,14 @@ fn extend(runs: &mut Runs, epochs: Range<Epoch>, lack: Lack) {
 pub(crate) struct Windows {
     /// True time less monotonic time.
     shift: Ms,
-    /// When this process began to listen.
-    pub(crate) listening_since: Ms,
     first: Epoch,
     next: Epoch,
     /// The windows just before `next`.
     closed: VecDeque<Closed>,
     /// By exporter, with `None` for the collector's own.
     lacks: BTreeMap<Option<IpAddr>, Runs>,
+    /// See [`Verdict::precision_ms`]. Most windows have none.
+    precisions: BTreeMap<Epoch, u16>,
     /// Windows that have closed, or have had a record counted into them since.
     unannounced: BTreeSet<Epoch>,
     /// Windows whose lack has changed, and how many more gaps may be announced for them in this round.
@@ -80,11 +82,11 @@ impl Windows {
         let first = time.epoch() + 1;
         Self {
             shift: time.0 - now,
-            listening_since: now,
             first,
             next: first,
             closed: VecDeque::new(),
             lacks: BTreeMap::new(),
+            precisions: BTreeMap::new(),
             unannounced: BTreeSet::new(),
             reviewed: BTreeSet::new(),
             allowance: 0,
@@ -174,6 +176,7 @@ impl Windows {
     pub(crate) fn begin_review(&mut self) {
         self.allowance = GAPS_IN_A_ROUND;
         let oldest = self.oldest();
+        self.precisions.retain(|epoch, _| (oldest..self.next + 2 * KEPT_WINDOWS).contains(epoch));
         self.lacks.retain(|_, runs| {
             runs.retain_mut(|(epochs, _)| {
                 epochs.start = epochs.start.max(oldest);
@@ -222,6 +225,19 @@ impl Windows {
         }
     }
 
+    pub(crate) fn precision(&self, epoch: Epoch) -> u16 {
+        self.precisions.get(&epoch).copied().unwrap_or(0)
+    }
+
+    /// Records that passed at some time in `span` have so much slack.
+    pub(crate) fn note_slack(&mut self, span: Span, slack: Ms) {
+        let [first, last] = [span.from, span.to].map(|moment| Time(moment + self.shift).epoch());
+        for epoch in first.max(self.oldest())..=last {
+            let precision = self.precisions.entry(epoch).or_default();
+            *precision = u16::try_from(slack).unwrap_or(u16::MAX).max(*precision);
+        }
+    }
+
     fn oldest(&self) -> Epoch {
         self.next - self.closed.len() as Epoch
     }
@@ -240,7 +256,7 @@ impl Windows {
                 let gaps: Vec<_> = lacks.flatten().collect();
                 self.reviewed.remove(&epoch);
                 self.allowance = self.allowance.saturating_sub(gaps.len());
-                return Some(Verdict { epoch, gaps });
+                return Some(Verdict { epoch, gaps, precision_ms: self.precision(epoch) });
             }
         }
         let surplus = self.closed.len().saturating_sub(KEPT_WINDOWS as usize);

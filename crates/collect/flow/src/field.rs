@@ -91,9 +91,10 @@ pub(crate) mod id {
     /// What Cisco's firewalls sent in v9 before field 233 existed.
     pub(crate) const OLD_FIREWALL_EVENT: u16 = 40_005;
     /// The other way of a two-way flow (RFC 5103). They keep their enterprise bit.
-    pub(crate) const REVERSE_BYTES: u16 = 0x8000 | BYTES;
-    pub(crate) const REVERSE_PACKETS: u16 = 0x8000 | PACKETS;
-    pub(crate) const REVERSE_TCP_FLAGS: u16 = 0x8000 | TCP_FLAGS;
+    pub(crate) const REVERSE: u16 = 0x8000;
+    pub(crate) const REVERSE_BYTES: u16 = REVERSE | BYTES;
+    pub(crate) const REVERSE_PACKETS: u16 = REVERSE | PACKETS;
+    pub(crate) const REVERSE_TCP_FLAGS: u16 = REVERSE | TCP_FLAGS;
     /// Reserved in the registry. It stands here for every enterprise field and v9 scope that is not read.
     pub(crate) const IGNORED: u16 = 0;
 }

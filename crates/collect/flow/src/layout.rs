@@ -258,6 +258,7 @@ impl FlowLayout {
                 direction: directions[self.direction.read(fields).min(2) as usize],
                 input: self.input.read(fields) as u32,
                 output: self.output.read(fields) as u32,
+                lacks: None,
                 is_reverse: false,
                 is_sampled_whole: false,
                 is_suspect: false,
@@ -290,6 +291,8 @@ impl FlowLayout {
             skips.add(Skip::NoCounters, u32::from(record.packets == 0 && self.out_packets.read(fields) > 0));
             if let Some(times) = &self.times {
                 record.times = times.read(fields, header_unix_ms);
+                record.lacks =
+                    times.lacks.filter(|_| matches!(self.headers, Headers::Fields(..)) && record.packets > 1);
             }
             if let Some(rate) = &self.rate {
                 record.sampling_rate = rate.read(fields).or(record.sampling_rate);

@@ -32,6 +32,9 @@ pub struct Record {
     #[serde(skip)]
     pub is_sampled_whole: bool,
     pub times: FlowTimes,
+    /// The one of its two times that it does not give. `times` has the other in its place.
+    #[serde(skip)]
+    pub lacks: Option<FlowEnd>,
     pub direction: Direction,
     /// The SNMP index of the interface by which the traffic came in, or zero if unknown.
     pub input: u32,
@@ -59,6 +62,7 @@ impl Default for Record {
             bytes: 0,
             sampling_rate: None,
             times: FlowTimes::Unknown,
+            lacks: None,
             direction: Direction::Unknown,
             input: 0,
             output: 0,
@@ -100,6 +104,12 @@ pub enum FlowTimes {
     Uptime { start_ms: u32, end_ms: u32 },
     /// Unix milliseconds. Fields in seconds, in NTP format and relative to the header are all converted.
     Unix { start_ms: i64, end_ms: i64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlowEnd {
+    Start,
+    End,
 }
 
 /// On which side of the router the traffic was observed.

@@ -3,14 +3,17 @@
 //! What a customer downloads is the reverse of a flow that it began. Left out, it would be missing from windows
 //! that are called complete.
 
-use crate::field::{Number, Offsets, Rows, id};
-use crate::{Direction, Format, Record};
+use crate::field::{Number, Offsets, Placed, Rows, id};
+use crate::times::TimeFields;
+use crate::{Direction, FlowTimes, Format, Record};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReverseFields {
     packets: Number,
     bytes: Number,
     tcp_flags: Number,
+    /// Without times of its own, it shares those of the forward way.
+    times: Option<TimeFields>,
 }
 
 impl ReverseFields {
@@ -18,14 +21,25 @@ impl ReverseFields {
     pub(crate) fn new(format: Format, offsets: &Offsets) -> Option<Self> {
         let [packets, bytes, tcp_flags] =
             [id::REVERSE_PACKETS, id::REVERSE_BYTES, id::REVERSE_TCP_FLAGS].map(|id| offsets.number(id));
-        (format == Format::Ipfix && packets.is_present()).then_some(Self { packets, bytes, tcp_flags })
+        let mirrored = offsets
+            .0
+            .iter()
+            .filter_map(|field| Some(Placed { id: field.id.checked_sub(id::REVERSE)?, ..*field }));
+        let times = TimeFields::new(format, &Offsets(mirrored.collect()));
+        (format == Format::Ipfix && packets.is_present()).then_some(Self { packets, bytes, tcp_flags, times })
     }
 
     /// Adds a record for each row that had traffic the other way. `records` must end with those of the rows.
-    pub(crate) fn append(&self, rows: &Rows, records: &mut Vec<Record>) {
+    pub(crate) fn append(&self, rows: &Rows, header_unix_ms: i64, records: &mut Vec<Record>) {
         for (index, fields) in (records.len() - rows.len()..).zip(rows.iter()) {
             let forward = records[index];
+            let own = self.times.map(|times| (times.read(fields, header_unix_ms), times.lacks));
+            let (times, lacks) = own
+                .filter(|(times, _)| *times != FlowTimes::Unknown)
+                .unwrap_or((forward.times, forward.lacks));
             let reverse = Record {
+                times,
+                lacks,
                 src: forward.dst,
                 dst: forward.src,
                 src_port: forward.dst_port,

@@ -238,7 +238,7 @@ fn flows(
         out.skips.add(reason, (out.records.len() - before) as u32);
     }
     if let Some(reverse) = layout.reverse {
-        reverse.append(&rows, &mut out.records);
+        reverse.append(&rows, out.header.unix_ms.unwrap_or(0), &mut out.records);
     }
     if rates.of_flows {
         out.records[before..].iter_mut().for_each(|record| record.is_sampled_whole = true);

@@ -1,7 +1,7 @@
 //! The many ways in which a template can give a flow's times.
 
 use crate::field::{Number, Offsets, Row, id};
-use crate::{FlowTimes, Format};
+use crate::{FlowEnd, FlowTimes, Format};
 
 /// Seconds from 1900, where NTP time starts, to 1970.
 const NTP_TO_UNIX_S: u32 = 2_208_988_800;
@@ -42,6 +42,7 @@ pub(crate) struct TimeFields {
     end: Number,
     /// Set only where it stands in for one of the two.
     duration: Option<Duration>,
+    pub(crate) lacks: Option<FlowEnd>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +57,13 @@ impl TimeFields {
         if let [Some([start, start_us]), Some([end, end_us])] =
             [id::START_MICROSECONDS, id::END_MICROSECONDS].map(|id| offsets.halves(id))
         {
-            return Some(Self { unit: Unit::Timeval([start_us, end_us]), start, end, duration: None });
+            return Some(Self {
+                unit: Unit::Timeval([start_us, end_us]),
+                start,
+                end,
+                duration: None,
+                lacks: None,
+            });
         }
         // A v9 header has its uptime to the millisecond and its clock only to the second.
         let preferred =
@@ -77,17 +84,21 @@ impl TimeFields {
             })
             .into_iter()
             .find(|duration| duration.field.is_present() && !is_pair(&(unit, start, end)));
+        let lacks = if end.is_present() { FlowEnd::Start } else { FlowEnd::End };
         (!matches!(unit, Unit::Absent) || duration.is_some()).then_some(Self {
             unit,
             start: start.or(end),
             end: end.or(start),
             duration,
+            lacks: (pair.is_none() && duration.is_none()).then_some(lacks),
         })
     }
 
     /// Whether it is a plain pair of uptimes or of Unix milliseconds, as nearly all are.
     pub(crate) fn is_plain(&self) -> bool {
-        self.duration.is_none() && matches!(self.unit, Unit::Uptime | Unit::Milliseconds)
+        self.duration.is_none()
+            && self.lacks.is_none()
+            && matches!(self.unit, Unit::Uptime | Unit::Milliseconds)
     }
 
     /// A shorter way to the same as [`Self::read`], if [`Self::is_plain`].

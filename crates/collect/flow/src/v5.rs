@@ -57,6 +57,7 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         packets: u32_at(16).into(),
         bytes: u32_at(20).into(),
         times: FlowTimes::Uptime { start_ms: u32_at(24), end_ms: u32_at(28) },
+        lacks: None,
         src_port,
         dst_port,
         tcp_flags: bytes[37],

@@ -107,7 +107,7 @@ impl Exporter {
         let now = self.local(now);
         for stream in self.streams.values_mut() {
             stream.lags.inherit(lag, now);
-            stream.backlog.expected_since = stream.backlog.expected_since.or(was_busy.then_some(now));
+            stream.queue.expected_since = stream.queue.expected_since.or(was_busy.then_some(now));
         }
     }
 
@@ -165,7 +165,7 @@ impl Exporter {
             stream.lags.inherit(self.inherited_lag, self.local(arrived));
         }
         let expected_since = self.expected_since.take_if(|_| id.format == Format::Sflow);
-        stream.backlog.expected_since = expected_since.map(|since| self.local(since));
+        stream.queue.expected_since = expected_since.map(|since| self.local(since));
         self.streams.insert(id, stream);
     }
 
@@ -204,7 +204,7 @@ impl Exporter {
         let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
         let undone = (unknown_sets > 0 || sifted.unrated > 0).then(|| datagram.records.clone());
         let part = 1.0 / stream.pace.per_second().datagrams;
-        let reversed = cx.outlet.flow_ends.correct(datagram, stream.longest_flow(cx.router), arrived);
+        let reversed = stream.correct_lengths(datagram, cx.outlet.flow_ends, cx.router, arrived);
         // Records read by an outdated template are mostly impossible, and the others are possible only by chance.
         if stream.sequence.may_lack_template()
             && 2 * (sifted.impossible + reversed) >= datagram.flow_records as usize
@@ -323,8 +323,7 @@ impl Exporter {
         };
         unfinished.records = std::mem::replace(&mut datagram.records, news);
         let unknown_sets = datagram.skips.get(Skip::UnknownTemplate);
-        let reversed =
-            outlet.flow_ends.correct(datagram, stream.longest_flow(&self.router), unfinished.arrived);
+        let reversed = stream.correct_lengths(datagram, outlet.flow_ends, &self.router, unfinished.arrived);
         let has_new_sets = unknown_sets < unfinished.unknown_sets;
         // It may have held options that an earlier one is waiting for.
         self.learned |= has_new_sets && datagram.options_records > 0;

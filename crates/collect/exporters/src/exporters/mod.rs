@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_flow::{Datagram, Decoder, Header, Record, StreamId};
-use floodwall_model::{Epoch, ExporterHealth, Instant, Time};
+use floodwall_model::{Epoch, ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Awaited;
 
 pub use self::roster::Roster;
@@ -46,6 +46,8 @@ pub struct Flows<'a> {
     /// In true time, and no further before `end` than the exporter's active timeout.
     pub start: Time,
     pub end: Time,
+    /// Of each packet, when they are spread evenly from `start` to `end`.
+    pub slack: Slack,
     pub rate: u32,
     /// If not, they may belong at another time. They are counted, but must cross no limit.
     pub is_evidence: bool,
@@ -266,7 +268,7 @@ impl Exporters {
                 lack.remove(Reason::Delayed);
                 gaps.extend(lack.gaps(exporter));
             }
-            Verdict { epoch, gaps }
+            Verdict { epoch, gaps, precision_ms: self.windows.precision(epoch) }
         };
         self.windows.ended(self.now).map(outlook).collect()
     }

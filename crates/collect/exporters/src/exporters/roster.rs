@@ -48,7 +48,7 @@ impl Exporters {
             let is_silent = self.now - exporter.last_heard > WARM_UP
                 && exporter.awaited().all(|stream| stream.is_silent(self.now));
             roster.names.insert(name);
-            let is_busy = exporter.streams.values().any(|stream| stream.backlog.is_busy());
+            let is_busy = exporter.streams.values().any(|stream| stream.queue.is_busy());
             roster.busy.extend((is_busy || exporter.expected_since.is_some()).then_some(name));
             roster
                 .lags

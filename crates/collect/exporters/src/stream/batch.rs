@@ -4,15 +4,14 @@
 //! that will be partial, and is no evidence of a flood.
 
 use floodwall_flow::{Datagram, Record};
-use floodwall_model::Time;
+use floodwall_model::{Slack, Time};
 
 use super::Context;
 use crate::clock::{Ceiling, STEADY, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
-use crate::placer::{Placed, Placer};
+use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-use crate::stall::Stall;
 use crate::{Flows, Sending};
 
 pub(super) struct Batch<'a> {
@@ -20,8 +19,6 @@ pub(super) struct Batch<'a> {
     pub(super) sending: Sending,
     pub(super) placer: &'a Placer,
     pub(super) slews: &'a Slews,
-    pub(super) is_evidence: bool,
-    pub(super) stall: Option<&'a mut Stall>,
     pub(super) rate_change: Option<Change>,
     /// How old the traffic in a datagram can be.
     pub(super) lag: Ms,
@@ -37,6 +34,10 @@ pub(super) struct Extent {
     pub(super) latest_end: Ms,
     /// How many were for a window that had closed as complete.
     pub(super) late: u64,
+    /// The time in which those with slack passed, and the widest of their intervals.
+    pub(super) blurred: Option<(Span, Ms)>,
+    /// Nothing bounds the length of one of them.
+    pub(super) any_unbounded: bool,
 }
 
 impl Extent {
@@ -44,6 +45,11 @@ impl Extent {
     fn add(&mut self, span: Span) {
         self.oldest = Span { from: self.oldest.from.min(span.from), to: self.oldest.to.min(span.to) };
         self.latest_end = self.latest_end.max(span.to);
+    }
+
+    fn blur(&mut self, span: Span, width: Ms) {
+        self.blurred =
+            Some(self.blurred.map_or((span, width), |(all, most)| (all.cover(span), most.max(width))));
     }
 }
 
@@ -59,13 +65,16 @@ fn split(record: &Record, packets: u64) -> [Record; 2] {
     [Record { packets, bytes, ..*record }, rest]
 }
 
-/// Counts flows of which only a `part` is evidence. Returns how many were late.
+/// Counts flows of which only some `packets` are evidence. Returns how many were late.
 #[cold]
-fn discount<F: FnMut(&Flows<'_>)>(flows: &Flows<'_>, part: f64, cx: &mut Context<'_, '_, F>) -> u64 {
+fn discount<F: FnMut(&Flows<'_>)>(
+    flows: &Flows<'_>,
+    packets: impl Fn(u64) -> u64,
+    cx: &mut Context<'_, '_, F>,
+) -> u64 {
     let (mut first, mut late) = (flows.first, 0);
     for record in flows.records {
-        let [proved, rest] =
-            split(record, ((record.packets as f64 * part).round() as u64).min(record.packets));
+        let [proved, rest] = split(record, packets(record.packets).min(record.packets));
         late += u64::from(cx.outlet.emit(&Flows {
             first: std::mem::take(&mut first),
             records: &[proved],
@@ -79,28 +88,32 @@ fn discount<F: FnMut(&Flows<'_>)>(flows: &Flows<'_>, part: f64, cx: &mut Context
 }
 
 impl Batch<'_> {
-    /// Records with the same times have the same place, unless they are a backlog, which is judged by address.
+    /// Records with the same times have the same place.
     #[inline(always)]
     pub(super) fn emit<F: FnMut(&Flows<'_>)>(mut self, cx: &mut Context<'_, '_, F>) -> Extent {
         let (datagram, sending, placer, shift) =
             (self.datagram, self.sending, self.placer, cx.outlet.windows.shift());
-        let mut extent = Extent { oldest: Span::at(placer.sent.to), latest_end: LONG_AGO, late: 0 };
+        let mut extent = Extent {
+            oldest: Span::at(placer.sent.to),
+            latest_end: LONG_AGO,
+            late: 0,
+            blurred: None,
+            any_unbounded: false,
+        };
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        let (is_backlog, hidden) = (self.stall.is_some(), placer.hidden());
+        let hidden = placer.hidden();
         let are_alike = |a: &Record, b: &Record| {
-            a.times == b.times && a.sampling_rate == b.sampling_rate && a.is_suspect == b.is_suspect
+            a.times == b.times
+                && a.sampling_rate == b.sampling_rate
+                && (a.is_suspect, a.lacks) == (b.is_suspect, b.lacks)
         };
-        let (stream, sending, is_usual, mut counted) = (
-            &datagram.header.stream,
-            &sending,
-            !is_backlog && !may_have_changed && self.rate_change.is_none(),
-            0,
-        );
-        for records in datagram.records.chunk_by(|a, b| !is_backlog && are_alike(a, b)) {
+        let (stream, sending, is_usual, mut counted) =
+            (&datagram.header.stream, &sending, !may_have_changed && self.rate_change.is_none(), 0);
+        for records in datagram.records.chunk_by(are_alike) {
             let (record, first) = (&records[0], counted == 0);
             let Some(rate) = record.sampling_rate else { continue };
-            let (is_evidence, count) = (self.is_evidence && !record.is_suspect, records.len() as u64);
+            let (is_evidence, count) = (!record.is_suspect, records.len() as u64);
             let flows = |span: Span| {
                 let (start, end) = (Time(span.from + shift), Time(span.to + shift));
                 Flows {
@@ -110,14 +123,16 @@ impl Batch<'_> {
                     records,
                     start,
                     end,
+                    slack: Slack::NONE,
                     rate: rate.get(),
                     is_evidence,
                     is_rest: false,
                 }
             };
             counted += count;
-            let usual =
-                placer.place_usual(record.times).filter(|span| is_usual && placer.overlap(*span).is_none());
+            let usual = placer
+                .place_usual(record.times)
+                .filter(|span| is_usual && record.lacks.is_none() && placer.overlap(*span).is_none());
             if let Some(span) = usual.map(|span| self.slews.undo(span)) {
                 let is_evidence = is_evidence && self.ceiling.admit(span, packets(records), hidden);
                 extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
@@ -147,12 +162,17 @@ impl Batch<'_> {
             placed.span = self.slews.undo(placed.span);
         }
         let stamped = placed.span;
-        if let Some(stall) = &mut self.stall {
-            let judged = stall.judge(record.dst);
-            flows.is_evidence &= judged.is_some();
-            if let Some(silence) = judged.filter(|span| span.from < span.to) {
-                placed.span = Span { from: silence.from - (stamped.to - stamped.from), ..silence };
-            }
+        (flows.slack, flows.is_evidence) =
+            (placed.slack.unwrap_or_default(), flows.is_evidence && placed.slack.is_some());
+        if flows.slack != Slack::NONE {
+            let (early, late) = (Ms::from(flows.slack.early_ms), Ms::from(flows.slack.late_ms));
+            extent.blur(Span { from: stamped.from - early, to: stamped.to + late }, early + late + GRAIN);
+        }
+        let sooner = placed.sooner.min(stamped.from - placed.fence.through - 1).max(0);
+        placed.span = Span { from: stamped.from - sooner, to: stamped.to - sooner };
+        if let Some(Slack { early_ms, late_ms }) = placed.slack {
+            flows.slack =
+                Slack { early_ms: early_ms - sooner as u16, late_ms: late_ms.saturating_add(sooner as u16) };
         }
         if let Some(lowest) = record
             .sampling_rate
@@ -186,8 +206,13 @@ impl Batch<'_> {
         if is_fenced {
             extent.late += self.divide(&flows, &placed, cx);
             extent.latest_end = extent.latest_end.max(stamped.to);
+        } else if flows.is_evidence && record.lacks.is_some() {
+            // Only its last packet has a time.
+            extent.late += discount(&flows, |_| 1, cx);
+            extent.add(stamped);
+            extent.any_unbounded = true;
         } else if flows.is_evidence && placed.proved < 1.0 {
-            extent.late += discount(&flows, placed.proved, cx);
+            extent.late += discount(&flows, |all| (all as f64 * placed.proved).round() as u64, cx);
             extent.add(stamped);
         } else {
             extent.late += count * u64::from(cx.outlet.emit(&flows));

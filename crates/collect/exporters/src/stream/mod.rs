@@ -14,21 +14,20 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::outflow::Waiting;
 use self::tenure::Tenure;
 use crate::Flows;
-use crate::backlog::Backlog;
 use crate::clock::{Arrival, Ceiling, STEADY};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::HeaderRate;
-use crate::holdover::Holdover;
 use crate::lags::{LONGEST_LAG, Lags};
+use crate::lengths::FlowEnds;
 use crate::numbering::Numbers;
-use crate::pace::Pace;
+use crate::pace::{Pace, RecentMax};
 use crate::ports::Ports;
+use crate::queue::Queue;
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::timeline::Timeline;
-use crate::turns::Turns;
 use crate::windows::{KEPT, Outlet};
 use floodwall_model::routers::Router;
 
@@ -73,9 +72,11 @@ pub(crate) struct Stream {
     steps: Marks,
     ceiling: Ceiling,
     header_rate: HeaderRate,
-    turns: Turns,
-    holdover: Holdover,
-    pub(crate) backlog: Backlog,
+    pub(crate) queue: Queue,
+    /// The widest interval that a record has had in the last few seconds.
+    pub(crate) slack: RecentMax,
+    /// When it last sent a record of several packets whose length nothing bounds.
+    pub(crate) unbounded_at: Ms,
     waiting: VecDeque<Waiting>,
     /// No datagram waits before then, since there has been no room for those that did.
     unheld_until: Ms,
@@ -112,9 +113,9 @@ impl Stream {
             steps: Marks::default(),
             ceiling: Ceiling::default(),
             header_rate: HeaderRate::default(),
-            turns: Turns::default(),
-            holdover: Holdover::NONE,
-            backlog: Backlog::new(arrived),
+            queue: Queue::new(arrived),
+            unbounded_at: LONG_AGO,
+            slack: RecentMax::new(WARM_UP, arrived),
             waiting: VecDeque::new(),
             unheld_until: LONG_AGO,
             reordering_until: None,
@@ -183,7 +184,7 @@ impl Stream {
             && !self.timeline.has_stamps()
             && !datagram.records.is_empty()
             && self.waiting.is_empty()
-            && self.backlog.missing_before(datagram.header.sequence) > 0
+            && self.queue.missing_before(datagram.header.sequence) > 0
         {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
@@ -191,7 +192,7 @@ impl Stream {
         if order == Order::Restart {
             // A restart has a reason of its own, and leaves no backlog.
             self.timeline.take_step();
-            self.backlog = Backlog::new(arrived);
+            self.queue = Queue::new(arrived);
         }
         if self.pace.is_silence(arrived - self.pace.last_heard) {
             self.resumed_at = arrived;
@@ -219,6 +220,23 @@ impl Stream {
         cx.counters.agent_drops +=
             self.sample_loss.observe(datagram, order, sent, per_second, &mut self.marks);
         sent
+    }
+
+    /// See [`FlowEnds::correct`].
+    #[inline]
+    pub(crate) fn correct_lengths(
+        &self,
+        datagram: &mut Datagram,
+        ends: &mut FlowEnds,
+        router: &Router,
+        arrived: Ms,
+    ) -> usize {
+        ends.correct(
+            datagram,
+            self.longest_flow(router),
+            || Some(arrived - self.timeline.wall_offset()?),
+            arrived,
+        )
     }
 
     fn note_step(&mut self, now: Ms, counters: &mut ExporterCounters) {

@@ -1,17 +1,14 @@
 //! The way of a stream's records from their datagram to the count. A steady stream's go at once.
 
-use std::borrow::Cow;
-
 use floodwall_flow::Datagram;
 use floodwall_model::Time;
 
 use super::batch::{Batch, Extent, packets};
 use super::{Context, Stream};
-use crate::backlog::Turn;
-use crate::clock::{EXACT, Stamp};
+use crate::clock::{EXACT, STEADY};
 use crate::gaps::Reason;
-use crate::stall::Late;
-
+use crate::placer::Placer;
+use crate::queue::{Heard, Taken};
 use crate::span::{Ms, SECOND, Span};
 use crate::{Flows, Sending};
 
@@ -84,61 +81,53 @@ impl Stream {
         }
     }
 
+    /// When a datagram's records ended, for those that do not say.
+    #[inline]
+    fn taken(&mut self, datagram: &Datagram, placer: &Placer, shift: Ms) -> Taken {
+        let (sent, arrived) = (placer.datagram_time(), placer.arrived);
+        if self.timeline.has_stamps() {
+            return Taken { surely: Span { from: sent - self.pace.usual_pause(), to: sent }, likely: sent };
+        }
+        let is_still_late = self.timeline.is_late();
+        let mut taken = self.queue.hear(Heard {
+            sent,
+            reading: placer.reading.map_or(arrived, |reading| reading.0),
+            arrived,
+            is_still_late,
+            sequence: datagram.header.sequence,
+            numbers: datagram.sequence_step().unwrap_or(0),
+            samples: datagram.records.len(),
+            rate: datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from),
+        });
+        let epoch = |moment: Ms| Time(moment + shift).epoch();
+        if let Some((span, is_far)) = self.queue.misplaced()
+            && (is_far || epoch(span.from) < epoch(span.to))
+        {
+            // Windows look this far beyond their edges for marks, but these samples' places are known.
+            self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);
+        }
+        // A whole-second header can show that the time of arrival is too late. An agent with slow turns may read its
+        // clock only as seldom.
+        let is_prompt = self.pace.median_pause() <= STEADY;
+        let is_delayed = placer.sent.to < arrived - EXACT - if is_prompt { 0 } else { SECOND };
+        if placer.reading.is_none() && (is_delayed || (is_still_late && is_prompt)) {
+            taken.surely.from -= (arrived - placer.main.header).max(0);
+            if is_delayed {
+                self.marks.add(Reason::Stall, Span { from: placer.sent.from, to: sent }, 0.0);
+            }
+        }
+        taken
+    }
+
     fn place<F>(&mut self, datagram: &Datagram, arrived: Ms, cx: &mut Context<'_, '_, F>)
     where
         F: FnMut(&Flows<'_>),
     {
-        let (timeout, lag, shift) =
-            (self.active_timeout(cx.router), self.lags.unsent(cx.router), cx.outlet.windows.shift());
-        let mut placer = self.timeline.placer(datagram, arrived, timeout, lag);
+        let (lag, shift) = (self.lags.unsent(cx.router), cx.outlet.windows.shift());
+        let mut placer = self.timeline.placer(datagram, arrived, lag);
         self.note_step(arrived, cx.counters);
-        let (mut stall, mut is_evidence, sent) = (None, true, placer.sent);
-        let mut judged = Cow::Borrowed(datagram);
-        if !self.timeline.has_stamps() {
-            let (at, sequence, numbers) =
-                (placer.datagram_time(), datagram.header.sequence, datagram.sequence_step().unwrap_or(0));
-            let (reading, records) =
-                (placer.reading.map_or(arrived, |reading| reading.0), datagram.records.len());
-            let rate = datagram.records.first().and_then(|first| first.sampling_rate).map_or(0, u32::from);
-            let turn = Turn { at, reading, arrived, sequence, numbers, records, rate };
-            for turn in self.backlog.sift(turn).into_iter().flatten() {
-                let Turn { at, reading, records, .. } = turn;
-                let judge = self.backlog.observe(turn);
-                let mut later = Some(0);
-                if records > 0 || !self.holdover.is_between_turns(at) {
-                    later = self.turns.admit(
-                        Stamp(reading),
-                        Time(at + shift),
-                        judge
-                            .stall
-                            .as_ref()
-                            .is_none_or(|stall| stall.admits_large_turns())
-                            .then_some(records),
-                        at - cx.outlet.windows.listening_since < SECOND,
-                        judge.stall.is_some(),
-                    );
-                    if let Some(held) = self.holdover.observe(at, &datagram.records[..records]) {
-                        held.doubted.iter().for_each(|nth| judged.to_mut().records[*nth].is_suspect = true);
-                        if let Some(since) = held.since {
-                            self.marks.add(Reason::Stall, Span::between(since, at), 0.0);
-                        }
-                    }
-                }
-                is_evidence = judge.is_evidence && later.is_some();
-                (stall, placer.later) = (judge.stall, later.unwrap_or(0));
-                let epoch = |moment: Ms| Time(moment + shift).epoch();
-                if let Some(Late { span, .. }) =
-                    judge.late.filter(|late| late.is_long || epoch(late.span.from) < epoch(late.span.to))
-                {
-                    // Windows look this far beyond their edges for marks, but these samples' places are known.
-                    self.marks.add(Reason::Stall, Span::between(span.from, span.to - EXACT), 0.0);
-                }
-            }
-            // A whole-second header can show that the time of arrival is too late.
-            if placer.reading.is_none() && sent.to < arrived - EXACT {
-                self.marks.add(Reason::Stall, Span { from: sent.from, to: at }, 0.0);
-            }
-        }
+        let sent = placer.sent;
+        placer.taken = self.taken(datagram, &placer, shift);
         if datagram.records.is_empty() {
             return;
         }
@@ -151,12 +140,10 @@ impl Stream {
         let (marks, steps, ceiling) = (&mut self.marks, &mut self.steps, &mut self.ceiling);
         let slews = self.timeline.slews();
         let batch = Batch {
-            datagram: &judged,
+            datagram,
             sending,
             placer: &placer,
             slews,
-            is_evidence,
-            stall,
             rate_change: self
                 .header_rate
                 .observe(datagram, arrived)
@@ -166,7 +153,15 @@ impl Stream {
             steps,
             ceiling,
         };
-        let Extent { oldest, latest_end, late } = batch.emit(cx);
+        let Extent { oldest, latest_end, late, blurred, any_unbounded } = batch.emit(cx);
+        if any_unbounded {
+            self.unbounded_at = arrived;
+            self.marks.add(Reason::TooSlow, sent, 0.0);
+        }
+        self.slack.observe(blurred.map_or(0, |(_, slack)| slack), arrived);
+        if let Some((span, slack)) = blurred {
+            cx.outlet.windows.note_slack(span, slack);
+        }
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
         let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;
         self.timeline.fill(

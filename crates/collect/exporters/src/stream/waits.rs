@@ -58,7 +58,7 @@ impl Stream {
             .timeline
             .doubted_since()
             .into_iter()
-            .chain(self.backlog.silent_since())
+            .chain(self.queue.silent_since())
             .chain(self.waiting.front().map(|first| first.arrived));
         doubts.fold(self.sent_through, Ms::min)
     }

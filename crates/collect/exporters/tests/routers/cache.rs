@@ -136,10 +136,7 @@ impl Cache {
                 for batch in leaving.chunks(25) {
                     let number = |flow: &Flow| {
                         let Flow { start, end, item, .. } = *flow;
-                        truth.push((
-                            Evidence { start, end, at: arrival, packets: item.packets },
-                            item.host == 0,
-                        ));
+                        truth.push((Evidence::exact(start, end, arrival, item.packets), item.host == 0));
                         Item { number: truth.len() as u32 - 1, ..item }
                     };
                     let items: Vec<_> = batch.iter().map(number).collect();

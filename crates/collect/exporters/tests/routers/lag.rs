@@ -111,8 +111,7 @@ fn a_window_that_cannot_wait_for_a_timeout_is_not_called_complete() {
 }
 
 #[test]
-#[should_panic(expected = "a slow download")]
-fn known_issue_a_long_flow_with_no_times_blocks_nobody() {
+fn a_long_flow_with_no_times_blocks_nobody() {
     // Its times are in two elements that are not read. It has 100 packets a second for a minute.
     let mut rig = Rig::with(Format::Ipfix, |router| {
         (router.head.times, router.per_second, router.flow_packets) = (Some((16, 17, 4)), Some(0), 6_000);
@@ -120,11 +119,12 @@ fn known_issue_a_long_flow_with_no_times_blocks_nobody() {
     rig.run_to(70_000).router().per_second = Some(1_000);
     rig.run_to(70_001).router().per_second = Some(0);
     assert_eq!(blocked_at(evidence(rig.run_to(75_000)), 200.0), None, "a slow download was blocked");
+    assert!(rig.health().faults[0].contains("active_timeout_s"));
+    rig.assert_partial(70..71, "longer than");
 }
 
 #[test]
-#[should_panic(expected = "old flows")]
-fn known_issue_flows_that_are_all_over_ten_minutes_old_block_nobody() {
+fn flows_that_are_all_over_ten_minutes_old_block_nobody() {
     for format in FLOW_FORMATS {
         let mut rig = Rig::with(format, |router| (router.lag, router.period) = (660_000, 5_000));
         rig.run_to(20_000).router().per_second = Some(0);

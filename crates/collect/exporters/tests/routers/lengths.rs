@@ -2,7 +2,9 @@
 
 use floodwall_flow::Format;
 
-use crate::rig::{Counted, FLOW_FORMATS, Rig};
+use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::rig::{Counted, FLOW_FORMATS, Rig, START};
+use crate::stamps::{self, among_others};
 use crate::wire::{Head, Item, encode};
 
 /// Has the first router send one more record now, whose times are in milliseconds of the run.
@@ -44,7 +46,9 @@ fn a_record_begins_where_an_earlier_one_of_the_same_flow_and_start_ended() {
         for end in [15_000, 20_000] {
             assert_eq!(seconds(export(rig.run_to(end), -50_000, end)), 5);
         }
-        assert_eq!(seconds(export(&mut rig, -50_000, 20_300)), 70, "it ends too soon after the last");
+        let soon = export(&mut rig, -50_000, 20_300);
+        assert_eq!(soon.end - soon.start, 300);
+        assert_eq!(seconds(export(&mut rig, -50_000, 20_300)), 70, "it ends no later than the last");
         assert_eq!(seconds(export(rig.run_to(25_000), -49_000, 25_000)), 74, "it has another start");
     }
 }
@@ -80,4 +84,72 @@ fn one_odd_record_hardly_lengthens_the_wait_but_a_second_does() {
     rig.run_to(20_000).assert_undisturbed(11..16);
     export(&mut rig, -40_000, 20_000);
     assert_eq!((rig.health().wait_ms + 500) / 1000, 61);
+}
+
+#[test]
+fn a_kept_start_blocks_nobody_on_a_timer_of_about_a_second() {
+    for first in [400, 800, 1_000] {
+        let mut rig = among_others(Format::NetflowV5, None);
+        let (clock, mut end) = (rig.router().uptime, 10_000);
+        for length in [first].into_iter().chain([999, 1_001].into_iter().cycle().take(20)) {
+            end += length;
+            stamps::export(
+                rig.run_to(end + 100),
+                (clock + 10_000, clock + end),
+                length as u64 * 178 / 1_000,
+                |_| (),
+            );
+        }
+        assert_eq!(crossed_at(evidence(rig.run_to(35_000)), 200.0), None, "a first record of {first} ms");
+        rig.assert_complete(10..30);
+    }
+}
+
+/// When a flow is blocked whose records have so many packets a second and these two elements, against a limit of 200.
+fn blocked_with(
+    elements: (u64, u64),
+    length: i64,
+    timeout: u32,
+    rate: u64,
+    start: impl Fn(i64) -> i64,
+) -> Option<i64> {
+    let mut rig = among_others(Format::Ipfix, Some((elements.0, elements.1, 8)));
+    rig.configure(|router| router.active_timeout_s = timeout.try_into().ok());
+    for end in (20_700..60_000).step_by(length as usize) {
+        let times = (start(START + end - length), START + end);
+        stamps::export(rig.run_to(end), times, rate * length as u64 / 1_000, |_| ());
+    }
+    crossed_at(evidence(rig.run_to(61_000)), 200.0)
+}
+
+#[test]
+fn a_flow_with_one_time_or_none_is_no_burst_and_its_flood_is_blocked_by_its_second_record() {
+    // Elements 16 and 17 are not read.
+    for (elements, is_unset) in
+        [((152, 17), false), ((16, 153), false), ((16, 17), false), ((152, 153), true)]
+    {
+        for (length, timeout) in [(1_000, 0), (2_000, 0), (10_000, 0), (2_000, 2), (10_000, 10)] {
+            let at = |rate| {
+                blocked_with(elements, length, timeout, rate, |start| if is_unset { 0 } else { start })
+            };
+            assert_eq!(at(178), None, "{elements:?}, {length} ms, timeout {timeout}");
+            assert!(
+                at(400).is_some_and(|at| at <= 20_800 + length),
+                "{elements:?}, {length} ms, timeout {timeout}"
+            );
+        }
+    }
+}
+
+#[test]
+fn single_packets_whose_start_was_never_set_count_at_their_ends_and_are_blocked() {
+    for format in FLOW_FORMATS {
+        let mut rig = among_others(format, None);
+        let clock = if format == Format::Ipfix { START } else { rig.router().uptime };
+        for end in (10_000..12_000).step_by(2) {
+            stamps::export(rig.run_to(end), (0, clock + end), 1, |_| ());
+        }
+        assert!(evidence(&rig).iter().all(|packet| packet.start == packet.end));
+        assert!(blocked_at(evidence(&rig), 200.0).is_some_and(|at| at < 10_600), "{format:?}");
+    }
 }

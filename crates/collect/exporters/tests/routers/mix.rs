@@ -425,7 +425,7 @@ impl Run {
             self.rig.routers[0].exported.iter().filter(|(number, _)| is_for_victim[*number as usize]);
         let sample = |&(number, sent): &(u32, i64)| {
             let end = self.rig.truth[number as usize];
-            Evidence { start: end - self.mix.flow_ms, end, at: self.mix.arrival(sent), packets: 1 }
+            Evidence::exact(end - self.mix.flow_ms, end, self.mix.arrival(sent), 1)
         };
         exported.map(sample).collect()
     }

@@ -4,6 +4,7 @@
 //! `MIXES=FIRST..END` runs other seeds than the usual ones.
 
 use std::ops::Range;
+use std::panic::resume_unwind;
 
 use floodwall_flow::Format;
 
@@ -19,25 +20,40 @@ const EXACT: i64 = 50;
 /// A step that passes for a delay may be taken for one for this long after the faults that it meets. No length suits both.
 const TAKEN_FOR_A_DELAY: i64 = 25_000;
 /// The mixes among the first 400 whose windows are partial for longer than their disturbances.
-const PARTIAL_FOR_LONGER: [i64; 51] = [
+const PARTIAL_FOR_LONGER: [i64; 50] = [
     2, 19, 21, 35, 37, 39, 64, 80, 89, 98, 123, 126, 127, 132, 137, 138, 157, 162, 172, 184, 187, 188, 190,
-    201, 207, 218, 223, 238, 245, 250, 251, 259, 260, 264, 276, 277, 280, 291, 293, 296, 302, 303, 306, 319,
-    334, 340, 363, 367, 373, 378, 386,
+    201, 207, 218, 238, 245, 250, 251, 259, 260, 264, 276, 277, 280, 291, 293, 296, 302, 303, 306, 319, 334,
+    340, 363, 367, 373, 378, 386,
 ];
 /// A window waits at least this much longer than its exporter's lag.
 const SLACK: i64 = 1_000 + STEADY;
 
+/// The seeds that `MIXES` names, or else the usual ones.
+pub(crate) fn seeds(usual: impl Iterator<Item = i64>) -> Vec<i64> {
+    std::env::var("MIXES").map_or(usual.collect(), |seeds| {
+        let (first, end) = seeds.split_once("..").expect("MIXES is FIRST..END");
+        (first.parse().unwrap()..end.parse().unwrap()).collect()
+    })
+}
+
+/// Plays each seed, on a few threads.
+pub(crate) fn play_all<T: Send>(seeds: &[i64], play: impl Fn(i64) -> T + Sync) -> Vec<T> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    std::thread::scope(|scope| {
+        let parts = seeds.chunks(seeds.len().div_ceil(threads));
+        let running: Vec<_> =
+            parts.map(|part| scope.spawn(|| part.iter().copied().map(&play).collect::<Vec<_>>())).collect();
+        running.into_iter().flat_map(|part| part.join().unwrap_or_else(|why| resume_unwind(why))).collect()
+    })
+}
+
 /// Checks every seed, and then names all that failed.
 pub(crate) fn for_each_seed(
     usual: impl Iterator<Item = i64>,
-    check: impl Fn(&mut Dice) -> Result<(), String>,
+    check: impl Fn(&mut Dice) -> Result<(), String> + Sync,
 ) {
-    let seeds: Vec<i64> = std::env::var("MIXES").map_or(usual.collect(), |seeds| {
-        let (first, end) = seeds.split_once("..").expect("MIXES is FIRST..END");
-        (first.parse().unwrap()..end.parse().unwrap()).collect()
-    });
     let failure = |seed| check(&mut Dice::new(seed)).err().map(|why| format!("seed {seed}: {why}"));
-    let failures: Vec<_> = seeds.into_iter().filter_map(failure).collect();
+    let failures: Vec<_> = play_all(&seeds(usual), failure).into_iter().flatten().collect();
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
 }
 
@@ -222,7 +238,7 @@ fn a_window_that_no_disturbance_overlaps_is_complete() {
 }
 
 #[test]
-#[should_panic(expected = "51 failed")]
+#[should_panic(expected = "50 failed")]
 fn known_issue_windows_around_a_disturbance_are_complete() {
     for_each_seed(PARTIAL_FOR_LONGER.into_iter(), |dice| check_complete_outside(dice, disturbed));
 }

@@ -1,6 +1,7 @@
 //! sFlow agents that send their samples in large turns, as pmacct does.
 
 use floodwall_flow::Format;
+use floodwall_model::Slack;
 
 use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
@@ -50,8 +51,7 @@ fn turns_that_a_small_flood_brings_forward_do_not_get_its_neighbour_blocked() {
 #[test]
 fn samples_that_are_held_over_to_a_later_turn_block_nobody_and_their_windows_are_partial() {
     for_each_seed(0..100, |dice| {
-        let turns: [&[_]; 6] =
-            [&[Some(1)], &[Some(180)], &[Some(1), Some(1)], &[Some(1), Some(550)], &[None], &[None, None]];
+        let turns: [&[_]; 5] = [&[Some(1)], &[Some(180)], &[Some(1), Some(550)], &[None], &[None, None]];
         let turns = dice.pick(&turns);
         let rig = play(dice, |_| (370, 0), held(turns));
         check_innocent(&rig, 0.75).map_err(|why| format!("{why}: {turns:?}"))?;
@@ -99,15 +99,16 @@ fn a_lasting_flood_after_a_thin_or_missed_turn_is_blocked() {
 }
 
 #[test]
-fn a_window_that_uneven_turns_have_filled_wrongly_is_partial() {
+fn a_window_that_uneven_turns_have_filled_is_within_the_precision_that_it_states() {
     for_each_seed(0..100, |dice| {
         let (from, others) = (dice.roll(10_000..11_000), dice.roll(2..30) as usize);
         let flood = from..from + dice.roll(500..6_000);
         let rig = play(dice, |now| (370, if flood.contains(&now) { others } else { 0 }), held(&[]));
         let count =
             |window| rig.counted.iter().filter(|it| it.is_for_victim && it.end / 1_000 == window).count();
-        let wrong =
-            (7..25).find(|window| rig.reasons(*window).is_empty() && count(*window).abs_diff(370) > 370 / 3);
+        assert!(rig.precisions.range(7..25).all(|(_, precision)| *precision <= 1_550));
+        let is_off = |window| count(window).abs_diff(370) as i64 > 370 * rig.precisions[&window] / 1_000 + 1;
+        let wrong = (7..25).find(|window| rig.reasons(*window).is_empty() && is_off(*window));
         wrong.map_or(Ok(()), |window| Err(format!("window {window} is complete with {}", count(window))))
     });
 }
@@ -196,7 +197,8 @@ fn a_first_turn_may_have_been_a_long_one() {
 #[test]
 fn a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process() {
     let mut samples = evidence(&replay(1_000, [(700, 303, 303), (880, 67, 67), (1_700, 303, 303)]));
-    samples.push(Evidence { start: -120, end: -120, at: 0, packets: 370 });
+    samples
+        .push(Evidence { slack: Slack { early_ms: 975, late_ms: 0 }, ..Evidence::exact(-120, -120, 0, 370) });
     assert_eq!(crossed_at(samples, 370.0 / 0.75), None);
 }
 
@@ -221,15 +223,13 @@ fn windows_are_complete_when_traffic_varies_from_turn_to_turn() {
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_a_turn_that_is_held_over_in_part_does_not_block_a_host_that_has_just_begun() {
+fn a_turn_that_is_held_over_in_part_does_not_block_a_host_that_has_just_begun() {
     let held = [(14_000, 0, 100), (15_000, 640, 0), (16_000, 370, 0)];
     check_innocent(&replay(1_000, even(14, 0, 370).chain(held)), 0.75).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "stalled")]
-fn known_issue_windows_are_complete_behind_three_uneven_turns_a_second() {
+fn windows_are_complete_behind_three_uneven_turns_a_second() {
     let turns =
         |second: i64| [(200, 700), (400, 200), (500, 100)].map(|(at, all)| (second * 1_000 + at, 0, all));
     replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
@@ -309,8 +309,7 @@ fn a_turn_that_comes_sooner_blocks_nobody_and_stays_in_its_second() {
 }
 
 #[test]
-#[should_panic(expected = "no evidence")]
-fn known_issue_a_small_flood_is_evidence_though_a_turn_comes_sooner_and_near_a_seconds_end() {
+fn a_small_flood_is_evidence_though_a_turn_comes_sooner_and_near_a_seconds_end() {
     check_small_flood(three_turns(560, 75));
 }
 

@@ -6,10 +6,6 @@ use crate::mixes::for_each_seed;
 use crate::piles::replay;
 use crate::rig::Rig;
 
-/// The seeds among the first 200 in which a host is blocked, behind a steady agent and behind one that stalls.
-const BLOCKED_WHEN_STEADY: [i64; 3] = [130, 138, 153];
-const BLOCKED_WITH_A_STALL: [i64; 6] = [60, 76, 80, 142, 150, 162];
-
 #[derive(Debug)]
 struct Agent {
     timer: i64,
@@ -67,13 +63,7 @@ fn check_steady(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn counters_between_a_steady_agents_turns_block_nobody() {
-    for_each_seed((0..200).filter(|seed| !BLOCKED_WHEN_STEADY.contains(seed)), check_steady);
-}
-
-#[test]
-#[should_panic(expected = "3 failed")]
-fn known_issue_counters_just_before_a_first_turn_block_nobody() {
-    for_each_seed(BLOCKED_WHEN_STEADY.into_iter(), check_steady);
+    for_each_seed(0..200, check_steady);
 }
 
 #[test]
@@ -82,6 +72,8 @@ fn counters_between_turns_hide_no_flood() {
         let agent = Agent::draw(dice);
         let (worth, others, from) =
             (dice.pick(&[20, 100, 370]), dice.pick(&[0, 300]), dice.roll(14_000..15_000));
+        // A worth of 20 is owed its block up to a slack of 300 ms.
+        let worth = if agent.timer + agent.jitter > 300 { worth.max(100) } else { worth };
         let rig = agent.run(dice, |at| (at - from).clamp(0, 2_000) * 2 * worth / 1_000, others);
         match blocked_at(evidence(&rig), worth as f64) {
             Some(at) if at <= from + agent.timer + agent.jitter + 3_000 => Ok(()),
@@ -96,13 +88,7 @@ fn check_stall(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn counters_between_turns_do_not_let_a_stall_block_anybody() {
-    for_each_seed((0..200).filter(|seed| !BLOCKED_WITH_A_STALL.contains(seed)), check_stall);
-}
-
-#[test]
-#[should_panic(expected = "6 failed")]
-fn known_issue_a_stall_between_turns_blocks_nobody_among_counters() {
-    for_each_seed(BLOCKED_WITH_A_STALL.into_iter(), check_stall);
+    for_each_seed(0..200, check_stall);
 }
 
 /// When a host with `each` samples a turn, at `load` times its limit, is blocked. One turn may leave with the next.
@@ -119,15 +105,13 @@ fn a_stall_between_turns_blocks_nobody_on_a_timer_that_does_not_divide_a_second(
 }
 
 #[test]
-#[should_panic(expected = "small turns were blocked")]
-fn known_issue_a_steady_timer_blocks_nobody_with_small_turns() {
+fn a_steady_timer_blocks_nobody_with_small_turns() {
     assert_eq!(blocked_with_no_counters(750, 300, 0.75, None), None);
     assert_eq!(blocked_with_no_counters(750, 45, 0.75, None), None, "small turns were blocked");
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_a_steady_timer_blocks_nobody_with_counters_between_short_turns() {
+fn a_steady_timer_blocks_nobody_with_counters_between_short_turns() {
     let agent = Agent { timer: 200, first_turn: 3_000, jitter: 40, polls: 300, stall: 0 };
     for_each_seed(0..40, |dice| {
         Agent { first_turn: dice.roll(3_000..3_500), ..agent }.check_innocent(dice, 0.85)

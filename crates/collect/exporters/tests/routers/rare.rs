@@ -26,8 +26,8 @@ macro_rules! replay {
 replay! {
     known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
     known_issue_three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow) => "blocked at";
+    three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
+    three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
     known_issue_two_seconds_are_blocked_12014036: check_two_seconds(12_014_036) => "blocked at None";
     known_issue_two_seconds_are_blocked_12017083: check_two_seconds(12_017_083) => "blocked at None";
     two_seconds_are_blocked_12018296: check_two_seconds(12_018_296);
@@ -49,14 +49,14 @@ replay! {
     known_issue_a_flood_is_detected_in_time_10002760: check_prompt_detection(10_002_760) => "due at";
     known_issue_complete_windows_are_right_12016398: check_disturbed_windows(12_016_398) => "was placed at";
     complete_windows_are_right_12003535: check_disturbed_windows(12_003_535);
-    known_issue_complete_windows_are_right_12015015: check_disturbed_windows(12_015_015) => "was placed at";
+    complete_windows_are_right_12015015: check_disturbed_windows(12_015_015);
     known_issue_complete_windows_are_right_5017398: check_disturbed_windows(5_017_398) => "was placed at";
     known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172) => "blocked at";
-    known_issue_a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755) => "blocked at None";
-    known_issue_windows_after_a_stream_thins_are_complete: check_flood_after_flood(158) => "stalled";
+    a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755);
+    windows_after_a_stream_thins_are_complete: check_flood_after_flood(158);
     known_issue_a_steady_caches_records_are_evidence: check_steady_records(20_303) => "was doubted";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);

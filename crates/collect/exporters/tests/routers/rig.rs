@@ -8,9 +8,10 @@ use std::ops::Range;
 
 use floodwall_exporters::{Exporters, Flows, Router as RouterSettings, Settings};
 use floodwall_flow::{Decoder, Format};
-use floodwall_model::{ExporterHealth, Instant, Time};
+use floodwall_model::{ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Gap;
 
+use crate::detector::{Evidence, fullest};
 use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
@@ -191,13 +192,22 @@ pub(crate) struct Counted {
     pub(crate) number: usize,
     pub(crate) start: i64,
     pub(crate) end: i64,
+    pub(crate) slack: Slack,
     pub(crate) rate: u32,
     pub(crate) at: i64,
+    /// The last two bytes of its destination.
+    pub(crate) host: u16,
     pub(crate) is_for_victim: bool,
     pub(crate) is_evidence: bool,
     pub(crate) is_rest: bool,
     pub(crate) is_fragment: bool,
     pub(crate) packets: u64,
+}
+
+impl Counted {
+    pub(crate) fn evidence(&self) -> Evidence {
+        Evidence { start: self.start, end: self.end, slack: self.slack, at: self.at, packets: self.packets }
+    }
 }
 
 pub(crate) struct Rig {
@@ -214,6 +224,8 @@ pub(crate) struct Rig {
     pub(crate) counted: Vec<Counted>,
     /// Each window's verdicts, with when they were given.
     pub(crate) verdicts: BTreeMap<i64, Vec<(i64, Vec<Gap>)>>,
+    /// The precision in each window's latest verdict.
+    pub(crate) precisions: BTreeMap<i64, i64>,
 }
 
 pub(crate) fn instant(now: i64) -> Instant {
@@ -233,6 +245,7 @@ impl Rig {
             truth: Vec::new(),
             counted: Vec::new(),
             verdicts: BTreeMap::new(),
+            precisions: BTreeMap::new(),
         }
     }
 
@@ -309,18 +322,22 @@ impl Rig {
         let now = self.now;
         let mut count = |flows: &Flows<'_>| {
             for record in flows.records {
-                let IpAddr::V4(number) = record.src else { panic!("the rig sends only IPv4") };
+                let (IpAddr::V4(number), IpAddr::V4(host)) = (record.src, record.dst) else {
+                    panic!("the rig sends only IPv4")
+                };
                 let (start, end) = (flows.start.0 - START, flows.end.0 - START);
                 self.counted.push(Counted {
                     number: number.to_bits() as usize,
                     start,
                     end,
+                    slack: flows.slack,
                     rate: flows.rate,
                     at: now,
                     is_evidence: flows.is_evidence,
                     is_rest: flows.is_rest,
                     is_fragment: record.later_fragment,
                     packets: record.packets,
+                    host: host.to_bits() as u16,
                     is_for_victim: record.dst == IpAddr::from((VICTIM as u32).to_be_bytes()),
                 });
             }
@@ -332,6 +349,7 @@ impl Rig {
         if now % 20 == 0 {
             self.exporters.handle_tick(instant(now), Time(START + now + self.time_step), &mut count);
             while let Some(verdict) = self.exporters.poll_verdict() {
+                self.precisions.insert(verdict.epoch - START / 1000, verdict.precision_ms.into());
                 self.verdicts.entry(verdict.epoch - START / 1000).or_default().push((now, verdict.gaps));
             }
         }
@@ -445,20 +463,11 @@ impl Rig {
         assert!(ratio * 0.9 <= 1.0, "{:?}: {ratio:.2} times at {at}", self.routers[0].format);
     }
 
-    /// The most evidence that a one-second span holds, as a multiple of the steady rate, and when it starts.
+    /// The most evidence that a span of a second or more surely holds, as a multiple of the steady rate, and when it ends.
     pub(crate) fn fullest_span(&self) -> (f64, i64) {
-        let mut slices: BTreeMap<i64, f64> = BTreeMap::new();
-        for counted in self.counted.iter().filter(|counted| counted.is_evidence) {
-            let length = (counted.end - counted.start + 1) as f64;
-            for slice in counted.start.div_euclid(50)..=counted.end.div_euclid(50) {
-                let inside = counted.end.min(slice * 50 + 49) - counted.start.max(slice * 50) + 1;
-                *slices.entry(slice).or_default() += inside as f64 / length;
-            }
-        }
-        let steady = (1000 / SAMPLE_MS) as f64 * self.routers.len() as f64;
-        let ratio =
-            |first: i64| slices.range(first..first + 20).map(|(_, packets)| packets).sum::<f64>() / steady;
-        slices.keys().map(|first| (ratio(*first), first * 50)).max_by(|a, b| a.0.total_cmp(&b.0)).unwrap()
+        let all = self.counted.iter().filter(|counted| counted.is_evidence);
+        let (most, at) = fullest(all.map(|counted| Evidence { packets: 1, ..counted.evidence() }).collect());
+        (most / ((1000 / SAMPLE_MS) as f64 * self.routers.len() as f64), at)
     }
 }
 

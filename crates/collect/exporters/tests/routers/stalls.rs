@@ -6,7 +6,7 @@ use floodwall_exporters::{Exporters, Settings};
 use floodwall_flow::{Decoder, Format};
 use floodwall_model::Time;
 
-use crate::detector::{blocked_at, evidence};
+use crate::detector::{blocked_at, evidence, fullest};
 use crate::rig::{Counted, Rig, START, instant};
 
 /// Silent from 10.3 s for `stall` ms, and then sending at most `speed` times as much as usual.
@@ -18,16 +18,9 @@ fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
     rig
 }
 
-/// The most samples that one second holds, of those placed at a single moment from `from` on.
+/// The most samples a second that a span surely holds, of those that came from `from` on.
 fn most_in_a_second(rig: &Rig, from: i64) -> usize {
-    let moments: Vec<_> = rig
-        .counted
-        .iter()
-        .filter(|flow| flow.is_evidence && flow.start == flow.end)
-        .map(|flow| flow.end)
-        .collect();
-    let within = |start: &i64| moments.iter().filter(|end| (*start..start + 1_000).contains(end)).count();
-    moments.iter().filter(|start| **start >= from).map(within).max().unwrap()
+    fullest(evidence(rig).into_iter().filter(|sample| sample.at >= from).collect()).0.ceil() as usize
 }
 
 #[test]
@@ -127,9 +120,9 @@ fn a_backlog_that_came_at_once_is_over_though_traffic_dipped_during_the_stall() 
         router.others = if (now + 50) % 1_000 < 110 { 0 } else { 13 };
         router.sending = !(6_940..7_150).contains(&now);
     }
-    let is_moved = |flow: &&Counted| flow.start != flow.end;
-    let last_moved = rig.counted.iter().filter(is_moved).map(|flow| flow.at).max();
-    assert!(last_moved.is_some_and(|at| at < 8_150), "{last_moved:?}");
+    let last = |is_doubted: fn(&&Counted) -> bool| rig.counted.iter().rfind(is_doubted).map(|flow| flow.at);
+    assert!(last(|flow| flow.slack.late_ms > 0) < Some(8_150), "a sample was moved");
+    assert!(last(|flow| flow.slack.ms() > 0).is_some_and(|at| at < 8_300));
 }
 
 #[test]

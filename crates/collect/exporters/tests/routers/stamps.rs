@@ -7,7 +7,7 @@ use crate::rig::{Rig, START};
 use crate::wire::{Head, Item, encode};
 
 /// Has the router send one more record of the victim's now. Its times are as they are stamped.
-fn export(rig: &mut Rig, (start, end): (i64, i64), packets: u64, change: impl FnOnce(&mut Head)) {
+pub(crate) fn export(rig: &mut Rig, (start, end): (i64, i64), packets: u64, change: impl FnOnce(&mut Head)) {
     let now = rig.now;
     let router = rig.router();
     let mut head =
@@ -21,7 +21,7 @@ fn export(rig: &mut Rig, (start, end): (i64, i64), packets: u64, change: impl Fn
 }
 
 /// A router whose own traffic is for others, and leaves at once.
-fn among_others(format: Format, times: Option<(u64, u64, u64)>) -> Rig {
+pub(crate) fn among_others(format: Format, times: Option<(u64, u64, u64)>) -> Rig {
     Rig::with(format, |router| (router.packets, router.others, router.head.times) = (0, 1, times))
 }
 

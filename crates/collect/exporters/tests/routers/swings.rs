@@ -173,45 +173,40 @@ fn repeated_stalls_that_drain_in_quick_turns_block_no_steady_host() {
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_repeated_stalls_block_nobody_with_slower_turns() {
+fn repeated_stalls_block_nobody_with_slower_turns() {
     check_repeated_stalls(4_000);
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_swings_block_nobody_in_an_agents_first_turns() {
+fn swings_block_nobody_in_an_agents_first_turns() {
     for_each_seed(0..40, |dice| check_innocent(&Agent::pmacct(dice, vec![(600, 1_100), (5_000, END)]), 0.75));
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_swings_block_nobody_at_nine_tenths_of_a_limit() {
+fn swings_block_nobody_at_nine_tenths_of_a_limit() {
     for_each_seed(0..40, |dice| check_innocent(&Agent::draw(dice), 0.899));
 }
 
 #[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_swings_block_nobody_while_a_backlog_drains() {
+fn swings_block_nobody_while_a_backlog_drains() {
     for_each_seed(0..30, |dice| check_innocent(&Agent::draw_stalling(dice), 0.75));
 }
 
 #[test]
-#[should_panic(expected = "missed the floods")]
-fn known_issue_swings_hide_no_flood_when_traffic_falls_and_then_leaps() {
+fn swings_hide_no_flood_when_traffic_falls_and_then_leaps() {
     let levels = [(2_500, 12_000), (500, 2_000), (6_000, 700), (500, END)];
     for_each_seed(0..20, |dice| check_floods(&Agent::pmacct(dice, levels.into()), dice));
 }
 
 #[test]
-#[should_panic(expected = "in a complete window")]
-fn known_issue_swings_leave_no_backlog_in_a_complete_window() {
+fn swings_leave_no_backlog_in_a_complete_window() {
     for_each_seed(0..10, |dice| {
         let agent = Agent::draw_stalling(dice);
         let rig = agent.play(|_| VICTIM);
         let late = rig.counted.iter().find(|it| {
             let window = it.end.div_euclid(1_000);
-            rig.truth[it.number] < window * 1_000 - agent.timer - 300
+            rig.truth[it.number]
+                < window * 1_000 - (agent.timer + 300).max(rig.precisions.get(&window).copied().unwrap_or(0))
                 && rig
                     .verdicts
                     .get(&window)

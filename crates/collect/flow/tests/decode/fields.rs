@@ -278,6 +278,19 @@ fn a_two_way_flow_gives_a_record_for_each_way_that_had_traffic() {
 }
 
 #[test]
+fn the_reverse_way_has_its_own_times_if_it_gives_any() {
+    let fields = flow(&[number(150, 4, 100), number(151, 4, 100)]);
+    let specifiers = fields.iter().flat_map(|(id, value)| [*id, value.len() as u16]);
+    let reverse = [2, 150, 151].into_iter().flat_map(|id| [0x8000 | id, 4, 0, 29305]);
+    let template: Vec<_> =
+        [256, fields.len() as u16 + 3].into_iter().chain(specifiers).chain(reverse).collect();
+    let rows = [[50, 101, 110], [50, 0, 0]].map(|reverse| [values(&fields), words(&reverse)].concat());
+    let datagram = Link::new(Ipfix).send(&[Ipfix.template_set(&shorts(&template)), set(256, &rows.concat())]);
+    assert_eq!(datagram.records[2].times, FlowTimes::Unix { start_ms: 101_000, end_ms: 110_000 });
+    assert_eq!(datagram.records[3].times, FlowTimes::Unix { start_ms: 100_000, end_ms: 100_000 });
+}
+
+#[test]
 fn a_packet_report_may_give_fields_in_place_of_a_section() {
     for length in [190, 224] {
         let report = record(Ipfix, &[number(301, 4, 1), address(12, "10.0.0.1"), number(length, 2, 72)]);

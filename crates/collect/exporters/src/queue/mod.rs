@@ -1,0 +1,387 @@
+//! When the samples were taken that have no time but their datagram's, as in sFlow.
+//!
+//! An agent queues its samples, and sends them in order, in *turns*. So each was taken between its datagram and the
+//! oldest sample that the queue can have held. The time between the two is the *lag*, and this module bounds it.
+//!
+//! - An agent that keeps its rhythm has no backlog, so its lag is the time between its turns.
+//! - A turn that is late or thin may leave samples behind. It vouches for no more time than a usual gap, or than its
+//!   samples would usually fill.
+//! - An agent that is behind gains a quarter of the time that passes. If it gains less, three quarters of a limit
+//!   stay under the limit however they are judged.
+//!
+//! A [`Stall`] may show sooner that nothing is left. [`Unseen`] adds the time that the agent's own clock did not show.
+
+mod stall;
+mod unseen;
+
+use self::stall::Stall;
+use self::unseen::Unseen;
+use crate::clock::{EXACT, STEADY};
+use crate::pace::RecentMax;
+use crate::placer::GRAIN;
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
+use crate::usual::{Rate, Usual};
+
+/// sFlow v5, section 5: an agent that runs holds no sample for longer.
+const HOLD: Ms = SECOND;
+/// How much time a turn covers while its agent is behind, for each millisecond that the agent has run.
+const CATCH_UP: f32 = 1.25;
+/// A shortfall of no more samples than this is chance, or an idle agent's.
+const MISSED: f32 = 10.0;
+/// A gap that is no more than this longer than usual cannot lift nine tenths of a limit over it.
+const LULL: Ms = 110;
+/// A shorter gap is a steady agent's, whatever follows it.
+const FALTER: Ms = 90;
+/// A pause of up to this length is a part of an agent's rhythm if most seconds have one.
+const HABIT: Ms = 250;
+/// One turn of up to this length, held over to the next, cannot lift three quarters of a limit over it.
+const QUICK: Ms = 330;
+/// The most backlog of an agent that has not fallen silent. The first leaves a flood of two seconds its block. The second
+/// is for a turn that was held over nearly whole.
+const HELD_OVER: (Ms, Ms) = (300, 500 + GRAIN);
+/// So many silences in a row are a new rhythm.
+const RECURRING: u32 = 3;
+/// A clock that leaps by more than this has stepped, and hides no silence.
+const LONGEST_LEAP: Ms = 5 * SECOND;
+/// A busy stream sends this many samples a millisecond, and never pauses for this long.
+const BUSY: (f32, Ms) = (0.03, 300);
+/// How long a busy stream that is silent when the collector starts is taken to have been so already.
+const BEFORE_START: Ms = 3 * SECOND;
+
+/// One datagram's times and counts.
+#[derive(Clone, Copy)]
+pub(crate) struct Heard {
+    /// When it was sent, what the clock that says so read, and when it arrived.
+    pub(crate) sent: Ms,
+    pub(crate) reading: Ms,
+    pub(crate) arrived: Ms,
+    /// No datagram since has come on time.
+    pub(crate) is_still_late: bool,
+    pub(crate) sequence: u32,
+    /// The sequence numbers that it uses.
+    pub(crate) numbers: u32,
+    pub(crate) samples: usize,
+    /// The sampling rate of its first sample, or zero.
+    pub(crate) rate: u32,
+}
+
+/// When a datagram's samples were taken.
+#[derive(Clone, Copy)]
+pub(crate) struct Taken {
+    pub(crate) surely: Span,
+    /// Where they count.
+    pub(crate) likely: Ms,
+}
+
+/// Datagrams that left together. Its times are the agent's own.
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    began: Ms,
+    ended: Ms,
+    /// The time from the end of the turn before to its own, less what lost datagrams stand for.
+    gap: Ms,
+    /// The time since the last turn that had samples.
+    idle: Ms,
+    lag: Ms,
+    /// The part of that which is too little to matter.
+    forgiven: Ms,
+    samples: f32,
+}
+
+impl Turn {
+    fn add(&mut self, samples: f32, now: Ms) {
+        let longer = if samples > 0.0 { now - self.ended } else { 0 };
+        self.samples += samples;
+        for time in [&mut self.ended, &mut self.gap, &mut self.idle, &mut self.lag] {
+            *time += longer;
+        }
+    }
+}
+
+pub(crate) struct Queue {
+    last: Option<Heard>,
+    /// The time that has passed for the agent. No correction of its clock moves this.
+    now: Ms,
+    turn: Option<Turn>,
+    sampled_at: Ms,
+    /// The gaps before its last turns with samples, and the longest that has come twice among them.
+    gaps: [Ms; 8],
+    usual_gap: Ms,
+    usual_pause: Usual,
+    samples: Rate,
+    numbers: Rate,
+    sparsest: RecentMax,
+    /// A datagram has come late since the last turn began.
+    has_paused: bool,
+    /// When a turn last came a little late.
+    faltered_at: Ms,
+    /// What is left of the silences that were longer than it may hold a sample.
+    overdue: f32,
+    stall: Option<Stall>,
+    unseen: Option<Unseen>,
+    /// When the datagrams of its last stall were sent.
+    stalled: Span,
+    /// It was busy before the collector restarted, and has been listened for since then.
+    pub(crate) expected_since: Option<Ms>,
+}
+
+impl Queue {
+    pub(crate) fn new(now: Ms) -> Self {
+        Self {
+            last: None,
+            now: 0,
+            turn: None,
+            sampled_at: LONG_AGO,
+            gaps: [0; 8],
+            usual_gap: 0,
+            samples: Rate::default(),
+            numbers: Rate::default(),
+            usual_pause: Usual::new(0),
+            sparsest: RecentMax::new(30 * SECOND, now),
+            has_paused: false,
+            faltered_at: LONG_AGO,
+            overdue: 0.0,
+            stall: None,
+            unseen: None,
+            stalled: Span::at(LONG_AGO),
+            expected_since: None,
+        }
+    }
+
+    /// The start of a silence whose backlog may be yet to come.
+    pub(crate) fn silent_since(&self) -> Option<Ms> {
+        self.stall.as_ref().and_then(Stall::silent_since)
+    }
+
+    /// See [`Stall::misplaced`].
+    pub(crate) fn misplaced(&self) -> Option<(Span, bool)> {
+        self.stall.as_ref().and_then(Stall::misplaced)
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.pace() >= BUSY.0 && self.usual_gap < BUSY.1
+    }
+
+    /// Its usual samples in a millisecond.
+    fn pace(&self) -> f32 {
+        let seems_busy = self.expected_since.is_some() || self.usual_gap > 0;
+        if !self.samples.is_known() && seems_busy { BUSY.0 } else { self.samples.get() }
+    }
+
+    /// How many sequence numbers lie between the last datagram and one with this number.
+    pub(crate) fn missing_before(&self, sequence: u32) -> i32 {
+        self.last
+            .map_or(0, |last| sequence.wrapping_sub(last.sequence.wrapping_add(last.numbers)).cast_signed())
+    }
+
+    pub(crate) fn hear(&mut self, heard: Heard) -> Taken {
+        let (sent, samples) = (heard.sent, heard.samples as f32);
+        match self.last {
+            Some(last) if heard.sequence.wrapping_sub(last.sequence).cast_signed() < 0 => {
+                if sent <= last.sent || heard.arrived - last.arrived < STEADY {
+                    return self.overtaken(sent);
+                }
+                self.wait(&last, &heard);
+            }
+            Some(last) => self.wait(&last, &heard),
+            None => self.begin(&heard),
+        }
+        self.last = Some(heard);
+        let mut turn = match self.turn {
+            Some(turn) if self.goes_on(&turn, heard.samples) => turn,
+            Some(turn) => self.next(&turn, sent),
+            None => Turn { began: self.now, idle: HOLD, ..Turn::default() },
+        };
+        turn.add(samples, self.now);
+        self.turn = Some(turn);
+
+        // Counters have a timer of their own, so a turn with nothing else need not have emptied the queue.
+        let lag = (turn.lag - turn.forgiven).max(turn.idle.min(HOLD));
+        let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely: sent };
+        if let Some(stall) = &mut self.stall {
+            taken.likely = stall.place(samples, sent, lag).max(sent - lag);
+            self.stalled = Span { from: stall.began, to: sent };
+        }
+        if let Some(unseen) = &mut self.unseen {
+            taken.surely = unseen.widen(taken.surely, &heard);
+        }
+        taken
+    }
+
+    fn overtaken(&mut self, sent: Ms) -> Taken {
+        self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
+        let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
+        Taken { surely: Span { from: since - self.usual_gap, to: sent }, likely: sent }
+    }
+
+    /// A stream that was busy, and is not heard at once after a restart, has stalled.
+    fn begin(&mut self, first: &Heard) {
+        let silence = self.expected_since.map(|since| first.arrived - since).filter(|pause| *pause > BUSY.1);
+        let Some(silence) = silence else { return };
+        let lag = silence + BEFORE_START;
+        let mut stall = Stall::new(first.sent - silence, BUSY.0, 0);
+        stall.note_silence(Span { from: first.sent - silence, to: first.sent }, true);
+        (self.stall, self.overdue) = (Some(stall), lag as f32);
+        self.turn = Some(Turn { gap: silence, lag, ..Turn::default() });
+    }
+
+    /// For how long it holds samples while it runs.
+    fn hold(&self) -> Ms {
+        HOLD.max(self.usual_gap)
+    }
+
+    /// Whether samples were due in so much time.
+    fn misses(&self, time: Ms) -> bool {
+        self.pace() * time as f32 > MISSED
+    }
+
+    /// Samples that have become fewer with their sampling rate are not owed.
+    fn follow_rate(&mut self, heard: &Heard) {
+        let (before, rate) = (self.sparsest.get(), Ms::from(heard.rate));
+        self.sparsest.observe(rate, heard.arrived);
+        if (1..rate).contains(&before) {
+            self.samples.scale(before as f32 / rate as f32);
+            self.numbers.scale(before as f32 / rate as f32);
+            let gap = (self.usual_gap * rate / before).min(self.usual_gap.max(HABIT));
+            (self.gaps, self.usual_gap) = ([gap; 8], gap);
+        }
+    }
+
+    /// Takes the time from one datagram to the next.
+    fn wait(&mut self, last: &Heard, heard: &Heard) {
+        self.follow_rate(heard);
+        let (stamped, waited) = (heard.reading - last.reading, (heard.arrived - last.arrived).max(0));
+        // Across a step only the arrivals tell the time, and they may have gained as much as they were delayed.
+        let has_stepped = !(0..waited + LONGEST_LEAP).contains(&stamped);
+        let passed = if has_stepped { waited + (last.arrived - last.sent).max(0) } else { stamped };
+        self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
+        if heard.is_still_late && waited - passed > LULL && self.misses(waited - passed) {
+            let length = waited - passed + self.unseen.as_ref().map_or(0, |earlier| earlier.length);
+            self.unseen = Some(Unseen::new(length, heard, passed.min(self.usual_gap), self.pace()));
+        }
+
+        let missing = self.missing_before(heard.sequence).max(0) as f32;
+        let lost = ((missing + missing.min(2.0)) / self.numbers.get()) as Ms;
+        let pause = passed - lost.min(passed - self.usual_gap).max(0);
+        let were_due = self.pace().max(self.numbers.get()) * (pause - self.usual_gap) as f32 > MISSED;
+        self.has_paused |= were_due && self.is_late(pause, self.usual_pause.get());
+        self.overdue =
+            match were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT {
+                true => self.overdue + pause as f32,
+                false => (self.overdue - (CATCH_UP - 1.0) * pause as f32).max(0.0),
+            };
+        self.now += pause;
+        self.usual_pause.observe(pause, self.now);
+        self.numbers.observe(heard.numbers as f32, pause.min(self.hold()));
+    }
+
+    /// `otherwise` stands in for a usual gap that is not known yet.
+    fn is_late(&self, gap: Ms, otherwise: Ms) -> bool {
+        let due = if self.usual_gap > 0 { self.usual_gap } else { otherwise };
+        gap > (if due > QUICK { self.hold() } else { due } + LULL)
+            .max(HABIT.min(self.usual_pause.get() + EXACT))
+    }
+
+    /// Whether a datagram is a part of the present turn. One with only counters is no turn until the next is overdue.
+    fn goes_on(&self, turn: &Turn, samples: usize) -> bool {
+        let since = self.now - turn.began;
+        if samples == 0 {
+            return 4 * since <= 5 * self.usual_gap;
+        }
+        // A turn leaves far faster than it was collected, unless it has been interrupted.
+        let is_unfinished =
+            self.is_thin(turn) || (since <= 3 * turn.samples as Ms && self.now - turn.ended <= GRAIN);
+        since <= 2 || (is_unfinished && since <= (turn.idle / 4).min(STEADY))
+    }
+
+    fn is_thin(&self, turn: &Turn) -> bool {
+        self.samples.get() * turn.gap.min(self.usual_gap) as f32 > 1.8 * turn.samples + MISSED
+    }
+
+    /// Ends a turn, and begins the next.
+    fn next(&mut self, ended: &Turn, sent: Ms) -> Turn {
+        let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
+        let is_late = self.is_late(gap, HOLD) && self.misses(gap - self.usual_gap);
+        let has_paused = std::mem::take(&mut self.has_paused);
+        if has_paused || is_late {
+            let (pace, usual_gap) = (self.pace(), self.usual_gap);
+            let stall = self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, usual_gap));
+            stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
+        } else if let Some(stall) = &mut self.stall {
+            stall.silences = 0;
+        }
+        let idle = self.now - self.sampled_at;
+        // Counters can hide the silence in which a turn was missed.
+        if self.stall.is_some() && self.usual_gap > QUICK && idle > self.hold() + LULL {
+            self.overdue = self.overdue.max(idle as f32);
+        }
+        // An agent that had next to nothing to send was idle.
+        let was_idle = self.stall.is_none() && self.samples.is_known() && !self.misses(gap);
+        let lag = behind + if was_idle { gap.min(HOLD) } else { gap };
+        if gap >= FALTER.max(self.usual_gap + GRAIN) {
+            self.faltered_at = self.now;
+        }
+        let (rhythm, mut forgiven) = (gap.max(self.usual_gap), 0);
+        let most = if self.stall.is_some() || self.usual_gap.max(behind) > QUICK {
+            let held = self.hold() + self.overdue as Ms;
+            (lag * 3 / 4 + GRAIN).clamp(held + HELD_OVER.0, held + HELD_OVER.1)
+        } else if self.now - self.faltered_at < HOLD {
+            if lag <= 2 * STEADY && ended.lag - ended.forgiven <= ended.gap.max(self.usual_gap) {
+                forgiven = (lag - rhythm).max(0);
+            }
+            rhythm.max(HELD_OVER.0)
+        } else {
+            rhythm
+        };
+        Turn { began: self.now, ended: self.now, gap, idle, lag: lag.min(most), forgiven, samples: 0.0 }
+    }
+
+    /// Learns from a turn that has ended, and returns how far behind it may have left the agent.
+    fn end(&mut self, turn: &Turn, sent: Ms) -> Ms {
+        let (pace, gap, ended_at) = (self.pace(), turn.gap, sent - (self.now - turn.ended));
+        let next_gap = self.now - turn.ended;
+        if self.stall.is_none() && self.usual_gap > QUICK && self.is_thin(turn) {
+            self.stall = Some(Stall::new(ended_at - gap, pace, self.usual_gap));
+        }
+        if turn.samples > 0.0 {
+            if gap <= self.hold() + LULL
+                || self.stall.as_ref().is_none_or(|stall| !(1..RECURRING).contains(&stall.silences))
+            {
+                self.learn_gap(if self.sampled_at == LONG_AGO { 0 } else { turn.idle.min(gap.max(HOLD)) });
+            }
+            self.sampled_at = turn.ended;
+        }
+        let is_longer = gap > self.usual_gap + if self.stall.is_some() { GRAIN } else { 0 };
+        let ran = if is_longer && self.misses(gap - self.usual_gap) { self.usual_gap } else { gap };
+        let pace = self.stall.as_ref().filter(|_| self.overdue > 0.0).map_or(pace, Stall::densest);
+        let filled = if pace * ran as f32 - turn.samples > if self.overdue > 0.0 { 1.0 } else { MISSED } {
+            turn.samples / pace
+        } else {
+            ran as f32
+        };
+        let behind = (turn.lag - (CATCH_UP * filled).round() as Ms).max(0);
+        let Some(stall) = &mut self.stall else {
+            self.samples.observe(if gap > 0 { turn.samples } else { 0.0 }, gap);
+            return behind;
+        };
+        // A backlog says nothing of the usual pace, but a stream that stays thin does.
+        let watched = if stall.silences < RECURRING { ran } else { gap };
+        self.samples.observe(turn.samples.min(stall.pace * watched as f32), watched);
+        let is_caught_up = stall.observe(turn, next_gap, ended_at, self.overdue > 0.0);
+        let behind = if is_caught_up { 0 } else { behind.max(stall.owed()) };
+        if behind == 0 {
+            self.samples = stall.present_pace();
+            (self.stall, self.overdue) = (None, self.overdue.min(next_gap as f32));
+        }
+        behind
+    }
+
+    fn learn_gap(&mut self, gap: Ms) {
+        self.gaps.rotate_right(1);
+        self.gaps[0] = gap;
+        let two_longest =
+            |(longest, next): (Ms, Ms), gap: &Ms| (longest.max(*gap), next.max(longest.min(*gap)));
+        let (longest, next) = self.gaps.iter().fold((0, 0), two_longest);
+        self.usual_gap = if next > 0 { next } else { longest };
+    }
+}

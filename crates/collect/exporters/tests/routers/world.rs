@@ -1,0 +1,261 @@
+//! An exporter of a chosen kind, with random faults of a chosen kind, among other traffic that swings.
+//!
+//! Unlike a [`Mix`](crate::mix::Mix), it has sFlow in slow turns, counters between them, and agents whose top speed is fixed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use floodwall_flow::Format;
+
+use crate::mix::{Dice, END};
+use crate::rig::{Rig, Router};
+use crate::wire::{Head, Item, encode};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
+    V9,
+    Ipfix,
+    /// It has a timer of 250 ms or more, and no flow that has only just ended.
+    SeldomIpfix,
+    Sflow,
+    /// sFlow on a slow timer, and perhaps whenever a buffer is full, as pmacct sends it.
+    Turns,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Trouble {
+    None,
+    /// The path holds its datagrams or, if the length is odd, stays slower for six seconds. Then it drains.
+    Delay,
+    Step,
+    /// It falls silent, and then sends its backlog at once.
+    Stall,
+    /// The backlog leaves at 1.25 to 4 times the traffic's highest pace.
+    Drain,
+    /// Any of those four.
+    Mixed,
+    /// The backlog leaves at a speed that rises and falls with the traffic, so it can grow with no silence.
+    Starve,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fault {
+    trouble: Trouble,
+    pub(crate) at: i64,
+    size: i64,
+    /// In percent.
+    speed: i64,
+}
+
+#[derive(Debug)]
+pub(crate) struct World {
+    kind: Kind,
+    pub(crate) timer: i64,
+    /// It also sends when so many records wait.
+    buffer: Option<usize>,
+    lag: i64,
+    disorder: i64,
+    pub(crate) flow_ms: i64,
+    /// Its header is rounded down to this.
+    pub(crate) grain: i64,
+    jitter: i64,
+    polls: bool,
+    /// Other hosts' samples a second are drawn from here anew every few seconds.
+    others: Range<i64>,
+    pub(crate) faults: Vec<Fault>,
+}
+
+/// A record, by its number.
+pub(crate) struct Truth {
+    pub(crate) end: i64,
+    pub(crate) sent: i64,
+    pub(crate) arrived: i64,
+    pub(crate) is_victims: bool,
+}
+
+impl World {
+    pub(crate) fn draw(dice: &mut Dice, kind: Kind, trouble: Trouble) -> Self {
+        let ((timer, lag), buffer) = match kind {
+            Kind::V9 => ((dice.pick(&[10, 20, 100, 340, 970, 1_000]), dice.pick(&[0, 0, 700])), None),
+            Kind::Ipfix => {
+                (dice.pick(&[(10, 0), (20, 300), (50, 700), (100, 0), (340, 0), (970, 0), (1_000, 0)]), None)
+            }
+            Kind::SeldomIpfix => ((dice.pick(&[250, 340, 970, 1_000]), dice.pick(&[700, 1_500])), None),
+            Kind::Sflow => ((dice.pick(&[5, 10, 20, 50]), 0), dice.pick(&[Some(8), None])),
+            Kind::Turns => {
+                ((dice.pick(&[200, 500, 750, 1_000, 1_000]), 0), dice.pick(&[Some(600), Some(1_200), None]))
+            }
+        };
+        let is_sflow = matches!(kind, Kind::Sflow | Kind::Turns);
+        let (disorder, flow_ms) =
+            if is_sflow { (0, 0) } else { (dice.pick(&[0, 0, 300, 1_000]), dice.pick(&[0, 0, 1_000])) };
+        let count = if trouble == Trouble::None { 0 } else { dice.roll(1..4) };
+        let (fewest, most) =
+            dice.pick(&[(20, 21), (300, 301), (50, 1_000), (300, 4_000)][..3 + usize::from(is_sflow)]);
+        Self {
+            kind,
+            timer,
+            buffer,
+            lag,
+            disorder,
+            flow_ms,
+            grain: if is_sflow { dice.pick(&[1, 1, 1_000]) } else { 1 },
+            jitter: dice.pick(&[1, 1, 15]),
+            polls: is_sflow && dice.pick(&[false, true]),
+            others: fewest..most,
+            faults: (0..count).map(|_| Fault::draw(dice, trouble)).collect(),
+        }
+    }
+
+    pub(crate) fn format(&self) -> Format {
+        match self.kind {
+            Kind::V9 => Format::NetflowV9,
+            Kind::Ipfix | Kind::SeldomIpfix => Format::Ipfix,
+            Kind::Sflow | Kind::Turns => Format::Sflow,
+        }
+    }
+
+    fn of(&self, troubles: &[Trouble]) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| troubles.contains(&fault.trouble))
+    }
+
+    /// How far its clock has come at a moment. A third are fast by 200 ppm, and a third as slow.
+    fn clock(&self, time: i64, skew: i64) -> i64 {
+        let steps = self.of(&[Trouble::Step]).filter(|step| step.at <= time).map(|step| step.size);
+        skew + time + time * (skew.rem_euclid(3) - 1) / 5_000 + steps.sum::<i64>()
+    }
+
+    fn arrival(&self, sent: i64) -> i64 {
+        self.of(&[Trouble::Delay]).fold(sent, |time, &Fault { at, size, speed, .. }| {
+            let end = at + size % 2 * 6_000;
+            if time < at { time } else { (end + size + (time - end) * 100 / speed).clamp(time, time + size) }
+        })
+    }
+
+    /// Samples the traffic. Returns the records, and their numbers by when they are ready to leave.
+    fn sample(
+        &self,
+        dice: &mut Dice,
+        is_random: bool,
+        victim: &impl Fn(i64) -> i64,
+    ) -> (Vec<Truth>, Vec<Moment>) {
+        let (mut truth, mut moments) = (Vec::new(), vec![Moment::default(); END as usize + 3_000]);
+        let (mut due, mut others, mut redrawn_at) = (0, 0, 0);
+        for now in FIRST..END {
+            if now >= redrawn_at {
+                (others, redrawn_at) = (dice.roll(self.others.clone()), now + dice.roll(500..4_000));
+            }
+            moments[now as usize].others = others;
+            due += if is_random { 1_000 * i64::from(dice.roll(0..1_000) < victim(now)) } else { victim(now) };
+            for nth in 0..due / 1_000 + (others + dice.roll(0..1_000)) / 1_000 {
+                moments[(now + self.lag + dice.roll(0..self.disorder + 1)) as usize].ready.push(truth.len());
+                truth.push(Truth { end: now, sent: END, arrived: END, is_victims: nth < due / 1_000 });
+            }
+            due %= 1_000;
+        }
+        (truth, moments)
+    }
+
+    /// When it sends, and which records.
+    fn turns(
+        &self,
+        dice: &mut Dice,
+        moments: &[Moment],
+        victim: &impl Fn(i64) -> i64,
+    ) -> Vec<(i64, Vec<usize>)> {
+        let (mut turns, mut queue) = (Vec::new(), VecDeque::<usize>::new());
+        let (mut timer, is_starved) =
+            (FIRST + dice.roll(0..self.timer), self.of(&[Trouble::Starve]).count() > 0);
+        // While it catches up: its speed, and the hundred thousandths of a record that it may send.
+        let (mut throttle, mut top) = (None, 0);
+        for now in FIRST..END {
+            queue.extend(&moments[now as usize].ready);
+            let is_due = now >= timer;
+            timer += if is_due { self.timer } else { 0 };
+            top = match is_starved {
+                true => moments[now as usize].others + victim(now),
+                false => top.max(self.others.end + victim(now)),
+            };
+            let mut stalls = self.of(&[Trouble::Stall, Trouble::Drain, Trouble::Starve]);
+            if let Some(stall) = stalls.find(|stall| (stall.at..stall.at + stall.size).contains(&now)) {
+                let earned = if is_starved { 0 } else { stall.speed * top * (self.timer - (timer - now)) };
+                throttle = Some((stall.speed, earned));
+                continue;
+            }
+            throttle = throttle.map(|(speed, allowed)| (speed, allowed + speed * top));
+            let count =
+                throttle.map_or(usize::MAX, |(_, allowed)| allowed as usize / 100_000).min(queue.len());
+            let count = if is_due || self.buffer.is_some_and(|full| count >= full) { count } else { 0 };
+            if count > 0 || (self.polls && dice.roll(0..400) == 0) {
+                let is_behind = count < queue.len();
+                throttle = throttle
+                    .filter(|_| is_behind)
+                    .map(|(speed, left)| (speed, left - count as i64 * 100_000));
+                turns.push((now, queue.drain(..count).collect()));
+            }
+        }
+        turns
+    }
+
+    /// `victim` gives its samples a second, which are evenly paced unless `is_random`.
+    pub(crate) fn run(
+        &self,
+        dice: &mut Dice,
+        is_random: bool,
+        victim: impl Fn(i64) -> i64,
+    ) -> (Rig, Vec<Truth>) {
+        let (mut truth, moments) = self.sample(dice, is_random, &victim);
+        let (mut rig, mut router, skew) =
+            (Rig::new([]), Router::new(self.format()), dice.roll(-2_000..2_000));
+        let zero = if router.format == Format::Ipfix { router.wall } else { router.uptime };
+        for (sent, numbers) in self.turns(dice, &moments, &victim) {
+            let arrived = (self.arrival(sent) + 1 + dice.roll(0..self.jitter)).max(rig.now);
+            rig.run_to(arrived);
+            let [unix_ms, uptime] = [router.wall, router.uptime].map(|zero| zero + self.clock(sent, skew));
+            for batch in numbers.chunks(25).chain(numbers.is_empty().then_some(&[][..])) {
+                let item = |&number: &usize| {
+                    let record = &mut truth[number];
+                    (record.sent, record.arrived) = (sent, arrived);
+                    let [start, end] =
+                        [record.end - self.flow_ms, record.end].map(|at| zero + self.clock(at, skew));
+                    let host = if record.is_victims { 0 } else { 1 + number as u64 * 7_919 % 1_000 };
+                    Item { number: number as u32, start, end, input: 1, egress: false, host, packets: 1 }
+                };
+                let head = Head { unix_ms, uptime_ms: (uptime - uptime % self.grain) as u32, ..router.head };
+                rig.inject(
+                    router.source,
+                    encode(router.format, &head, &batch.iter().map(item).collect::<Vec<_>>()),
+                );
+                router.count_sent(batch.len() as u32);
+            }
+        }
+        rig.run_to(END);
+        (rig, truth)
+    }
+}
+
+/// The traffic begins then.
+const FIRST: i64 = 430;
+
+/// One millisecond: the other hosts' samples a second, and the records that become ready to leave.
+#[derive(Clone, Default)]
+struct Moment {
+    others: i64,
+    ready: Vec<usize>,
+}
+
+impl Fault {
+    fn draw(dice: &mut Dice, trouble: Trouble) -> Self {
+        let any = dice.pick(&[Trouble::Delay, Trouble::Step, Trouble::Stall, Trouble::Drain]);
+        let trouble = if trouble == Trouble::Mixed { any } else { trouble };
+        let (length, speed) =
+            (dice.pick(&[300, 1_000, 3_000]) * dice.roll(40..100) / 100, dice.pick(&[125, 150, 200, 400]));
+        let (size, speed) = match trouble {
+            Trouble::Step => (dice.pick(&[-length, -length, length, -3_600_000, 3_600_000]), 0),
+            Trouble::Stall => (length, 1_000_000),
+            Trouble::Delay if dice.roll(0..5) == 0 => (length, 100_000),
+            _ => (length, speed),
+        };
+        Self { trouble, at: dice.roll(10_000..20_000), size, speed }
+    }
+}

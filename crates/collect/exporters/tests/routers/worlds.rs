@@ -1,0 +1,180 @@
+//! Holds every kind of [`World`] in every kind of trouble to the promises about blocks and windows.
+//!
+//! `MIXES=FIRST..END` runs other seeds than the usual ones, and `ONLY=Turns` or `ONLY=TurnsDrain` some rows of the table.
+
+use std::ops::Range;
+
+use floodwall_flow::Format;
+
+use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::mix::Dice;
+use crate::mixes::{for_each_seed, play_all, seeds};
+use crate::world::{Kind, Trouble, World};
+
+const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
+const TROUBLES: [Trouble; 7] = [
+    Trouble::None,
+    Trouble::Delay,
+    Trouble::Step,
+    Trouble::Stall,
+    Trouble::Drain,
+    Trouble::Mixed,
+    Trouble::Starve,
+];
+const WINDOWS: Range<i64> = 7..37;
+
+/// What can go wrong in a trial. Not all of it breaks a promise in every world.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Wrong {
+    ThreeQuartersCross,
+    NineTenthsCross,
+    RandomBlocked,
+    MissedAt20,
+    MissedFrom100,
+    BurstMissed,
+    Window,
+}
+
+const WRONGS: [Wrong; 7] = [
+    Wrong::ThreeQuartersCross,
+    Wrong::NineTenthsCross,
+    Wrong::RandomBlocked,
+    Wrong::MissedAt20,
+    Wrong::MissedFrom100,
+    Wrong::BurstMissed,
+    Wrong::Window,
+];
+
+struct Trial {
+    world: World,
+    trouble: Trouble,
+    /// Each with the moment that it concerns.
+    wrongs: Vec<(Wrong, i64)>,
+    complete_windows: usize,
+    /// From the onset of a flood at a worth of 100 or more.
+    blocked_in: Option<i64>,
+}
+
+impl Trial {
+    fn run(dice: &mut Dice, kind: Kind, trouble: Trouble) -> Self {
+        let world = World::draw(dice, kind, trouble);
+        let mut trial = Self { world, trouble, wrongs: Vec::new(), complete_windows: 0, blocked_in: None };
+        trial.play_innocents(dice);
+        trial.play_flood(dice, Wrong::MissedAt20, 20, 4, 2_000);
+        let worth = dice.pick(&[100, 100, 150, 250]);
+        trial.blocked_in = trial.play_flood(dice, Wrong::MissedFrom100, worth, 4, 2_000);
+        trial.play_flood(dice, Wrong::BurstMissed, worth, 3, 1_000);
+        trial
+    }
+
+    fn near_a_fault(&self, dice: &mut Dice) -> i64 {
+        self.world.faults.first().map_or(15_000, |fault| fault.at) + dice.roll(-3_000..4_000)
+    }
+
+    fn play_innocents(&mut self, dice: &mut Dice) {
+        let begins = dice.roll(0..2) * self.near_a_fault(dice);
+        let (rig, truth) = self.world.run(dice, false, |now| if now < begins { 0 } else { 200 });
+        for (wrong, load) in [(Wrong::ThreeQuartersCross, 0.75), (Wrong::NineTenthsCross, 0.899)] {
+            self.wrongs.extend(crossed_at(evidence(&rig), 200.0 / load).map(|at| (wrong, at)));
+        }
+        let is_complete = |window: &i64| WINDOWS.contains(window) && rig.reasons(*window).is_empty();
+        self.complete_windows = WINDOWS.filter(is_complete).count();
+        let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
+        let mut places =
+            rig.counted.iter().filter(|it| !it.is_rest).map(|it| (truth[it.number].end, it.end / 1_000));
+        let misplaced = places.find(|(time, window)| {
+            let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
+            [*window, time / 1_000]
+                .iter()
+                .any(|it| off > allowed && is_complete(it) && off > rig.precisions[it])
+        });
+        self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
+
+        let worth = dice.pick(&[20, 48, 100]);
+        let (rig, _) = self.world.run(dice, true, |_| worth * 3 / 4);
+        self.wrongs.extend(blocked_at(evidence(&rig), worth as f64).map(|at| (Wrong::RandomBlocked, at)));
+    }
+
+    /// Plays so many `halves` of a limit. It must be blocked within three seconds of its records arriving.
+    fn play_flood(
+        &mut self,
+        dice: &mut Dice,
+        wrong: Wrong,
+        worth: i64,
+        halves: i64,
+        length: i64,
+    ) -> Option<i64> {
+        let (from, usual) = (self.near_a_fault(dice), dice.pick(&[0, 0, 3]) * worth / 4);
+        let flood = from..from + length + self.world.flow_ms;
+        let (rig, truth) =
+            self.world.run(dice, false, |now| if flood.contains(&now) { worth * halves / 2 } else { usual });
+        let records = || truth.iter().filter(|record| record.is_victims && flood.contains(&record.end));
+        let due = records().map(|record| record.arrived).max()? + 3_000;
+        let at = blocked_at(evidence(&rig), worth as f64).filter(|at| *at <= due);
+        self.wrongs.extend(at.is_none().then_some((wrong, from)));
+        Some(at? - records().map(|record| record.sent).min()?)
+    }
+
+    fn breaks_a_promise(&self, wrong: Wrong) -> bool {
+        let (is_steady, is_sflow) = (self.trouble == Trouble::None, self.world.format() == Format::Sflow);
+        let keeps_its_times = match self.trouble {
+            Trouble::None => true,
+            Trouble::Delay => self.world.grain == 1,
+            Trouble::Stall | Trouble::Drain | Trouble::Starve => !is_sflow,
+            Trouble::Step | Trouble::Mixed => false,
+        };
+        let slack = if is_sflow { self.world.timer } else { 0 };
+        match wrong {
+            Wrong::ThreeQuartersCross | Wrong::RandomBlocked | Wrong::Window => true,
+            Wrong::NineTenthsCross => is_steady,
+            Wrong::MissedAt20 => keeps_its_times && slack <= 300,
+            Wrong::MissedFrom100 => keeps_its_times && slack <= 1_300,
+            Wrong::BurstMissed => is_steady && slack <= 50,
+        }
+    }
+
+    fn verdict(&self) -> Result<(), String> {
+        let broken: Vec<_> = self.wrongs.iter().filter(|(wrong, _)| self.breaks_a_promise(*wrong)).collect();
+        if broken.is_empty() { Ok(()) } else { Err(format!("{broken:?}: {:?}", self.world)) }
+    }
+}
+
+#[test]
+fn every_kind_of_exporter_keeps_the_promises_when_steady_and_in_stalls() {
+    for_each_seed(0..200, |dice| {
+        let (kind, trouble) =
+            (dice.pick(&KINDS), dice.pick(&[Trouble::None, Trouble::Stall, Trouble::Drain]));
+        Trial::run(dice, kind, trouble).verdict()
+    });
+}
+
+/// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
+#[test]
+#[ignore = "a measurement"]
+fn table() {
+    println!("kind, trouble, {WRONGS:?}, broken promises, complete windows in percent, median time to block");
+    let only = std::env::var("ONLY").unwrap_or_default();
+    for (row, (kind, trouble)) in (1..).zip(KINDS.into_iter().flat_map(|kind| TROUBLES.map(|it| (kind, it))))
+    {
+        if !only.split(',').any(|start| format!("{kind:?}{trouble:?}").starts_with(start)) {
+            continue;
+        }
+        let trials = play_all(&seeds(0..100), |seed| {
+            let trial = Trial::run(&mut Dice::new(row << 24 | seed), kind, trouble);
+            trial.verdict().unwrap_or_else(|why| eprintln!("{kind:?}{trouble:?} {seed}: {why}"));
+            trial
+        });
+        let counts = WRONGS
+            .map(|wrong| trials.iter().filter(|it| it.wrongs.iter().any(|(own, _)| *own == wrong)).count());
+        let broken = trials.iter().filter(|trial| trial.verdict().is_err()).count();
+        let complete = 100 * trials.iter().map(|trial| trial.complete_windows).sum::<usize>()
+            / trials.len()
+            / WINDOWS.count();
+        let mut times: Vec<_> = trials.iter().filter_map(|trial| trial.blocked_in).collect();
+        times.sort_unstable();
+        println!(
+            "{kind:?}, {trouble:?}, {counts:?}, {broken}, {complete}, {}",
+            times.get(times.len() / 2).unwrap_or(&0)
+        );
+    }
+}
