@@ -196,6 +196,7 @@ type Exporter = {
   sampling_rates: number[];
   clock_error_ms: number | null;
   export_lag_ms: number;
+  slack_ms: number;
   loss_known: boolean;
   lost: number;
   warnings: string[];

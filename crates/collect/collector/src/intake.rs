@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use floodwall_exporters::{Exporters, Flows, Refusal};
 use floodwall_flow::Format;
-use floodwall_model::{Class, Instant, Plans, Slack, Time};
+use floodwall_model::{Class, Instant, Plans, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Stretch;
 
@@ -73,7 +73,7 @@ impl Sink {
                     treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
                     protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,
-                    slack: Slack::NONE,
+                    slack: flows.slack,
                     start: flows.start,
                     end: flows.end,
                     packets: record.packets,

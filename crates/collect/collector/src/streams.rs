@@ -85,7 +85,7 @@ impl Streams {
     /// Takes what is known to be missing from the newest open windows.
     pub(crate) fn set_outlook(&mut self, outlook: Vec<Verdict>) {
         let reasons = |gaps: &[Gap]| gaps.iter().map(|gap| (gap.exporter, gap.reason)).collect::<Vec<_>>();
-        for Verdict { epoch, gaps } in outlook {
+        for Verdict { epoch, gaps, .. } in outlook {
             if let Some(window) = self.windows.get_mut(&epoch).filter(|window| !window.is_closed)
                 && reasons(&window.gaps) != reasons(&gaps)
             {

@@ -89,6 +89,11 @@ impl Lags {
         self.seen.get()
     }
 
+    /// The same, less what stalls have added.
+    pub(crate) fn usual(&self) -> Ms {
+        self.held.get()
+    }
+
     /// Whether its flows have lately started well before the earliest of them ended.
     pub(crate) fn has_long_flows(&self) -> bool {
         self.calm.get() - self.calm_delay.get() > SECOND / 4

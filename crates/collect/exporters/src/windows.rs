@@ -73,8 +73,6 @@ pub(crate) struct Windows {
     stepped_through: Epoch,
     /// Traffic up to here was passed on before true time last stepped back.
     filled_through: Time,
-    /// The same for when it was last in doubt.
-    pub(crate) doubted_through: Epoch,
 }
 
 impl Windows {
@@ -92,7 +90,6 @@ impl Windows {
             allowance: 0,
             stepped_through: Epoch::MIN,
             filled_through: Time(i64::MIN),
-            doubted_through: Epoch::MIN,
         }
     }
 
@@ -157,9 +154,6 @@ impl Windows {
     pub(crate) fn lack_of_time(&self, epoch: Epoch, lack: &mut Lack) {
         if epoch <= self.stepped_through {
             lack.add(Reason::TimeStep, 1.0);
-        }
-        if epoch <= self.doubted_through {
-            lack.add(Reason::TimeDoubt, 1.0);
         }
     }
 

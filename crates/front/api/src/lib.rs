@@ -14,6 +14,7 @@ mod parameters;
 pub mod report;
 pub mod routes;
 mod schema;
+pub mod slack;
 pub mod traffic;
 
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use floodwall_api::advice;
 use floodwall_api::routes::cluster::Exporters;
 use floodwall_config::{Config, LimitTable, SourceFile, ignored_columns, parse_customers};
-use floodwall_model::{Customers, Role, Row};
+use floodwall_model::{Customers, ExporterHealth, Role, Row};
 use serde_json::json;
 
 use crate::client::{Client, Route};
@@ -49,8 +49,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         if let Some(why) = advice::objection(&config, &plan) {
             bail!("{}: {why}", config.source().path.display());
         }
-        let advice = advice::warnings(&config, &plan);
-        sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config));
+        let (mut advice, heard) = (advice::warnings(&config, &plan), heard_routers(&config));
+        advice.extend(floodwall_api::slack::cost(&heard));
+        sampling_rate = sampling_rate.or_else(|| sparsest_rate(&config, &heard));
         (
             source,
             plan.customers,
@@ -112,13 +113,17 @@ fn report(args: &Args, warnings: &[String], rows: &[Row]) -> Result<()> {
     output::line(format!("{} is valid: {} prefixes.", args.path.display(), rows.len()))
 }
 
-/// The sparsest sampling among the configured routers and, if the cluster is running, those that it hears.
-fn sparsest_rate(config: &Config) -> Option<u32> {
+/// None unless the cluster is running.
+fn heard_routers(config: &Config) -> Vec<ExporterHealth> {
+    let heard = Client::new(config).and_then(|client| client.get::<Exporters>(Route::new("exporters")));
+    heard.into_iter().flat_map(|all| all.exporters).map(|one| one.health).collect()
+}
+
+/// The sparsest sampling among the configured routers and those that are heard.
+fn sparsest_rate(config: &Config, heard: &[ExporterHealth]) -> Option<u32> {
     let configured =
         config.file.exporters.routers.iter().filter_map(|router| router.sampling_rate).map(u32::from);
-    let heard = Client::new(config).and_then(|client| client.get::<Exporters>(Route::new("exporters")));
-    let heard = heard.into_iter().flat_map(|all| all.exporters).flat_map(|one| one.health.sampling_rates);
-    configured.chain(heard).max()
+    configured.chain(heard.iter().flat_map(|one| &one.sampling_rates).copied()).max()
 }
 
 fn slow_limits(customers: &Customers, sampling_rate: u32) -> impl Iterator<Item = String> {

@@ -117,6 +117,7 @@ fn exporter_table(exporters: &[Exporter]) -> Table {
         "RECORDS",
         "CLOCK",
         "LAG",
+        "SLACK",
         "LOST",
         "WARNINGS",
     ]);
@@ -130,6 +131,7 @@ fn exporter_table(exporters: &[Exporter]) -> Table {
             format!("{}/s", health.records_per_second),
             clock(health.clock_error_ms),
             format!("{} ms", health.export_lag_ms),
+            format!("{} ms", health.slack_ms),
             or_dash(health.loss_known.then_some(health.counters.lost)),
             health.warnings.join("; "),
         ]);

@@ -89,8 +89,7 @@ fn an_earlier_stall_holds_no_rule() {
 
 /// A flood through an sFlow agent is blocked in second 90, and another begins in second 92.
 #[test]
-#[should_panic(expected = "stalled")]
-fn known_issue_windows_after_a_stream_thins_are_complete_in_a_whole_cluster() {
+fn windows_after_a_stream_thins_are_complete_in_a_whole_cluster() {
     assert_holds(33_000_603, &[]);
 }
 

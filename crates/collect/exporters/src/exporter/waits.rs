@@ -22,9 +22,9 @@ impl Exporter {
         self.awaited().map(|stream| stream.lags.of_the_lost(&self.router)).max().unwrap_or(0)
     }
 
-    /// The longest lag that it has shown lately, whatever it declares.
+    /// The longest lag that it has shown lately, whatever it declares, less what stalls have added.
     pub(crate) fn seen_lag(&self) -> Ms {
-        self.awaited().map(|stream| stream.lags.seen()).max().unwrap_or(self.inherited_lag)
+        self.awaited().map(|stream| stream.lags.usual()).max().unwrap_or(self.inherited_lag)
     }
 
     pub(crate) fn lets_close(&self, window: Span, now: Ms) -> bool {

@@ -209,9 +209,10 @@ impl Exporters {
         self.close();
     }
 
-    /// True time may be off by more than a window's margin, so the windows that are open close as partial.
+    /// True time may be off by more than a window's margin, so the windows that take records now are partial.
     pub fn handle_doubtful_time(&mut self, now: Time) {
-        self.windows.doubted_through = now.epoch() + 1;
+        let now = now.0 - self.windows.shift();
+        self.marks.add(Reason::TimeDoubt, Span { from: now - REVIEW, to: now + REVIEW }, 1.0);
     }
 
     fn tidy(&mut self) {

@@ -364,6 +364,9 @@ impl Queue {
             self.samples.observe(if gap > 0 { turn.samples } else { 0.0 }, gap);
             return behind;
         };
+        if stall.has_relapsed(turn) {
+            self.overdue = self.overdue.max(turn.lag as f32);
+        }
         // A backlog says nothing of the usual pace, but a stream that stays thin does.
         let watched = if stall.silences < RECURRING { ran } else { gap };
         self.samples.observe(turn.samples.min(stall.pace * watched as f32), watched);

@@ -40,6 +40,7 @@ pub(super) struct Stall {
     /// The agent's samples in a millisecond, and the gap between its turns, until then.
     pub(super) pace: f32,
     usual_gap: Ms,
+    last_gap: Ms,
     /// The samples that the pace would have given since, and how many of them have not come.
     due: f32,
     short: f32,
@@ -73,6 +74,7 @@ impl Stall {
             began,
             pace,
             usual_gap,
+            last_gap: 0,
             due: 0.0,
             short: 0.0,
             resumed: Tally::default(),
@@ -149,6 +151,15 @@ impl Stall {
         }
     }
 
+    /// Whether a turn shows a drain just after a silence that found the agent behind already. Traffic that falls and
+    /// rises seldom looks so.
+    pub(super) fn has_relapsed(&mut self, turn: &Turn) -> bool {
+        let before = std::mem::replace(&mut self.last_gap, turn.gap);
+        before > self.usual_gap + LONG
+            && turn.lag > before + QUICK
+            && turn.samples > CATCH_UP * self.pace * turn.gap as f32
+    }
+
     /// The most samples that a millisecond of its backlog can hold, if it has been gaining at its fastest.
     pub(super) fn densest(&self) -> f32 {
         self.pace.max(self.fastest / CATCH_UP)
@@ -191,7 +202,8 @@ impl Stall {
         let has_lasted = if self.calm_pace > 2.0 * self.pace {
             time >= (self.resumed.time - time).clamp(STEADY, SECOND)
         } else {
-            turns >= 2 && time >= if self.backlog_at.is_some() && !is_made_up { 2 * SECOND } else { SECOND }
+            turns >= 2
+                && time + STEADY >= if self.backlog_at.is_some() && !is_made_up { 2 * SECOND } else { SECOND }
         };
         let is_thin = 4.0 * samples < 3.0 * self.pace * time as f32;
         let came_at_once = is_made_up && self.resumed.time - time <= HOLD;

@@ -147,8 +147,7 @@ fn a_router_that_is_past_a_stall_is_taken_to_hold_only_its_long_flows() {
 }
 
 #[test]
-#[should_panic(expected = "is awaited")]
-fn known_issue_a_stall_before_a_collectors_restart_is_not_taken_for_long_flows() {
+fn a_stall_before_a_collectors_restart_is_not_taken_for_long_flows() {
     let mut rig = Rig::with(Format::NetflowV9, |_| ());
     rig.run_to(10_300).router().sending = false;
     rig.run_to(14_300).router().sending = true;
@@ -160,8 +159,7 @@ fn known_issue_a_stall_before_a_collectors_restart_is_not_taken_for_long_flows()
 }
 
 #[test]
-#[should_panic(expected = "windows around the doubt")]
-fn known_issue_a_moments_doubt_about_true_time_makes_only_its_own_window_partial() {
+fn a_moments_doubt_about_true_time_makes_only_its_own_window_partial() {
     let mut rig = Rig::with(Format::NetflowV9, |_| ());
     rig.run_to(20_500).exporters.handle_doubtful_time(Time(START + 20_500));
     rig.run_to(30_000);

@@ -23,6 +23,7 @@ mod records;
 mod reordering;
 mod rig;
 mod senders;
+mod slack;
 mod stalls;
 mod stamps;
 mod starts;

@@ -163,7 +163,7 @@ pub(crate) fn replay(grain: i64, turns: impl IntoIterator<Item = (i64, i64, i64)
 }
 
 /// A turn in each second from the third to the one before `end`.
-fn even(end: i64, victim: i64, others: i64) -> impl Iterator<Item = (i64, i64, i64)> {
+pub(crate) fn even(end: i64, victim: i64, others: i64) -> impl Iterator<Item = (i64, i64, i64)> {
     (3..end).map(move |second| (second * 1_000, victim, others))
 }
 
@@ -233,18 +233,6 @@ fn windows_are_complete_behind_three_uneven_turns_a_second() {
     let turns =
         |second: i64| [(200, 700), (400, 200), (500, 100)].map(|(at, all)| (second * 1_000 + at, 0, all));
     replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
-}
-
-/// The turns are those of steady traffic that was held over, which must block nobody.
-#[test]
-#[should_panic(expected = "missed")]
-fn known_issue_a_burst_of_one_second_is_blocked_after_a_thin_turn() {
-    let is_blocked = |before| {
-        let turns = [(14_000, 0, before), (15_000, 740, 0), (16_000, 0, 370), (17_000, 0, 370)];
-        blocked_at(evidence(&replay(1_000, even(14, 0, 370).chain(turns))), 740.0 / 1.5).is_some()
-    };
-    assert!(is_blocked(370));
-    assert!(is_blocked(1), "missed");
 }
 
 #[test]
@@ -332,12 +320,4 @@ fn a_burst_is_blocked_behind_a_quiet_agent_soon_after_another_flood() {
         let at = blocked_at(evidence(&replay(1, turns)), 200.0);
         assert!(at.is_some(), "missed after {quiet} quiet turns of {timer} ms");
     }
-}
-
-/// The turns are those of a burst behind an agent that has become quiet, which must be blocked.
-#[test]
-#[should_panic(expected = "blocked at")]
-fn known_issue_a_turn_that_is_held_over_twice_does_not_block_a_host_that_has_just_begun() {
-    let held = [(14_000, 1, 0), (15_000, 1, 0), (16_000, 1_108, 0), (17_000, 370, 0)];
-    check_innocent(&replay(1_000, even(14, 0, 370).chain(held)), 0.75).unwrap();
 }

@@ -26,6 +26,7 @@ fn a_record_and_its_header_are_read_whole() {
         direction: Direction::Unknown,
         input: 3,
         output: 4,
+        lacks: None,
         is_reverse: false,
         is_sampled_whole: false,
         is_suspect: false,

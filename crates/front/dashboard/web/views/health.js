@@ -209,6 +209,7 @@ function exportersPanel({ exporters, unheard }, text) {
     ["Sampling", (one) => one.sampling_rates.map((rate) => `1:${rate}`).join(", ") || "unknown", "num"],
     ["Records/s", (one) => whole(one.records_per_second), "num"],
     ["Lag", (one) => (one.state === "live" ? delay(one.export_lag_ms) : UNKNOWN), "num"],
+    ["Slack", (one) => (one.state === "live" ? delay(one.slack_ms) : UNKNOWN), "num"],
     ["Clock", (one) => offset(one.clock_error_ms), "num"],
     [
       "Lost",
