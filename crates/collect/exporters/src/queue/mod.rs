@@ -148,9 +148,10 @@ impl Queue {
         }
     }
 
-    /// The start of a silence whose backlog may be yet to come.
-    pub(crate) fn silent_since(&self) -> Option<Ms> {
-        self.stall.as_ref().and_then(Stall::silent_since)
+    /// From when samples may be yet to come: the start of a silence, or the last turn before a datagram of counters.
+    pub(crate) fn unsent_since(&self) -> Option<Ms> {
+        let last_turn = self.last?.sent - (self.now - self.turn?.ended).min(HOLD);
+        Some(self.stall.as_ref().and_then(Stall::silent_since).unwrap_or(last_turn))
     }
 
     /// See [`Stall::misplaced`].

@@ -58,7 +58,7 @@ impl Stream {
             .timeline
             .doubted_since()
             .into_iter()
-            .chain(self.queue.silent_since())
+            .chain(self.queue.unsent_since().filter(|_| !self.timeline.has_stamps()))
             .chain(self.waiting.front().map(|first| first.arrived));
         doubts.fold(self.sent_through, Ms::min)
     }

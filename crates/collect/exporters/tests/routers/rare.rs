@@ -36,7 +36,7 @@ replay! {
     known_issue_two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow) => "blocked at None";
     known_issue_two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow) => "blocked at None";
     two_seconds_are_blocked_2857: check_two_seconds(2_857);
-    known_issue_one_second_is_blocked_12008201: check_one_second(12_008_201) => "blocked at None";
+    one_second_is_blocked_12008201: check_one_second(12_008_201);
     known_issue_one_second_is_blocked_12019392: check_one_second(12_019_392) => "blocked at None";
     known_issue_one_second_is_blocked_10007409: check_one_second(10_007_409) => "blocked at None";
     known_issue_one_second_is_blocked_10005830: check_one_second(10_005_830) => "blocked at None";

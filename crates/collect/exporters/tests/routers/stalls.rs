@@ -20,7 +20,8 @@ fn stalled(grain: i64, stall: i64, speed: usize) -> Rig {
 
 /// The most samples a second that a span surely holds, of those that came from `from` on.
 fn most_in_a_second(rig: &Rig, from: i64) -> usize {
-    fullest(evidence(rig).into_iter().filter(|sample| sample.at >= from).collect()).0.ceil() as usize
+    let samples = rig.counted.iter().filter(|sample| sample.is_evidence && sample.at >= from);
+    fullest(samples.map(Counted::evidence).collect()).0.ceil() as usize
 }
 
 #[test]

@@ -148,10 +148,16 @@ pub(super) async fn explain(
         epoch: view.as_ref().map(|view| view.period.epoch()),
         status: view.as_ref().map(|view| view.status),
         missing: view.map(|view| view.missing).unwrap_or_default(),
-        notes: notes(row, super::cluster::sparsest_rate(&api).await),
+        notes: [notes(row, super::cluster::sparsest_rate(&api).await), slack_note(&api).await].concat(),
         targets,
         rules: facts.rules,
     }))
+}
+
+async fn slack_note(api: &Api) -> Vec<String> {
+    let Json(heard) = super::cluster::exporters(State(api.clone())).await;
+    let cost = crate::slack::cost(heard.exporters.iter().map(|one| &one.health));
+    Vec::from_iter(cost.map(|cost| format!("The {cost}.")))
 }
 
 fn notes(row: &Row, sampling_rate: Option<u32>) -> Vec<String> {
