@@ -40,6 +40,7 @@ use crate::webhook::Webhook;
 
 /// A message for people waits this long for the edges to confirm its rule.
 const INSTALLED_WITHIN_MS: i64 = 3000;
+const PEERS_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// The most events in one message to Slack.
 const SLACK_EVENTS: usize = 50;
 
@@ -97,12 +98,23 @@ impl Sender {
     async fn with_recorded_peak(&self, event: &Event) -> Event {
         let mut event = event.clone();
         if event.kind == EventKind::End
-            && let Some(peak) = self.attacks.peak(event.rule.id()).await
+            && let Some(peak) = self.peak(event.rule.id()).await
         {
             let rule = Arc::make_mut(&mut event.rule);
             rule.peak = rule.peak.zip(peak, u64::max);
         }
         event
+    }
+
+    /// Another controller's record can be a second ahead of this one's, but no message waits long for it.
+    async fn peak(&self, id: &str) -> Option<floodwall_model::Volume> {
+        let merged = async {
+            Some(self.attacks.get(id, |_| Default::default()).await.ok()?.value?.0.head.totals.peak)
+        };
+        match tokio::time::timeout(PEERS_ANSWER_WITHIN, merged).await {
+            Ok(Some(peak)) => Some(peak),
+            _ => self.attacks.peak(id).await,
+        }
     }
 
     /// A rule that began before the ledger had heard of any edge does not say whether they are simulated.
