@@ -18,6 +18,8 @@ the sketch. The files follow the data's path.
 - [One fence for routers' clocks](fence.md)
 - [A ceiling on evidence while a step back may be hiding](ceiling.md)
 - [An sFlow agent's backlog](sflow-backlog.md)
+- [An interval for each sample](intervals.md)
+- [Flow records keep their clock, and gain lengths](flow-clocks.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [The collector's cost for each record](counting.md)

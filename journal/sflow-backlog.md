@@ -1,5 +1,7 @@
 # An sFlow agent's backlog
 
+[Intervals](intervals.md) have since replaced the turns, rations and holdovers described here.
+
 ## The problem
 
 An sFlow sample has no time but its datagram's. An agent that stalls stamps its backlog with the time of catching up, so

@@ -52,6 +52,8 @@ pub(crate) struct Pace {
     usual_pause: Ms,
     median_pause: Ms,
     last_round: StreamCounts,
+    /// All the records of that round. They came within a second, however long the pause that ended it.
+    last_records: f32,
 }
 
 impl Pace {
@@ -67,6 +69,7 @@ impl Pace {
             usual_pause: SECOND,
             median_pause: SECOND,
             last_round: StreamCounts::default(),
+            last_records: 0.0,
         }
     }
 
@@ -92,7 +95,7 @@ impl Pace {
             numbers: numbers / seconds,
             records: records / seconds,
         };
-        self.round_began = now;
+        (self.round_began, self.last_records) = (now, records);
         if self.pauses.len() == ROUNDS {
             self.pauses.pop_front();
         }
@@ -108,6 +111,11 @@ impl Pace {
     pub(crate) fn per_second(&self) -> StreamCounts {
         let tally = if self.pauses.is_empty() { self.round } else { self.last_round };
         StreamCounts { datagrams: tally.datagrams.max(1.0), numbers: tally.numbers.max(1.0), ..tally }
+    }
+
+    /// Its records in the last second, or in the present one if those are more already.
+    pub(crate) fn most_records(&self) -> f32 {
+        self.round.records.max(self.last_records)
     }
 
     pub(crate) fn usual_pause(&self) -> Ms {

@@ -77,7 +77,8 @@ impl Disturbance {
     /// back at once after a step, so its return proves nothing then.
     pub(super) fn observe_front(&mut self, front: &Front, now: Ms) {
         let off = front.deviation.abs();
-        if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off, front.rate()) > 2 * LUCK {
+        if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off - STEADY, front.rate()) > 2 * LUCK
+        {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
             self.worst = front.deviation.max(0);
         }

@@ -153,13 +153,13 @@ impl Clock {
             }
             // The ceiling alone would miss that the step has shortened flows, and so moved their traffic together.
             let is_sudden = self.steps.is_sudden(wait.late.max(self.steps.latest));
-            if self.has_long_flows && is_sudden && surprise >= LUCK && wait.records > THIN {
+            // A step leaves flows as far behind the front as it makes the front late.
+            let has_receded = wait.late <= front.reach() + HARMLESS;
+            if self.has_long_flows && is_sudden && has_receded && surprise >= LUCK && wait.records > THIN {
                 self.placement.raise(self.placement.offset.moment_of(wait.through), wait.late);
             }
             // Flows from before a jump make the front stand still too, and a tick that is seen closely says more.
-            let is_sure = surprise > SURE
-                && wait.late * wait.records > SURE * SECOND
-                && wait.late <= front.reach() + HARMLESS;
+            let is_sure = surprise > SURE && wait.late * wait.records > SURE * SECOND && has_receded;
             let is_needed =
                 self.usual_pause > EXACT + PATH && wait.since > self.disturbance.shaken_until + SECOND;
             self.front_stepped = (is_sure && is_needed).then_some((wait.since, wait.late));

@@ -196,8 +196,12 @@ impl Queue {
         turn.add(samples, self.now);
         self.turn = Some(turn);
 
-        // Counters have a timer of their own, so a turn with nothing else need not have emptied the queue.
-        let lag = (turn.lag - turn.forgiven).max(turn.idle.min(HOLD));
+        // Counters have a timer of their own, so those of an agent with slow turns need not have emptied its queue.
+        let lag = (turn.lag - turn.forgiven).max(turn.idle.min(if self.is_prompt() {
+            self.usual_gap
+        } else {
+            HOLD
+        }));
         let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely: sent };
         if let Some(stall) = &mut self.stall {
             taken.likely = stall.place(samples, sent, lag).max(sent - lag);
@@ -224,6 +228,10 @@ impl Queue {
         stall.note_silence(Span { from: first.sent - silence, to: first.sent }, true);
         (self.stall, self.overdue) = (Some(stall), lag as f32);
         self.turn = Some(Turn { gap: silence, lag, ..Turn::default() });
+    }
+
+    fn is_prompt(&self) -> bool {
+        (1..=STEADY).contains(&self.usual_gap)
     }
 
     /// For how long it holds samples while it runs.
@@ -287,7 +295,7 @@ impl Queue {
     fn goes_on(&self, turn: &Turn, samples: usize) -> bool {
         let since = self.now - turn.began;
         if samples == 0 {
-            return 4 * since <= 5 * self.usual_gap;
+            return 4 * since <= self.usual_gap * if self.is_prompt() { 2 } else { 5 };
         }
         // A turn leaves far faster than it was collected, unless it has been interrupted.
         let is_unfinished =

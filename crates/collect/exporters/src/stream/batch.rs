@@ -166,6 +166,7 @@ impl Batch<'_> {
             (placed.slack.unwrap_or_default(), flows.is_evidence && placed.slack.is_some());
         if flows.slack != Slack::NONE {
             let (early, late) = (Ms::from(flows.slack.early_ms), Ms::from(flows.slack.late_ms));
+            flows.is_evidence &= stamped.to - early + STEADY > placed.fence.through;
             extent.blur(Span { from: stamped.from - early, to: stamped.to + late }, early + late + GRAIN);
         }
         let sooner = placed.sooner.min(stamped.from - placed.fence.through - 1).max(0);
@@ -194,6 +195,10 @@ impl Batch<'_> {
         if beyond > 0.0 && !placed.is_astray {
             let (packets, hidden) = (packets(flows.records) * beyond.min(1.0), self.placer.hidden());
             let overlap = self.placer.overlap(stamped);
+            // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
+            let room =
+                if flows.slack.late_ms > 0 { (stamped.to - stamped.from + SECOND) / 3 + GRAIN } else { 0 };
+            let overlap = overlap.map(|overlap| if overlap <= room.min(SECOND) { 0 } else { overlap });
             let through = overlap.filter(|overlap| *overlap > STEADY).map(|overlap| stamped.from + overlap);
             placed.fence.through = placed.fence.through.max(through.unwrap_or(LONG_AGO));
             // A step of three tenths of its length cannot lift three quarters of a limit over it.

@@ -163,9 +163,14 @@ impl Stream {
             cx.outlet.windows.note_slack(span, slack);
         }
         // The last record stands for the time until the next, and a sample for the time until the next datagram.
-        let spacing = (SECOND as f32 / self.pace.per_second().records.max(1.0)) as Ms;
+        let spacing = (SECOND as f32 / self.pace.most_records().max(1.0)) as Ms;
         self.timeline.fill(
-            latest_end + spacing.max(if self.timeline.has_stamps() { 0 } else { self.pace.median_pause() })
+            latest_end
+                + spacing.max(if self.timeline.has_stamps() {
+                    0
+                } else {
+                    self.pace.median_pause().min(STEADY)
+                })
                 - 1,
         );
         // Without a sequence, nothing shows that a datagram is still on its way. Its delay must be waited out.

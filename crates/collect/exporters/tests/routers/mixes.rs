@@ -38,7 +38,7 @@ pub(crate) fn seeds(usual: impl Iterator<Item = i64>) -> Vec<i64> {
 
 /// Plays each seed, on a few threads.
 pub(crate) fn play_all<T: Send>(seeds: &[i64], play: impl Fn(i64) -> T + Sync) -> Vec<T> {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(6);
     std::thread::scope(|scope| {
         let parts = seeds.chunks(seeds.len().div_ceil(threads));
         let running: Vec<_> =

@@ -28,18 +28,18 @@ replay! {
     known_issue_three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075) => "blocked at";
     three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
     three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
-    known_issue_two_seconds_are_blocked_12014036: check_two_seconds(12_014_036) => "blocked at None";
+    two_seconds_are_blocked_12014036: check_two_seconds(12_014_036);
     known_issue_two_seconds_are_blocked_12017083: check_two_seconds(12_017_083) => "blocked at None";
     two_seconds_are_blocked_12018296: check_two_seconds(12_018_296);
-    known_issue_two_seconds_are_blocked_10003776: check_two_seconds(10_003_776) => "blocked at None";
-    known_issue_two_seconds_are_blocked_9009857: check_two_seconds(9_009_857) => "blocked at None";
-    known_issue_two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow) => "blocked at None";
-    known_issue_two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow) => "blocked at None";
+    two_seconds_are_blocked_10003776: check_two_seconds(10_003_776);
+    two_seconds_are_blocked_9009857: check_two_seconds(9_009_857);
+    two_seconds_are_blocked_16000666: check_two_seconds(16_000_666, Sflow);
+    two_seconds_are_blocked_17005571: check_two_seconds(17_005_571, Sflow);
     two_seconds_are_blocked_2857: check_two_seconds(2_857);
     one_second_is_blocked_12008201: check_one_second(12_008_201);
     known_issue_one_second_is_blocked_12019392: check_one_second(12_019_392) => "blocked at None";
     known_issue_one_second_is_blocked_10007409: check_one_second(10_007_409) => "blocked at None";
-    known_issue_one_second_is_blocked_10005830: check_one_second(10_005_830) => "blocked at None";
+    one_second_is_blocked_10005830: check_one_second(10_005_830);
     one_second_is_blocked_11010473: check_one_second(11_010_473);
     known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
     known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
@@ -57,7 +57,7 @@ replay! {
     known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172) => "blocked at";
     a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755);
     windows_after_a_stream_thins_are_complete: check_flood_after_flood(158);
-    known_issue_a_steady_caches_records_are_evidence: check_steady_records(20_303) => "was doubted";
+    a_steady_caches_records_are_evidence: check_steady_records(20_303);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
