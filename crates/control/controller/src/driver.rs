@@ -243,8 +243,9 @@ impl Driver {
     }
 
     fn follow_shedding(&mut self) {
-        let (lines, now) =
-            (self.backlog.take_shed() + self.accountant.take_shed(), self.handle.0.clock.instant());
+        let floods = self.decide(|decider, _| decider.take_shed()).unwrap_or(0);
+        let lines = floods + self.backlog.take_shed() + self.accountant.take_shed();
+        let now = self.handle.0.clock.instant();
         self.metrics.shed_lines.inc_by(lines as u64);
         self.shed_at.take_if(|at| now - *at >= OVERLOADED_FOR);
         if lines > 0 && self.shed_at.replace(now).is_none() {

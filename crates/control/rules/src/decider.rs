@@ -144,6 +144,11 @@ impl Decider {
         self.pending.disown();
     }
 
+    /// How many waiting floods have had to give way to new ones since the last call.
+    pub fn take_shed(&mut self) -> usize {
+        std::mem::take(&mut self.pending.shed)
+    }
+
     /// A majority has assented to this controller's filters, and was asked at this moment.
     pub fn handle_assent(&mut self, asked_at: Instant) {
         self.pending.handle_assent(asked_at);

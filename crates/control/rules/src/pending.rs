@@ -17,7 +17,6 @@ use itertools::Itertools;
 
 use crate::budget::{self, Allotment};
 use crate::flood::Flood;
-use crate::ledger::ALERTS;
 use crate::verdict::{Verdict, judge, judge_beside};
 use crate::{Context, Decision, Floods, Rule, Unblocked, policy};
 
@@ -28,6 +27,8 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The most rules and alerts in one entry of the log. Each takes 100 to 200 bytes.
 const DECISIONS_AT_ONCE: usize = 4096;
 const ALERTS_AT_ONCE: usize = 10_000;
+/// Past this many floods, a new one takes the place of another. That comes back with its next proof, or its warrant.
+const WAITING: usize = 200_000;
 /// Past twice this many unsent filters, only the most urgent are kept. The commit brings the others, or else their next proof.
 const UNSENT: usize = 2048;
 /// How many floods are judged again at each commit, beside those on the targets that it touched.
@@ -75,6 +76,8 @@ pub(crate) struct Pending {
     /// The last targets that were swept and decided in turn.
     swept: Option<IpNet>,
     decided: Option<IpNet>,
+    /// How many floods have had to give way since this was last taken.
+    pub(crate) shed: usize,
     /// No covers are made before this.
     share_at: Instant,
     /// Something has changed since the leader last decided.
@@ -84,14 +87,17 @@ pub(crate) struct Pending {
 impl Pending {
     /// `matched` is what the rule that answers for the target matches, if there is one.
     pub(crate) fn handle_flood(&mut self, new: Flood, matched: ClassSet, context: Context<'_>) {
-        let has_space = self.floods.len() < ALERTS;
         let verdict = judge(&new, context);
         if matches!(verdict, Verdict::Nothing) {
             return;
         }
         let target = new.target();
+        if self.floods.len() >= WAITING && !self.floods.contains_key(&target) {
+            let other = in_turn(&self.floods, &mut self.swept, 1)[0].target();
+            self.remove(other);
+            self.shed += 1;
+        }
         let is_news = match self.floods.entry(target) {
-            Entry::Vacant(_) if !has_space && !new.is_large() => false,
             Entry::Vacant(place) => {
                 place.insert(new);
                 true
@@ -132,7 +138,7 @@ impl Pending {
             self.unsent.entry(target).or_insert(Unsent::new(since));
             self.compare_with_leader(target);
         } else {
-            self.unassented.drain(..self.unassented.len().saturating_sub(ALERTS));
+            self.unassented.drain(..self.unassented.len().saturating_sub(WAITING));
             self.unassented.push_back((target, since));
         }
     }
@@ -229,8 +235,13 @@ impl Pending {
             Verdict::Widen(_) => return,
             Verdict::Alert(_) => return flood.provisional_since = None,
         }
+        self.remove(target);
+    }
+
+    fn remove(&mut self, target: IpNet) {
         self.floods.remove(&target);
         self.unsent.remove(&target);
+        self.places.remove(&target);
     }
 
     pub(crate) fn has_unannounced(&self) -> bool {

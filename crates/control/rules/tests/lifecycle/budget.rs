@@ -196,3 +196,51 @@ fn a_lowered_budget_is_met_by_covers_and_then_by_ending_the_smallest_floods_rule
     rig.flood(&host(1, 1), Class::Udp);
     assert_eq!(rig.unblocked(&host(1, 1)), Some(Origin::Alert(Unblocked::Budget)));
 }
+
+#[test]
+fn a_hundred_thousand_rules_come_and_go_in_bounded_entries_and_changes() {
+    let mut rig = with_rows(10_001, 120_000);
+    let mut copy = rig.ledger.update(None);
+    let mut follow = |rig: &Rig| {
+        let change = rig.ledger.update(Some(copy.version));
+        assert!(change.since.is_some() && postcard::to_stdvec(&change).unwrap().len() < 1 << 19);
+        copy.version = change.version;
+        copy.vetoes.apply(change.vetoes);
+        assert!(copy.vetoes == *rig.ledger.vetoes() && copy.vetoes.by_target.len() <= 8192);
+    };
+    let suppressed = rig.apply(block(&host(10_000, 1))).unwrap().unwrap();
+    rig.apply(withdraw(&suppressed, 3600)).unwrap();
+
+    (0..100_000).for_each(|n| rig.hear(rig.crossing(&host(n % 10_000, n / 10_000), Class::Udp)));
+    rig.stall(1);
+    rig.hear(rig.crossing(&host(10_000, 9), Class::Udp));
+    assert_eq!(rig.provisional_up_to(1)[0].target, net(&host(10_000, 9)));
+    while rig.ledger.rules().len() <= 100_000 {
+        let commands = rig.propose();
+        assert!((9..1 << 20).contains(&postcard::to_stdvec(&commands).unwrap().len()));
+        commands.into_iter().for_each(|command| drop(rig.apply(command)));
+        follow(&rig);
+    }
+
+    let (judged, proved_at) = (rig.ledger.version(), rig.now);
+    rig.replan(|plan| plan.policy.budget += 1);
+    assert_eq!(rig.ledger.version(), judged, "a plan that bears on no rule changes nothing");
+    rig.stall(65_000);
+    let rules =
+        Vec::from_iter(rig.ledger.rules().map(|rule| (rule.target(), rule.id().clone(), rule.version)));
+    for ended in rules.chunks(4096) {
+        rig.apply(Command::Quiet(ended.into())).unwrap();
+        follow(&rig);
+    }
+    let forbids = |target, arrived_at| rig.ledger.vetoes().forbids(target, judged, arrived_at);
+    assert!(rules.iter().all(|(target, ..)| forbids(*target, proved_at) && !forbids(*target, rig.now)));
+    assert_eq!(rig.ledger.suppressions(rig.now).count(), 1);
+}
+
+#[test]
+fn a_new_flood_gets_its_filter_however_many_wait_and_the_one_that_gives_way_is_counted() {
+    let mut rig = with_rows(10_001, 300_000);
+    (0..200_000).for_each(|n| rig.hear(rig.crossing(&host(n % 10_000, n / 10_000), Class::Udp)));
+    rig.hear(rig.crossing(&host(10_000, 9), Class::Udp));
+    assert_eq!((rig.provisional_up_to(1)[0].target, rig.decider.take_shed()), (net(&host(10_000, 9)), 1));
+}
