@@ -78,6 +78,7 @@ type Rule = {
   origin: "automatic" | "cover" | "operator" | "alert";
   reason: string | null;
   level: string | null;
+  dropped_by?: string;
   crossed: Rate | null;
   crossed_limit: string | null;
   measured: Volume | null;

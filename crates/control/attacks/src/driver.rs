@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwall_account::Reader;
 use floodwall_controller::{Handle, Peers};
+use floodwall_rules::Command;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -88,7 +89,11 @@ async fn save(attacks: &Attacks) {
             }
             is_done = attacks.with_sources(|recorder, sources| recorder.poll_records(sources, &mut records));
             if is_done || records.len() >= WRITTEN_AT_ONCE {
-                attacks.save(std::mem::take(&mut records)).await;
+                let outlived = attacks.save(std::mem::take(&mut records)).await.unwrap_or_default();
+                if !outlived.is_empty() {
+                    // If this fails, their next save tries again.
+                    _ = controller.command(Command::Renew(outlived)).await;
+                }
             }
             yield_now().await;
         }

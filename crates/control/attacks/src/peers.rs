@@ -12,6 +12,7 @@ use floodwall_node::{Disk, Frame, Monitor, Net, Pages, ReopeningDatabase};
 use floodwall_rules::Rule;
 use floodwall_wire::Message;
 use futures_util::future::join_all;
+use ipnet::IpNet;
 use prometheus_client::metrics::gauge::Gauge;
 use rangemap::RangeSet;
 use redb::Database;
@@ -204,9 +205,10 @@ impl Attacks {
         plans.newest().with_role(Role::Controller).map(|member| member.name.clone()).collect()
     }
 
-    pub(crate) async fn save(&self, records: Vec<Record>) -> Option<()> {
+    /// Returns what [`store::merge`] does.
+    pub(crate) async fn save(&self, records: Vec<Record>) -> Option<Vec<(IpNet, RuleId)>> {
         if records.is_empty() {
-            Some(())
+            Some(Vec::new())
         } else if self.full.get() == 1 {
             None
         } else {

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_model::{Epoch, Time};
+use floodwall_model::{Epoch, RuleId, Time};
+use ipnet::IpNet;
 use rangemap::RangeSet;
 use redb::{
     Database, Error, Key, ReadTransaction, ReadableDatabase, ReadableTable, Table, TableDefinition,
@@ -92,6 +93,7 @@ pub(crate) struct Writer<'a> {
     curves: Table<'a, IndexKey, &'static [u8]>,
     beginnings: Table<'a, &'static str, i64>,
     size: u64,
+    outlived: Vec<(IpNet, RuleId)>,
 }
 
 pub(crate) fn write(
@@ -107,6 +109,7 @@ pub(crate) fn write(
             curves: transaction.open_table(CURVES)?,
             beginnings: transaction.open_table(BEGINNINGS)?,
             size: size.get(())?.map_or(0, |size| size.value()),
+            outlived: Vec::new(),
         };
         change(&mut writer)?;
         size.insert((), writer.size)?;
@@ -138,7 +141,7 @@ impl Writer<'_> {
     }
 
     pub(crate) fn merge(&mut self, news: Record) -> Result<(), Error> {
-        let id = news.head.id.clone();
+        let (id, goes_on) = (news.head.id.clone(), news.head.ended_at.is_none());
         let key = (news.head.began_at.0, &*id);
         let details = if news.details.is_some() { unpacked(&self.details, key)? } else { None };
         let held = head_at(&self.heads, key)?.map(|head| Record {
@@ -147,6 +150,7 @@ impl Writer<'_> {
             curve: Curve::default(),
         });
         let (Record { head, details: merged, .. }, minutes) = combine(held, news, &self.curves)?;
+        self.outlived.extend((goes_on && head.ended_at.is_some()).then(|| (head.target, id.clone())));
         if self.beginnings.get(&*id)?.is_none_or(|latest| latest.value() < key.0) {
             self.beginnings.insert(&*id, key.0)?;
         }
@@ -270,8 +274,15 @@ pub(crate) fn age_to(database: &Database, now: Time, retention_days: u32) -> Res
     Ok((oldest > Epoch::MIN).then(|| Time::start_of(oldest)))
 }
 
-pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<(), Error> {
-    write(database, |writer| records.into_iter().try_for_each(|record| writer.merge(record)))
+/// Returns the attacks that are said to go on, and whose stored records have ended.
+pub(crate) fn merge(database: &Database, records: Vec<Record>) -> Result<Vec<(IpNet, RuleId)>, Error> {
+    let mut outlived = Vec::new();
+    write(database, |writer| {
+        records.into_iter().try_for_each(|record| writer.merge(record))?;
+        outlived = std::mem::take(&mut writer.outlived);
+        Ok(())
+    })?;
+    Ok(outlived)
 }
 
 /// Deletes what is older than `cutoff`, and returns the bytes that are left.

@@ -141,7 +141,7 @@ async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
         head.ended_at = Some(head.updated_at.max(head.began_at));
         !attacks.recorder().has(head)
     });
-    attacks.save(records).await
+    attacks.save(records).await.map(drop)
 }
 
 pub(crate) fn has_room(held_bytes: u64, free_bytes: u64) -> bool {

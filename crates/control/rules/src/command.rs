@@ -61,6 +61,8 @@ pub enum Command {
     Answered(Vec<(IpNet, RuleId)>),
     /// Has the ledger notice that targets have changed hands, as it does before any command.
     HandOver,
+    /// These attacks' records have ended, in a history that this log lacks. Each that goes on is followed by a new one.
+    Renew(Vec<(IpNet, RuleId)>),
     Hooked(HookNews),
     /// Has the edges remove these targets' provisional filters, unless they rest on proofs that arrived after these times.
     Dismiss(Vec<(IpNet, Time)>),

@@ -82,6 +82,7 @@ impl Ledger {
         self.attacks.hand_over(at);
         match command {
             Command::HandOver => {}
+            Command::Renew(attacks) => self.attacks.renew(attacks, at),
             Command::Decide(decisions) => self.decide(decisions, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
             Command::Describe(details) => self.describe(details),

@@ -207,6 +207,7 @@ pub(crate) fn state(rule: &Rule) -> String {
     words.extend(
         rule.simulated.map(|it| if it == Simulated::All { "simulated" } else { "partly simulated" }.into()),
     );
+    words.extend(rule.dropped_by.map(|wider| format!("under the rule on {wider}")));
     words.extend((unreachable > 0).then(|| format!("unknown at {unreachable} edge(s)")));
     words.extend((!rule.still_dropped.is_empty()).then(|| "still dropped".into()));
     words.join(", ")

@@ -31,12 +31,15 @@ fn a_later_attack_with_the_same_id_takes_nothing_from_an_unfinished_record() {
 }
 
 #[test]
-fn an_ended_record_takes_nothing_from_a_restored_ledger_in_which_its_attack_goes_on() {
+fn a_rule_that_a_restore_brings_back_leaves_its_ended_record_alone_and_gets_another() {
     let (mut controller, ended) = (Controller::under_attack(), throughout().get(1));
     store::merge(&controller.database, vec![ended.clone()]).unwrap();
     let flood = |_| Traffic { seen: vec![(floodwall_model::Class::Udp, 90_000)], ..Traffic::default() };
     controller.play(START + 500..START + 530, flood);
     assert_eq!(controller.get(1), ended);
+    let heads = controller.search(Search::default()).into_iter().map(|record| record.head);
+    let found = Vec::from_iter(heads.map(|head| (head.ended_at.is_some(), head.totals.peak.packets)));
+    assert_eq!(found, [(false, 90_000), (true, 5000)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -219,7 +219,10 @@ impl Controller {
         } else {
             while !self.recorder.rescue(sources) {}
         }
-        store::merge(&self.database, records).unwrap();
+        let outlived = store::merge(&self.database, records).unwrap();
+        if !outlived.is_empty() {
+            self.apply(&Command::Renew(outlived), now);
+        }
     }
 
     pub(super) fn get(&self, step: i64) -> Record {

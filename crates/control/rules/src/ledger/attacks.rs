@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Action, Crossing, Epoch, Plans, Time};
+use floodwall_model::{Action, Crossing, Epoch, Plans, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,18 @@ impl Attacks {
             Some(other.seconds().end.min(shared_from).min(new.acknowledged_at.epoch() + 1))
         };
         taken_until(false).max(taken_until(true)).unwrap_or(Epoch::MIN)
+    }
+
+    /// Hands some attacks over to their own customers.
+    pub(super) fn renew(&mut self, named: &[(IpNet, RuleId)], now: Time) {
+        for (slot, id) in named.iter().flat_map(|(target, id)| [false, true].map(|it| ((*target, it), id))) {
+            if self.going_on(slot).is_some_and(|attack| attack.id == *id) {
+                self.edit(slot, |attack| {
+                    attack.next_owners.insert(0, (now.epoch(), attack.customer.clone()))
+                });
+            }
+        }
+        self.hand_over(now);
     }
 
     /// Carries out the changes of hands that are due.

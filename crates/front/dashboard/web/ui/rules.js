@@ -19,6 +19,8 @@ const STATES = /** @type {const} */ ({
 export function ruleState(rule) {
   if (rule.lifted) return state("warn", "lifted to look");
   if (rule.still_dropped?.length) return state("warn", "ended, still dropped");
+  if (rule.state === "alert" && rule.dropped_by)
+    return state("warn", `under the rule on ${target(rule.dropped_by)}`);
   const [tone, word] = STATES[rule.state];
   if (rule.state !== "installed") return state(tone, word);
   const done = {
