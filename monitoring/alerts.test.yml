@@ -337,3 +337,24 @@ tests:
               summary: "A controller sheds evidence"
               runbook: docs/monitoring.md#floodwallcontrolleroverloaded
       - {alertname: FloodwallControllerOverloaded, eval_time: 10m}
+  - interval: 10s
+    input_series:
+      - {series: 'floodwall_aggregator_behind{instance="aggregator-0-1"}', values: 0x59 1x70}
+      - {series: 'floodwall_aggregator_too_late_records_total{instance="aggregator-0-1"}', values: 0x59 5+5x70}
+    alert_rule_test:
+      - {alertname: FloodwallReplicaBehind, eval_time: 9m50s}
+      - {alertname: FloodwallRecordsTooLate, eval_time: 9m50s}
+      - alertname: FloodwallReplicaBehind
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: "warning", instance: "aggregator-0-1"}
+            exp_annotations:
+              summary: "aggregator-0-1 is short of processor time"
+              runbook: docs/monitoring.md#floodwallreplicabehind
+      - alertname: FloodwallRecordsTooLate
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: "Some records arrive too late for detection"
+              runbook: docs/monitoring.md#floodwallrecordstoolate

@@ -98,6 +98,18 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has fewer than two replicas serving"
           runbook: docs/monitoring.md#floodwallshardwithoutmajority
+      - alert: FloodwallReplicaBehind
+        expr: avg_over_time(floodwall_aggregator_behind[2m]) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time"
+          runbook: docs/monitoring.md#floodwallreplicabehind
+      - alert: FloodwallRecordsTooLate
+        expr: max(rate(floodwall_aggregator_too_late_records_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Some records arrive too late for detection"
+          runbook: docs/monitoring.md#floodwallrecordstoolate
       - alert: FloodwallWindowsStalled
         expr: >-
           max by (shard) (rate(floodwall_aggregator_windows_complete_total[1m])

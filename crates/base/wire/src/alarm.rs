@@ -25,6 +25,8 @@ pub struct Alarm {
     pub read_at: Time,
     /// For so many seconds before that, the collector has forgotten no record that a backfill could ask for.
     pub kept_seconds: u8,
+    /// For the first shard only: how many records have come since the last alarm whose time the collector no longer keeps.
+    pub too_late: u32,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that no rule matches and no doubt lies on.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use floodwall_bench::{BenchRun, Fault, FaultKind, LocalCluster, Outage, Recording, Sizes, judge};
+use floodwall_model::Role;
 use floodwall_traffic::{FloodSpec, Scenario, World};
 
 use crate::load::{self, Load, Part};
@@ -39,6 +40,9 @@ pub(crate) struct Args {
     /// For the middle third of the run, hold each aggregator to this part of the CPU that it was using
     #[arg(long, value_name = "PART", conflicts_with_all = ["kill", "pause"])]
     hold_aggregators: Option<f64>,
+    /// The same for each collector
+    #[arg(long, value_name = "PART", conflicts_with_all = ["kill", "pause", "hold_aggregators"])]
+    hold_collectors: Option<f64>,
     /// Run the cluster from another build of floodwall
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -53,7 +57,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     part: Part,
     /// Measure the cluster that is running from this folder, with the scenario's customer file
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "hold_aggregators", "binary", "keep"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["collectors", "shards", "enforcers", "kill", "pause", "hold_aggregators", "hold_collectors", "binary", "keep"])]
     attach: Option<PathBuf>,
     /// Play nothing: join the files that `--save` wrote on each machine, and judge them
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["attach", "Load", "Part"])]
@@ -80,15 +84,16 @@ pub(crate) fn run(mut args: Args) -> Result<()> {
 
 fn record(args: Args) -> Result<(Arc<World>, Recording)> {
     let mut scenario = args.load.scenario()?;
-    ensure!(
-        args.hold_aggregators.is_none_or(|part| (0.01..=1.0).contains(&part)),
-        "--hold-aggregators must be 0.01 to 1"
-    );
+    let held = [(Role::Aggregator, args.hold_aggregators), (Role::Collector, args.hold_collectors)];
+    let held = held.into_iter().find_map(|(role, part)| Some((role, part?)));
+    if let Some((role, part)) = held {
+        ensure!((0.01..=1.0).contains(&part), "--hold-{role}s must be 0.01 to 1");
+    }
     let kinds =
         args.kill.into_iter().map(FaultKind::Kill).chain(args.pause.into_iter().map(FaultKind::Pause));
     let mut faults = plan_faults(&mut scenario, kinds.collect())?;
     let third_ms = i64::from(scenario.seconds) * 1000 / 3;
-    let held = args.hold_aggregators.map(FaultKind::HoldAggregators);
+    let held = held.map(|(role, part)| FaultKind::Hold(role, part));
     faults.extend(held.map(|kind| Fault { kind, during: third_ms..2 * third_ms }));
     let dashboards = args.dashboards.unwrap_or(scenario.cluster.dashboards);
     let world = Arc::new(World::new(scenario)?);

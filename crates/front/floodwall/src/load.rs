@@ -87,6 +87,9 @@ pub(crate) struct Load {
     /// Long flows last for a random time up to this
     #[arg(long, value_name = "MS")]
     flow_ms: Option<u32>,
+    /// Every router exports to two collectors
+    #[arg(long)]
+    dual_export: bool,
     /// How many customers
     #[arg(long, value_name = "N")]
     customers: Option<u32>,
@@ -177,6 +180,7 @@ impl Load {
         set(&mut network.limit_records, self.limit_records);
         set(&mut network.host_pps, self.limit_records.map(|_| Vec::new()));
         set(&mut network.broadband_share, self.broadband_share);
+        routers.dual_export |= self.dual_export;
         network.scattered |= self.scattered;
         if let Some(factor) = self.raise_limits {
             network.limit_records = network.limit_records.saturating_mul(factor);

@@ -9,6 +9,8 @@ pub struct Metrics {
     pub alarm_bytes: Counter,
     pub signs: Counter,
     pub sums: Counter,
+    pub too_late_records: Counter,
+    pub behind: Gauge,
     pub watched: Gauge,
     pub deltas: Counter,
     pub duplicate_deltas: Counter,
@@ -33,6 +35,11 @@ impl Metrics {
             ("alarm_bytes", "Bytes received in the alarm lane", &self.alarm_bytes),
             ("signs", "Signs of traffic that is not watched", &self.signs),
             ("sums", "Exact sums of watched traffic", &self.sums),
+            (
+                "too_late_records",
+                "Records that reached a collector after it had forgotten their time",
+                &self.too_late_records,
+            ),
             ("deltas", "Deltas merged", &self.deltas),
             ("duplicate_deltas", "Deltas that had been merged before", &self.duplicate_deltas),
             ("delta_bytes", "Bytes of sketches received", &self.delta_bytes),
@@ -55,6 +62,7 @@ impl Metrics {
         }
         let gauges = [
             ("watched", "Prefixes for which the collectors send exact sums", &self.watched),
+            ("behind", "1 while this replica has no processor time to spare", &self.behind),
             ("windows_held", "Windows in memory", &self.windows_held),
             ("silent_collectors", "Collectors that this replica does not hear", &self.silent_collectors),
             ("siblings", "Other replicas of the shard that this one hears", &self.siblings),

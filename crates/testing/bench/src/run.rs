@@ -40,7 +40,7 @@ pub enum FaultKind {
     Kill(String),
     Pause(String),
     /// Every aggregator gets only this part of the CPU that it was using.
-    HoldAggregators(f64),
+    Hold(Role, f64),
 }
 
 /// Something that fails in mid-run, and comes back.
@@ -55,7 +55,7 @@ impl Fault {
     fn node(&self) -> Option<&str> {
         match &self.kind {
             FaultKind::Kill(node) | FaultKind::Pause(node) => Some(node),
-            FaultKind::HoldAggregators(_) => None,
+            FaultKind::Hold(..) => None,
         }
     }
 }
@@ -111,8 +111,9 @@ impl BenchRun<'_> {
             });
             let supervised = match cluster {
                 Some(cluster) => {
-                    let pids = api.with_role(Role::Aggregator).filter_map(|node| cluster.pid(&node.name));
-                    let pids: Vec<Pid> = pids.map(|pid| Pid::from_raw(pid as i32)).collect();
+                    let pids =
+                        api.nodes().iter().filter_map(|node| Some((node.role, cluster.pid(&node.name)?)));
+                    let pids: Vec<_> = pids.map(|(role, pid)| (role, Pid::from_raw(pid as i32))).collect();
                     let held = scope.spawn(move || self.hold(&pids, deadline));
                     let supervised = self.supervise(cluster, deadline, &mut seen);
                     supervised.and_then(|()| joined(held)).map(|held| seen.faults.extend(held))
@@ -160,14 +161,15 @@ impl BenchRun<'_> {
         self.api.nodes().iter().find(|node| node.name == wanted || node.role.to_string() == wanted)
     }
 
-    /// Holds the aggregators back, if that is the run's first fault, and returns what was done and when.
-    fn hold(&self, aggregators: &[Pid], deadline: &Deadline) -> Result<Option<(String, Range<Time>)>> {
-        let Some(Fault { kind: FaultKind::HoldAggregators(part), during }) = self.faults.first() else {
+    /// Holds the nodes of a role back, if that is the run's first fault, and returns what was done and when.
+    fn hold(&self, pids: &[(Role, Pid)], deadline: &Deadline) -> Result<Option<(String, Range<Time>)>> {
+        let Some(Fault { kind: FaultKind::Hold(role, part), during }) = self.faults.first() else {
             return Ok(None);
         };
         let during = self.start.plus_ms(during.start)..self.start.plus_ms(during.end);
-        hold::hold(aggregators, *part, during.clone(), deadline)?;
-        Ok(Some((format!("aggregators held to {part} of their CPU"), during)))
+        let pids: Vec<Pid> = pids.iter().filter(|(its, _)| its == role).map(|(_, pid)| *pid).collect();
+        hold::hold(&pids, *part, during.clone(), deadline)?;
+        Ok(Some((format!("{role}s held to {part} of their CPU"), during)))
     }
 
     /// Asks the nodes what they use, from `due` to the end.

@@ -23,6 +23,7 @@ impl Replica {
         self.follow_time(now);
         self.judge(Epoch::MIN..=Epoch::MAX, now);
         self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
+        self.metrics.behind.set(self.is_short_of_time(now).into());
         self.metrics.watched.set(self.detector.watched() as i64);
         if now.instant >= self.next_beat {
             self.next_beat = now.instant + BEAT;

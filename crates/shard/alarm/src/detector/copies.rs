@@ -4,12 +4,13 @@
 //! copy that has the most in it counts. Nothing waits for the other copy, and a collector's death loses nothing.
 //! The past does not say where its traffic came from, so no copy may stay or come once its rival has been folded.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use floodwall_wire::alarm::SLICE_MS;
 use floodwall_wire::dual::Source;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 
 use super::CollectorId;
 use super::series::{Piece, Slice};
@@ -79,11 +80,20 @@ struct Heard {
     idle: u8,
 }
 
+/// How a feed stands to the others.
+#[derive(Default)]
+struct Standing {
+    /// Those that may have the same records, each with how much later than there this one may have them.
+    rivals: SmallVec<[(Feed, Slice); 1]>,
+    /// Those beside which it is a [`Relation::Newcomer`].
+    elders: Vec<Feed>,
+}
+
 #[derive(Default)]
 pub(super) struct Copies {
     feeds: BTreeMap<Feed, Heard>,
-    /// The sources that may have a rival.
-    shared: HashSet<Source>,
+    /// The feeds that may have a copy. It is kept up as feeds and relations change, since every reading of a log needs it.
+    shared: HashMap<Feed, Standing>,
     relations: Relations,
 }
 
@@ -99,78 +109,99 @@ fn worth(piece: &Piece) -> f32 {
 impl Copies {
     /// Returns whether a newcomer's hold has ended.
     pub(super) fn set_relations(&mut self, relations: Relations) -> bool {
+        if relations == self.relations {
+            return false;
+        }
         let is_released = (self.relations.iter())
             .any(|(pair, was)| *was == Relation::Newcomer && relations.get(pair) != Some(was));
-        let rivals = relations.iter().filter(|(_, relation)| **relation != Relation::Distinct);
-        self.shared.extend(rivals.flat_map(|((feed, other), _)| [feed.source(), other.source()]));
         self.relations = relations;
+        self.review_all();
         is_released
     }
 
-    /// The feeds that may have the same records, each with how much later than there this one may have them.
-    fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
-        let presumed = self.feeds.range(feed.family()).map(|(other, _)| *other).filter(move |other| {
+    fn review_all(&mut self) {
+        self.shared.clear();
+        let feeds: HashSet<_> =
+            self.feeds.keys().chain(self.relations.keys().map(|(feed, _)| feed)).copied().collect();
+        feeds.into_iter().for_each(|feed| self.review(feed));
+    }
+
+    fn review(&mut self, feed: Feed) {
+        let presumed = self.feeds.range(feed.family()).map(|(other, _)| *other).filter(|other| {
             feed.is_presumed_copy_of(*other) && !self.relations.contains_key(&(feed, *other))
         });
-        let known = self.relations.range(feed.pairs()).filter_map(|((_, other), relation)| match relation {
-            Relation::Distinct | Relation::Newcomer => None,
-            Relation::Rival { behind_ms } => Some((*other, GUARD + (behind_ms / SLICE_MS) as Slice)),
-        });
-        presumed.map(|other| (other, GUARD)).chain(known)
+        let mut standing =
+            Standing { rivals: presumed.map(|other| (other, GUARD)).collect(), elders: Vec::new() };
+        for ((_, other), relation) in self.relations.range(feed.pairs()) {
+            match relation {
+                Relation::Distinct => {}
+                Relation::Newcomer => standing.elders.push(*other),
+                Relation::Rival { behind_ms } => {
+                    standing.rivals.push((*other, GUARD + (behind_ms / SLICE_MS) as Slice))
+                }
+            }
+        }
+        for other in standing.rivals.iter().map(|(rival, _)| rival).chain(&standing.elders) {
+            self.shared.entry(*other).or_default();
+        }
+        if !standing.rivals.is_empty() || !standing.elders.is_empty() {
+            self.shared.insert(feed, standing);
+        }
+    }
+
+    fn rivals(&self, feed: Feed) -> impl Iterator<Item = (Feed, Slice)> {
+        self.shared.get(&feed).into_iter().flat_map(|standing| standing.rivals.iter().copied())
     }
 
     /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
     /// seconds ago, and may have been folded.
     pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {
         let feed = Feed::new(source, collector);
-        if !self.feeds.contains_key(&feed) {
-            let kin = self.feeds.range(feed.family()).filter(|(other, _)| feed.is_presumed_copy_of(**other));
-            self.shared.extend(kin.flat_map(|(other, _)| [other.source(), source]));
-        }
         let own = self.feeds.entry(feed).or_default();
+        let is_new = own.sent[0].is_none();
         (own.sent[0], own.idle) = (own.sent[0].max(Some(sent)), 0);
-        if !self.shared.contains(&source) {
-            return None;
+        if is_new {
+            let family: Vec<_> = self.feeds.range(feed.family()).map(|(kin, _)| *kin).collect();
+            family.into_iter().for_each(|kin| self.review(kin));
         }
         self.rivals(feed).filter_map(|(rival, guard)| Some(self.feeds.get(&rival)?.sent[2]? + guard)).max()
     }
 
     /// Call it every second and a half, so that what a rival had two calls ago is not yet folded.
     pub(super) fn age(&mut self) {
+        let count = self.feeds.len();
         self.feeds.retain(|_, heard| {
             heard.sent = [heard.sent[0], heard.sent[0], heard.sent[1]];
             heard.idle += 1;
             heard.idle < MEMORY
         });
-        let has_kin =
-            |feed: &&Feed| self.feeds.range(feed.family()).any(|(it, _)| feed.is_presumed_copy_of(*it));
-        let shared = self
-            .feeds
-            .keys()
-            .filter(has_kin)
-            .chain(self.relations.keys().flat_map(|(feed, other)| [feed, other]));
-        self.shared = shared.map(|feed| feed.source()).collect();
+        if self.feeds.len() < count {
+            self.review_all();
+        }
     }
 
     /// The copies that do not count among these pieces.
-    fn left_out(&self, pieces: &VecDeque<Piece>) -> BTreeSet<Feed> {
+    fn left_out(&self, pieces: &VecDeque<Piece>) -> HashSet<Feed> {
         if self.shared.is_empty() {
-            return BTreeSet::new();
+            return HashSet::default();
         }
-        let mut packets = BTreeMap::<_, f32>::new();
-        for piece in pieces.iter().filter(|piece| self.shared.contains(&piece.source)) {
-            *packets.entry(feed_of(piece)).or_default() += worth(piece);
-        }
-        let is_beaten = |(feed, own): &(&Feed, &f32)| {
-            let mut rivals = self.rivals(**feed).filter_map(|(rival, _)| packets.get_key_value(&rival));
-            rivals.any(|(rival, theirs)| (theirs, feed) > (own, &rival))
-        };
-        let mut left_out: BTreeSet<_> = packets.iter().filter(is_beaten).map(|(feed, _)| *feed).collect();
+        let mut packets = HashMap::<_, f32>::default();
+        packets.reserve(pieces.len().min(self.feeds.len()));
+        pieces.iter().for_each(|piece| *packets.entry(feed_of(piece)).or_default() += worth(piece));
+        let (mut left_out, mut newcomers) = (HashSet::default(), BTreeMap::new());
+        left_out.reserve(packets.len() / 2);
         for (feed, own) in &packets {
-            let elders = self.relations.range(feed.pairs()).filter(|(_, it)| **it == Relation::Newcomer);
-            let elders = elders.map(|((_, elder), _)| *elder);
-            let elders: BTreeSet<_> =
-                elders.filter(|it| packets.contains_key(it) && !left_out.contains(it)).collect();
+            let Some(Standing { rivals, elders }) = self.shared.get(feed) else { continue };
+            let mut rivals = rivals.iter().filter_map(|(rival, _)| packets.get_key_value(rival));
+            left_out.extend(rivals.any(|(rival, theirs)| (theirs, feed) > (own, rival)).then_some(*feed));
+            newcomers.extend((!elders.is_empty()).then_some((feed, (own, elders))));
+        }
+        for (feed, (own, elders)) in newcomers {
+            let elders: HashSet<_> = elders
+                .iter()
+                .copied()
+                .filter(|it| packets.contains_key(it) && !left_out.contains(it))
+                .collect();
             if elders.is_empty() {
                 continue;
             }
@@ -199,14 +230,14 @@ impl Copies {
         due: usize,
     ) -> Option<impl Fn(usize, &Piece) -> bool + use<>> {
         let left_out = Some(self.left_out(pieces)).filter(|left_out| !left_out.is_empty())?;
-        let mut folded = BTreeMap::<Feed, Slice>::new();
+        let mut folded = HashMap::<Feed, Slice>::default();
         for piece in pieces.range(..due).filter(|piece| !left_out.contains(&feed_of(piece))) {
             let newest = folded.entry(feed_of(piece)).or_insert(piece.sent());
             *newest = piece.sent().max(*newest);
         }
         let near =
             |feed| self.rivals(feed).filter_map(|(rival, guard)| Some(folded.get(&rival)? + guard)).max();
-        let near: BTreeMap<_, _> = left_out.into_iter().map(|feed| (feed, near(feed))).collect();
+        let near: HashMap<_, _> = left_out.into_iter().map(|feed| (feed, near(feed))).collect();
         Some(move |place, piece: &Piece| {
             near.get(&feed_of(piece)).is_some_and(|near| place < due || Some(piece.sent()) <= *near)
         })

@@ -171,8 +171,8 @@ impl Detector {
         let Some(crossing) = crossing else { return finding };
         found.push(crossing.clone());
         self.keep_proof(target, test, crossing);
-        let left = self.look(self.case(target, row, test), classes, from);
-        Finding { work: finding.work + left.work, ..left }
+        let from = from.max(self.floor(target, row, test));
+        Finding { verdict: prove(&finding.shares, from, &test.limits(row, target), classes), ..finding }
     }
 
     /// Whether a wide target's sums have come from all the collectors that can be waited for.
@@ -208,7 +208,13 @@ impl Detector {
 
     /// Judges what a rule for `matched` leaves of a target's own traffic. Crossings before `from` may be overlooked.
     fn look(&self, case: Case<'_>, matched: ClassSet, from: Slice) -> Finding {
-        let (limits, from) = (case.test.limits(case.row, case.target), from.max(case.floor));
+        // Most of a storm's victims have only just been watched, and would be read twice for nothing.
+        let log = &self.tree.nodes[&case.target].log;
+        let is_short = case.track.level == Level::Host
+            && log.recent().len() <= 2 * LOOK
+            && !log.has_past_from(case.floor);
+        let from = if is_short { case.floor } else { from.max(case.floor) };
+        let limits = case.test.limits(case.row, case.target);
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
             verdict: prove(&shares, from, &limits, matched),
             work: read + extent(&shares, from).len() + LOOK,

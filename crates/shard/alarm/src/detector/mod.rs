@@ -36,6 +36,7 @@ use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
 pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
+use self::repeat::FRESH_MS;
 use self::series::Slice;
 use self::track::{Test, Track, WARM_MS};
 use self::tree::Tree;
@@ -57,6 +58,8 @@ const AGE_MS: i64 = 1500;
 const HELD_MS: i64 = 7000;
 /// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
 const WORK_PER_POLL: usize = 200_000;
+/// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
+const STORM: usize = 2000;
 /// After a longer step back of true time, seconds would be lived twice, and the detector starts afresh.
 const STEP_BACK_MS: i64 = 100;
 /// It does so too when its slices' numbers have grown this far, after 77 days.
@@ -336,6 +339,16 @@ impl Detector {
         while work < WORK_PER_POLL
             && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
         {
+            // What is folded starts no rule, so a log waits for a judgement that is overdue.
+            let due = self
+                .tree
+                .track(prefix)
+                .filter(|it| it.covered(Test::Chosen).is_empty())
+                .and_then(|it| it.due);
+            if due.is_some_and(|due| (FOLD_MS / 4..FRESH_MS - 2 * FOLD_MS).contains(&now.ms_since(due))) {
+                self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
+                continue;
+            }
             let row = self.plan.customers.row_around(prefix);
             self.tree.fold(prefix, row, present, &mut self.folded);
             let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
@@ -377,7 +390,9 @@ impl Detector {
             && inside(&self.tree.rules, target).all(|(ruled, _)| ruled == ruled.addr().into());
         let is_plain = target == subnet_of(target.addr()) || target == target.addr().into();
         let track = self.tree.track(target).filter(|track| may && is_plain && !track.is_quiet);
-        self.watchlist.total(target, track.map_or(ClassSet::NONE, |track| track.matched));
+        let is_storm = self.repeats.len() > STORM;
+        let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
+        self.watchlist.total(target, track.map_or(ClassSet::NONE, classes));
     }
 }
 

@@ -15,7 +15,7 @@ use super::track::{Case, Proved, Test};
 /// The first wait before a crossing is repeated. It doubles so many times.
 const REPEAT: (i64, u32) = (250, 3);
 /// Evidence that arrived longer ago than this starts no rule.
-const FRESH_MS: i64 = 10_000;
+pub(super) const FRESH_MS: i64 = 10_000;
 /// A class has left a flood if it is plainly under this part of its peak, and a rule can do without it.
 const FALLEN: f64 = 0.75;
 
@@ -39,6 +39,7 @@ impl Detector {
         track.proved[test as usize] =
             Some(Box::new(Proved { crossing, repeat_at, repeats: 0, is_overtaken: false, peaks }));
         self.repeats.push(Reverse((repeat_at, target)));
+        self.choose_totals(target);
     }
 
     /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
@@ -71,6 +72,9 @@ impl Detector {
         self.repeats.extend(is_fresh.then_some(Reverse((repeat_at, target))));
         if !is_fresh && matched.is_empty() && test != Test::Spared {
             self.tree.forget_past(target, row);
+        }
+        if !is_fresh {
+            self.choose_totals(target);
         }
         finding.work
     }

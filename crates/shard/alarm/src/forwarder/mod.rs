@@ -30,7 +30,7 @@ use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
 use self::watched::Watched;
 use crate::sieves::Sieves;
-use crate::slice_of;
+use crate::{HORIZON, slice_of};
 
 /// The longest between two alarms to a shard.
 const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -69,6 +69,9 @@ pub struct Forwarder {
     lost: BTreeMap<NodeName, Instant>,
     /// Each shard's last sequence number, and when that went.
     streams: Vec<(u32, Instant)>,
+    /// For how many slices its records are kept, and how many have lately come later than that.
+    kept: i64,
+    too_late: u32,
     filtered_at: Instant,
     seed: u64,
 }
@@ -92,6 +95,8 @@ impl Forwarder {
             lost: BTreeMap::new(),
             streams: Vec::new(),
             filtered_at: Instant(i64::MIN),
+            kept: HORIZON.into(),
+            too_late: 0,
             seed,
         }
     }
@@ -155,6 +160,7 @@ impl Forwarder {
             let Ok(number) = self.out.run(origin, false).try_into() else { return };
             (self.origin, self.origin_number) = (origin, number);
         }
+        self.too_late = self.too_late.saturating_add((self.origin.arrived - last >= self.kept).into());
         let Ok(lag) = (self.origin.arrived - last).try_into() else { return };
         let mut amounts = [sample.packets.min(MOST) as i64, sample.bytes.min(MOST) as i64];
         let length = (last - first).try_into().unwrap_or_else(|_| {
@@ -207,6 +213,7 @@ impl Forwarder {
         let (plan, mut alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
         let kept_ms = read_at.ms_since(self.v4.kept_from().max(self.v6.kept_from()));
         let kept_seconds = (kept_ms / 1000).clamp(0, u8::MAX.into()) as u8;
+        self.kept = (kept_ms / SLICE_MS).min(HORIZON.into());
         // A shard that is to be added gets heartbeats already, or it could not tell that its first second is whole.
         let shards = plan.shards.max(self.plans.newest().shards);
         alarms.resize_with(alarms.len().max(shards.into()), Alarm::default);
@@ -223,7 +230,8 @@ impl Forwarder {
                 && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
-                send(shard, Alarm { sequence: *sequence, read_at, kept_seconds, ..alarm });
+                let too_late = if shard == 0 { std::mem::take(&mut self.too_late) } else { 0 };
+                send(shard, Alarm { sequence: *sequence, read_at, kept_seconds, too_late, ..alarm });
             }
         }
 

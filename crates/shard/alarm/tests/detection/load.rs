@@ -66,7 +66,41 @@ fn a_busy_shard_adds_up_a_burst_whose_halves_arrive_twenty_seconds_apart() {
     shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 220e6, 0..22_000);
     shard.send(&victim(), Udp, 75, 1000..2000);
     shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
-    assert!(!shard.play().is_empty(), "missed");
+    assert!(!shard.play().is_empty() && shard.too_late == 0, "missed");
+}
+
+#[test]
+fn records_that_come_after_a_busy_collector_has_forgotten_their_time_are_reported() {
+    let rows = vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])];
+    let mut shard = Shard::with_collectors(rows, 1);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 250e6, 0..22_000);
+    shard.send_late(&victim(), Udp, 30, 6000..7000, 15_000);
+    shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
+    shard.play();
+    assert_eq!(shard.too_late, 75);
+}
+
+#[test]
+fn a_flood_is_blocked_if_it_is_exported_within_the_horizon_and_otherwise_its_records_are_reported() {
+    for (late_ms, blocked, too_late) in [(155_000, 1, 0), (180_000, 0, 5000), (3_600_000, 0, 5000)] {
+        let mut shard = shard();
+        shard.send_late(&victim(), Udp, 1000, -late_ms..5000 - late_ms, late_ms);
+        assert_eq!((shard.play().len(), shard.too_late), (blocked, too_late));
+    }
+}
+
+#[test]
+fn a_storms_unanswered_floods_mostly_go_as_totals_and_hide_no_new_vector() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [20, 1 << 20, 1 << 30])], 1);
+    let victims = hosts("10.1.0.0/20");
+    shard.commits = false;
+    shard.send(&victims, Udp, 60 * victims.len() as i64, 0..8000);
+    shard.send(&victim(), Icmp, 200, 7000..8000);
+    shard.play_until(4000);
+    let sums = shard.sums;
+    shard.play_until(7500);
+    assert!(shard.sums - sums < 6 * victims.len(), "{} sums", shard.sums - sums);
+    assert!(shard.all_crossings.iter().any(|(_, crossing)| crossing.classes.contains(Icmp)));
 }
 
 /// A storm of six seconds on `rows` rows, at a replica that has little time to judge. It comes with its victims' number.
@@ -101,8 +135,7 @@ fn a_storm_on_thousands_of_rows_delays_no_other_flood() {
 }
 
 #[test]
-#[should_panic(expected = "missed")]
-fn known_issue_a_storm_that_a_replica_has_no_time_to_judge_is_blocked_whole() {
+fn a_storm_that_a_replica_has_no_time_to_judge_is_blocked_whole() {
     let (mut shard, victims) = storm(2048);
     assert_eq!(shard.play_until(16_000).len(), victims, "missed");
 }

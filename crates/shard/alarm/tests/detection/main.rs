@@ -4,7 +4,6 @@ mod caches;
 mod chance;
 mod exports;
 mod floods;
-mod known_issues;
 mod lane;
 mod load;
 mod missed_plans;

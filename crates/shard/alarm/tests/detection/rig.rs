@@ -90,6 +90,8 @@ pub(crate) struct Shard {
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     /// Those of all alarms.
     pub(crate) bytes: usize,
+    pub(crate) sums: usize,
+    pub(crate) too_late: u32,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
     now: Time,
@@ -137,6 +139,8 @@ impl Shard {
             paused: 0..0,
             all_crossings: Vec::new(),
             bytes: 0,
+            sums: 0,
+            too_late: 0,
             random: StdRng::seed_from_u64(1),
             watches: vec![VecDeque::new(); collectors],
             now,
@@ -291,6 +295,8 @@ impl Shard {
             }
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| {
                 self.bytes += alarm.size();
+                self.sums += alarm.sum_count();
+                self.too_late += alarm.too_late;
                 self.detector.handle_alarm(
                     collector,
                     &alarm,
