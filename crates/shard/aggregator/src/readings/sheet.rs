@@ -57,7 +57,7 @@ impl<'a> Sheet<'a> {
 
         let absences = || self.absences.iter().enumerate();
         let Doubt { lacking, causes } = weigh(absences(), flood.known(), [epoch, sources.epoch]);
-        let is_watched = epoch >= flood.whole_from;
+        let is_watched = epoch >= flood.whole_from && !sources.detector.is_muted(target, epoch);
         match lacking {
             None => flood.doubted.insert(epoch..epoch + 1),
             Some(_) if flood.doubted.contains(&epoch) => flood.doubted.remove(epoch..epoch + 1),

@@ -8,7 +8,10 @@ use floodwall_wire::alarm::{Alarm, Watch};
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use super::CollectorId;
+use super::repeat::FRESH_MS;
 
+/// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
+const KEPT_MS: i64 = 3000;
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
 /// A collector whose reading jumps this far was held up, and its socket may have overflowed meanwhile.
@@ -40,6 +43,8 @@ pub(super) struct AlarmStream {
     breaks: VecDeque<Range<Time>>,
     /// The same for the alarms that were taken in only in part.
     skipped: VecDeque<Range<Time>>,
+    /// A replica that is behind takes in nothing that was read before this.
+    given_up_until: Time,
 }
 
 fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
@@ -94,6 +99,21 @@ impl Collectors {
     /// Some of what a collector read in this time has been left out.
     pub(super) fn skip(&mut self, id: CollectorId, times: Range<Time>, now: Time) {
         note_break(&mut self.streams[usize::from(id)].skipped, times, now);
+    }
+
+    /// Whether a replica that is behind leaves out a collector's newest alarm. Once they are too old to start a rule, it
+    /// leaves out all but the last few seconds, since only an unbroken stretch proves a flood.
+    pub(super) fn gives_up(&mut self, id: CollectorId, now: Time) -> bool {
+        let stream = &mut self.streams[usize::from(id)];
+        if stream.read_at >= stream.given_up_until && now.ms_since(stream.read_at) > FRESH_MS {
+            stream.given_up_until = now.plus_ms(-KEPT_MS);
+        }
+        let gives_up = stream.read_at < stream.given_up_until;
+        if gives_up {
+            stream.gap = stream.read_at..stream.read_at;
+            self.whole_from = self.whole_from.max(stream.read_at);
+        }
+        gives_up
     }
 
     /// By collector.

@@ -1,13 +1,14 @@
 //! Gathers all that the choice of a rule depends on.
 
-use floodwall_model::{ClassSet, Level, Time, subnet_of};
+use floodwall_model::{ClassSet, Level, Time};
 use floodwall_wire::alarm::SLICE_MS;
 
 use super::Detector;
 use super::choice::{self, Flood, Heard, History, SILENT_MS, Sight, Traffic, Unheard};
 use super::series::Slice;
 use super::track::Case;
-use crate::{LEAST_KEPT, backfill_ms};
+use super::tree::wider;
+use crate::{LEAST_KEPT, backfill_ms, is_wide};
 
 /// A collector that has read this much less than another is behind.
 const BEHIND_MS: i64 = 60;
@@ -71,7 +72,7 @@ impl Detector {
         Sight { heard, unheard }
     }
 
-    fn history(&self, Case { target, track, floor, .. }: Case<'_>, traffic: &Traffic<'_>) -> History {
+    fn history(&self, Case { target, row, track, floor, .. }: Case<'_>, traffic: &Traffic<'_>) -> History {
         let (mut arrived_from, mut passed_from) =
             (self.slice(track.filled_at.plus_ms(-backfill_ms(target))), Slice::MAX);
         let (watch, asked_at) = track.asked;
@@ -88,14 +89,18 @@ impl Detector {
         let is_all_since =
             |at: &Slice| traffic.past.is_empty() && traffic.pieces.iter().all(|it| it.arrived() >= *at);
         let moved = self.moved_in(target).filter(is_all_since);
-        let totalled = self.tree.rules.get(&subnet_of(target.addr())).filter(|_| track.level == Level::Host);
+        let totalled =
+            wider(target, row.prefix).filter(|around| !is_wide(*around) || self.mutes_until.is_some());
+        let totalled = totalled
+            .filter_map(|around| self.tree.rules.get(&around))
+            .fold(ClassSet::NONE, |all, it| all | *it);
         History {
             arrived_from,
             passed_from,
             floor: floor.max(moved.unwrap_or(Slice::MIN)),
             resumed: self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect(),
             whole_from: self.slice(self.collectors.whole_from),
-            totalled: (totalled.copied().unwrap_or_default().as_matched(), self.slice(track.filled_at)),
+            totalled: (totalled.as_matched(), self.slice(track.filled_at)),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::track::{TRIAL_MS, Test, Track};
 use super::tree::{Tree, wider};
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
-use crate::{BACKFILL_MS, QUARTER, backfill_ms, likely_place, slice_of};
+use crate::{BACKFILL_MS, QUARTER, backfill_ms, is_wide, likely_place, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
@@ -29,6 +29,9 @@ impl Detector {
         let plan = self.plan.clone();
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
+        if self.is_skipping && self.collectors.gives_up(collector, self.now) {
+            return;
+        }
         self.add_signs(&plan, collector, &alarm.signs.0);
         self.add_signs(&plan, collector, &alarm.signs.1);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
@@ -176,6 +179,11 @@ impl Detector {
         {
             let node = &mut self.tree.nodes[place];
             node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
+            if self.has_dual_export || is_wide(target) {
+                node.muted = node.muted.start.min(share.first())..node.muted.end.max(share.last + 1);
+                self.tree.muted_until = self.tree.muted_until.max(node.muted.end);
+                return;
+            }
             if self.is_skipping {
                 return;
             }

@@ -17,6 +17,7 @@ mod reading;
 mod repeat;
 mod series;
 mod sure;
+mod totals;
 mod track;
 mod tree;
 mod warmth;
@@ -25,13 +26,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, ShardId, Time, subnet_of};
+use floodwall_model::{ClassSet, Crossing, Level, Plan, Plans, Row, RowId, ShardId, Time};
 use floodwall_wire::alarm::{SLICE_MS, Watch};
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use self::agenda::Agenda;
-use self::aside::inside;
 use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
 pub use self::copies::{Feed, Relation, Relations};
@@ -43,7 +43,7 @@ use self::tree::Tree;
 use self::warmth::Warmth;
 use crate::scale::Scale;
 use crate::sieves::Sieves;
-use crate::slice_of;
+use crate::{HORIZON, slice_of};
 
 /// A collector's number at one replica.
 pub type CollectorId = u16;
@@ -58,8 +58,6 @@ const AGE_MS: i64 = 1500;
 const HELD_MS: i64 = 7000;
 /// One poll reads about this many shares at most, which takes a few milliseconds. The rest wait for the next.
 const WORK_PER_POLL: usize = 200_000;
-/// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
-const STORM: usize = 2000;
 /// After a longer step back of true time, seconds would be lived twice, and the detector starts afresh.
 const STEP_BACK_MS: i64 = 100;
 /// It does so too when its slices' numbers have grown this far, after 77 days.
@@ -103,6 +101,8 @@ pub struct Detector {
     /// The last slice of any total that has been taken in.
     totalled_through: Option<Slice>,
     is_behind: bool,
+    /// Since it was last behind, it mutes blocked floods until then.
+    mutes_until: Option<Time>,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
     aged_at: Time,
@@ -136,6 +136,7 @@ impl Detector {
             has_dual_export: false,
             totalled_through: None,
             is_behind: false,
+            mutes_until: None,
             is_skipping: false,
             aged_at: now,
             new_proofs: 0,
@@ -161,6 +162,7 @@ impl Detector {
     /// Says whether the replica gets less processor time than it needs.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+        self.review_muting();
     }
 
     pub fn handle_time(&mut self, now: Time) {
@@ -323,6 +325,7 @@ impl Detector {
         }
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
+            self.review_muting();
             self.tree.copies.age();
             self.forget_old_plans();
             self.warmth.forget_old(self.now);
@@ -364,7 +367,7 @@ impl Detector {
                 self.watchlist.remove(prefix);
                 self.watchlist.total(prefix, ClassSet::NONE);
             }
-            if node.track.is_none() && node.log.is_empty() {
+            if node.track.is_none() && node.log.is_empty() && node.muted.end < present - HORIZON {
                 self.tree.remove(prefix);
                 continue;
             }
@@ -377,22 +380,6 @@ impl Detector {
             }
             self.choose_totals(prefix);
         }
-    }
-
-    /// Takes totals of what a rule matches, unless its flood is looked out for or a total could hold other traffic: a
-    /// nested row's, a second copy of a router's, or that of a range which is set aside.
-    fn choose_totals(&mut self, target: IpNet) {
-        let may = !self.has_dual_export
-            && [&self.plan, self.plans.newest()]
-                .iter()
-                .all(|plan| plan.customers.inside(target).all(|row| row.prefix == target))
-            && inside(&self.tree.spared, target).next().is_none()
-            && inside(&self.tree.rules, target).all(|(ruled, _)| ruled == ruled.addr().into());
-        let is_plain = target == subnet_of(target.addr()) || target == target.addr().into();
-        let track = self.tree.track(target).filter(|track| may && is_plain && !track.is_quiet);
-        let is_storm = self.repeats.len() > STORM;
-        let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
-        self.watchlist.total(target, track.map_or(ClassSet::NONE, classes));
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use floodwall_model::{ClassSet, Level, Plan, Row, Time, subnet_of};
 use floodwall_wire::alarm::Tag;
@@ -33,6 +34,8 @@ pub(super) struct Node {
     pub(super) track: Option<Track>,
     /// A wider target around it may be tracked.
     pub(super) has_wider: bool,
+    /// The slices of which its log lacks some totals.
+    pub(super) muted: Range<Slice>,
 }
 
 #[derive(Default)]
@@ -50,6 +53,8 @@ pub(super) struct Tree {
     /// The rows that recent plans have dissolved, and when. Their past is no part of a wider target's.
     pub(super) dissolved: Vec<(BTreeMap<IpNet, ClassSet>, Slice)>,
     pub(super) copies: Copies,
+    /// No node has been muted from this slice on.
+    pub(super) muted_until: Slice,
 }
 
 fn cell_of(row: &Row, host: IpAddr) -> IpNet {
@@ -85,7 +90,16 @@ impl Tree {
             self.new.push(prefix);
             let has_wider = wider(prefix, row.prefix).any(|target| self.track(target).is_some());
             self.nodes
-                .insert_full(prefix, Node { log: Log::default(), row: row.prefix, track: None, has_wider })
+                .insert_full(
+                    prefix,
+                    Node {
+                        log: Log::default(),
+                        row: row.prefix,
+                        track: None,
+                        has_wider,
+                        muted: Range { start: Slice::MAX, end: Slice::MIN },
+                    },
+                )
                 .0
         })
     }

@@ -61,18 +61,22 @@ impl<A: Address> Family<A> {
             count += usize::from(!self.filter.may_contain(record.host));
         }
         places[..count].iter().for_each(|place| self.recent.push(&self.staged[usize::from(*place)].0));
-        let unwatched = count;
+        let (unwatched, mut is_in_subnet) = (count, [false; BATCH]);
         for place in &watched[..self.staged.len() - unwatched] {
             let record = &self.staged[usize::from(*place)].0;
             match self.totals.offer(
                 record,
                 self.filter.may_name(record.host),
+                || self.filter.may_name_subnet(record.host),
                 out.origin(record.origin.into()),
             ) {
                 None => self.sums.add(record, record.origin.into(), 0),
                 Some(Owner::Host) => {}
                 // One host of a blocked subnet may yet need a rule of its own.
-                Some(Owner::Subnet) => (places[count % BATCH], count) = (*place, count + 1),
+                Some(owner) => {
+                    is_in_subnet[count % BATCH] = owner == Owner::Subnet;
+                    (places[count % BATCH], count) = (*place, count + 1);
+                }
             }
         }
 
@@ -80,7 +84,9 @@ impl<A: Address> Family<A> {
         out.routes.all.find(&places[..count], |place| staged(place).0.host.into(), &mut self.found);
         self.found[unwatched..]
             .iter_mut()
-            .for_each(|(route, _)| route.chances = route.chances.of_host_alone());
+            .zip(&is_in_subnet[unwatched..])
+            .filter(|(_, is_in_subnet)| **is_in_subnet)
+            .for_each(|((route, _), _)| route.chances = route.chances.of_host_alone());
         let (mut drawn, mut draws, mut signing) = ([0u8; BATCH], [0.0; BATCH], 0);
         for (nth, (place, (route, _))) in places.iter().zip(&self.found).enumerate() {
             let ((_, traffic), draw) = (staged(place), out.random.f32());

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use super::address::{Address, spread};
 
 /// A prefix is entered as a host, as subnets or as blocks: the first of which it takes at most two to the power of this many.
-const MOST_ENTRIES: [u8; 3] = [0, 8, 12];
+const MOST_ENTRIES: [u8; 3] = [0, 7, 12];
 /// The fewest and the most words. Every record reads the filter, so it has only one for each entry or two.
 const WORDS: [usize; 2] = [64, 1 << 16];
 
@@ -79,6 +79,11 @@ impl<A: Address> Filter<A> {
     #[inline]
     pub(super) fn may_name(&self, host: A) -> bool {
         self.has(0, host)
+    }
+
+    #[inline]
+    pub(super) fn may_name_subnet(&self, host: A) -> bool {
+        self.has(1, host)
     }
 
     #[inline(always)]

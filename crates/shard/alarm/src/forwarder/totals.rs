@@ -3,7 +3,7 @@
 //! Floods often stay in the export once they are blocked, and would be most of the exact sums. All that a replica still
 //! needs of them is how large they are. So they go as totals, by the half second, and prove nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use floodwall_model::{ClassSet, Time};
 use floodwall_wire::alarm::{TOTAL_SLICES, Tag, Total};
@@ -14,13 +14,14 @@ use smallvec::SmallVec;
 
 use super::address::Address;
 use super::record::{DatagramOrigin, Record};
-use crate::{likely_place, slice_of};
+use crate::{is_wide, likely_place, slice_of};
 
 /// Whose total a record went to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Owner {
     Host,
     Subnet,
+    Row,
 }
 
 /// A total's last half second, how many half seconds it has before that, and its tag.
@@ -35,7 +36,9 @@ struct Account {
 
 pub(super) struct Totals<A> {
     /// By [`Owner`], and the target's first address.
-    accounts: [HashMap<A, Account, FixedState>; 2],
+    accounts: [HashMap<A, Account, FixedState>; 3],
+    /// The first address and the length of each row that has an account. They do not nest.
+    rows: BTreeMap<A, u8>,
     /// The half second in which the last totals went.
     sent_in: i64,
     /// Some record has come after its total went.
@@ -44,12 +47,19 @@ pub(super) struct Totals<A> {
 
 impl<A: Address> Totals<A> {
     pub(super) fn new() -> Self {
-        Self { accounts: Default::default(), sent_in: 0, is_overdue: false }
+        Self { accounts: Default::default(), rows: BTreeMap::new(), sent_in: 0, is_overdue: false }
     }
 
-    /// Sets the classes of a host or a subnet that go as totals.
+    /// Sets the classes of a host, a subnet or a row that go as totals.
     pub(super) fn set(&mut self, target: IpNet, classes: ClassSet) {
-        let level = A::LENGTHS.iter().position(|length| *length == target.prefix_len());
+        let mut level = A::LENGTHS.iter().position(|length| *length == target.prefix_len());
+        if let Some(first) = A::first_of(target).filter(|_| is_wide(target)) {
+            // A row that starts where another did must wait until that one's last totals have gone.
+            if *self.rows.entry(first).or_insert(target.prefix_len()) != target.prefix_len() {
+                return;
+            }
+            level = Some(Owner::Row as usize);
+        }
         if let Some((first, accounts)) =
             A::first_of(target).zip(level.and_then(|it| self.accounts.get_mut(it)))
         {
@@ -63,10 +73,17 @@ impl<A: Address> Totals<A> {
         &mut self,
         record: &Record<A>,
         host_is_watched: bool,
+        subnet_is_watched: impl FnOnce() -> bool,
         origin: &DatagramOrigin,
     ) -> Option<Owner> {
-        let (owner, first) =
-            if host_is_watched { (Owner::Host, record.host) } else { (Owner::Subnet, record.host.subnet()) };
+        let (owner, first) = if host_is_watched {
+            (Owner::Host, record.host)
+        } else if self.rows.is_empty() || subnet_is_watched() {
+            (Owner::Subnet, record.host.subnet())
+        } else {
+            let holds = |(first, length): &(&A, &u8)| first.prefix(**length) == record.host.prefix(**length);
+            (Owner::Row, *self.rows.range(..=record.host).next_back().filter(holds)?.0)
+        };
         let Account { classes, sums } = self.accounts[owner as usize].get_mut(&first)?;
         if !record.tag.needs().without(*classes).is_empty() {
             return None;
@@ -99,6 +116,8 @@ impl<A: Address> Totals<A> {
         }
         for (accounts, prefix_length) in self.accounts.iter_mut().zip(A::LENGTHS) {
             accounts.retain(|first, Account { classes, sums }| {
+                let prefix_length =
+                    if prefix_length == A::LENGTHS[2] { self.rows[first] } else { prefix_length };
                 sums.retain(|(Key(key), [packets, bytes])| {
                     let (end, halves) = (*key >> 24, i64::from((*key >> 8) as u16) + 1);
                     if (half - 1..=half + 20).contains(&end) {
@@ -121,5 +140,6 @@ impl<A: Address> Totals<A> {
                 !classes.is_empty() || !sums.is_empty()
             });
         }
+        self.rows.retain(|first, _| self.accounts[Owner::Row as usize].contains_key(first));
     }
 }

@@ -139,3 +139,46 @@ fn a_storm_that_a_replica_has_no_time_to_judge_is_blocked_whole() {
     let (mut shard, victims) = storm(2048);
     assert_eq!(shard.play_until(16_000).len(), victims, "missed");
 }
+
+#[test]
+fn a_replica_that_has_been_behind_mutes_blocked_carpets_and_copies_and_still_finds_what_is_new() {
+    let all = hosts("10.1.0.0/16");
+    let scattered: Vec<_> = (0..all.len()).map(|n| all[n * 7919 % all.len()]).collect();
+    for (flooded, target, is_dual) in
+        [(scattered, "10.1.0.0/16", false), (hosts("10.1.2.0/24"), "10.1.2.0/24", true)]
+    {
+        let (mut shard, target) =
+            (Shard::new(vec![row("10.1.0.0/16", [100, 1000, 2000])]), target.parse().unwrap());
+        shard.detector.set_dual_export(is_dual, Default::default());
+        shard.send(&flooded, Udp, 4000, 0..70_000);
+        shard.send(&victim(), Udp, 200, 8000..10_000);
+        shard.send(&flooded, Icmp, 4000, 12_000..14_000);
+        shard.play_until(3000);
+        [true, false].into_iter().for_each(|is_behind| shard.detector.set_behind(is_behind));
+        shard.play_until(4100);
+        let sums = shard.sums;
+        shard.play_until(8000);
+        assert_eq!(shard.sums, sums);
+        assert_eq!(targets(&shard.play_until(9000)), ["10.1.2.3/32"]);
+        assert!(shard.play_until(13_000).iter().any(|it| it.target == target && it.classes.contains(Icmp)));
+        shard.play_until(69_000);
+        let muted = [1, 6, 60, 67].map(|second| shard.detector.is_muted(target, START.epoch() + second));
+        assert_eq!(muted, [false, true, true, false]);
+    }
+}
+
+#[test]
+fn a_replica_that_is_ten_seconds_behind_gives_up_all_but_the_last_three() {
+    let mut shard = shard();
+    shard.send(&hosts("10.1.9.9/32"), Udp, 200, 2000..4000);
+    shard.send(&victim(), Udp, 200, 9000..11_000);
+    shard.play_until(1000);
+    shard.detector.set_behind(true);
+    let mut blocked = Vec::new();
+    for ms in (1020..=12_500).step_by(20) {
+        shard.stale_ms = (12_000 - ms).max(0);
+        blocked.extend(shard.play_until(ms));
+    }
+    assert_eq!(targets(&blocked), ["10.1.2.3/32"]);
+    assert_eq!(shard.detector.has_heard(0, START.epoch() + 3), Some(false));
+}

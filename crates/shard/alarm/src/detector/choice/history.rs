@@ -23,7 +23,7 @@ pub(crate) struct History {
     pub(crate) resumed: Vec<Slice>,
     /// The latest of those.
     pub(crate) whole_from: Slice,
-    /// What a subnet's rule matches came as totals, until its host was watched.
+    /// What a wider rule matches came as totals, until this target was watched.
     pub(crate) totalled: (ClassSet, Slice),
 }
 
