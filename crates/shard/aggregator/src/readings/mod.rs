@@ -106,7 +106,11 @@ impl Readings {
         let is_unheard = sources.detector.has_heard(collector, epoch) != Some(true);
         flood.handle_attribution(collector, attribution, counted_part, sources);
         // The windows of a cut may have been mended and read before this was resent.
-        let stands = (epoch..epoch + ATTRIBUTION_STANDS).filter(|_| is_unheard);
+        // A second that has yet to have its turn, or is to have another, needs no look.
+        let is_done = |epoch: &Epoch| {
+            self.read.get(epoch).is_some_and(|(_, version)| *version > 0 || !sources.is_behind)
+        };
+        let stands = (epoch..epoch + ATTRIBUTION_STANDS).filter(|epoch| is_unheard && is_done(epoch));
         self.floods.looks.extend(stands.map(|epoch| (epoch, target)));
     }
 

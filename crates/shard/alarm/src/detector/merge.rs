@@ -65,7 +65,7 @@ impl Detector {
         }
         pieces.clear();
         self.pieces = pieces;
-        if self.has_dual_export {
+        if self.has_dual_export && self.mutes_until.is_none() {
             self.refuse_totals(collector, alarm);
         }
         for totals in alarm.totals.chunks(BATCH) {

@@ -30,12 +30,14 @@ impl Detector {
             Some(_) => is_plain(target) || (is_wide(target) && is_row()),
             None => is_plain(target) && !self.has_dual_export,
         };
-        let may = has_totals
-            && [&self.plan, self.plans.newest()]
+        let holds_no_other = || {
+            [&self.plan, self.plans.newest()]
                 .iter()
                 .all(|plan| plan.customers.inside(target).all(|row| row.prefix == target))
-            && inside(&self.tree.spared, target).next().is_none()
-            && inside(&self.tree.rules, target).all(|(ruled, _)| is_plain(ruled));
+                && inside(&self.tree.spared, target).next().is_none()
+                && inside(&self.tree.rules, target).all(|(ruled, _)| is_plain(ruled))
+        };
+        let may = has_totals && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let is_storm = self.repeats.len() > STORM;
         let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
