@@ -10,3 +10,5 @@ A false block is worse than a block that is late but inside three seconds, so th
 
 **Tests.** In `caches.rs`, `floods_on_single_addresses_get_no_wider_rule_when_most_is_in_the_cache_of_their_subnets_traffic` plays the host floods, and passes.
 `known_issue_a_prompt_carpet_is_detected_within_a_second_...` plays the carpet, and so does `regressions/detect/innocent_cache_delays_prompt_carpet.py` on real processes.
+
+This ended with [the new choice of a rule](../choosing-a-rule.md), and Rust tests have replaced the script.

@@ -19,3 +19,5 @@ Found by an independent, model-run test of the fixes to detection. Hosts behind 
 The last two together pass the ordinary tests of detection and fail `protocols::table`: 74 first filters are too narrow where 73 are allowed. They would also stop spreading the turns of an agent whose buffer a flood fills quickly, which could bring back the earlier bug. That risk was not tested.
 
 **Test.** The script `pulsing_tcp_is_taken` is expected to fail.
+
+This ended with [the new choice of a rule](../choosing-a-rule.md), and Rust tests have replaced the script.

@@ -182,9 +182,8 @@ impl Detector {
             if self.has_dual_export || is_wide(target) {
                 node.muted = node.muted.start.min(share.first())..node.muted.end.max(share.last + 1);
                 self.tree.muted_until = self.tree.muted_until.max(node.muted.end);
-                return;
             }
-            if self.is_skipping {
+            if self.is_skipping || self.has_dual_export {
                 return;
             }
             self.totalled_through = self.totalled_through.max(Some(share.last));

@@ -1,7 +1,7 @@
 //! Chooses the proved floods that travel as totals, so that they cannot crowd out a new one.
 //!
 //! A total of a host or a subnet is as good as its sums. But one of a whole row hides its hosts, and under dual export
-//! a total may hold a record twice. A replica that has been behind asks for those too, and takes them only as a sign that the
+//! a total may hold a record twice. A replica that has been behind asks for those too, and takes the latter only as a sign that the
 //! flood goes on. That flood is then *muted*: its readings are lower bounds, and none of them is quiet.
 
 use std::ops::Range;
@@ -52,7 +52,7 @@ impl Detector {
         }
     }
 
-    /// Whether a second of a target lacks some traffic that came only in a muted flood's totals.
+    /// Whether a second of a target may lack some traffic that came only in a muted flood's totals.
     pub fn is_muted(&self, target: IpNet, epoch: Epoch) -> bool {
         let start = self.slice(Time::start_of(epoch));
         let overlaps = |muted: &Range<Slice>| muted.start < start + SECOND && start < muted.end;

@@ -34,7 +34,7 @@ pub(super) struct Node {
     pub(super) track: Option<Track>,
     /// A wider target around it may be tracked.
     pub(super) has_wider: bool,
-    /// The slices of which its log lacks some totals.
+    /// The slices in which its flood has been muted.
     pub(super) muted: Range<Slice>,
 }
 

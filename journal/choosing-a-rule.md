@@ -1,0 +1,91 @@
+# Choosing a rule's width and classes
+
+## The problem
+
+0.5.0 had ten known issues about a rule's width, its protocols or the time at which a carpet was detected. The choice was spread over seven files,
+which read the logs and the collectors as they went, and kept five timers in each target. Each fix had added a case to one of them.
+
+- A wide flood counted as detected only once its width was settled, which took up to 2.7 s.
+- A host's own TCP was taken if it came in pulses.
+- At a worth of 20, mixed floods were stopped late after collectors had restarted, even when they were evenly paced.
+
+## The design
+
+`choose` takes a target's traffic, what is known of its past and its collectors, and the time since its first proof. It answers with classes, or says to wait.
+A target stores only the time of that proof, and its last choice. Three constants end all waits: 0.75 s after the proof, and 2.3 and 2.6 s after the flood began to arrive.
+
+**Width.** A host's rate is what has arrived over the time that has been *seen*. Late routers, caches, silent collectors and a flood that pauses all shorten that time.
+Its newest traffic is suspect as far back as that rate may get a rule in time. The wide rule comes when the flood stands without the suspects, and is most of the traffic.
+
+**Classes.** Each class gets a Bayes factor of "flood" against "usual". Every set of classes is weighed by those, by a prior on the number of vectors, and by how
+innocent the rest looks. A class is taken at log odds of 10.5, at 8 if the flood is not stopped without it, and at 5 once such a flood has lasted 2.2 s.
+A class that has not doubled against its busiest window is compared over whole seconds, which is what spares pulses.
+
+**Detection** is the first proof. It is never earlier than the crossing of the traffic that the rule is for, since host floods may have lifted the subnet before a carpet began.
+
+## Old and new
+
+All of these run in simulated time, with the ignored tests in `crates/shard/alarm/tests/detection`. The seeds of the first three tables were not used in the design, except those of the
+second. They were run just before one last change, which keeps a rising class under suspicion for the flood's whole first second.
+
+Mixed floods, sampled at random. Each row at a worth of 20 has 7,000 floods, and each at 100 has 6,000.
+
+| collectors restarted, of 6 | worth | an innocent protocol | first filter too narrow | not stopped in 3 s |
+| --- | --- | --- | --- | --- |
+| 0 | 20 | 2 → 1 | 202 → 246 | 10 → 4 |
+| 0 | 100 | 0 → 0 | 0 → 0 | 0 → 0 |
+| 2 | 20 | 0 → 2 | 411 → 346 | 25 → 4 |
+| 2 | 100 | 0 → 0 | 4 → 0 | 0 → 0 |
+| 4 | 20 | 1 → 6 | 1,055 → 664 | 139 → 15 |
+| 4 | 100 | 2 → 0 | 250 → 46 | 0 → 0 |
+| 6 | 20 | 14 → 28 | 1,089 → 1,728 | 303 → 146 |
+| 6 | 100 | 10 → 7 | 275 → 174 | 11 → 5 |
+
+So the new choice is better in every column from a worth of 100. At 20 it trades a third as many late stops for twice as many innocent protocols after restarts.
+
+A server with TCP at 0.65 and four trickles, 5,000 floods for each cell. The figures are rules that took an innocent class.
+
+| worth | one vector | three |
+| --- | --- | --- |
+| 20 | 42 → 7 | 42 → 17 |
+| 100 | 9 → 1 | 16 → 0 |
+
+Nobody had measured that case, and 0.5.0 was over one in 1,000 there at a worth of 100.
+
+Host floods on a subnet at 0.7 times its limit, 2,000 runs for each cell. The figures are runs that blocked the subnet.
+
+| worth | 1 at twice the limit | 3 | 8 | 50 | 8 at 1.8 times |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 0 → 0 | 0 → 0 | 1 → 0 | 27 → 27 | 81 → 60 |
+| 100 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+
+Milliseconds to stop a flood of the carrier's mix, as median and 99th percentile. The carpet has only eight runs.
+
+| | host | host, five vectors | /24 | /24, five vectors | /16 |
+| --- | --- | --- | --- | --- | --- |
+| old | 497, 596 | 500, 635 | 540, 608 | 541, 616 | 683, 766 |
+| new | 497, 596 | 500, 636 | 552, 620 | 548, 623 | 718, 752 |
+
+The 10 ms on subnets were not traced. The likely cause is that a short flow now makes its host unseen for eight times its length.
+
+## What failed
+
+- **One deadline for everything.** At 2.6 s it would put off every carpet beside a slow router by 300 ms. At 2.3 s, unlucky host floods would lose that time. It was not built.
+- **Keeping the ranking of classes, and adding a fixed prejudice against unusual ones** (`experiments/ranked-classes.patch`). Four variants were tried. The last stopped floods
+  sooner, but took an innocent trickle in 12 of 5,000 floods at a worth of 100, and in 103 at 20. A lucky excess in TCP was being held against whichever class came next.
+  Weighing sets credits a class only with the excess that it explains.
+- **Log odds of 8, 5.5 and 2.5.** They are about calibrated, and so took an innocent protocol in 57 of 8,400 floods at a worth of 20, against 12 with the present ones.
+- **A flood's age from its median arrival.** Behind caches that is half a second short, and 30 of 150 carpets were late. It now goes by the median lag.
+- **Judging on what has arrived, as if caches held nothing.** One host flood in 150 got its subnet. A flow now counts as unseen for half a second even then.
+- **Trusting a past of a quarter second.** The search for the onset picks the quarter in which TCP was unlucky, and TCP then looks new.
+
+It is not shorter: about 1,080 lines replace about 1,050. The hope had been to save 400.
+
+## What cannot be told apart
+
+- **Hosts behind an unknown cache.** 24 hosts each get 0.26 of their limit through a prompt router. That is a carpet at twice the subnet's limit, and it is owed a rule
+  with no wait for an exporter that has carried none of the subnet. If such an exporter holds 1.54 more for each host, the records are the same until it exports. The carpet's side is taken.
+- **A weak flood with no past.** Just after all of its collectors restart, a host has TCP at 0.75 and UDP at 0.6. Either may be the flood, and one must be blocked. UDP is taken.
+  The 7 in the last row of the first table are of this kind.
+- **Unlucky host floods.** Four hosts whose samples come at 1.6 times a limit worth 20 cannot be proved in 2.6 s, whatever their rate on the wire. With the subnet's own traffic
+  they hold it at twice its limit, which is owed a block. The manual gives the rates.
