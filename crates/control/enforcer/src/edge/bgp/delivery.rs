@@ -103,3 +103,26 @@ impl Delivery {
 fn has(routes: &BTreeMap<Key, Actions>, key: &Key, actions: &Actions) -> bool {
     routes.get(key).is_some_and(|listed| actions.iter().all(|action| listed.contains(action)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::routes::Job;
+    use super::*;
+
+    #[test]
+    fn a_policy_may_keep_a_blackhole_from_one_of_two_routers_but_not_a_filter() {
+        let destination = "10.0.0.7/32".parse().unwrap();
+        let keys = [Key::to(destination), Key::unicast(destination)];
+        let families = || keys.iter().map(Key::family).collect();
+        let sessions =
+            ["first", "second"].map(|it| Session { neighbour: it.into(), families: families(), bar: None });
+        let table = Table { ours: keys.clone().map(|key| (key, Vec::new())).into(), ..Table::default() };
+        let unexported = keys.clone().map(|key| (key, [1].into())).into();
+        let delivery = Delivery { sessions: sessions.into(), policy: None, table, unexported };
+        let route = Route { attributes: Vec::new(), destination, job: Job::Step };
+        let [filter, blackhole] = keys.map(|key| delivery.hindrance(&key, &route));
+        assert!(
+            filter.is_some_and(|it| it.reaches_some && it.why.contains("to second")) && blackhole.is_none()
+        );
+    }
+}

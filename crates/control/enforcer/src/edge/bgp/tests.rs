@@ -303,6 +303,17 @@ fn when_routes_become_scarcer_ordinary_floods_give_way_first() {
     assert_eq!(hosts.map(|it| is_dropped(&bench, it)), [true, true, false, true]);
 }
 
+#[test]
+fn a_flood_that_is_known_to_be_large_only_after_routes_became_scarcer_gets_the_last_tenth() {
+    let mut bench = Bench::new(10);
+    for last in 0..12 {
+        bench.put(filter(net(&format!("10.1.0.{last}/32")), &[Class::Udp]));
+    }
+    assert!(!is_dropped(&bench, "10.1.0.11"));
+    bench.enlarge(net("10.1.0.11/32"));
+    assert_eq!(["10.1.0.8", "10.1.0.9", "10.1.0.11"].map(|it| is_dropped(&bench, it)), [true, false, true]);
+}
+
 /// The routes that are counted for a redirected host, and those that are sent.
 fn counted_and_sent(classes: &[Class], is_withheld: bool, budget: usize) -> (usize, usize) {
     let (mut bench, target) = (Bench::new(budget), net("10.0.0.7/32"));
