@@ -178,14 +178,23 @@ async fn a_session_that_is_sent_nothing_of_the_global_table_carries_no_rule() {
 
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
-async fn a_route_whose_action_is_changed_by_hand_is_announced_again() {
-    let speakers = Speakers::start();
-    let rig = Rig::start(FLOWSPEC).await;
-    rig.install(1, &[filter("10.0.0.7/32", &[])]).await;
-    shell(&format!(
-        "{RIB} -a ipv4-flowspec add match destination 10.0.0.7/32 then accept identifier {}",
-        0xf100d
+async fn a_route_that_a_policy_sends_without_its_action_is_not_called_installed() {
+    let speakers = Speakers::with(&format!(
+        "{GOBGP}
+        [global.apply-policy.config]
+        export-policy-list = ['strip']
+        [[policy-definitions]]
+        name = 'strip'
+        [[policy-definitions.statements]]
+        actions.route-disposition = 'accept-route'
+        [policy-definitions.statements.actions.bgp-actions.set-ext-community]
+        options = 'replace'
+        set-ext-community-method.communities-list = ['rt:64500:1']"
     ));
-    wait_ms(500).await;
-    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", DISCARD)]).await;
+    let rig = Rig::start(FLOWSPEC).await;
+    rig.install(1, &[]).await;
+    rig.commit(2, &[filter("10.0.0.7/32", &[])]);
+    expect(&speakers, &[("flow4 { dst 10.0.0.7/32; }", "ext_community: (rt, 64500, 1)")]).await;
+    until(Some(2), || rig.lacks().0).await;
+    assert_eq!((rig.reported().0, rig.targets().len()), (Some(1), 0));
 }
