@@ -34,8 +34,8 @@ the detection, plus the larger of the two sums after it.
 
 - A rule matches NTP and SYN, under limits of 50 kpps for the host and 20 kpps for SYNs. Its edges export no drops, and post 40 kpps
   for the whole target. That is a SYN flood at twice its limit, or NTP under the host's. The duration reads "5 to 60 s".
-- Behind a rate limit that passes up to 150 kpps over all edges, routers export 150 kpps and drop 100. If one of two edges carries it all and
-  exports its drops, less was sent than if both pass their share and export none. The peak and the volume give both ends.
+- Behind a rate limit, each of two edges passes up to 75 kpps. The routers export 150 kpps, and one drops 50. If it exports its drops, 150 kpps were
+  sent, and otherwise 200. Each router's own seconds could settle that, but the account keeps only their sum. The load, the peak and the volume give both ends.
 
 ## A second collector doubled a peak
 
@@ -51,8 +51,12 @@ travels as totals that name no router, and these went on for up to two seconds.
 
 ## Checks and costs
 
-Sieges hold every second of every record against the true traffic. The first 48 had 384 records and 44,157 seconds, and all bounds held.
-That check was written with the new recorder and never ran on the old, so the scripts on records stay.
+Sieges hold every second of every record against the true traffic. 168 of them had 1,330 records and 155,817 seconds, and all bounds held.
+That check was written with the new recorder and never ran on the old, so the scripts on records stay. With nested attacks counted twice and
+rates summed as counts, it failed six seeds of six.
+
+A soak had once seen records that were short and called complete after a cut among all controllers. Asked twice a second through such a cut,
+0.5.0 was 19 to 20 s short in three of three runs. Searches now include the unsaved seconds, and lacked at most the newest 6 s in four of four.
 
 With 100,000 attacks that were all read each second, the recorder held 43 MB. In 130 simulated seconds it took 35 s to read the account and
 17 s to write. That was a development build on a machine at four times its cores' load, so the times are upper ends. Each attack is then saved
