@@ -75,6 +75,8 @@ pub struct Close {
     pub gaps: Vec<Gap>,
     /// Every close of this window has a lasting gap, the earlier and the later ones too. So it is never complete.
     pub is_never_whole: bool,
+    /// The greatest slack of its records.
+    pub precision_ms: u16,
 }
 
 /// An [`Attribution`] stands for this many seconds, unless another comes.

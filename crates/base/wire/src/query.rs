@@ -164,11 +164,13 @@ pub struct Standing {
     pub shards: ShardId,
     pub routing: Routing,
     pub total: Count,
+    /// The greatest slack of its records, once a collector has said.
+    pub precision_ms: Option<u16>,
 }
 
 impl Standing {
     pub fn into_part(self, findings: Findings) -> Part {
-        let Self { status, missing, revised, shards, routing, .. } = self;
+        let Self { status, missing, revised, shards, routing, precision_ms, .. } = self;
         Part {
             status,
             missing,
@@ -177,6 +179,7 @@ impl Standing {
             superseded: false,
             shards,
             routing,
+            precision_ms,
             findings: findings.into(),
         }
     }
@@ -196,6 +199,8 @@ pub struct Part {
     /// How many shards the cluster had then. Those added since have no part in it.
     pub shards: ShardId,
     pub routing: Routing,
+    /// Windows only: as in [`Standing`].
+    pub precision_ms: Option<u16>,
     pub findings: Box<Findings>,
 }
 

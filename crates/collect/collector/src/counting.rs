@@ -5,11 +5,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use floodwall_exporters::Exporters;
+use floodwall_exporters::{Exporters, Verdict};
 use floodwall_model::{Epoch, Instant, Plans, ShardId, Time};
 use floodwall_sketch::{Sample, Sketch, Sketcher};
 use floodwall_wire::delta::{Attribution, Delta, Incarnation};
-use floodwall_wire::gap::Gap;
 
 use crate::apart::{Apart, SourceIndex};
 use crate::streams::{Progress, Streams};
@@ -45,7 +44,7 @@ pub(crate) struct Counting {
     /// Serves all the sources that are kept apart in turn.
     for_parcels: Sketcher,
     streams: Streams,
-    verdicts: BTreeMap<Epoch, Vec<Gap>>,
+    verdicts: BTreeMap<Epoch, Verdict>,
     attributions: Vec<(ShardId, Attribution)>,
     /// As of the last delta.
     ended: Epoch,
@@ -102,7 +101,7 @@ impl Counting {
         read_at: Time,
     ) {
         while let Some(verdict) = exporters.poll_verdict() {
-            self.verdicts.insert(verdict.epoch, verdict.gaps);
+            self.verdicts.insert(verdict.epoch, verdict);
         }
         let (seen_through, waited) = (exporters.seen_through(), through - self.sent_at);
         // An exporter that comes back late takes no second back, but a step of true time does.
@@ -136,9 +135,7 @@ impl Counting {
         for (shard, sketch) in self.common.take(self.ended, self.closed) {
             streams.add_sketch(shard, sketch, plans);
         }
-        std::mem::take(&mut self.verdicts)
-            .into_iter()
-            .for_each(|(epoch, gaps)| streams.close(epoch, gaps, plans));
+        std::mem::take(&mut self.verdicts).into_values().for_each(|verdict| streams.close(verdict, plans));
         self.attributions
             .drain(..)
             .for_each(|(shard, attribution)| streams.add_attribution(shard, attribution));

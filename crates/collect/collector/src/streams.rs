@@ -35,6 +35,7 @@ struct Window {
     is_closed: bool,
     /// Its first close had a lasting gap.
     is_never_whole: bool,
+    precision_ms: u16,
 }
 
 /// What waits for a shard's next delta.
@@ -134,14 +135,14 @@ impl Streams {
     }
 
     /// Closes a window on every shard, or closes it again with other gaps.
-    pub(crate) fn close(&mut self, epoch: Epoch, mut gaps: Vec<Gap>, plans: &Plans) {
+    pub(crate) fn close(&mut self, Verdict { epoch, mut gaps, precision_ms }: Verdict, plans: &Plans) {
         let Some(window) = self.window(epoch, plans) else { return };
         let is_lasting = |gap: &Gap| gap.reason.is_lasting();
         window.is_never_whole |= !window.is_closed && gaps.iter().any(is_lasting);
         if window.is_never_whole && !gaps.iter().any(is_lasting) {
             gaps.extend(window.gaps.drain(..).filter(is_lasting));
         }
-        (window.gaps, window.is_closed) = (gaps, true);
+        (window.gaps, window.precision_ms, window.is_closed) = (gaps, precision_ms, true);
         for shard in 0..window.plan.1.max(plans.at(epoch).shards) {
             self.shards.entry(shard).or_default().closes.insert(epoch);
         }
@@ -160,6 +161,7 @@ impl Streams {
                     total,
                     gaps: window.gaps.clone(),
                     is_never_whole: window.is_never_whole,
+                    precision_ms: window.precision_ms,
                 }
             };
             stream.sequence += 1;
@@ -201,6 +203,7 @@ impl Streams {
                     gaps: Vec::new(),
                     is_closed: false,
                     is_never_whole: false,
+                    precision_ms: 0,
                 }
             })
         })

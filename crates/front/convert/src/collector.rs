@@ -88,6 +88,8 @@ fn frame(old: SketchDelta) -> Vec<u8> {
         total,
         gaps: gaps(old),
         is_never_whole,
+        // It was not noted. This is the slack of flow times in whole seconds.
+        precision_ms: 1000,
     };
     let attribution = |(target, epoch, detail)| Attribution { target, epoch, detail: same(&detail) };
     let delta = Delta {

@@ -278,6 +278,10 @@ impl Window {
             || self.lacks.iter().any(|lack| matches!(lack, Lack::Unclosed(_, Unclosed::Waiting)))
     }
 
+    pub(crate) fn precision_ms(&self) -> Option<u16> {
+        self.contributions.values().filter_map(|it| Some(it.close.as_ref()?.1.precision_ms)).max()
+    }
+
     /// The lacks that are worth telling. An open window is expected to lack the closes of running collectors, but it
     /// has their word on what is missing so far.
     pub(crate) fn shown_lacks(&self, shown: Status) -> Vec<Lack> {
@@ -388,7 +392,14 @@ mod tests {
     #[test]
     fn a_close_that_comes_again_changes_nothing() {
         let mut window = Window::new(Instant(0), Instant(0));
-        let close = Close { epoch: 0, plan: 1, total: Count::ZERO, gaps: Vec::new(), is_never_whole: false };
+        let close = Close {
+            epoch: 0,
+            plan: 1,
+            total: Count::ZERO,
+            gaps: Vec::new(),
+            is_never_whole: false,
+            precision_ms: 0,
+        };
         (0..2).for_each(|_| window.add_close((0, 0), 7, close.clone(), Instant(0)));
         assert_eq!(window.version, 1);
     }

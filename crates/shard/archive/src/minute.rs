@@ -51,7 +51,7 @@ pub(crate) struct Minute {
     /// Stored as the record's addition.
     #[serde(skip)]
     pub(crate) routing: Routing,
-    /// Stored after that, though not by releases 0.3.0 and 0.4.0.
+    /// Stored after that. A minute never changes, so an older one has none.
     #[serde(skip)]
     pub(crate) notes: Option<Notes>,
     /// Stored last. A minute never changes, so an older one ends before it.
@@ -157,7 +157,7 @@ impl Minute {
         }
     }
 
-    /// Which rows the customer file had, unless an earlier release saved it.
+    /// Which rows the customer file had, if that was noted.
     pub(crate) fn rows(&self) -> Vec<RowsPrint> {
         self.notes.as_ref().map(|notes| notes.basis.rows()).unwrap_or_default()
     }
@@ -172,6 +172,7 @@ impl Minute {
         let (missing, routing) = (self.missing.clone(), self.routing.clone());
         let Self { status, revised, shards, .. } = *self;
         let (backing, total) = (Backing::Unknown, findings.total);
-        Standing { status, backing, missing, revised, shards, routing, total }.into_part(findings)
+        Standing { status, backing, missing, revised, shards, routing, total, precision_ms: None }
+            .into_part(findings)
     }
 }

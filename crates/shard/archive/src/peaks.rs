@@ -33,7 +33,7 @@ impl Highest {
         self.pieces.extend(pieces);
     }
 
-    /// Releases 0.3.0 and 0.4.0 did not note which rows were cut, so for their minutes the `plan` says.
+    /// For a minute with no notes, the `plan` says which rows were cut.
     pub(crate) fn add_minute(&mut self, start: Epoch, minute: Minute, plan: &Plan) {
         let pieces = minute.notes.map(|notes| notes.pieces).unwrap_or_else(|| {
             let cut = minute.peaks.iter().filter(|peak| plan.is_cut(peak.row));

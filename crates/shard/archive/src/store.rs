@@ -6,7 +6,7 @@
 //! so that only the ends of a range need whole minutes.
 //!
 //! Keys have no checksum, so every value names its minute. What is derived can be made again from the minutes, which is
-//! also how the indexes of releases 0.3.0 and 0.4.0 are replaced.
+//! also how an index of an earlier layout is replaced.
 
 mod reading;
 #[cfg(test)]
@@ -45,7 +45,7 @@ const CANDIDATES: TableDefinition<Epoch, &[u8]> = TableDefinition::new("candidat
 const SUPERSEDED: TableDefinition<Epoch, ()> = TableDefinition::new("superseded");
 const HEADS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("heads");
 const PAGES: TableDefinition<(Epoch, &[u8]), &[u8]> = TableDefinition::new("pages");
-/// The index of the minutes that version 0.3.0 saved. It is only ever deleted from.
+/// An earlier layout of the index. It is only ever deleted from.
 const ROWS: TableDefinition<(Epoch, u8), &[u8]> = TableDefinition::new("rows");
 const HOURLY_PEAKS: TableDefinition<Epoch, &[u8]> = TableDefinition::new("hourly_peaks");
 /// Exists from the making of a database until it has been filled from both siblings.

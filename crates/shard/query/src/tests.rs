@@ -97,7 +97,16 @@ impl Aggregators for Script {
             ) => {
                 let total = findings.total;
                 let backing = if status == Status::Complete { Backing::Confirmed } else { Backing::Unknown };
-                Reply::Standing(Standing { status, backing, missing, revised, shards, routing, total })
+                Reply::Standing(Standing {
+                    precision_ms: None,
+                    status,
+                    backing,
+                    missing,
+                    revised,
+                    shards,
+                    routing,
+                    total,
+                })
             }
             (Request::Saving(_), Some(Reply::Part(Part { saved: true, .. }))) => Reply::Saving(Saving::Saved),
             (Request::Saving(_), Some(Reply::Part(_) | Reply::NotFound)) => {
@@ -124,6 +133,7 @@ fn part(shard: u8, status: Status, packets: u64) -> Part {
     cell.lines.push(Line { host: None, class: Class::Udp, count });
     let lack = Missing { kind: MissingKind::Collector, name: "collector-0".into(), reason: "down".into() };
     Part {
+        precision_ms: None,
         status,
         missing: if status == Status::Partial { vec![lack] } else { Vec::new() },
         revised: false,
@@ -377,7 +387,16 @@ async fn a_lagging_replica_does_not_stand_in_for_busy_ones_that_have_the_window_
 
 fn standing(status: Status, backing: Backing) -> Reply {
     let Part { missing, revised, shards, routing, .. } = part(0, status, 10);
-    Reply::Standing(Standing { status, backing, missing, revised, shards, routing, total: Count::ZERO })
+    Reply::Standing(Standing {
+        precision_ms: None,
+        status,
+        backing,
+        missing,
+        revised,
+        shards,
+        routing,
+        total: Count::ZERO,
+    })
 }
 
 /// What a controller that has not been asked before says while one of shard 0's replicas is paused.

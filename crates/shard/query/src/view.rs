@@ -20,6 +20,8 @@ pub struct View {
     pub saved: bool,
     /// Minutes only: data that it lacks came after it was saved.
     pub superseded: bool,
+    /// Windows only: the greatest slack of its records.
+    pub precision_ms: Option<u16>,
     pub answer: Answer,
 }
 
@@ -71,6 +73,7 @@ impl Parts {
             revised: any(|part| part.revised),
             saved: !period.is_young(now) && is_final,
             superseded: any(|part| part.superseded),
+            precision_ms: self.0.iter().flatten().filter_map(|part| part.precision_ms).max(),
             answer: Answer::add_up(question, divided, &self.findings()),
         }
     }

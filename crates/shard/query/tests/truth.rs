@@ -70,6 +70,7 @@ impl Aggregators for Shards {
         let shard: usize = replica[..1].parse().unwrap();
         let window = |epoch: Epoch| &self.windows[shard][(epoch - MINUTE) as usize];
         let standing = |total| Standing {
+            precision_ms: None,
             status: Status::Complete,
             backing: Backing::Confirmed,
             missing: Vec::new(),

@@ -30,7 +30,7 @@ pub enum MalformedSummary {
 struct Header<'a> {
     plan: Option<u64>,
     total: Count,
-    /// Holds for every cell, on top of its own. Only release 0.3.0 wrote one.
+    /// Holds for every cell, on top of its own. Only older saved minutes have one.
     floor: Count,
     #[serde(borrow)]
     customers: Vec<&'a str>,

@@ -60,6 +60,8 @@ pub struct Report {
     /// Minutes only: data that it lacks came after it was saved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub superseded: Option<bool>,
+    /// How far from their true time a window's records may be. It is null for a minute, and until a collector has said.
+    pub precision_ms: Option<u16>,
     /// `age_ms` is over 5,000.
     pub stale: bool,
     /// The time since its end.
@@ -87,6 +89,7 @@ impl Report {
             revised: view.revised,
             saved: is_minute.then_some(view.saved),
             superseded: is_minute.then_some(view.superseded),
+            precision_ms: view.precision_ms,
             stale: age_ms > STALE_AFTER_MS,
             age_ms,
             total: view.answer.total,

@@ -134,6 +134,13 @@ impl Replica {
         self.standing(epoch, now)
     }
 
+    /// A window that some collector has yet to close is taken to be no finer than the last one that all have closed.
+    fn precision_ms(&self, epoch: Epoch) -> Option<u16> {
+        let mut recent = self.windows.ledgers.range(..=epoch).rev().map(|(_, window)| window);
+        let own = recent.clone().next()?.precision_ms();
+        own.max(recent.find(|window| !window.is_pending()).and_then(Window::precision_ms))
+    }
+
     pub(super) fn describe(&self, epoch: Epoch, window: &Window, status: Status) -> Standing {
         let lacks = window.shown_lacks(status).into_iter();
         let missing: BTreeSet<Missing> = lacks.map(|lack| lack.describe(&self.streams, self.shard)).collect();
@@ -145,6 +152,7 @@ impl Replica {
             shards: self.windows.shards(epoch, window),
             routing: self.windows.routing(epoch),
             total: window.total,
+            precision_ms: self.precision_ms(epoch),
         }
     }
 }

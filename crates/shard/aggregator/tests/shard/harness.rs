@@ -99,6 +99,7 @@ pub(crate) struct Collector {
     /// Other routers that it waits for, with their lags.
     pub(crate) lags: Vec<(IpAddr, Epoch)>,
     pub(crate) gaps: Vec<Gap>,
+    pub(crate) precision_ms: u16,
     plans: Plans,
     /// Its sketches go in parcels of the last of these sources, as those of a router with two destinations do.
     pub(crate) sources: Vec<Source>,
@@ -133,6 +134,7 @@ impl Collector {
             slow: ROUTER,
             lags: Vec::new(),
             gaps: Vec::new(),
+            precision_ms: 0,
             plans: plans.clone(),
             sources: Vec::new(),
             folded: None,
@@ -248,6 +250,7 @@ impl Collector {
             plan: self.plans.at(*epoch).version,
             total: self.totals.get(epoch).copied().unwrap_or_default(),
             gaps: self.gaps.clone(),
+            precision_ms: self.precision_ms,
             is_never_whole: self.gaps.iter().any(|gap| gap.reason.is_lasting()),
         };
         let second = |packets: u64| Volume { packets: packets * 20, bytes: packets * 2000 };

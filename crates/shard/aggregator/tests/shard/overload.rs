@@ -84,6 +84,7 @@ impl Rig {
             total: SECOND,
             gaps: Vec::new(),
             is_never_whole: false,
+            precision_ms: 0,
         };
         self.sent += 1;
         Delta {

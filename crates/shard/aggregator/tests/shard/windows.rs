@@ -529,3 +529,13 @@ async fn a_replica_that_resumes_does_not_wait_for_the_slow_exporters_of_a_collec
     shard.run(0.5).await;
     assert_eq!(shard.part("a", window_of(epoch)).await.status, Status::Partial);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_is_as_precise_as_its_coarsest_collector_even_while_it_is_open() {
+    let mut shard = Shard::start().await;
+    (shard.collectors[0].precision_ms, shard.collectors[1].precision_ms) = (20, 300);
+    shard.run(6.0).await;
+    for age in [0, 4] {
+        assert_eq!(shard.part("a", window_of(shard.epoch() - age)).await.precision_ms, Some(300));
+    }
+}

@@ -116,7 +116,17 @@ impl Aggregators for Script {
             (Request::Minute(..), Saved) => {
                 let (missing, findings) = Default::default();
                 let (saved, revised, superseded) = (true, false, false);
-                Reply::Part(Part { status, missing, revised, saved, superseded, shards, routing, findings })
+                Reply::Part(Part {
+                    precision_ms: None,
+                    status,
+                    missing,
+                    revised,
+                    saved,
+                    superseded,
+                    shards,
+                    routing,
+                    findings,
+                })
             }
             (Request::Series { .. }, Saved | Uneven | Old) => {
                 let by_protocol = [Count { packets: 10, ..Count::ZERO }; 6];
