@@ -8,14 +8,16 @@ use crate::check;
 use crate::fault::{Disk, Fault};
 use crate::record::Span;
 
-/// The replicas die within a moment of each other, and return at different times. Returns how many minutes were judged.
+/// The replicas die together or in turn, and return at different times. Returns how many minutes were judged.
 fn assert_minutes_outlast_their_replicas(seed: u64) -> u64 {
     let (script, record) = crate::record(seed, |nemesis, script| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let minute_ends = Time::start_of(script.routers_start.epoch() / 60 * 60 + 60);
         let at = minute_ends.plus_ms(rng.random_range(-10_000..4000)).max(script.routers_start.plus_ms(5000));
+        let (apart_ms, mut at) = ([0, 0, 1500, 4500][seed as usize % 4], at);
         let crash = |(replica, first_disk): (&floodwall_model::Member, _)| {
             let span = Span::at(at).widened(rng.random_range(0..300), rng.random_range(100..4000));
+            at = at.plus_ms(apart_ms);
             (span, Fault::Crash { nodes: vec![replica.name.clone()], power_cut: rng.random(), first_disk })
         };
         nemesis.stage_only(
