@@ -153,6 +153,8 @@ impl Outbox {
             .or_default()
             .unsaved_after
             .get_or_insert(Instant(i64::MIN));
+        // A new frame has up to as much again of spare room.
+        let frame = Frame(frame.0.to_vec().into());
         self.insert(id, Kept { frame, made: now, spooled: false });
     }
 

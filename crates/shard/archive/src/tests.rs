@@ -32,6 +32,7 @@ fn value(start: Epoch) -> bytes::Bytes {
 
 fn minute(start: Epoch) -> Minute {
     let second = Standing {
+        precision_ms: None,
         backing: Backing::Confirmed,
         status: Status::Complete,
         missing: Vec::new(),

@@ -83,6 +83,8 @@ pub(crate) struct Arbiter {
     breaks: BTreeMap<CollectorId, Time>,
     /// Each collector's newest window, and whether its sketches for that are strays.
     strays: Strays,
+    /// The collectors that are sending old deltas again, each at its own pace. Their copies are waited for however long.
+    pub(crate) replaying: BTreeSet<CollectorId>,
     /// The sources of which each collector has sent parcels, by exporter.
     exporters: BTreeSet<(CollectorId, IpAddr, Source)>,
     waiting: VecDeque<(Instant, Delivery)>,
@@ -191,7 +193,14 @@ impl Arbiter {
     }
 
     fn consider(&mut self, arrived: Instant, delivery: Delivery, now: Instant) {
-        match self.receivers.decide(delivery.feed(), delivery.parcel.sent, arrived, &self.strays, now) {
+        match self.receivers.decide(
+            delivery.feed(),
+            delivery.parcel.sent,
+            arrived,
+            &self.strays,
+            &self.replaying,
+            now,
+        ) {
             Decision::Wait => self.waiting.push_back((arrived, delivery)),
             decision => self.rule(delivery, decision),
         }

@@ -322,6 +322,7 @@ impl Receivers {
         sent: Stretch,
         arrived: Instant,
         strays: &Strays,
+        replaying: &BTreeSet<CollectorId>,
         now: Instant,
     ) -> Decision {
         let vetted_at = self.all[&feed].clued_at.map_or(arrived, |[first, _]| first + VETTING);
@@ -339,7 +340,7 @@ impl Receivers {
                     _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
                     _ => decision = Decision::Wait,
                 }
-            } else if waited < DEFERENCE
+            } else if (waited < DEFERENCE || replaying.contains(&other.collector))
                 && self.prefers(other, feed, strays)
                 && now - rival.heard_at < PRESENCE
             {

@@ -118,6 +118,10 @@ fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
 }
 
 fn play(paths: &[Path]) -> Outcome {
+    play_to(Arbiter::default(), paths)
+}
+
+fn play_to(mut arbiter: Arbiter, paths: &[Path]) -> Outcome {
     let mut arrivals: BTreeMap<i64, Vec<_>> = BTreeMap::new();
     let sketcher = &mut sketcher();
     for (id, path) in (0..).zip(paths) {
@@ -132,7 +136,7 @@ fn play(paths: &[Path]) -> Outcome {
             ));
         }
     }
-    let (mut arbiter, mut outcome) = (Arbiter::default(), Outcome::default());
+    let mut outcome = Outcome::default();
     for now in 0..arrivals.keys().last().unwrap() + 2_000 {
         let instant = Instant(now * 1000);
         for (id, folded, parcel) in arrivals.remove(&now).unwrap_or_default() {
@@ -288,4 +292,12 @@ fn a_rival_is_refused_for_all_that_was_folded_and_not_for_its_pause() {
     let mut arbiter = steady_arbiter();
     assert!(offer(&mut arbiter, 1, 5_000..5_099));
     assert!(!offer(&mut arbiter, 0, 5_000..6_099));
+}
+
+#[test]
+fn two_replays_at_different_paces_lose_nothing_to_a_handover() {
+    let paths = [Path { cut: 1000..5000, ..path(0..8000) }, Path { cut: 1000..3000, ..path(100..8000) }];
+    assert_ne!(play(&paths).missing(0..8000), [] as [i64; 0]);
+    let outcome = play_to(Arbiter { replaying: [0, 1].into(), ..Arbiter::default() }, &paths);
+    assert_eq!((outcome.missing(0..8000), outcome.doubted), Default::default());
 }

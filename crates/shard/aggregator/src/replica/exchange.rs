@@ -105,6 +105,7 @@ impl Replica {
     pub(super) fn beat(&mut self, now: Now) {
         let (never_complete, replays) = (self.never_complete(now), self.replays_wanted(now));
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
+        self.arbiter.replaying.clone_from(&replays);
         let credit_bytes = self.resend_credit(collectors.len());
         let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &self.saved, now);
         self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));

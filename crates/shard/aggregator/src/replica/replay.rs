@@ -17,6 +17,8 @@ use crate::windows::first_horizon;
 
 /// A running collector has reached a new replica by then.
 const CONNECTS_WITHIN: Duration = Duration::from_secs(6);
+/// The last parcels of a replay have been counted or left out by then.
+const PARCELS_WAIT: Duration = Duration::from_secs(2);
 /// A minute gives up on a replay that has stood still for this long, since its other windows would soon be forgotten.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(40);
 
@@ -41,7 +43,8 @@ impl Replica {
         let is_moving = now.instant - changes.fold(self.resent_at, Ord::max) < LONGEST_STANDSTILL;
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN
             && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant));
-        may_connect || (is_moving && self.can_mend(start, now).next().is_some())
+        let is_ending = now.instant - self.resent_at < PARCELS_WAIT;
+        may_connect || is_ending || (is_moving && self.can_mend(start, now).next().is_some())
     }
 
     /// The seconds of an unsaved minute through which no replica in reach has run.

@@ -26,6 +26,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
     let summary = Summary::new(1, rows.iter().map(cell).collect());
     let (total, counts) = (summary.total(), Snapshot::default());
     let standing = Standing {
+        precision_ms: None,
         backing: Backing::Confirmed,
         status: Status::Complete,
         missing: Vec::new(),
