@@ -23,6 +23,18 @@ rolling restart asks for nothing, since its copied windows are whole.
 The cost is memory at the collectors, for about 80 s of deltas. Their bound rose from 24 MiB to 160 MiB. A delta is kept for
 five minutes at most, so a minute that a slow exporter holds open for longer still loses its first counts.
 
+Real processes took 400,000 records a second at two collectors, and all three replicas were killed for 3 s in a minute's second 52. These are single
+runs of a debug build, on a machine with load averages of 60 to 240, so the times say little.
+
+| export | records saved, of 24,000,000 | saved after the minute's end | a collector's most memory |
+| --- | --- | --- | --- |
+| to one collector | all | 3 s | 178 MiB |
+| to both, first version | 23,766,493, and all in a second run | 38 s and 84 s | 440 and 505 MiB |
+| to both, now | all | 18 s | 319 MiB |
+
+The two collectors replayed at different paces, and each change of lead was a [handover](dual-export.md) that lost the records in its guard. The simulator's
+replays were too short to show that. A parcel now waits for the preferred copy as long as that is being replayed. Kept frames had also held their spare capacity.
+
 The check was wrong once in 120 seeds: it asked for records whose datagrams had been lost on the way. It now leaves those seconds out.
 
 ## Two replicas restart
