@@ -69,6 +69,11 @@ def upgrade(release):
                  f"/minutes/{minute}?by=host", f"/series/minutes?{span}", f"/peaks?{span}"]
         before = {path: answer for path in paths for code, answer in [cluster.api(path)] if code == 200}
         print(release, "answers", *before)
+        # Before the filter, no drops are now shown as zero, and an incomplete second with nothing seen as unknown.
+        attack = before.get("/attacks/" + withdrawn, {"curve": []})
+        for second in (second for second in attack["curve"] if second["epoch"] <= attack["detected_at"] // 1000):
+            for key in [key for key in ("seen", "dropped") if not (second[key] or {}).get("packets")]:
+                del second[key]
         filters, called = cluster.filters(), read(calls)
 
         cluster.stop(*cluster.nodes, how=signal.SIGKILL)
