@@ -38,7 +38,7 @@ on the day that they were copied. They must not be merged with it.
 ## How it is checked
 
 - Each release applied 100 random logs of every kind of command, and the frozen code must come to that release's snapshots, field by field.
-  `experiments/histories-of-VERSION.patch` makes them.
+  `experiments/histories-of-VERSION.patch` makes them. 3,000 logs of 0.5.0 passed once too.
 - That comparison found one thing that the earlier test, which listed chosen facts, had missed. 0.5.0 forgot the edges' confirmed version at
   each new plan, and the releases before it did not. The converter now always forgets it.
 - What 0.3.0's and 0.4.0's snapshots lacked can still differ between controllers, as it did under 0.5.0: the notes beside a rule, and how far

@@ -21,7 +21,9 @@ before it are kept, so the replica knows exactly what to ask for and when it has
 rolling restart asks for nothing, since its copied windows are whole.
 
 The cost is memory at the collectors, for about 80 s of deltas. Their bound rose from 24 MiB to 160 MiB. A delta is kept for
-five minutes at most, so a minute that a slow exporter holds open for longer still loses its first counts.
+five minutes at most, so a minute that a slow exporter holds open for longer still loses its first counts. A collector that gets 400,000 records a second
+from dual exports made 1.4 MB of deltas a second, so the bound holds 115 s of those. A tier-1's surge is about that, and with flow caches its minutes are
+unsaved for about 140 s. Both cases stay among the known issues.
 
 Real processes took 400,000 records a second at two collectors, and all three replicas were killed for 3 s in a minute's second 52. These are single
 runs of a debug build, on a machine with load averages of 60 to 240, so the times say little.
@@ -36,6 +38,9 @@ The two collectors replayed at different paces, and each change of lead was a [h
 replays were too short to show that. A parcel now waits for the preferred copy as long as that is being replayed. Kept frames had also held their spare capacity.
 
 The check was wrong once in 120 seeds: it asked for records whose datagrams had been lost on the way. It now leaves those seconds out.
+
+A rolling restart had once left a minute 251 records short. 160 seeds now passed that check, half of them with the replicas restarting 1.5 or 4.5 s
+apart and one on an empty disk. None restarted a collector, whose own seconds are partial by design.
 
 ## Two replicas restart
 

@@ -427,6 +427,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is gone")]
+    fn known_issue_a_delta_is_kept_for_as_long_as_a_slow_exporter_holds_its_minute_open() {
+        let mut outbox = outbox();
+        keep(&mut outbox, 0, 0, 1, at(0));
+        outbox.enforce_bounds(at(600));
+        assert_ne!(outbox.stats().bytes, 0, "it is gone");
+    }
+
+    #[test]
     fn a_replica_that_answers_but_skips_a_delta_is_sent_it_again_now_and_then() {
         let mut outbox = outbox();
         (0..2).for_each(|sequence| keep(&mut outbox, 0, sequence, 1, at(0)));
