@@ -11,7 +11,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         // Merging does not look at the checksum, which a fuzzer would not guess.
         let sketch: Option<Sketch> = match control & 1 {
             0 => postcard::from_bytes(bytes).ok(),
-            _ => postcard::from_bytes::<floodwall_convert::Block>(bytes).ok().and_then(|block| block.convert()),
+            _ => {
+                postcard::from_bytes::<floodwall_convert::Block>(bytes).ok().and_then(|block| block.convert())
+            }
         };
         window = Snapshot::ready(window.plus(&Vec::from_iter(&sketch))).under(plan.clone());
     }
