@@ -109,6 +109,7 @@ fn delta(sketch: Sketch) -> Delta {
         first_window: START.epoch(),
         seen_through: START,
         closes: vec![Close {
+            precision_ms: 0,
             epoch: START.epoch(),
             plan: 1,
             total: sketch.total,

@@ -42,6 +42,7 @@ pub fn plans() -> Plans {
         http: String::new(),
         shard,
         key_generation: 0,
+        edge: None,
     };
     let members = vec![
         member("x", Role::Collector, None),
@@ -70,6 +71,7 @@ pub fn sample(dst: IpAddr) -> Sample {
         is_rest: false,
         start: START,
         end: START,
+        slack: Default::default(),
         packets: 900,
         bytes: 90_000,
         rate: 10,

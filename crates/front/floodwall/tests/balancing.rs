@@ -85,6 +85,8 @@ fn a_heavy_row_is_spread_with_no_wrong_count_and_no_lost_filter() {
     assert_eq!(get(&format!("explain/{victim}"))["owner"]["shard"].as_u64(), shard_of(victim));
     block(victim);
     assert_eq!((shard_of(first), &block(first)["installed_at"]), (home, &filter["installed_at"]));
-    assert_eq!(get("rules")["rules"].as_array().unwrap().len(), 2);
+    // A filter comes ahead of its rule's commit.
+    let listed = || get("rules")["rules"].as_array().map(Vec::len).filter(|count| *count > 1);
+    assert_eq!(eventually("the second rule", listed), 2);
     assert!(cluster.command(&["reload"]).status.success());
 }
