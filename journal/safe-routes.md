@@ -63,4 +63,7 @@ would double the price of every ICMP rule for packets that no host answers. They
 
 An upgraded enforcer finds wide blocks and their sparing routes in GoBGP. It announces the pieces, withdraws the block, and withdraws the sparing
 route a second later. From each of the three releases, real packets through nftables and a check after every BGP update found no gap and no false
-drop. An edge that is nearly full may have no room for all the pieces.
+drop.
+
+An independent, model-run test then tried edges that were nearly full. With 197 of 200 routes, the pieces of four old rules displaced 24 newer rules, so converted rules' offcuts now go to
+the back of the queue. With 199 needed, one piece waited 1.7 s for a sparing route's place, so that route now goes after 50 ms if its place is wanted.

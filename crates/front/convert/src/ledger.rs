@@ -13,8 +13,15 @@ use crate::frozen;
 use crate::unchanged::same;
 
 pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
+    // The routes that a rule with holes now takes beyond its widest piece's must displace no other rule.
+    let in_force = |frozen: &frozen::Rule| {
+        let mut rule = rule(frozen);
+        let whole = Filter { except: Vec::new(), ..rule.filter.clone() };
+        floodwall_rules::policy::seniority::succeed(&mut rule.filter, &whole, old.version + 1);
+        rule
+    };
     let by_target = |rules: &BTreeMap<IpNet, Arc<frozen::Rule>>| {
-        BTreeMap::from_iter(rules.iter().map(|(target, old)| (*target, rule(old))))
+        BTreeMap::from_iter(rules.iter().map(|(target, old)| (*target, in_force(old))))
     };
     #[derive(Serialize, serde::Deserialize)]
     struct Steps {

@@ -20,6 +20,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_config::edge::Bgp;
 use floodwall_model::{ClassSet, Filter, Mitigation};
@@ -34,6 +35,9 @@ use self::room::Fitted;
 use self::routes::{Job, Route, Routes};
 use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms};
 use crate::wanted::Filters;
+
+/// How long a sparing route outlasts its block when a filter is waiting for its place.
+const LEAST_SHELTER: Duration = Duration::from_millis(50);
 
 pub(super) struct Speaker {
     settings: Bgp,
@@ -71,6 +75,20 @@ impl Speaker {
             sheltered_at: None,
             has_unicast: true,
         }
+    }
+
+    async fn update(&mut self, terms: Terms<'_>, sheltered: &BTreeSet<IpNet>) -> Result<(), EdgeError> {
+        let may_go = |route: &Route| terms.prune && !sheltered.contains(&route.destination);
+        let changes = changes::between(&self.held, &self.wanted, terms.budget.all, may_go);
+        if !changes.is_empty() {
+            // If the call fails, only the next listing can say what became of these.
+            changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
+            self.is_read = false;
+            self.gobgp.update(&changes).await?;
+            self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+        }
+        self.unsent = self.wanted.keys().filter(|key| !self.held.contains_key(key)).cloned().collect();
+        Ok(())
     }
 
     /// The destinations whose routes must stay for now. GoBGP may be found with a wide block, and a route with no action
@@ -199,16 +217,11 @@ impl Edge for Speaker {
 
     async fn apply(&mut self, terms: Terms<'_>) -> Result<(), EdgeError> {
         let sheltered = self.sheltered();
-        let may_go = |route: &Route| terms.prune && !sheltered.contains(&route.destination);
-        let changes = changes::between(&self.held, &self.wanted, terms.budget.all, may_go);
-        if !changes.is_empty() {
-            // If the call fails, only the next listing can say what became of these.
-            changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
-            self.is_read = false;
-            self.gobgp.update(&changes).await?;
-            self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
+        self.update(terms, &sheltered).await?;
+        if !sheltered.is_empty() && !self.unsent.is_empty() && terms.prune {
+            tokio::time::sleep(LEAST_SHELTER).await;
+            self.update(terms, &BTreeSet::new()).await?;
         }
-        self.unsent = self.wanted.keys().filter(|key| !self.held.contains_key(key)).cloned().collect();
         Ok(())
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Nftables {
     sources: BTreeMap<IpNet, Source>,
     table: Known,
     has_written: bool,
+    /// What has been read and not returned, because the reading was cancelled.
+    drops: Vec<Counted>,
 }
 
 /// A filter's spared ranges, its matches and the cells inside it.
@@ -53,8 +55,8 @@ struct Known {
     limits: BTreeSet<String>,
     /// The chains and limits that are as this process wrote them, each with a digest of its listing if it has had one.
     genuine: BTreeMap<String, Option<u64>>,
-    /// The counters that no rule uses, each with whether its last count has been read.
-    idle: BTreeMap<String, bool>,
+    /// The counters that no rule uses. They go once their last counts have been read.
+    idle: BTreeSet<String>,
     /// The kernel's number for the table, which changes when a ruleset is loaded.
     handle: Option<u64>,
     /// It holds something that no enforcer would have made.
@@ -68,7 +70,16 @@ impl Edge for Nftables {
         // which tables are dormant: it has stray memory in place of their flags.
         nft(&["add", "table", "inet", "floodwall"], "").await?;
         let json = nft(&["--json", "list", "table", "inet", "floodwall"], "").await?;
-        Ok(self.table.read(serde_json::from_slice(&json)?))
+        let idle = std::mem::take(&mut self.table.idle);
+        self.drops.extend(self.table.read(serde_json::from_slice(&json)?));
+        let spent = idle.iter().filter(|name| self.table.counters.contains_key(*name));
+        let script: String = spent.map(|name| format!("delete counter {TABLE} {name}\n")).collect();
+        if !script.is_empty() {
+            // It fails if a foreign rule uses one of them, which the next batch removes.
+            let is_done = nft(&["--file", "-"], &script).await.is_ok();
+            self.table.counters.retain(|name, _| !is_done || !idle.contains(name));
+        }
+        Ok(std::mem::take(&mut self.drops))
     }
 
     fn is_read(&self) -> bool {
@@ -172,7 +183,6 @@ impl Known {
         };
         self.genuine =
             digests.into_iter().filter(is_genuine).map(|(name, digest)| (name, Some(digest))).collect();
-        self.idle = before.idle.into_keys().map(|name| (name, true)).collect();
         drops
     }
 
@@ -202,12 +212,7 @@ impl Known {
             wanted.values().flat_map(|it| it.counters.iter().chain(it.limits.keys())).collect();
         let limits = self.limits.extract_if(.., |name| !used.contains(name));
         script.extend(limits.map(|name| format!("delete limit {TABLE} {name}")));
-        let idle = std::mem::take(&mut self.idle);
-        let spent =
-            self.counters.extract_if(.., |name, _| !used.contains(name) && idle.get(name) == Some(&true));
-        script.extend(spent.map(|(name, _)| format!("delete counter {TABLE} {name}")));
-        self.idle =
-            self.counters.keys().filter(|it| !used.contains(it)).map(|it| (it.clone(), false)).collect();
+        self.idle = self.counters.keys().filter(|name| !used.contains(name)).cloned().collect();
         script
     }
 
@@ -218,10 +223,8 @@ impl Known {
         }
         script.extend([format!("add chain {TABLE} {name} {hook}"), format!("flush chain {TABLE} {name}")]);
         for counter in &chain.counters {
-            self.counters.entry(counter.clone()).or_insert_with(|| {
-                script.push(format!("add counter {TABLE} {counter}"));
-                Volume::ZERO
-            });
+            self.counters.entry(counter.clone()).or_default();
+            script.push(format!("add counter {TABLE} {counter}"));
         }
         for (limit, bps) in &chain.limits {
             // A new limit lets a second's worth through at once, so a genuine one is kept.

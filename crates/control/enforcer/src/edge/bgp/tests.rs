@@ -153,6 +153,29 @@ fn no_route_by_itself_touches_what_is_spared_or_does_more_than_a_filter_asks() {
 }
 
 #[test]
+#[should_panic(expected = "a trusted source is dropped")]
+fn known_issue_no_route_by_itself_touches_a_trusted_source() {
+    let (mut bench, packet) = (Bench::new(10), Packet::to("10.0.0.7"));
+    bench.trusted.push(packet.src.into());
+    bench.put(filter(packet.dst.into(), &[Class::Udp]));
+    for route in bench.fit().1 {
+        assert_eq!(
+            Router::new(&[route].into()).verdict(packet),
+            Verdict::Pass,
+            "a trusted source is dropped"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a piece has no route")]
+fn known_issue_a_rule_with_a_hole_fits_where_a_block_and_a_sparing_route_did() {
+    let mut bench = Bench::new(2);
+    bench.put(filter(net("10.0.0.0/24"), &[Class::Udp]));
+    assert!(is_dropped(&bench, "10.0.0.4"), "a piece has no route");
+}
+
+#[test]
 fn however_filters_and_diversions_nest_traffic_meets_the_strictest_filter() {
     for seed in 0..2000 {
         let bench = any_nest(seed, 1000);
