@@ -78,6 +78,7 @@ The 10 ms on subnets were not traced. The likely cause is that a short flow now 
 - **A flood's age from its median arrival.** Behind caches that is half a second short, and 30 of 150 carpets were late. It now goes by the median lag.
 - **Judging on what has arrived, as if caches held nothing.** One host flood in 150 got its subnet. A flow now counts as unseen for half a second even then.
 - **Trusting a past of a quarter second.** The search for the onset picks the quarter in which TCP was unlucky, and TCP then looks new.
+- **Timing the deadline by a running total alone.** A flood that a restart had cut short then counted as lasting, and 16 of 600 new networks got too wide a rule. The total must now keep up from both ends, which leaves 4.
 
 It is not shorter: about 1,080 lines replace about 1,050. The hope had been to save 400.
 
@@ -85,7 +86,10 @@ It is not shorter: about 1,080 lines replace about 1,050. The hope had been to s
 
 - **Hosts behind an unknown cache.** 24 hosts each get 0.26 of their limit through a prompt router. That is a carpet at twice the subnet's limit, and it is owed a rule
   with no wait for an exporter that has carried none of the subnet. If such an exporter holds 1.54 more for each host, the records are the same until it exports. The carpet's side is taken.
-- **A weak flood with no past.** Just after all of its collectors restart, a host has TCP at 0.75 and UDP at 0.6. Either may be the flood, and one must be blocked. UDP is taken.
-  The 7 in the last row of the first table are of this kind.
 - **Unlucky host floods.** Four hosts whose samples come at 1.6 times a limit worth 20 cannot be proved in 2.6 s, whatever their rate on the wire. With the subnet's own traffic
   they hold it at twice its limit, which is owed a block. The manual gives the rates.
+
+## What is left
+
+Just after all of its collectors restart, a host has no past in the alarm lane. The 7 in the last row of the first table are of that kind. The replica's windows still hold that past,
+and the choice does not use them.

@@ -39,8 +39,11 @@ fn floods_on_single_addresses_get_no_wider_rule_when_half_is_in_a_cache_that_not
 /// A wide rule waits only for exporters that have carried its target, and until this one exports, the two send the same records.
 #[test]
 fn host_floods_that_are_mostly_in_a_cache_which_nothing_shows_are_blocked_as_the_carpet_that_they_equal() {
-    let [carpet, hosts] = [0.0, 1.54].map(|cached| subnet_blocked_after(0.0, 24, [0.26, cached], 999));
-    assert!(carpet == hosts && carpet.is_some_and(|[_, blocked]| blocked < 700), "{carpet:?}, {hosts:?}");
+    for (count, prompt) in [(12, 0.51), (24, 0.26)] {
+        let [carpet, hosts] =
+            [0.0, 1.54].map(|cached| subnet_blocked_after(0.0, count, [prompt, cached], 999));
+        assert!(carpet == hosts && carpet.is_some_and(|[_, blocked]| blocked < 700), "{carpet:?}, {hosts:?}");
+    }
 }
 
 #[test]

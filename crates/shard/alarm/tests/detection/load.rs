@@ -182,3 +182,14 @@ fn a_replica_that_is_ten_seconds_behind_gives_up_all_but_the_last_three() {
     assert_eq!(targets(&blocked), ["10.1.2.3/32"]);
     assert_eq!(shard.detector.has_heard(0, START.epoch() + 3), Some(false));
 }
+
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_busy_collector_adds_up_a_burst_whose_halves_arrive_five_million_records_apart() {
+    let rows = vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])];
+    let mut shard = Shard::with_collectors(rows, 1);
+    shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 250e6, 0..22_000);
+    shard.send(&victim(), Udp, 75, 1000..2000);
+    shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
+    assert!(!shard.play().is_empty(), "missed");
+}

@@ -247,11 +247,19 @@ fn table() {
             sums[usize::from(worth >= 100)].iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
         }
         let mut pairs = sums.as_flattened().iter().zip(most.as_flattened());
-        println!("{} {sums:?}", pairs.all(|(sum, most)| sum <= most));
+        println!("{restarted} restarted: {sums:?}");
+        assert!(pairs.all(|(sum, most)| sum <= most));
     }
 }
 
 #[test]
 fn a_weak_flood_takes_no_innocent_protocol_when_all_collectors_have_lost_its_past() {
     assert_eq!(cases(6)[12].play(0..300).innocent_taken, 0, "an innocent protocol was taken");
+}
+
+#[test]
+#[should_panic(expected = "an innocent protocol")]
+fn known_issue_a_weak_flood_takes_an_innocent_protocol_once_in_a_thousand_at_most_with_no_past() {
+    let taken = [11, 12].map(|nth| cases(6)[nth].play(10_000..11_000).innocent_taken);
+    assert!(taken[0] + taken[1] <= 2, "an innocent protocol was taken {taken:?} times");
 }

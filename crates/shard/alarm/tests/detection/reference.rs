@@ -91,10 +91,11 @@ fn left(network: &Network, target: IpNet, streams: &[Stream], rules: &BTreeMap<I
 
 /// Plays the network that `draw` makes of each seed, and gathers what `judge` finds wrong.
 fn check<T>(
+    seeds: Range<u64>,
     draw: impl Fn(&mut SmallRng) -> (Network, T),
     judge: impl Fn(&Network, T, &Outcome) -> Option<String>,
 ) {
-    let faults = seeds().filter_map(|seed| {
+    let faults = seeds.filter_map(|seed| {
         let (network, drawn) = draw(&mut SmallRng::seed_from_u64(seed));
         let outcome = network.play(END);
         let streams = network
@@ -138,7 +139,7 @@ fn a_flood_that_one_router_shows_is_stopped_in_time_whatever_other_traffic_is_ad
         }
         (network, (target, flood))
     };
-    check(draw, |network, (target, flood), outcome| {
+    check(seeds(), draw, |network, (target, flood), outcome| {
         let rules = outcome.rules_at(ONSET + flood.router.lag_ms + DEADLINE_MS);
         let left = left(network, target, &[flood], &rules);
         (left > 1.0).then(|| format!("{left:.2} times the limit of {target} gets through"))
@@ -165,7 +166,7 @@ fn floods_on_single_addresses_get_those_and_their_own_protocol_and_no_more() {
         }
         (network, (victims, class))
     };
-    check(draw, |network, (victims, class), outcome| {
+    check(seeds(), draw, |network, (victims, class), outcome| {
         let right: BTreeMap<IpNet, ClassSet> =
             victims.iter().map(|victim| ((*victim).into(), ClassSet::from(class).as_matched())).collect();
         let wide =
@@ -200,7 +201,7 @@ fn a_carpet_gets_one_rule_for_its_own_protocol() {
         }
         (network, (target, class))
     };
-    check(draw, |_, (target, class), outcome| {
+    check(seeds(), draw, |_, (target, class), outcome| {
         let right = [(target, ClassSet::from(class).as_matched())].into();
         (outcome.rules_at(END) != right).then(|| format!("{:?} are blocked", outcome.rules_at(END)))
     });
@@ -248,18 +249,17 @@ fn floods_on_single_addresses_get_no_wider_rule_behind_caches_of_one_second() {
         flood_hosts(&mut network, &routers, count, *[2.05, 2.05, 3.0].choose(rng).unwrap(), 6000);
         (network, count)
     };
-    check(draw, only_hosts);
+    check(seeds(), draw, only_hosts);
     let with_unseen_caches = |rng: &mut SmallRng| {
         let (mut network, count) = draw(rng);
         let ordinary = network.streams.iter_mut().filter(|it| it.class == Tcp);
         ordinary.for_each(|it| it.router.cache = Cache::None);
         (network, count)
     };
-    check(with_unseen_caches, only_hosts);
+    check(seeds(), with_unseen_caches, only_hosts);
 }
 
-#[test]
-fn floods_on_single_addresses_get_no_wider_rule_when_a_collector_restarts_as_they_begin() {
+fn check_restarts(seeds: Range<u64>) {
     let draw = |rng: &mut SmallRng| {
         let ((mut network, mut routers), count) = (any_cached_network(rng), *[3, 10].choose(rng).unwrap());
         routers.iter_mut().for_each(|router| router.cache = Cache::None);
@@ -269,11 +269,22 @@ fn floods_on_single_addresses_get_no_wider_rule_when_a_collector_restarts_as_the
             (from..from + rng.random_range(40..700), rng.random_range(0..2) * rng.random_range(0..700));
         (network, count)
     };
-    check(draw, only_hosts);
+    check(seeds, draw, only_hosts);
 }
 
 #[test]
-fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_its_routers_caches() {
+fn floods_on_single_addresses_get_no_wider_rule_when_a_collector_restarts_as_they_begin() {
+    check_restarts(seeds());
+    check_restarts(1041..1042);
+}
+
+#[test]
+#[should_panic(expected = "1 are wrong")]
+fn known_issue_slow_host_floods_that_lose_half_to_a_restart_get_no_wider_rule() {
+    check_restarts(1218..1219);
+}
+
+fn check_deadlines(seeds: Range<u64>) {
     let draw = |rng: &mut SmallRng| {
         let (mut network, routers) = any_cached_network(rng);
         let load = rng.random_range(0.9..if network.row.limits.host.pps > 20_000 { 1.3 } else { 2.0 });
@@ -281,7 +292,7 @@ fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_i
         let floods = flood_hosts(&mut network, &routers, count, load, *[2000, 6000].choose(rng).unwrap());
         (network, floods)
     };
-    check(draw, |network, floods, outcome| {
+    check(seeds, draw, |network, floods, outcome| {
         let first = floods.iter().flat_map(Stream::records).map(|(arrival, _)| arrival).min().unwrap();
         let left = left(network, net("10.0.17.0/24"), &floods, &outcome.rules_at(first + DEADLINE_MS));
         let is_prompt = network.streams.iter().all(|it| matches!(it.router.cache, Cache::None));
@@ -292,7 +303,17 @@ fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_i
 }
 
 #[test]
-fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
+fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_its_routers_caches() {
+    check_deadlines(seeds());
+}
+
+#[test]
+#[should_panic(expected = "1 are wrong")]
+fn known_issue_what_host_rules_leave_of_a_subnets_flood_is_stopped_in_time() {
+    check_deadlines(1364..1365);
+}
+
+fn check_mixes(seeds: Range<u64>) {
     let draw = |rng: &mut SmallRng| {
         let worth = *[100, 200, 1000].choose(rng).unwrap();
         let mut network = Network::new(row("10.0.0.0/16", [worth, worth, 1 << 20]));
@@ -315,7 +336,7 @@ fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
         }
         (network, target)
     };
-    check(draw, |network, target, outcome| {
+    check(seeds, draw, |network, target, outcome| {
         let floods = network.streams.iter().filter(|it| it.during.start == ONSET);
         let right = floods.map(|it| it.class).collect::<ClassSet>().as_matched();
         let wrong = outcome
@@ -326,4 +347,15 @@ fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
         // What is only just over the limit takes longer than that to be told from chance.
         (wrong.is_some() || left > 1.05).then(|| format!("{wrong:?} is wrong, and {left:.2} gets through"))
     });
+}
+
+#[test]
+fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
+    check_mixes(seeds());
+}
+
+#[test]
+#[should_panic(expected = "1 are wrong")]
+fn known_issue_what_a_first_rule_leaves_just_over_the_limit_is_stopped_in_time() {
+    check_mixes(1213..1214);
 }

@@ -18,8 +18,8 @@ use crate::detector::proof::{Proof, evidence, flooded_until, is_left, prove, sec
 use crate::detector::series::{Amount, Condensed, Piece, Series, Share, Slice, extent, units};
 use crate::{SECOND, bits_of};
 
-/// A flood has a deadline if it keeps to this load for so many slices, and never falls further behind than this much of a
-/// second at the limit. Behind flows of one second, no more of two seconds has arrived in time.
+/// A flood has a deadline if it keeps to this load for so many slices, and from either end never falls further behind than this
+/// much of a second at the limit. Behind flows of one second, no more of two seconds has arrived in time.
 const TWICE: (f64, Slice, f64) = (2.0, 3 * SECOND / 2, 0.12);
 
 /// The targets of one width inside a wide one.
@@ -123,7 +123,12 @@ impl<'a> Flood<'a> {
                 >= load * seconds(slices) - behind
         };
         let mut onsets = series.range.start..=latest.min(series.range.end - length);
-        onsets.rfind(|onset| (1..=length).all(|slices| keeps_up(*onset, slices))).map(|onset| onset + length)
+        onsets
+            .rfind(|onset| {
+                (1..=length)
+                    .all(|slices| keeps_up(*onset, slices) && keeps_up(onset + length - slices, slices))
+            })
+            .map(|onset| onset + length)
     }
 
     /// What the narrower targets that are flooded or suspect leave, and the suspect pieces.
