@@ -63,6 +63,7 @@ the sketch. The files follow the data's path.
 - [A preview and a suggestion that say only what is known](preview.md)
 - [What requests may hold together](request-memory.md)
 - [Vetoes and assents](vetoes.md)
+- [Controllers in a storm of rules](storms.md)
 - [Hooks: where delivery is remembered](hooks.md)
 - [Feeding fifty dashboards](dashboard.md)
 - [Unknown is not zero](screens.md)
