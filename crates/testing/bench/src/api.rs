@@ -18,6 +18,8 @@ use ureq::Agent;
 use crate::deadline::joined;
 
 const ANSWER_MAX: u64 = 256 << 20;
+/// A storm's rules are over 100 MB of JSON, and without them no block can be judged.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 const NODES_AN_ASKER: usize = 12;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -81,8 +83,17 @@ impl Api {
     /// A GET, or with a body a POST. Anything but success is an error.
     pub(crate) fn call(&self, node: &Node, path: &str, body: Option<&Value>) -> Result<String> {
         let (url, bearer) = (format!("{}{path}", node.http), format!("Bearer {}", self.token));
+        let is_listing = path.ends_with("/rules") || path.ends_with("/filters");
+        let timeout = Some(if is_listing { LISTING_TIMEOUT } else { Self::TIMEOUT });
         let answer = match body {
-            None => self.agent.get(&url).header("Authorization", bearer).call(),
+            None => self
+                .agent
+                .get(&url)
+                .config()
+                .timeout_global(timeout)
+                .build()
+                .header("Authorization", bearer)
+                .call(),
             Some(body) => {
                 let request = self.agent.post(&url).header("Authorization", bearer);
                 request.content_type("application/json").send(body.to_string())

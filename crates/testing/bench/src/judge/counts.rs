@@ -4,7 +4,7 @@
 //! all. In a complete window, none may be under the truth either, and no row may be absent.
 //!
 //! A router's stall moves records into the windows next door, which then are not complete. So in a run with a stall, such
-//! windows are judged together: the totals of each stretch of them may not pass its truth.
+//! windows are judged together: the totals of each stretch of them may not pass its truth, and nor may any row.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
@@ -24,6 +24,8 @@ use crate::{Outage, Recording};
 const REPLAYS_AT_ONCE: usize = 8;
 /// A record that is sent later than this may count in the next window.
 const STALL_MS: u64 = 50;
+/// By which a window says that an exporter has stalled.
+const STALL_WORDS: [&str; 4] = ["stall", "delay", "silent", "clock"];
 
 #[derive(Default)]
 struct Findings {
@@ -32,11 +34,13 @@ struct Findings {
 }
 
 impl Findings {
-    fn check_stretches(&mut self, totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) {
+    /// Returns the stretches.
+    fn check_stretches(&mut self, totals: &BTreeMap<Epoch, Bounds>, seen: &Observations) -> Vec<Vec<Epoch>> {
         let latest: BTreeMap<_, _> = seen.answers.iter().map(|it| (it.window.epoch, &it.window)).collect();
         let is_complete = |epoch: &Epoch| latest.get(epoch).is_some_and(|it| it.status == Status::Complete);
         let epochs = Vec::from_iter(totals.keys().copied().filter(|epoch| !is_complete(epoch)));
-        for stretch in epochs.chunk_by(|epoch, next| epoch + 1 == *next) {
+        let stretches = Vec::from_iter(epochs.chunk_by(|epoch, next| epoch + 1 == *next).map(Vec::from));
+        for stretch in &stretches {
             let (windows, mut truth) =
                 (stretch.iter().filter_map(|epoch| latest.get(epoch)), Bounds::default());
             stretch.iter().for_each(|epoch| truth += totals[epoch]);
@@ -45,6 +49,7 @@ impl Findings {
                 self.check(first, &key, windows.map(|window| window.total).sum(), truth, Count::ZERO);
             }
         }
+        stretches
     }
 
     fn check(&mut self, window: &Window, key: &str, shown: Count, truth: Bounds, slack: Count) {
@@ -73,7 +78,10 @@ pub(super) fn judge(
     let is_disturbed = |window: &Window| {
         has_stalled
             && window.status != Status::Complete
-            && window.missing.iter().any(|it| it.kind == "exporter")
+            && window
+                .missing
+                .iter()
+                .any(|it| it.kind == "exporter" && STALL_WORDS.iter().any(|word| it.reason.contains(word)))
     };
     let unanswered = seen.unanswered.iter().map(|(_, error)| error.clone()).collect();
     let mut score = CountScore { unanswered, ..CountScore::default() };
@@ -91,7 +99,7 @@ pub(super) fn judge(
             score.completed_later += u64::from(window.status == Status::Complete);
             continue;
         }
-        audits.entry(window.epoch).or_default().extend((!is_disturbed(window)).then_some(answer));
+        audits.entry(window.epoch).or_default().push(answer);
         if answer.question == Question::Protocols && steady.contains(&window.epoch) {
             score.complete_windows += u64::from(window.status == Status::Complete);
             if window.status != Status::Complete {
@@ -108,9 +116,7 @@ pub(super) fn judge(
             }
         }
     }
-    if has_stalled {
-        findings.check_stretches(totals, seen);
-    }
+    let stretches = if has_stalled { findings.check_stretches(totals, seen) } else { Vec::new() };
     score.windows = steady.count() as u64;
 
     let audits: Vec<_> = audits.into_iter().filter(|(_, answers)| answers.len() > 1).collect();
@@ -118,7 +124,13 @@ pub(super) fn judge(
         thread::scope(|scope| {
             let replays: Vec<_> = batch
                 .iter()
-                .map(|(epoch, answers)| scope.spawn(|| audit(world, truth, *epoch, answers)))
+                .map(|(epoch, answers)| {
+                    let may_borrow = answers.iter().any(|answer| is_disturbed(&answer.window));
+                    let stretch = stretches.iter().find(|stretch| may_borrow && stretch.contains(epoch));
+                    scope.spawn(move || {
+                        audit(world, truth, *epoch, stretch.map_or(&[], Vec::as_slice), answers)
+                    })
+                })
                 .collect();
             for replay in replays {
                 let more = joined(replay);
@@ -146,14 +158,27 @@ pub(super) fn judge(
     score
 }
 
-fn audit(world: &World, truth: &Truth, epoch: Epoch, answers: &[&Answer]) -> Findings {
+/// The window may hold the records of any other in its `stretch`.
+fn audit(world: &World, truth: &Truth, epoch: Epoch, stretch: &[Epoch], answers: &[&Answer]) -> Findings {
     let mut findings = Findings::default();
-    let all = truth.tally(world, epoch, None);
+    let tally = |protocol| {
+        let mut all = truth.tally(world, epoch, protocol);
+        for other in stretch.iter().filter(|other| **other != epoch) {
+            let other = truth.tally(world, *other, protocol);
+            other.hosts.into_iter().for_each(|(key, it)| all.hosts.entry(key).or_default().high += it.high);
+            other
+                .protocols
+                .into_iter()
+                .for_each(|(key, it)| all.protocols.entry(key).or_default().high += it.high);
+        }
+        all
+    };
+    let all = tally(None);
     for Answer { question, window, .. } in answers {
         let slack = window.total.map(|total| total / 1000);
         let mut expected = match question {
             Question::Counts(None) => of_targets(&all, window),
-            Question::Counts(protocol) => of_targets(&truth.tally(world, epoch, *protocol), window),
+            Question::Counts(protocol) => of_targets(&tally(*protocol), window),
             Question::Protocols | Question::Again => {
                 all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect()
             }

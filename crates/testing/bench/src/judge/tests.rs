@@ -227,14 +227,17 @@ fn an_outage_excuses_no_block_that_was_overdue_before_it_and_no_silence_that_it_
 #[test]
 fn a_stall_may_move_records_to_the_next_partial_window_but_not_double_them() {
     let stalled = |worst_delay_ms| Pace { worst_delay_ms, ..Pace::default() };
-    let missing = || vec![Lack { kind: "exporter".into(), name: String::new(), reason: String::new() }];
-    let with_a_high_row = |pace| {
+    let missing = || vec![Lack { kind: "exporter".into(), name: String::new(), reason: "stalled".into() }];
+    let with_a_high_row = |pace, times: u64| {
         judged_at(pace, &[], |seen, _| {
             let window = hosts(seen);
-            (window.status, window.missing, window.rows[0].records) = (Status::Partial, missing(), 5000);
+            (window.status, window.missing, window.rows[0].records) =
+                (Status::Partial, missing(), times * window.rows[0].records);
         })
     };
-    assert_eq!([0, 2000].map(|ms| with_a_high_row(stalled(ms)).passed()), [false, true]);
+    let verdicts =
+        [(0, 2), (2000, 2), (2000, 20)].map(|(ms, times)| with_a_high_row(stalled(ms), times).passed());
+    assert_eq!(verdicts, [false, true, false]);
     let with_tenths = |tenths: [u64; 2]| {
         judged_at(stalled(2000), &[], |seen, _| {
             let (last, total) = (hosts(seen).epoch, hosts(seen).total);
