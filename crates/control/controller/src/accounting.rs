@@ -110,15 +110,25 @@ impl Task {
             let (is_count_due, queued, mut lines) = (first.is_none(), inputs.len(), 0);
             for input in first.into_iter().chain(std::iter::from_fn(|| inputs.try_recv().ok()).take(queued)) {
                 lines += input.lines();
-                self.waiting.fetch_sub(input.lines(), Relaxed);
                 self.enter(input)?;
                 if lines >= LINES_AT_ONCE {
                     lines = 0;
                     yield_now().await;
                 }
             }
+            let (began, mut room) = (self.handle.0.clock.instant(), 0_isize);
             while is_count_due && !self.count()? {
                 yield_now().await;
+                // Each second brings every rule up again, so a slow count never ends. Entering then takes turns with it.
+                if self.handle.0.clock.instant() - began > COUNT_EVERY {
+                    room = room.min(0) + LINES_AT_ONCE as isize;
+                }
+                while room > 0
+                    && let Ok(input) = inputs.try_recv()
+                {
+                    room -= input.lines() as isize;
+                    self.enter(input)?;
+                }
             }
         }
     }
@@ -128,6 +138,7 @@ impl Task {
     }
 
     fn enter(&mut self, input: Input) -> Option<()> {
+        self.waiting.fetch_sub(input.lines(), Relaxed);
         let (plan, clock, net) = (self.plan()?, &self.handle.0.clock, &self.handle.0.net);
         let (mut account, now, instant) = (self.handle.account(), clock.now(), clock.instant());
         self.counts.handle_time(&mut account, &plan, now, instant);
@@ -176,6 +187,10 @@ impl Task {
         };
         let mut counted = self.counts.poll(&mut account, ATTACKS_AT_ONCE, context);
         drop((state, account));
+        // Readings that wait here, or were shed here, have not been forgotten by the replicas.
+        if self.waiting.load(Relaxed) > MOST_WAITING / 4 {
+            counted.unread.clear();
+        }
         for (target, carriers) in std::mem::take(&mut counted.unread) {
             let message = Message::Carriers(vec![(target, carriers)]);
             plan.replicas(plan.shard_for(target).unwrap_or(0))
