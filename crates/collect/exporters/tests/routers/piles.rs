@@ -235,6 +235,18 @@ fn windows_are_complete_behind_three_uneven_turns_a_second() {
     replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
 }
 
+/// The turns are those of steady traffic that was held over, which must block nobody.
+#[test]
+#[should_panic(expected = "missed")]
+fn known_issue_a_burst_of_one_second_is_blocked_after_a_thin_turn() {
+    let is_blocked = |before| {
+        let turns = [(14_000, 0, before), (15_000, 740, 0), (16_000, 0, 370), (17_000, 0, 370)];
+        blocked_at(evidence(&replay(1_000, even(14, 0, 370).chain(turns))), 740.0 / 1.5).is_some()
+    };
+    assert!(is_blocked(370));
+    assert!(is_blocked(1), "missed");
+}
+
 #[test]
 fn a_datagram_of_counters_between_two_turns_hides_no_flood() {
     for after in (50..1_000).step_by(20) {

@@ -58,6 +58,9 @@ replay! {
     a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755);
     windows_after_a_stream_thins_are_complete: check_flood_after_flood(158);
     a_steady_caches_records_are_evidence: check_steady_records(20_303);
+    known_issue_a_steady_caches_records_are_evidence_when_they_are_few: check_steady_records(20_812) => "was doubted";
+    known_issue_three_quarters_is_not_blocked_22000719: check_three_quarters(22_000_719) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_22019602: check_three_quarters(22_019_602) => "blocked at";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }

@@ -1,5 +1,7 @@
 //! What slack holds and what it costs, and the innocent traffic and floods that send the same turns.
 
+use std::collections::VecDeque;
+
 use floodwall_exporters::{Exporters, Settings};
 use floodwall_flow::{Decoder, Format};
 use floodwall_model::Time;
@@ -109,6 +111,26 @@ fn two_turns_that_are_held_over_equal_a_steady_agents_flood_which_is_blocked() {
     let flood = turns(|now| [victim(now), 0], |_| i64::MAX);
     assert_eq!(flood, turns(|_| [300, 0], |at| if [14_000, 15_000].contains(&at) { 1 } else { i64::MAX }));
     assert!(is_blocked(flood, 400.0));
+}
+
+#[test]
+fn a_queue_that_drains_with_no_pause_equals_a_flood_that_moves_to_its_host_and_is_blocked() {
+    // The agent sends at most 1,200 samples a second, in order. Each is the victim's or not.
+    let (mut queue, mut innocent) = (VecDeque::new(), Vec::new());
+    for at in (3_000..22_000).step_by(1_000) {
+        let others = if (9_000..=12_000).contains(&at) { 5 } else { 0 };
+        queue.extend((0..300).flat_map(|_| (0..=others).map(|nth| nth == 0)));
+        let sent: Vec<_> = queue.drain(..queue.len().min(1_200)).collect();
+        let victims = sent.iter().filter(|is_victims| **is_victims).count() as i64;
+        innocent.push((at, victims, sent.len() as i64 - victims));
+    }
+    let moving = |now| match now {
+        8_000..14_000 => [200, 1_000],
+        14_000..15_000 => [900, 0],
+        _ => [300, 0],
+    };
+    assert_eq!(innocent, turns(moving, |_| i64::MAX));
+    assert!(is_blocked(innocent, 400.0));
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl Trial {
             let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
             [*window, time / 1_000]
                 .iter()
-                .any(|it| off > allowed && is_complete(it) && off > rig.precisions[it])
+                .any(|it| off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550))
         });
         self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
 
