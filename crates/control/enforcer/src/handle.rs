@@ -63,6 +63,11 @@ impl Handle {
         self.count_posted(drops)
     }
 
+    /// Has a simulated edge play one that can neither count nor export its drops.
+    pub fn hide_drops(&self) {
+        self.installed().plays_blind = true;
+    }
+
     fn count_posted(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.count_drops(
             self.by_filter(drops).into_iter().map(|(target, dropped)| (target, Scope::WHOLE, dropped)),

@@ -62,6 +62,8 @@ pub(crate) struct Installed {
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
     pub(crate) counters: Counters,
+    /// A simulated edge plays one that can neither count nor export its drops.
+    pub(crate) plays_blind: bool,
 }
 
 impl Installed {
@@ -188,7 +190,7 @@ impl Installed {
     /// Whatever the edge drops for a rule, under whatever target, counts for that rule or is listed as uncounted.
     fn drops(&mut self, second: Drops, instant: Instant, wanted: &Wanted) -> Drops {
         let is_old = |posted_at: Option<Instant>| posted_at.is_none_or(|at| instant - at > POSTED_WITHIN);
-        let hides_drops = self.binding.settings.hides_drops() && is_old(self.posted_at);
+        let hides_drops = (self.binding.settings.hides_drops() || self.plays_blind) && is_old(self.posted_at);
         let hides_diverted = self.binding.settings.hides_diverted() && is_old(self.scrubber_posted_at);
         let is_hidden =
             |it: &&Entry| hides_drops || (hides_diverted && it.filter.step() == Mitigation::Divert);

@@ -1,10 +1,17 @@
-//! Seeds in which a rule or a filter once went too early, or too late.
+//! The first sieges, and seeds in which a rule or a filter once went too early, or too late.
 
-use floodwall_simulator::run;
+use floodwall_simulator::{FIRST_SIEGE, run, run_many};
 
 #[track_caller]
 fn assert_holds(seed: u64) {
     assert_eq!(run(seed).violations, [], "seed {seed}");
+}
+
+#[test]
+fn every_end_and_every_record_of_the_first_sieges_agrees_with_the_true_traffic() {
+    let batch =
+        run_many(FIRST_SIEGE..FIRST_SIEGE + 48, std::thread::available_parallelism().map_or(1, usize::from));
+    assert!(batch.failures.is_empty() && batch.counters["ends under faults"] > 100, "{batch}");
 }
 
 #[test]

@@ -335,13 +335,16 @@ fn a_flood_behind_an_edge_that_cannot_count_keeps_one_rule_and_is_looked_at_ever
     assert_eq!(rig.ledger.history().count(), 0);
 }
 
-/// Such a flood and its end look the same, so this cannot hold together with the next test.
+/// Such an edge gives the same reports for a flood that lasts and for one that is over, so only a look tells them apart.
 #[test]
-#[should_panic(expected = "the flood got through")]
-fn known_issue_a_lasting_flood_behind_an_edge_that_hides_its_drops_stays_blocked() {
+fn a_lasting_flood_behind_an_edge_that_hides_its_drops_keeps_its_rule_and_is_blocked_again_by_its_first_proof()
+ {
     let mut rig = Rig::flooded();
+    let id = rig.rule(VICTIM).id().clone();
     rig.pass(1790, &uncounted());
-    assert_eq!(rig.turns(VICTIM, &uncounted()), None, "the flood got through");
+    assert!(matches!(rig.turns(VICTIM, &uncounted()), Some(10..=15)));
+    rig.hear(rig.crossing(VICTIM, Class::Udp));
+    assert_eq!(Vec::from_iter(rig.provisional().into_iter().map(|filter| filter.rule_id)), [id]);
 }
 
 #[test]

@@ -79,3 +79,40 @@ pub(super) fn weigh<'a>(
         causes,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::window::Lack;
+
+    const SILENT: Kind = Kind::Gap { part: 1.0, lag: None, is_too_slow: false };
+
+    /// Forty routers have carried equal parts of a flood, which ended in second 0.
+    fn lacking(routers: std::ops::Range<u16>, kind: Kind, epoch: Epoch) -> Option<f32> {
+        let carriers = Carriers { exporters: (0..40).collect(), peaks: [1, 40], ..Carriers::default() };
+        let absent =
+            |router| Absence { sender: (0, Some(router)), kind, lack: Lack::Alone, is_counted: false };
+        weigh(Vec::from_iter(routers.map(absent)).iter().enumerate(), (Some(&carriers), 0), [epoch; 2])
+            .lacking
+    }
+
+    #[test]
+    fn a_flood_that_has_many_routers_waits_for_no_other() {
+        assert_eq!([99..100, 39..40].map(|awaited| lacking(awaited, Kind::Awaited, 5)), [Some(0.0), None]);
+    }
+
+    #[test]
+    fn loss_at_every_router_stands_for_no_more_than_its_part_of_the_flood() {
+        let lost = Kind::Gap { part: 0.5, lag: None, is_too_slow: false };
+        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 5)), [Some(0.0125), Some(0.5)]);
+    }
+
+    #[test]
+    fn ten_minutes_after_a_flood_its_silent_routers_hold_it_only_if_they_are_half() {
+        assert_eq!(lacking(0..1, SILENT, DOUBTED_SECONDS - 1), None);
+        assert_eq!(
+            [0..19, 0..20].map(|routers| lacking(routers, SILENT, DOUBTED_SECONDS)),
+            [Some(0.0), None]
+        );
+    }
+}

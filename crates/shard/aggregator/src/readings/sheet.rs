@@ -63,7 +63,9 @@ impl<'a> Sheet<'a> {
             Some(_) if flood.doubted.contains(&epoch) => flood.doubted.remove(epoch..epoch + 1),
             Some(_) => {}
         }
-        let has_all_alarms = is_watched && !self.absences.iter().any(|it| it.is_counted);
+        let has_all_alarms = is_watched
+            && !sources.detector.has_forgotten(target, epoch)
+            && !self.absences.iter().any(|it| it.is_counted);
         if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
             let lacking =
                 weigh(absences().filter(|(_, it)| !it.is_counted), flood.known(), [epoch, sources.epoch])

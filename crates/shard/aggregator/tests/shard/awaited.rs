@@ -212,3 +212,16 @@ async fn an_alert_waits_for_a_caches_first_record_of_its_flood() {
     shard.run(65.0).await;
     assert!((4..64).all(|ago| shard.lacking(ago).is_none()), "nothing holds its alert");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alerts_second_is_whole_though_a_part_of_it_comes_after_its_proof_is_forgotten() {
+    let mut shard = waiting_for(ROUTER, 40, 0).await;
+    shard.collectors[0].flood = 0;
+    let at = shard.world.now().plus_ms(-1500);
+    shard.run(30.0).await;
+    shard.collectors[0].add(crate::harness::victim().addr(), at, 100);
+    shard.run(20.0).await;
+    let seen =
+        shard.account.second(crate::harness::victim(), at.epoch()).seen(floodwall_model::ClassSet::ALL);
+    assert_eq!((seen.least.packets, seen.is_exact()), (FLOOD + 100, true));
+}

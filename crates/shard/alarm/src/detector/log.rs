@@ -42,6 +42,8 @@ pub(super) struct Log {
     /// In the order of their prefixes.
     past: Vec<Past>,
     folds: u8,
+    /// Some of the past before this slice has been forgotten early.
+    pub(super) forgot_before: Option<Slice>,
 }
 
 impl Log {
@@ -97,7 +99,8 @@ impl Log {
 
     /// Forgets the past of all that lies inside a prefix.
     pub(super) fn forget(&mut self, prefix: IpNet) {
-        self.past.retain(|past| !prefix.contains(&past.to));
+        let forgotten = self.past.extract_if(.., |past| prefix.contains(&past.to));
+        self.forgot_before = self.forgot_before.max(forgotten.map(|past| past.end).max());
     }
 
     /// Moves the oldest of the recent pieces to the past, where each goes under the prefix that `part_of` gives. Call it

@@ -184,6 +184,14 @@ impl Detector {
         })
     }
 
+    /// Whether a second's readings lack the past of a flood that is over, which no later proof may rest on.
+    pub fn has_forgotten(&self, target: IpNet, epoch: Epoch) -> bool {
+        self.tree
+            .nodes
+            .get(&target)
+            .is_some_and(|node| node.log.forgot_before > Some(self.slices_of(epoch).start))
+    }
+
     /// The first second that is kept in which a target was over a limit.
     pub fn onset(&self, target: IpNet) -> Option<Epoch> {
         let (row, oldest) = (self.plan.customers.row_around(target)?, self.slice(self.now) - HORIZON);

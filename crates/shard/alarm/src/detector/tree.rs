@@ -311,7 +311,11 @@ impl Tree {
         };
         let logs = self.logs(target, row).filter(|(prefix, node)| !stays(*prefix, node));
         for prefix in logs.map(|(prefix, _)| prefix).collect::<Vec<_>>() {
-            self.nodes.entry(prefix).and_modify(|node| node.log.forget(target));
+            self.nodes[&prefix].log.forget(target);
+            let before = self.nodes[&prefix].log.forgot_before;
+            self.nodes
+                .entry(target)
+                .and_modify(|node| node.log.forgot_before = node.log.forgot_before.max(before));
         }
     }
 }

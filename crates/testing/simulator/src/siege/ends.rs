@@ -166,6 +166,7 @@ impl Case<'_> {
             on.limit.load(truth.sum(epoch, |it| surely(it) || could_count(it)) + twice) > LOADS[0]
         });
         could_be_over
+            || (!self.rule.is_alert() && self.siege.script.edges.contains(&EdgeKind::Hides))
             || self.troubles_in(epoch).any(|(healed, trouble)| {
                 is_of("controller", trouble)
                     || is_of("aggregator", trouble)

@@ -78,8 +78,9 @@ impl Routers {
                 let router = stream.routers[lot % stream.routers.len()];
                 let (kind, dropped_by) = (script.edges[router], self.routers[router].filter_for(host, class));
                 let is_exported = dropped_by.is_none() || kind.exports_drops();
-                let is_counted =
-                    dropped_by.is_some() && kind != EdgeKind::Exports && enforcers[router].is_some();
+                let is_counted = dropped_by.is_some()
+                    && !matches!(kind, EdgeKind::Exports | EdgeKind::Hides)
+                    && enforcers[router].is_some();
                 let passage = Passage { host, class, router, dropped_by, is_exported, is_counted };
                 *self.truth.0.entry(now.epoch()).or_default().entry(passage).or_default() += LOT;
                 self.routers[router].passages.push(passage);
@@ -88,6 +89,9 @@ impl Routers {
         for (number, router) in self.routers.iter_mut().enumerate() {
             let passages = std::mem::take(&mut router.passages);
             if let Some(enforcer) = enforcers[number] {
+                if script.edges[number] == EdgeKind::Hides {
+                    enforcer.hide_drops();
+                }
                 let counted = passages.iter().filter(|it| it.is_counted);
                 enforcer.count_drops(
                     counted.filter_map(|it| Some((it.dropped_by?, router.scope_of(it, script), LOT))),

@@ -31,6 +31,7 @@ pub(crate) enum EdgeKind {
     Posts,
     /// One counter for each class and cell, as nftables has.
     Counts,
+    Hides,
 }
 
 impl EdgeKind {
@@ -232,13 +233,13 @@ fn troubles(rng: &mut StdRng, plan: &Plan) -> Vec<(Range<Time>, Trouble)> {
 
 impl Script {
     pub(crate) fn draw(rng: &mut StdRng) -> Self {
-        use EdgeKind::{Counts, Exports, ExportsAndPosts, Posts};
+        use EdgeKind::{Counts, Exports, ExportsAndPosts, Hides, Posts};
         // An edge that posts nothing has dropped nothing, so one that only exports cannot stand beside one that does not.
         let kinds: &[_] = pick(
             rng,
             &[&[Exports, ExportsAndPosts][..], &[Posts], &[Counts], &[Posts, ExportsAndPosts, Counts]],
         );
-        let edges = std::array::from_fn(|_| pick(rng, kinds));
+        let mut edges: [_; ROUTERS] = std::array::from_fn(|_| pick(rng, kinds));
         let rows =
             vec![row("acme", "198.18.0.0/16".parse().expect("it is a prefix"), [HOST_PPS, SUBNET_PPS, 1e9])];
         let mut stage =
@@ -278,7 +279,11 @@ impl Script {
                 Order::Reload(Box::new(Plan { customers: rows.into(), ..plan.clone() })),
             ));
         }
-        Self { troubles: troubles(rng, &plan), plan, edges, streams, orders, end: at(END) }
+        let troubles = troubles(rng, &plan);
+        if rng.random_bool(0.08) {
+            edges[rng.random_range(0..ROUTERS)] = Hides;
+        }
+        Self { troubles, plan, edges, streams, orders, end: at(END) }
     }
 
     pub(crate) fn has(&self, trouble: &Trouble, now: Time) -> bool {

@@ -1,0 +1,154 @@
+//! The account, fed as a controller feeds it.
+
+use floodwall_account::{Account, Answer, Ceiling, Terms, Verdict, Wide};
+use floodwall_model::*;
+use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
+use floodwall_wire::reading::{Export, Reading, Readings};
+use ipnet::IpNet;
+use proptest::prelude::*;
+
+const HOST: &str = "10.0.0.7/32";
+const SERVER: &str = "10.0.0.53/32";
+const SUBNET: &str = "10.0.0.0/24";
+const NOW: Epoch = 20;
+
+fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+fn packets(packets: u64) -> Volume {
+    Volume { packets, bytes: 100 * packets }
+}
+
+fn edge(number: usize) -> NodeName {
+    format!("edge-{number}").into()
+}
+
+/// It has a rule for UDP on the host, inside one for TCP on the subnet, which also hits the server's row.
+fn account(edges: usize) -> Account {
+    let members =
+        (0..edges).map(|number| floodwall_fakes::member(&edge(number), Role::Enforcer, None)).collect();
+    let plan = Plan {
+        version: 1,
+        from: 0,
+        customers: Vec::new().into(),
+        shards: 1,
+        members,
+        policy: Policy::default(),
+    };
+    let mut account = Account::default();
+    account.handle_time(NOW, &plan);
+    let wide =
+        Wide { except: Vec::new(), inner_rows: vec![net(SERVER)], limit: Limit { pps: 1000, ..Limit::NONE } };
+    for (target, protocol, wide) in [(HOST, Protocol::Udp, None), (SUBNET, Protocol::Tcp, Some(wide))] {
+        let (stopped, action, step) = (protocol.classes(), Action::Drop, Mitigation::Filter);
+        account.handle_rule(
+            net(target),
+            Answer { version: 1, began: 0, anywhere_from: None, stopped, action, step },
+            wide,
+        );
+    }
+    account
+}
+
+fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
+    let counter = Counter { scope, added: packets(count), rate: packets(count), backlog: Volume::ZERO };
+    let total = Total { rule: rule_mark(target), since: 0, volume: packets(total) };
+    Dropped { target: net(target), is_provisional: false, total, counters: [counter].into() }
+}
+
+fn scope(protocol: Protocol, cell: Option<&str>) -> Scope {
+    Scope { classes: protocol.classes(), cell: cell.map(net) }
+}
+
+fn drops(epoch: Epoch, filters: Vec<Dropped>) -> Drops {
+    Drops { epoch, is_whole: true, versions: [1; 2], has_every_filter: true, filters, ..Drops::default() }
+}
+
+/// Judges one second of one edge against a limit on all of a target's traffic.
+fn judge((target, pps): (&str, u64), filters: Vec<Dropped>, in_inner_rows: u64) -> Verdict {
+    let mut account = account(1);
+    account.handle_drops(&edge(0), &drops(5, filters));
+    let inner_rows = ByClass::from_iter([(Class::Tcp, packets(in_inner_rows))]);
+    let export = Export { more: Some(Volume::ZERO), lacking: Some(0.0), inner_rows, ..Export::default() };
+    let readings = vec![Reading { target: net(target), export, ..Reading::default() }];
+    account.handle_readings(0, Readings { epoch: 5, readings, ..Readings::default() });
+    let on = ClassLimit { classes: ClassSet::ALL, limit: Limit { pps, ..Limit::NONE } };
+    let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+    account.judge(net(target), 5, &Terms { ceilings, flooded: ClassSet::ALL, peak: Volume::ZERO })
+}
+
+proptest! {
+    #[test]
+    fn reports_that_are_lost_late_or_repeated_change_no_total(
+        counts in prop::collection::vec(1..1000_u64, 10),
+        arrivals in prop::collection::vec(0..10_usize, 0..25),
+    ) {
+        let (mut account, all) = (account(1), packets(counts.iter().sum()));
+        let report = |second: usize| {
+            let line = line(HOST, scope(Protocol::Udp, None), counts[second], counts[..=second].iter().sum());
+            drops(second as Epoch, vec![line])
+        };
+        let sum = |account: &Account| (0..10).map(|epoch| account.second(net(HOST), epoch).dropped()).sum::<Bounds>();
+        [9].iter().chain(&arrivals).for_each(|second| account.handle_drops(&edge(0), &report(*second)));
+        prop_assert_eq!(account.dropped(net(HOST), HOST), all);
+        let wanted = account.poll_wanted(&edge(0));
+        prop_assert_eq!(sum(&account).most.is_none(), wanted.is_some());
+        wanted.into_iter().flatten().flatten().for_each(|epoch| account.handle_drops(&edge(0), &report(epoch as usize)));
+        prop_assert_eq!((sum(&account), account.dropped(net(HOST), HOST)), (Bounds::exactly(all), all));
+    }
+
+    #[test]
+    fn edges_whose_reports_are_added_up_on_the_way_give_the_same_account(counts in prop::collection::vec(1..1000_u64, 1..20)) {
+        let report = |count| drops(5, vec![line(HOST, scope(Protocol::Udp, None), count, count)]);
+        let (mut direct, mut relayed) = (account(counts.len()), account(1));
+        counts.iter().enumerate().for_each(|(number, count)| direct.handle_drops(&edge(number), &report(*count)));
+        relayed.handle_drops(&edge(0), &report(counts.iter().sum()));
+        let [direct, relayed] = [direct, relayed].map(|account| {
+            let second = account.second(net(HOST), 5);
+            (second.dropped(), second.dropping(), second.offered(ClassSet::ALL), account.dropped(net(HOST), HOST))
+        });
+        prop_assert_eq!(direct, relayed);
+    }
+}
+
+#[test]
+fn a_counter_for_a_whole_target_is_no_vectors_figure() {
+    for (classes, vectors) in
+        [(Protocol::Tcp.classes(), vec![]), (Class::Syn.into(), vec![(Class::Syn, packets(700))])]
+    {
+        let mut account = account(1);
+        account
+            .handle_drops(&edge(0), &drops(5, vec![line(SUBNET, Scope { classes, cell: None }, 700, 700)]));
+        let second = account.second(net(SUBNET), 5);
+        assert_eq!((second.offered(ClassSet::ALL).least, second.vectors()), (packets(700), vectors));
+    }
+}
+
+/// A counter that is posted for the subnet is the same whether its packets went to the server or were a carpet.
+#[test]
+fn an_inner_rows_drops_hold_a_rule_only_if_nothing_tells_them_from_a_carpet() {
+    let judge = |cell, exported| {
+        judge((SUBNET, 1000), vec![line(SUBNET, scope(Protocol::Tcp, cell), 1500, 1500)], exported)
+    };
+    assert_eq!([judge(Some(SERVER), 0), judge(None, 1500)], [Verdict::Quiet, Verdict::Quiet]);
+    assert_eq!([judge(Some(SUBNET), 0), judge(None, 0)], [Verdict::Flood, Verdict::Neighbours]);
+}
+
+/// The same goes for a wider rule's packets to the host and to its neighbours.
+#[test]
+fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
+    let judge = |cell, own| {
+        let own = (own > 0).then(|| line(HOST, scope(Protocol::Udp, None), own, own));
+        judge(
+            (HOST, 200),
+            own.into_iter().chain([line(SUBNET, scope(Protocol::Tcp, cell), 150, 150)]).collect(),
+            0,
+        )
+    };
+    assert_eq!([judge(Some(SUBNET), 150), judge(None, 40), judge(None, 0)], [const { Verdict::Quiet }; 3]);
+    assert_eq!(
+        [judge(Some(HOST), 150), judge(None, 150)],
+        [Verdict::Flood, Verdict::UnderWider(net(SUBNET))]
+    );
+}
