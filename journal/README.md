@@ -48,7 +48,8 @@ the sketch. The files follow the data's path.
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
 - [A restore is declared](restore.md)
-- [Counting quiet seconds](quiet-counting.md)
+- [Counting quiet seconds](quiet-counting.md), by shares that are now gone
+- [One account of each attack, and doubt without estimates](account.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)

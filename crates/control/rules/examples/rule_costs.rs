@@ -101,6 +101,12 @@ impl Stopwatch {
     }
 }
 
+/// This thread's processor time, which a busy machine does not stretch.
+fn processor_time() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(statistics.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+}
+
 /// Every edge drops something for every rule in every second, and three replicas see all of it too.
 fn count(rules: usize, edges: usize, seconds: u32) {
     let plan = Plan { policy: Policy { budget: u32::MAX, ..Policy::default() }, ..plan(edges) };
@@ -110,6 +116,7 @@ fn count(rules: usize, edges: usize, seconds: u32) {
     let [mut counting, mut deciding] = [(); 2].map(|()| Stopwatch::default());
     let (flood, rate) =
         (Volume { packets: 2_000_000, bytes: 900_000_000 }, Volume { packets: 1000, bytes: 450_000 });
+    let began = processor_time();
     for second in 0..seconds.into() {
         let (now, instant) = (START.plus_ms(second * 1000), Instant(second * 1_000_000));
         let context = context(&ledger, &plans, now, instant);
@@ -140,12 +147,13 @@ fn count(rules: usize, edges: usize, seconds: u32) {
             deciding.time(|| decider.handle_counted(counted, context));
         }
     }
+    let used = (processor_time() - began) / seconds;
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
     let [counting, deciding] =
         [counting, deciding].map(|it| format!("{:.1?} a second, longest call {:.1?}", it.0 / seconds, it.1));
     println!(
-        "{} rules, {edges} edges: counting {counting}; in the decider {deciding}; {memory}",
+        "{} rules, {edges} edges: {used:.1?} of processor time a second; counting {counting}; in the decider {deciding}; {memory}",
         ledger.rules().len()
     );
 }
