@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use crate::{Class, ClassSet, Volume};
 
 /// The classes that have any traffic, in order. Most floods have one or two, which take no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ByClass(SmallVec<[(Class, Volume); 2]>);
 
 impl ByClass {

@@ -1,13 +1,14 @@
 //! All that the account has on one target.
 
-use std::ops::RangeInclusive;
+use std::hash::BuildHasher;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use floodwall_model::{Action, ClassSet, Epoch, Missing, Mitigation, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Dropped, Total};
-use floodwall_wire::reading::Carriers;
+use floodwall_wire::reading::{Carriers, Export};
 use ipnet::IpNet;
 use smallvec::SmallVec;
 
@@ -61,6 +62,10 @@ pub(crate) struct Book {
     pub(crate) entries: Entries,
     /// By [`Reader`].
     pub(crate) changed: [Changed; Reader::COUNT],
+    /// A digest of the last reading of each of the latest seconds.
+    digests: [u64; 4],
+    /// The latest seconds in a row that were read with nothing lacking.
+    pub(crate) surely_read: Range<Epoch>,
     /// The oldest first. The last is in force.
     periods: SmallVec<[Period; 1]>,
     /// From when an edge may have had the filter of its present rule, or of its last.
@@ -91,6 +96,24 @@ pub(crate) struct Book {
 }
 
 impl Book {
+    /// Returns false if it has just had the same reading, as it does from two of three replicas.
+    pub(crate) fn read(&mut self, epoch: Epoch, export: Export) -> bool {
+        let Export { own, more, inner_attacks, judged, lacking, busiest, inner_rows } = &export;
+        let fields =
+            (epoch, own, more, inner_attacks, judged, lacking.map(f32::to_bits), busiest, inner_rows);
+        let digest = foldhash::quality::FixedState::default().hash_one(fields);
+        if std::mem::replace(&mut self.digests[epoch.rem_euclid(4) as usize], digest) == digest {
+            return false;
+        }
+        if *lacking == Some(0.0) && epoch >= self.surely_read.end {
+            self.surely_read =
+                if epoch == self.surely_read.end { self.surely_read.start } else { epoch }..epoch + 1;
+        }
+        self.entries.open(epoch).read(export);
+        self.entries.pack_before(epoch);
+        true
+    }
+
     /// Returns whether that is news.
     pub(crate) fn follow(&mut self, answer: Answer, now: Epoch) -> bool {
         let Answer { version, began, anywhere_from, stopped, action, step } = answer;
@@ -252,7 +275,7 @@ impl Book {
     }
 
     pub(crate) fn start_over(&mut self, now: Epoch) {
-        (self.entries, self.changed) = Default::default();
+        (self.entries, self.changed, self.digests, self.surely_read) = Default::default();
         for began in [&mut self.began, &mut self.first_began].into_iter().flatten() {
             *began = now.min(*began);
         }

@@ -71,7 +71,8 @@ impl Cells {
 
 /// The entries whose prefixes are wider than `target` and hold it, the narrowest first.
 pub fn around<T>(map: &BTreeMap<IpNet, T>, target: IpNet) -> impl Iterator<Item = (IpNet, &T)> {
-    successors(target.supernet(), IpNet::supernet).filter_map(|wider| Some((wider, map.get(&wider)?)))
+    successors(target.supernet().filter(|_| !map.is_empty()), IpNet::supernet)
+        .filter_map(|wider| Some((wider, map.get(&wider)?)))
 }
 
 /// The entries whose prefixes are narrower than `target` and lie in it, in order.

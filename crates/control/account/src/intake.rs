@@ -43,12 +43,13 @@ impl Account {
 
         let (list, mut answers) = (Arc::<[Missing]>::from(missing), Vec::new());
         for Reading { target, export, missing, detail, carriers } in readings {
-            let book = self.revise(target, epoch);
+            let book = self.books.entry(target).or_default();
             if export.lacking != Some(0.0) {
                 book.missing = Some((list.clone(), missing));
             }
-            book.entries.open(epoch).read(export);
-            book.entries.pack_before(epoch + 1);
+            if book.read(epoch, export) {
+                mark(&mut self.queues, target, book, Changed::of([epoch]));
+            }
             let packets = |detail: &Detail| {
                 detail.source_ports.iter().map(|(_, it)| it.packets).fold(0, u64::saturating_add)
             };

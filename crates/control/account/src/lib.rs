@@ -109,8 +109,11 @@ impl Account {
         }
         let (horizon, before) = (now - KEPT_SECONDS, std::mem::replace(&mut self.now, now));
         // A target of which nothing at all is reported must be looked at too.
-        let mut changed = std::mem::take(&mut self.overdue);
-        changed.add(Changed::of((before + 1 - DUE_SECONDS).max(horizon)..=now - DUE_SECONDS));
+        let (overdue, due) =
+            (std::mem::take(&mut self.overdue), (before + 1 - DUE_SECONDS).max(horizon)..=now - DUE_SECONDS);
+        let (mut changed, is_reported) =
+            (Changed::of(due.clone()), due.clone().all(|it| self.edges.roll(it).silent.is_clear()));
+        changed.add(overdue);
         self.edges.forget_before(horizon);
         self.shards
             .values_mut()
@@ -123,7 +126,10 @@ impl Account {
             self.totals += book.total_count();
             let is_kept = book.forget_before(horizon);
             if is_kept && (book.is_ruled() || book.carriers.is_some() || book.entries.epochs().end > oldest) {
-                mark(&mut self.queues, *target, book, changed);
+                let is_in = is_reported
+                    && book.surely_read.contains(due.start())
+                    && book.surely_read.contains(due.end());
+                mark(&mut self.queues, *target, book, if is_in { overdue } else { changed });
             }
             is_kept
         });

@@ -12,7 +12,8 @@ use floodwall_model::{Instant, NodeName, Plan};
 use floodwall_rules::{Context, Counts};
 use floodwall_wire::Message;
 use floodwall_wire::drops::Drops;
-use floodwall_wire::reading::Readings;
+use floodwall_wire::reading::{Mark, Readings, exporter_mark};
+use ipnet::IpNet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinSet, yield_now};
 
@@ -65,9 +66,11 @@ impl Accountant {
 
     pub(crate) fn send(&self, mut input: Input) {
         let waiting = self.waiting.load(Relaxed);
-        if waiting > MOST_WAITING {
-            self.shed.fetch_add(input.lines(), Relaxed);
+        let lines = input.lines();
+        if let Input::Readings(_, readings) = &mut input {
+            thin_out(readings, waiting);
         }
+        self.shed.fetch_add(if waiting > MOST_WAITING { lines } else { lines - input.lines() }, Relaxed);
         match &mut input {
             Input::Readings(..) if waiting > MOST_WAITING => return,
             Input::Drops(..) if waiting > 2 * MOST_WAITING => return,
@@ -88,6 +91,18 @@ impl Accountant {
         let met =
             met.into_iter().map(|(edge, ago)| (edge, Instant(now.0 - ago.as_micros().min(1 << 60) as i64)));
         self.send(Input::Met(by.clone(), met.collect()));
+    }
+}
+
+/// Once the queue is half full, ever fewer targets' readings are kept, and always the same ones'. Their rules go on ending,
+/// which makes room for the others. Shedding whole messages would cost every rule a second of each minute, and end none.
+fn thin_out(readings: &mut Readings, waiting: usize) {
+    let room = MOST_WAITING.saturating_sub(waiting);
+    if room < MOST_WAITING / 2 {
+        let rank = |target: IpNet| {
+            usize::from(exporter_mark(target.addr())) * (MOST_WAITING / 2) / (1 << Mark::BITS)
+        };
+        readings.readings.retain(|reading| rank(reading.target) < room);
     }
 }
 
@@ -155,7 +170,9 @@ impl Task {
             Input::Drops(edge, drops) => {
                 account.handle_contact(&edge, now.epoch() - 1);
                 drops.iter().for_each(|drops| account.handle_drops(&edge, drops));
-                if let Some(seconds) = account.poll_wanted(&edge) {
+                if self.waiting.load(Relaxed) < MOST_WAITING / 2
+                    && let Some(seconds) = account.poll_wanted(&edge)
+                {
                     net.send(&edge, &Message::WantDrops(seconds));
                 }
             }
@@ -207,5 +224,26 @@ impl Handle {
     /// Do not call it while reading the decider or the ledger.
     pub fn account(&self) -> MutexGuard<'_, Account> {
         self.0.account.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_wire::reading::Reading;
+
+    use super::*;
+
+    #[test]
+    fn a_filling_queue_keeps_every_second_of_some_targets() {
+        let kept = |eighths: usize| {
+            let hosts = "10.0.0.0/22".parse::<IpNet>().unwrap().hosts();
+            let readings = hosts.map(|host| Reading { target: host.into(), ..Reading::default() }).collect();
+            let mut readings = Readings { readings, ..Readings::default() };
+            thin_out(&mut readings, MOST_WAITING / 8 * eighths);
+            Vec::from_iter(readings.readings.into_iter().map(|reading| reading.target))
+        };
+        let [all, half, quarter, none] = [4, 6, 7, 8].map(kept);
+        assert_eq!([&all, &half, &quarter, &none].map(|kept| (kept.len() + 128) / 256), [4, 2, 1, 0]);
+        assert!(quarter.iter().all(|target| half.contains(target)));
     }
 }

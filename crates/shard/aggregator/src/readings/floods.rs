@@ -37,11 +37,17 @@ pub(crate) struct Floods {
     rules: BTreeMap<IpNet, ClassSet>,
     /// Those that are on neither a host nor a subnet.
     wide_rules: BTreeSet<IpNet>,
+    /// Every target that is read or ruled, and is no host. Most floods lie in none, and these are quickly searched.
+    networks: BTreeMap<IpNet, ()>,
     /// The targets that are read and have no rule.
     unruled: BTreeSet<IpNet>,
     proofs: Vec<Proof>,
     /// The targets to read in seconds that have had their turn.
     pub(super) looks: BTreeSet<(Epoch, IpNet)>,
+}
+
+fn is_host(target: IpNet) -> bool {
+    target.prefix_len() == target.max_prefix_len()
 }
 
 impl Floods {
@@ -52,6 +58,7 @@ impl Floods {
     fn begin(&mut self, target: IpNet, detector: &mut Detector, now: Epoch) -> &mut Flood {
         let flood = self.by_target.entry(target).or_insert_with(|| {
             detector.set_reading(target, true);
+            self.networks.extend((!is_host(target)).then_some((target, ())));
             let mut flood = Flood::new(now - BACKFILLED_SECONDS);
             flood.onset = detector.onset(target);
             flood.from = flood.onset.map_or(flood.from, |onset| flood.from.min(onset - LEAD_SECONDS));
@@ -126,7 +133,8 @@ impl Floods {
             changes.iter().filter_map(|(target, matched)| Some((*target, (*matched)?.as_matched())))
         {
             self.rules.insert(target, matched);
-            let is_wide = target != target.addr().into() && target != subnet_of(target.addr());
+            self.networks.extend((!is_host(target)).then_some((target, ())));
+            let is_wide = !is_host(target) && target != subnet_of(target.addr());
             self.wide_rules.extend(is_wide.then_some(target));
             self.unruled.remove(&target);
             if !is_here(target) {
@@ -202,6 +210,7 @@ impl Floods {
             }
             is_read
         });
+        self.networks.retain(|it, ()| self.by_target.contains_key(it) || self.rules.contains_key(it));
     }
 
     /// The floods that have just come back under rules which may be about to end, and which the detector does not judge.
@@ -225,6 +234,10 @@ impl Floods {
 
     /// The cells of a target in a second, among the attacks that had not ended by then.
     pub(super) fn cells(&self, target: IpNet, epoch: Epoch, plan: &Plan) -> Cells {
+        let matched = self.by_target.get(&target).map_or(ClassSet::NONE, |flood| flood.matched);
+        if is_host(target) && around(&self.networks, target).next().is_none() {
+            return Cells::of((target, matched), []);
+        }
         let row_of = |prefix| plan.customers.row_around(prefix).map(|row| row.prefix);
         let row = row_of(target);
         let is_in_row = |wider: &IpNet| row.is_some_and(|row| row.contains(wider));
@@ -238,6 +251,6 @@ impl Floods {
         let others =
             floods.map(|(other, flood)| (other, flood.matched)).chain(rules.map(|(other, it)| (other, *it)));
         let others: BTreeMap<_, _> = others.filter(|(other, _)| row_of(*other) == row).collect();
-        Cells::of((target, self.by_target.get(&target).map_or(ClassSet::NONE, |flood| flood.matched)), others)
+        Cells::of((target, matched), others)
     }
 }

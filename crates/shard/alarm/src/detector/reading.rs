@@ -45,7 +45,9 @@ impl Detector {
         let recent = |piece: &Piece| shares.extend((piece.share.first() < range.end).then_some(piece.share));
         self.tree.own((target, row, Test::Chosen), range.start, recent, |_, share| past.push(*share));
         shares.append(&mut past);
-
+        if shares.is_empty() {
+            return Seen::default();
+        }
         let (load, span) = busiest_span(&shares, target, row, &second);
         Seen {
             classes: by_class(shares.iter(), &span),
