@@ -50,10 +50,12 @@ pub struct AtEdge {
     pub peak: Volume,
 }
 
+type TotalKey = (u16, u32, Epoch);
+
 #[derive(Debug)]
 struct EdgeTotal {
     /// The rule's mark, the edge's number, and when its counters began.
-    key: (u16, u32, Epoch),
+    key: TotalKey,
     at_edge: AtEdge,
 }
 
@@ -211,11 +213,26 @@ impl Book {
         if before.last().is_some_and(|row| row.contains(&cell)) { Place::InnerRow } else { Place::OwnRow }
     }
 
+    /// Searches outwards from where evenly spread edges would put it, since each step of a search misses the cache.
+    fn find_total(&self, key: TotalKey) -> Result<usize, usize> {
+        let totals = &self.totals;
+        let edges = totals.last().map_or(0, |last| last.key.1).max(key.1) as usize + 1;
+        let (guess, mut reach) = (key.1 as usize * totals.len() / edges, 0);
+        loop {
+            let (from, to) = (guess.saturating_sub(reach), totals.len().min(guess + reach + 1));
+            if (from == 0 || totals[from].key <= key) && (to == totals.len() || key <= totals[to - 1].key) {
+                let found = totals[from..to].binary_search_by_key(&key, |total| total.key);
+                return found.map(|place| from + place).map_err(|place| from + place);
+            }
+            reach = 4 * reach + 2;
+        }
+    }
+
     /// Totals only rise, so they can be taken in any order.
     pub(crate) fn raise_total(&mut self, edge: usize, dropped: &Dropped, has_room: bool) {
         let Total { rule, since, volume } = dropped.total;
         let key = (rule, edge as u32, since);
-        let place = match self.totals.binary_search_by_key(&key, |total| total.key) {
+        let place = match self.find_total(key) {
             Ok(place) => Some(place),
             Err(place) => has_room.then(|| {
                 if self.totals.len() == self.totals.capacity() {
