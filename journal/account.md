@@ -1,0 +1,100 @@
+# One account of each attack, and doubt without estimates
+
+A rule's end, its steps, its record and the live load each added traffic up in their own way. Whatever was missing was
+estimated from a share that some earlier second had shown. Most wrong ends had one of three causes: two of those sums
+disagreed, a share did not hold for the next pulse, or a counter for a whole target was read as one flood's.
+
+Now each controller keeps one account, with bounds for every attack, class and second, and everything else reads it.
+[When a rule ends](../docs/rule-ends.md) has the rules.
+
+## The test came first
+
+A *siege* is a simulator seed that knows every packet at every edge. It has nested rules and rows, four kinds of edge, and
+up to two faults. It fails a rule that ends within 60 s of true traffic over a limit, or that outlasts 65 s which can be
+shown to be quiet.
+
+| first 48 sieges | failed | mean end after the flood, without faults | under faults |
+| --- | --- | --- | --- |
+| shares | 29 | 72.5 s (61 ends) | 67.3 s (235) |
+| the account, first try | 12 | | |
+| the account | 0 | 67.6 s (63) | 70.0 s (258) |
+
+So rules last about 3 s longer under faults of 3 to 25 s. The worst case is a lost carrier, which now holds a rule for up
+to ten minutes whatever its share. The means leave out rules that were still on at 175 s, and include those held by a
+counter that covers too much. Edges that count by cell did not exist for the first row, so the draws differ a little.
+
+The sieges caught seven of the scripts' bugs in the old code. They did not clearly catch a pulse spread over routers, or
+inner traffic that restarts a subnet's count, so those two scripts remain.
+
+## Where the export's figures come from
+
+| option | why not |
+| --- | --- |
+| exact totals for each ruled cell, in the counting lane | It has no sliding second and no busiest host, nothing for alerts or the seconds before a rule, and needs its own answer to dual export. |
+| **the alarms, mended from windows and attributions** | Chosen. It judges the end by the same figures as the start. |
+
+A collector gives each packet to the narrowest rule that matches it. The other way was to subtract inner attacks in the
+controller, but the difference of two bounds is as wide as both together. Neither losing option was built.
+
+## Edges
+
+An edge reports each second once, with a running total for each filter. The account takes a second of an edge only once,
+asks for those that it lacks, and keeps only their sum over the edges. A property test loses, delays and repeats reports,
+and no total changes. Another shows that reports which are summed on the way give the same account, but no relay does that
+yet.
+
+## Doubt
+
+Whoever carried a flood stands for all of it while silent. Replicas learn the carriers, as marks of 16 bits, and the
+controllers keep them for replicas that restart. Putting them in the log would cost an entry for each new carrier. Two marks
+that collide only hold a rule longer.
+
+Three things keep a large network from holding every rule for ever:
+
+- A router that brought no more than 1.25 times its usual traffic is no carrier, if that traffic was under 0.75 of the limit.
+- Lost datagrams stand for their part of the peak. This is the one estimate left, since some are lost in every second.
+- A missing node counts for ten minutes.
+
+## What cannot be told apart
+
+In each row, the two situations give the same export and the same counters. floodwall takes the second, which is the safe one.
+
+| the edge | the rule should end | the rule must stay | test |
+| --- | --- | --- | --- |
+| posts one counter for a subnet | The drops are the usual traffic of a server with its own row inside. | That server is idle, and a carpet of the same rate is on. | `an_inner_rows_drops_hold_a_rule_only_if…` |
+| posts one counter for a host's TCP | The drops are usual TCP, over the SYN limit in number. | They are SYNs of the same rate and size. | `a_hidden_syn_flood_that_mimics…` |
+| posts one counter for a wider rule | Its drops went to the host's neighbours. | They went to the host, and with its own are over its limit. | `a_wider_rules_drops_hold_a_hosts_rule_only_if…` |
+| neither exports nor counts its drops | The flood has ended. | It goes on. | `a_lasting_flood_behind_an_edge_that_hides_its_drops…` |
+
+The second row has a price. Taking the drops for the usual traffic ended that rule at 60 s, and let a hidden SYN flood
+through. Now the filter is lifted to look after two minutes, and the rule ends after three. The first row could be avoided
+by sparing a customer's own inner rows, but that costs routes, and would let a carpet through to them.
+
+## Cost
+
+`cargo run --release -p floodwall-rules --example rule_costs`, in which every edge drops something for every rule in every
+second. The machine was heavily loaded, and each figure is from one run.
+
+| rules | edges | processor time each second | of that, in the decider | memory |
+| --- | --- | --- | --- | --- |
+| 1,000 | 400 | 90 ms | 0.4 ms | 35 MB |
+| 3,000 | 400 | 413 ms | 1.1 ms | 95 MB |
+| 3,000 | 2,000 | 2.2 s | 1.1 ms | 328 MB |
+BIGROW
+
+Shares took 37 and 188 ms for the first two on a quiet machine, all of it under the lock that a new block needs. The account
+has its own task. It cannot keep up with the third row, which needs reports to be summed on the way. It then sheds reports,
+and rules are held.
+
+The second row took 2.1 s at first, of which nine tenths were cache misses in a binary search for each edge's total. The
+search now starts where evenly spread edges would put it.
+
+## Wrong guesses
+
+- Shedding whole messages under overload cost every rule a second of each minute, so none ended and the overload stayed.
+  Readings are now shed by target, always the same ones.
+- A filter was lifted to look while its quiet count was running, which restarted the count.
+- The last counters of a removed filter were credited to the wider rule.
+- An alert lost its carriers when all of a shard's replicas restarted.
+- A controller that was cut off vouched that silent edges had never had the filter.
+- Seconds whose proof the detector had forgotten were called whole, and were short.

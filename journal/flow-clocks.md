@@ -1,0 +1,65 @@
+# Flow records keep their clock, and gain lengths
+
+## The choice
+
+[Intervals](intervals.md) replaced the guesses about sFlow agents. The same [prototype](../experiments/interval-clock.patch)
+had a clock for flow records too, in about 260 lines where [the fence](fence.md) and [the ceiling](ceiling.md) take 1,900.
+It gives a late datagram both readings, as a delay and as a step back, and narrows them when a prompt datagram follows.
+
+These are the prototype's own runs, which were not repeated. Each cell is **prototype / 0.5.0**.
+
+| exporter | runs | 0.75 crosses | twice missed, worth 20 | worth 100 or more | 1.5 times missed | wrong complete window |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady IPFIX, seldom and lagging | 500 | 0/0 | 56/0 | 0/0 | 69/0 | 0/0 |
+| delays and stalls | 3,000 | 0/0 | 133/28 | 9/1 | 148/267 | 3/1 |
+| steps, and mixed faults | 2,000 | 4/3 | 444/559 | 78/191 | 480/660 | 19/3 |
+| the same, seldom IPFIX | 1,000 | 13/3 | 356/321 | 62/177 | 373/350 | 12/18 |
+
+It is better only where nothing is promised. The likely reason is that it reads only the headers, while the old clock also
+sees whether flows have kept their order, which tells most delays from steps at once. Adding that would bring back most of
+the old clock, and narrowings would add negative entries to the alarm lane. So the old estimate was kept, and no attempt was
+made to improve the prototype's.
+
+## What tracing the rare seeds found
+
+| cause | change | known seeds that it ended |
+| --- | --- | --- |
+| A record stands for the time until the next, by the last second's rate. When a flood had just begun, a fall of 60 ms fenced off a whole second. | The present second's records count too. | up to 3 |
+| A front that was late for a slow drain passed for a step. | Flows must also have ended that far behind it. | 2 or 3 |
+| A steady router's move of 85 ms counted towards the front's surprise. | The first 100 ms do not count. | 2 |
+| Half of a flow in whole seconds was cut for a step that its slack already covered. | A step of up to a third of its span cuts nothing. | softflowd's slipped scan: 7 of 7 blocks, from 5 |
+
+They went in together, so the last column is from reading the traces. On new seeds they gain little.
+
+## New seeds
+
+Failures in the mixes from 22,000,000 to 22,020,000, as **now / 0.5.0**. Two small later changes to stalls of agents with
+slow turns are not in these runs.
+
+| check | flow records | sFlow |
+| --- | --- | --- |
+| 0.75 times is blocked in a disturbance | 4/4 | 2/2 |
+| twice the limit for two seconds is missed | 2/2 | 1/1 |
+| a burst of 1.5 times is missed | 14/18 | 6/0 |
+| a lasting flood is late in a disturbance | 3/3 | 16/6 |
+
+No steady router had 0.9 times blocked, or a flood detected after over a second. The missed sFlow bursts are all at a worth of
+145 or 150. Four began within an agent's first 70 ms, and two just after a step of over 90 ms that met a pause in other traffic.
+
+WORLDS
+
+## Records that give no true length
+
+| report | what 0.5.0 did | now |
+| --- | --- | --- |
+| A kept start on a one-second timer, as Open vSwitch sends | It shortened a record only after a whole second, so a steady 150,000 read 9,000 to 391,000 and was blocked. | Any earlier end is the start. It reads 149,851 to 150,149. |
+| Only a start, only an end, or no time | It counted all packets at one moment. | The flow lasts as long as it can have. |
+| A start of zero | It spread each packet back to 1970, and a flood of 400,000 read 400. | Zero is no time. |
+| Times for the reverse way | It used the forward ones. | They are read. |
+
+Records from 350 ms up are now remembered. Forgetting a first record of length a, before others of a second, puts
+a + 1 / (1 + a) seconds into one, which passes 1.11 at 390 ms.
+
+A record whose length nothing bounds could have had an interval of 30 minutes, which proves nothing. One packet of it is
+evidence instead, and its flow's next record is bounded by this one. A spoofed flood and a flood of a few long flows are both
+still blocked. A flood of many flows with several packets each needs `active_timeout_s`.
