@@ -48,6 +48,10 @@ only some rules, passed for a restart once the replicas had restarted too. So re
 And the newest of several logs was first taken to be the one whose disk had been through most restores, which a refilled disk has not.
 Members now pass the list of earlier lineages on, and where that does not order two logs, the operator must choose.
 
+A run of the manual found a third. Controllers that asked for the command still showed attack records to a folder's token that had
+been renewed since the backup, because reading those needs no leader. They now answer only for health, which `status` needs to name the
+command. In the seconds before they find out, or alone, they cannot be told from controllers that are restarting, and go by their files.
+
 ## What cannot be known
 
 A script's bans cannot be read back. Take two clusters with the same backup, where one banned a host afterwards and the other did

@@ -126,6 +126,14 @@ impl Draft {
         self.meaning
     }
 
+    pub(crate) fn meaning_with_default_edges(&self) -> u64 {
+        let mut plan = self.plan.clone();
+        for edge in plan.members.iter_mut().filter_map(|member| member.edge.as_mut()) {
+            *edge = floodwall_config::edge::Settings::default().digest();
+        }
+        Self::new(plan.into(), self.route).meaning
+    }
+
     pub fn plan(&self) -> &Plan {
         &self.plan
     }

@@ -181,7 +181,13 @@ impl Registry {
     }
 
     /// Gives files the name of the revision in force, if they are its files. It takes a while for large ones.
+    ///
+    /// A plan with no revision does not know its edges, so files that agree with it in all else are based on it.
     pub fn recognize(&self, mut draft: Draft) -> Draft {
+        let is_bare = self.plans.is_some() && self.revision().is_none();
+        if is_bare && draft.base != Base::Faulty && self.holds(draft.meaning_with_default_edges()) {
+            draft.base = Base::Digest(self.digest());
+        }
         let same = self.revision().filter(|it| self.holds(draft.meaning) && it.has_files(draft.digest));
         draft.digest = same.map_or(draft.digest, |revision| revision.digest);
         draft

@@ -11,8 +11,8 @@ use floodwall_consensus::{Trouble, Unavailable};
 use floodwall_model::{NodeName, Role};
 use tokio::time::sleep;
 
-use crate::Handle;
 use crate::state::{Change, Proposal};
+use crate::{Error, Handle};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -26,6 +26,14 @@ impl Handle {
     /// The names under which nodes have lately called with another authority's keys.
     pub fn outsiders(&self) -> Vec<NodeName> {
         self.0.net.outsiders()
+    }
+
+    /// Fails while this controller knows that commits are lost, since one of them may have ended any token.
+    pub fn vouch_for_tokens(&self) -> Result<(), Error> {
+        match self.trouble() {
+            Some(lost @ Trouble::Undeclared) => Err(Unavailable::Halted(lost).into()),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn trouble(&self) -> Option<Trouble> {

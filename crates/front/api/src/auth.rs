@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Unknown tokens cause at most one question to the leader in this long.
 const STRANGERS_WAIT: Duration = Duration::from_millis(300);
 const RECHECK_STREAM: Duration = Duration::from_millis(500);
+/// The routes by which `status` and the dashboard tell an operator to declare a restore.
+const ON_HEALTH: [&str; 4] = ["/status", "/problems", "/exporters", "/whoami"];
 
 /// The named tokens, which only the leader knows for certain.
 #[derive(Clone)]
@@ -71,7 +73,11 @@ pub(crate) async fn authorize(
     next: Next,
 ) -> Result<Response, Error> {
     let token = http::bearer(request.headers()).ok_or(Error::Unauthorized)?;
-    let needed = needed(request.method(), route.as_str().trim_start_matches("/api/v1"));
+    let route = route.as_str().trim_start_matches("/api/v1");
+    if !ON_HEALTH.contains(&route) {
+        named.controller.vouch_for_tokens()?;
+    }
+    let needed = needed(request.method(), route);
     let digest = floodwall_keys::token_digest(token);
     let listed = || {
         let mut digests = named.controller.folder_tokens().into_iter();

@@ -62,6 +62,32 @@ fn a_backup_needs_the_command_and_does_not_bring_back_a_named_token_that_was_rev
 }
 
 #[test]
+fn controllers_that_ask_for_the_command_show_nothing_stored_to_a_token_that_was_renewed_since_the_backup() {
+    let mut cluster = Cluster::start(BINARY, Spec::default());
+    let secrets = cluster.dir().join("secrets");
+    let data = Vec::from_iter(cluster.with_role("controller").into_iter().map(|node| node.data_dir));
+    stop_all(&mut cluster);
+    let (old_token, old_secrets, old_data) = (cluster.token.clone(), copy_of(&secrets), copy_of(&data[1]));
+    cluster.token = cluster.succeed(&["token", "--renew"]).trim().into();
+    cluster.start_all();
+    cluster.succeed(&["token", "add", "ana", "--role", "viewer"]);
+    stop_all(&mut cluster);
+    put_back(&old_secrets, &secrets);
+    put_back(&old_data, &data[1]);
+    [&data[0], &data[2]].into_iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    cluster.token = old_token;
+    cluster.launch_all();
+
+    let get = |path| cluster.request("GET", "controller-1", path, &Value::Null);
+    eventually("controller-1 to ask for the command", || {
+        get("/api/v1/rules").1.to_string().contains("floodwall restore").then_some(())
+    });
+    let (status, body) = get("/api/v1/attacks");
+    assert!(status == 503 && body.to_string().contains("floodwall restore"), "{status} {body}");
+    assert_eq!(get("/api/v1/status").0, 200);
+}
+
+#[test]
 fn a_key_from_before_a_restore_is_refused_and_named_though_no_data_folder_is_left() {
     let mut cluster = Cluster::init(BINARY, Spec::default());
     let secrets = cluster.dir().join("secrets");
