@@ -33,6 +33,7 @@ pub fn plans() -> Plans {
         limits: Limits { host: limit(100), subnet: limit(400), prefix: limit(1_000), ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let member = |name: &str, role, shard| Member {

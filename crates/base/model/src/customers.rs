@@ -24,6 +24,8 @@ pub struct Row {
     pub action: Action,
     /// Floods are reported and not blocked.
     pub alert_only: bool,
+    /// Automatic rules match whole protocols and signatures, and nothing finer.
+    pub by_protocol: bool,
     /// The floods for which the customer accepts a diversion, or a blackhole route.
     pub escalation: Escalation,
 }
@@ -199,6 +201,7 @@ mod tests {
             limits,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         }
     }

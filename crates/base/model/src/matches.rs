@@ -1,5 +1,7 @@
 //! The parts of a filter: which packets each one hits, and what it does to them.
 
+use std::net::IpAddr;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,20 @@ pub struct Selector {
     pub tcp_flags: Option<TcpFlags>,
     /// Only fragments after the first, which ports and flags never match.
     pub fragment: bool,
+}
+
+/// The fields of a packet that a selector can ask about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Packet {
+    pub protocol: Protocol,
+    pub src: IpAddr,
+    pub src_port: u16,
+    pub dst_port: u16,
+    /// It includes the IP header.
+    pub length: u16,
+    pub tcp_flags: u8,
+    /// It is a fragment after the first, so its ports and flags mean nothing.
+    pub is_fragment: bool,
 }
 
 /// Masks of the flags byte of a TCP header.
@@ -38,6 +54,13 @@ pub struct Match {
     pub action: Action,
 }
 
+impl Match {
+    /// Whether `other` adds nothing to it.
+    pub fn holds(self, other: Self) -> bool {
+        self.action.allowed_bps() <= other.action.allowed_bps() && self.selector.holds(other.selector)
+    }
+}
+
 impl Selector {
     pub const fn whole(protocol: Protocol) -> Self {
         Self {
@@ -49,6 +72,39 @@ impl Selector {
             tcp_flags: None,
             fragment: false,
         }
+    }
+
+    #[inline]
+    pub fn hits(&self, packet: &Packet) -> bool {
+        let within = |range: Option<(u16, u16)>, value| {
+            range.is_none_or(|(first, last)| first <= value && value <= last)
+        };
+        let has_flags = |TcpFlags { set, clear }| packet.tcp_flags & (set | clear) == set;
+        self.protocol == packet.protocol
+            && if packet.is_fragment { !self.needs_header() } else { !self.fragment }
+            && within(self.src_port, packet.src_port)
+            && within(self.dst_port, packet.dst_port)
+            && within(self.length, packet.length)
+            && self.tcp_flags.is_none_or(has_flags)
+            && self.src.is_none_or(|src| src.contains(&packet.src))
+    }
+
+    #[inline]
+    fn needs_header(&self) -> bool {
+        self.src_port.is_some() || self.dst_port.is_some() || self.tcp_flags.is_some()
+    }
+
+    /// Whether it hits every packet that `other` does.
+    pub fn holds(self, other: Self) -> bool {
+        self.and(other) == Some(other)
+    }
+
+    /// The classes of which some selectors hit every packet.
+    pub fn whole_classes(selectors: impl Iterator<Item = Self>) -> ClassSet {
+        let selectors = smallvec::SmallVec::<[Self; 8]>::from_iter(selectors);
+        let touched = selectors.iter().fold(ClassSet::NONE, |all, it| all | it.protocol.classes());
+        let is_hit = |part: Self| selectors.iter().any(|it| it.holds(part));
+        touched.iter().filter(|class| Self::for_classes((*class).into()).all(is_hit)).collect()
     }
 
     /// Whether no packet can meet all of its fields.
@@ -86,7 +142,7 @@ impl Selector {
         if self == Self::whole(self.protocol) {
             return all;
         }
-        let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.and(self) == Some(self));
+        let holds = |class: &Class| Self::for_classes((*class).into()).any(|it| it.holds(self));
         all.without(self.protocol.plain().into()).iter().find(holds).map_or(all, ClassSet::from)
     }
 
@@ -109,6 +165,33 @@ impl Selector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ports_never_hit_a_later_fragment_and_a_length_does() {
+        let first = Packet {
+            protocol: Protocol::Udp,
+            src: [192, 0, 2, 1].into(),
+            src_port: 53,
+            dst_port: 4000,
+            length: 1500,
+            tcp_flags: 0,
+            is_fragment: false,
+        };
+        for (text, expected) in [
+            ("udp src-port 0-53", [true, false]),
+            ("udp fragment", [false, true]),
+            ("udp src 192.0.2.0/24 length 1500", [true, true]),
+            ("udp length 0-1499", [false, false]),
+            ("tcp", [false, false]),
+        ] {
+            let selector: Selector = text.parse().unwrap();
+            assert_eq!(
+                [first, Packet { is_fragment: true, ..first }].map(|it| selector.hits(&it)),
+                expected,
+                "{text}"
+            );
+        }
+    }
 
     #[test]
     fn a_whole_protocol_stands_for_its_signatures_and_fragments_take_two_selectors() {

@@ -259,6 +259,7 @@ mod tests {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: true,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let customers = rows.iter().map(row).collect::<Vec<_>>().into();

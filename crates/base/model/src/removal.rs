@@ -61,6 +61,7 @@ mod tests {
             limits: Limits::NONE,
             action: Default::default(),
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         Vec::from_iter(prefixes.into_iter().map(row)).into()

@@ -1,12 +1,17 @@
 //! The proof of a flood, and the filter that answers it.
 
+use std::sync::Arc;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, ClassLimit, ClassSet, Level, Match, Mitigation, Selector, Seniority, Time, Volume};
+use crate::{
+    Class, ClassLimit, ClassSet, Fingerprint, Level, Match, Matching, Mitigation, Selector, Seniority, Time,
+    Volume,
+};
 
 /// A rule's name for life.
-pub type RuleId = std::sync::Arc<str>;
+pub type RuleId = Arc<str>;
 
 /// What an edge does to the traffic that a filter matches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,9 +51,26 @@ pub struct Crossing {
     /// What a rule must match to leave the target under its limits. It includes `matched`. It is empty if a
     /// ruled target is over its limit and that may be chance, which holds the rule and can start no other.
     pub classes: ClassSet,
+    /// Finer matches that do as well as `classes`. A crossing that only holds a rule has none.
+    pub fingerprint: Option<Arc<Fingerprint>>,
     /// When the newest of the records behind it reached a collector.
     pub arrived_at: Time,
     pub detected_at: Time,
+}
+
+impl Crossing {
+    /// What it asks a rule to match.
+    pub fn matching(&self) -> Matching {
+        Matching::new(self.classes, self.fingerprint.clone())
+    }
+}
+
+/// The part of a filter that operators asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manual {
+    pub matches: Vec<Match>,
+    /// The rule takes at least this step, whether or not its row accepts it.
+    pub step: Mitigation,
 }
 
 /// What edges install for a rule.
@@ -56,9 +78,13 @@ pub struct Crossing {
 pub struct Filter {
     pub rule_id: RuleId,
     pub target: IpNet,
+    /// With `fingerprint`, the [`Matching`] for its floods.
     pub classes: ClassSet,
+    pub fingerprint: Option<Arc<Fingerprint>>,
+    pub manual: Option<Arc<Manual>>,
     /// The ranges inside the target that it spares: other customers' and never-block ones.
     pub except: Vec<IpNet>,
+    /// What is done to the traffic that is matched for its floods.
     pub action: Action,
     /// The step that the rule has reached. An edge that cannot take that step goes on filtering.
     pub mitigation: Mitigation,
@@ -66,9 +92,62 @@ pub struct Filter {
 }
 
 impl Filter {
+    pub fn matching(&self) -> Matching {
+        Matching { classes: self.classes, fingerprint: self.fingerprint.clone() }
+    }
+
+    pub fn set_matching(&mut self, matching: Matching) {
+        (self.classes, self.fingerprint) = (matching.classes, matching.fingerprint);
+    }
+
+    pub fn manual_matches(&self) -> &[Match] {
+        self.manual.as_ref().map_or(&[], |manual| &manual.matches)
+    }
+
+    /// The matches for its floods, less those that an operator's leave nothing to do.
+    pub fn automatic_matches(&self) -> impl Iterator<Item = Match> {
+        let selectors = crate::fingerprint::selectors(self.classes, self.fingerprint.as_deref());
+        let matches = selectors.map(|selector| Match { selector, action: self.action });
+        matches.filter(|it| !self.manual_matches().iter().any(|manual| manual.holds(*it)))
+    }
+
     /// The whole filter, part by part.
     pub fn matches(&self) -> impl Iterator<Item = Match> {
-        Selector::for_classes(self.classes).map(|selector| Match { selector, action: self.action })
+        self.manual_matches().iter().copied().chain(self.automatic_matches())
+    }
+
+    /// The selectors that answer a flood. An operator's rate limit that lets more through than the row's action does not.
+    pub fn answering(&self) -> impl Iterator<Item = Selector> {
+        let strict = self.matches().filter(|it| it.action.allowed_bps() <= self.action.allowed_bps());
+        strict.map(|it| it.selector)
+    }
+
+    /// The classes of which those hit every packet.
+    pub fn whole(&self) -> ClassSet {
+        if self.is_coarse() { self.classes.as_matched() } else { Selector::whole_classes(self.answering()) }
+    }
+
+    /// The classes whose floods it answers, wholly or by a fingerprint.
+    pub fn answered(&self) -> ClassSet {
+        if self.manual.is_none() { self.classes } else { self.classes | self.whole() }
+    }
+
+    /// The narrowest classes that hold all of its matches.
+    pub fn touched(&self) -> ClassSet {
+        if self.is_coarse() {
+            return self.classes;
+        }
+        self.matches().fold(ClassSet::NONE, |all, it| all | it.selector.classes())
+    }
+
+    /// Whether `classes` and `action` say all that it matches.
+    pub fn is_coarse(&self) -> bool {
+        self.fingerprint.is_none() && self.manual.is_none()
+    }
+
+    /// Whether it asks nothing of an edge, as when it is lifted.
+    pub fn is_empty(&self) -> bool {
+        self.classes.is_empty() && self.manual.is_none()
     }
 
     /// The step that it stands for. A blackhole drops everything, so it cannot stand for a rate limit.
@@ -79,8 +158,8 @@ impl Filter {
         }
     }
 
-    /// The traffic that it takes from the target: under a blackhole, all of it.
+    /// The classes of which it takes some from the target, or under a blackhole all.
     pub fn stopped(&self) -> ClassSet {
-        if self.step() == Mitigation::Blackhole { ClassSet::ALL } else { self.classes }
+        if self.step() == Mitigation::Blackhole { ClassSet::ALL } else { self.touched() }
     }
 }

@@ -133,6 +133,7 @@ mod tests {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Escalation { divert, ..Escalation::NONE },
         };
         let customers = rows.iter().map(row).collect::<Vec<_>>().into();
@@ -150,6 +151,8 @@ mod tests {
             action: Action::Drop,
             mitigation,
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         Guard::new(&plan).correct(&filter).unwrap()
     }
@@ -194,13 +197,14 @@ mod tests {
                 limits: Limits::NONE,
                 action: Action::Drop,
                 alert_only,
+                by_protocol: false,
                 escalation: if is_blackholed { Escalation::BLACKHOLE } else { Escalation::NONE },
             });
             let policy = Policy { never_block, widest_v4: 24, ..Policy::default() };
             let customers = rows.collect::<Vec<_>>().into();
             let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
-            let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default() };
+            let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default(), fingerprint: None, manual: None };
             let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes, None, Abilities::ALL));
             prop_assert_eq!(Guard::new(&plan).correct(&asked).map(|it| it.unwrap_or(asked)), allowed);
         }

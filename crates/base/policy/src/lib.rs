@@ -58,6 +58,8 @@ impl Permit<'_> {
             action,
             mitigation: first,
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         }
     }
 }

@@ -181,7 +181,7 @@ impl<S: Socket> Driver<S> {
     async fn tick(&mut self, now: Moment) {
         if self.targets_due.take_if(|due| *due <= now.instant).is_some() {
             let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
-            self.collector.set_targets(filters.map(|filter| (filter.target, filter.classes.as_matched())));
+            self.collector.set_targets(filters.map(|filter| (filter.target, filter.answered().as_matched())));
         }
         self.collector.handle_tick();
         self.send_alarms();

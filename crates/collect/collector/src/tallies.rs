@@ -124,6 +124,7 @@ mod tests {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let (customers, policy) = (vec![row].into(), Policy::default());

@@ -81,6 +81,7 @@ impl Entry {
             old.more = most.map(|most| most.less(old.own.sum(ClassSet::ALL)));
         }
         old.judged.raise(&new.judged);
+        old.hit.raise(&new.hit);
         old.inner_rows.raise(&new.inner_rows);
         old.lacking = old.lacking.into_iter().chain(new.lacking).reduce(f32::min);
         for member in new.busiest {

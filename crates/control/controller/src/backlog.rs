@@ -157,6 +157,7 @@ mod tests {
             classes: ClassSet::ALL,
             arrived_at: Time(at),
             detected_at: Time(at),
+            fingerprint: None,
         };
         let crossings = detected_at.into_iter().map(crossing).collect();
         Work::Evidence("replica".into(), Evidence::Crossings { rules_version: 0, crossings })

@@ -180,6 +180,7 @@ mod tests {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let rows: Vec<_> = records.iter().map(|(prefix, _)| *prefix).chain([net(wide)]).map(row).collect();

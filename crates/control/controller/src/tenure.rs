@@ -126,6 +126,7 @@ mod tests {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let customers = Vec::from_iter((1..).zip(names).map(row)).into();

@@ -38,6 +38,7 @@ fn plan(edges: usize) -> Plan {
         limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let space = IpNet::new_assert([10, 0, 0, 0].into(), 11);
@@ -71,6 +72,7 @@ fn floods(count: usize, addresses: u32) -> Vec<Crossing> {
         classes: Class::Udp.into(),
         arrived_at: START,
         detected_at: START,
+        fingerprint: None,
     };
     offsets.filter(|offset| taken.insert(*offset)).take(count).map(crossing).collect()
 }

@@ -136,6 +136,8 @@ pub(crate) fn filter(old: &frozen::Filter) -> Filter {
         action: same(&old.action),
         mitigation: same(&old.mitigation),
         seniority: Default::default(),
+        fingerprint: None,
+        manual: None,
     }
 }
 
@@ -152,5 +154,6 @@ fn crossing(old: &frozen::Crossing) -> Crossing {
         classes: same(&old.classes),
         arrived_at: Time(old.arrived_at.0),
         detected_at: Time(old.detected_at.0),
+        fingerprint: None,
     }
 }

@@ -23,7 +23,7 @@ pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
     Plan {
         version: old.version,
         from: old.from,
-        customers: old.customers.rows().iter().map(same).collect::<Vec<Row>>().into(),
+        customers: old.customers.rows().iter().map(row).collect::<Vec<_>>().into(),
         shards: old.shards,
         members: old.members.iter().map(member).collect(),
         policy: Policy {
@@ -39,6 +39,18 @@ pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
                 routers: policy.exporters.routers.iter().map(router).collect(),
             },
         },
+    }
+}
+
+fn row(old: &frozen::Row) -> Row {
+    Row {
+        customer: old.customer.clone(),
+        prefix: old.prefix,
+        limits: same(&old.limits),
+        action: same(&old.action),
+        alert_only: old.alert_only,
+        by_protocol: false,
+        escalation: same(&old.escalation),
     }
 }
 

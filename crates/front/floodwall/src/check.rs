@@ -83,7 +83,9 @@ pub(crate) fn warn_of_unread_columns(customers: &SourceFile) -> Result<()> {
     Ok(())
 }
 
-fn describe(Row { customer, prefix, limits, action, alert_only, escalation }: &Row) -> serde_json::Value {
+fn describe(
+    Row { customer, prefix, limits, action, alert_only, by_protocol, escalation }: &Row,
+) -> serde_json::Value {
     json!({
         "customer": customer,
         "prefix": prefix,
@@ -93,6 +95,7 @@ fn describe(Row { customer, prefix, limits, action, alert_only, escalation }: &R
         "built_in": floodwall_config::built_in_limits(limits),
         "action": action,
         "alert_only": alert_only,
+        "filter": if *by_protocol { "protocol" } else { "matches" },
         "blackhole": escalation.blackhole != floodwall_model::Threshold::Never,
         "escalation": escalation,
     })

@@ -275,7 +275,7 @@ impl Driver {
     }
 
     fn handle_rules(&mut self, rules: &RuleSet) {
-        let matched = rules.filters.values().map(|filter| (filter.target, filter.classes));
+        let matched = rules.filters.values().map(|filter| (filter.target, filter.answered()));
         self.replica.handle_rules(rules.version, matched.collect());
     }
 

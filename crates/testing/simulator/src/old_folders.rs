@@ -51,6 +51,7 @@ fn plan() -> Plan {
         limits: limits.clone(),
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     });
     let members = (0..3)

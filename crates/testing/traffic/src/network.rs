@@ -66,7 +66,15 @@ fn row(customer: String, prefix: IpNet, pps: [f64; 3]) -> Row {
         Limit { pps, bps: pps.saturating_mul(MAX_FRAME_BITS) }
     });
     let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
-    Row { customer, prefix, limits, action: Action::Drop, alert_only: false, escalation: Default::default() }
+    Row {
+        customer,
+        prefix,
+        limits,
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation: Default::default(),
+    }
 }
 
 pub(crate) struct Background {

@@ -21,6 +21,7 @@ pub(super) enum Column {
     Limit(LimitName),
     Action,
     AlertOnly,
+    Filter,
     /// Whether the customer accepts a step, or with a unit, from which size.
     Divert(Option<Unit>),
     Blackhole(Option<Unit>),
@@ -30,11 +31,12 @@ pub(super) enum Column {
     Blank,
 }
 
-const NAMED: [(&str, Column); 10] = [
+const NAMED: [(&str, Column); 11] = [
     ("customer", Column::Customer),
     ("prefix", Column::Prefix),
     ("action", Column::Action),
     ("alert_only", Column::AlertOnly),
+    ("filter", Column::Filter),
     ("divert", Column::Divert(None)),
     ("divert_pps", Column::Divert(Some(Unit::Packets))),
     ("divert_bps", Column::Divert(Some(Unit::Bits))),

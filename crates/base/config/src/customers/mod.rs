@@ -135,7 +135,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
     }
     check_numbers(record, header)?;
     let (mut customer, mut prefix) = (None, None);
-    let (mut action, mut alert_only) = (Action::Drop, false);
+    let (mut action, mut alert_only, mut by_protocol) = (Action::Drop, false, false);
     let (mut divert, mut blackhole) = (StepCells::default(), StepCells::default());
     for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
         let read = match header.columns.get(index).unwrap_or(&Column::Blank) {
@@ -144,6 +144,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
             Column::Limit(name) => name.read(cell, header.decimal).map(|to| limits.set(*name, to)),
             Column::Action => parse_action(cell, header.decimal).map(|to| action = to),
             Column::AlertOnly => parse_flag(cell).map(|to| alert_only = to),
+            Column::Filter => parse_filter(cell).map(|to| by_protocol = to),
             Column::Divert(None) => parse_flag(cell).map(|to| divert.accepted = Some(to)),
             Column::Divert(Some(unit)) => divert.read_size(cell, *unit, header.decimal),
             Column::Blackhole(None) => parse_flag(cell).map(|to| blackhole.accepted = Some(to)),
@@ -162,6 +163,7 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         limits: limits.limits(),
         action,
         alert_only,
+        by_protocol,
         escalation: escalation::read(divert, blackhole)?,
     })
 }
@@ -227,6 +229,15 @@ fn parse_action(text: &str, decimal: char) -> Result<Action, String> {
     match rate::parse(rate.trim_start_matches([' ', ':', '=']), Unit::Bits, decimal)? {
         UNLIMITED => Err(unknown()),
         bps => Ok(Action::RateLimit { bps }),
+    }
+}
+
+/// Whether automatic rules are to match whole protocols and signatures.
+fn parse_filter(cell: &str) -> Result<bool, String> {
+    match cell.to_ascii_lowercase().as_str() {
+        "protocol" => Ok(true),
+        "matches" => Ok(false),
+        _ => Err(format!("{cell:?} is neither protocol nor matches")),
     }
 }
 

@@ -212,6 +212,8 @@ mod frame_tests {
             action: Action::Drop,
             mitigation: Default::default(),
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         let update = RuleUpdate { put: (0..20_000).map(filter).collect(), ..RuleUpdate::default() };
         let frame = Frame::new(&Message::Rules(update.clone()));

@@ -75,6 +75,7 @@ async fn a_large_plan_costs_a_controller_a_few_bytes_a_row_for_each_node() {
         limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let customers = (0..10_000).map(row).collect::<Vec<_>>().into();

@@ -22,6 +22,8 @@ fn history(rng: &mut StdRng, versions: u64) -> Vec<RuleSet> {
             action: Action::RateLimit { bps: version },
             mitigation: Default::default(),
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         if set.filters.remove(&filter.rule_id).is_none() || rng.random() {
             set.filters.insert(filter.rule_id.clone(), filter);

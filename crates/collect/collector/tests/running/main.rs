@@ -223,6 +223,8 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
         action: Action::Drop,
         mitigation: Default::default(),
         seniority: Default::default(),
+        fingerprint: None,
+        manual: None,
     };
     let filters = ["10.0.0.1/32", "10.0.0.0/24", "10.0.0.2/32"]
         .map(filter)

@@ -151,6 +151,7 @@ impl Rig {
             limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let plan = Plan {

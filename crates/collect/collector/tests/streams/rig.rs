@@ -57,6 +57,7 @@ impl Rig {
             limits: Limits { host, subnet: wider, prefix: wider, ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let world = World::new(1, members.clone());

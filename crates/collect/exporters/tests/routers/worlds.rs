@@ -86,9 +86,9 @@ impl Trial {
             rig.counted.iter().filter(|it| !it.is_rest).map(|it| (truth[it.number].end, it.end / 1_000));
         let misplaced = places.find(|(time, window)| {
             let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
-            [*window, time / 1_000]
-                .iter()
-                .any(|it| off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550))
+            [*window, time / 1_000].iter().any(|it| {
+                off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550)
+            })
         });
         self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
 

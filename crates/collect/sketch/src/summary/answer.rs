@@ -273,6 +273,7 @@ mod tests {
             },
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let customers = vec![row("10.0.0.0/24"), row("10.0.0.128/28")].into();

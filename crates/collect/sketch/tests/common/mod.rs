@@ -19,6 +19,7 @@ pub(crate) fn plan(prefixes: impl IntoIterator<Item = impl ToString>, shards: u1
         },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let customers = prefixes.into_iter().map(|prefix| row(prefix.to_string())).collect::<Vec<_>>().into();

@@ -33,7 +33,9 @@ fn plan(version: u64, from: Epoch, customer: &str, host: Limit) -> Arc<Plan> {
     let by_class = vec![ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 400, ..LIMIT } }];
     let (prefix, limits) = ("198.18.0.0/15".parse().unwrap(), Limits { host, by_class, ..Limits::NONE });
     let (customer, (action, escalation)) = (customer.into(), Default::default());
-    let customers = vec![Row { customer, prefix, limits, action, alert_only: false, escalation }].into();
+    let customers =
+        vec![Row { customer, prefix, limits, action, alert_only: false, by_protocol: false, escalation }]
+            .into();
     let members = ["edge-0", "edge-1"].map(|name| member(name, Role::Enforcer, None)).into();
     Arc::new(Plan { version, from, customers, shards: 1, members, policy: Policy::default() })
 }
@@ -129,6 +131,7 @@ impl Controller {
             classes: Class::Ntp.into(),
             arrived_at: at,
             detected_at: at,
+            fingerprint: None,
         };
         let list = vec![decision(evidence)];
         self.apply(&Command::Decide(Decisions { judged: self.ledger.version(), list, settles: false }), at);

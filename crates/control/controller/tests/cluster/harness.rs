@@ -36,6 +36,7 @@ pub(crate) fn plan(customer: &str) -> Plan {
         limits: Limits { host: LIMIT, subnet: LIMIT, prefix: LIMIT, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());
@@ -165,6 +166,7 @@ impl Cluster {
             classes: matched | class.protocol().classes(),
             arrived_at: now,
             detected_at: now,
+            fingerprint: None,
         };
         let message = Message::Evidence(Evidence::Crossings { rules_version, crossings: vec![crossing] });
         self.replicas.values().for_each(|net| net.broadcast_role(Role::Controller, &message));

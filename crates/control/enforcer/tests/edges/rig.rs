@@ -36,6 +36,8 @@ pub(crate) fn filter(target: &str, classes: &[Class]) -> Filter {
         action: Action::Drop,
         mitigation: Default::default(),
         seniority: Default::default(),
+        fingerprint: None,
+        manual: None,
     }
 }
 
@@ -88,6 +90,7 @@ impl Rig {
                 limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
                 action: Action::Drop,
                 alert_only: false,
+                by_protocol: false,
                 escalation: match customer {
                     "acme" => Escalation { divert: Threshold::Always, ..Escalation::BLACKHOLE },
                     _ => Escalation::NONE,

@@ -32,6 +32,7 @@ impl Rig {
             limits: Limits::NONE,
             action: Action::Drop,
             alert_only: false,
+            by_protocol: false,
             escalation: Default::default(),
         };
         let plan = Plan {
@@ -80,6 +81,7 @@ impl Rig {
             classes,
             arrived_at: now,
             detected_at: now,
+            fingerprint: None,
         }
     }
 
@@ -96,6 +98,8 @@ impl Rig {
             action: Action::Drop,
             mitigation: Default::default(),
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         let rules: Vec<_> = replaced.iter().map(|target| target.parse().unwrap()).collect();
         let floods = Floods { is_cover: !rules.is_empty(), rules, ..Floods::default() };

@@ -198,6 +198,8 @@ impl Ledger {
             action: Default::default(),
             mitigation: Default::default(),
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);

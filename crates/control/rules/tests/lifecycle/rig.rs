@@ -38,6 +38,7 @@ pub(crate) fn row(customer: &str, prefix: &str) -> Row {
         limits,
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     }
 }
@@ -248,6 +249,7 @@ impl Rig {
             classes: matched | class.into(),
             arrived_at: self.now,
             detected_at: self.now,
+            fingerprint: None,
         }
     }
 

@@ -75,6 +75,7 @@ fn sketcher() -> Sketcher {
         limits: Limits { host: limit, subnet: limit, prefix: limit, ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let (customers, policy) = (vec![row].into(), Policy::default());

@@ -74,6 +74,7 @@ impl<'a> Sheet<'a> {
         }
         let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
         let export = Export {
+            hit: Default::default(),
             own,
             more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
             inner_attacks: cells.inner_attacks() as u32,

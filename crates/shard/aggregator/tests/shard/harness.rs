@@ -66,6 +66,7 @@ pub(crate) fn plan() -> Plan {
         limits,
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     Plan { version: 1, from: 0, customers: vec![row].into(), shards: 1, members, policy: Policy::default() }
@@ -460,6 +461,8 @@ impl Shard {
             action: Action::Drop,
             mitigation: Default::default(),
             seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
         };
         let filters = targets.map(filter).map(|filter| (filter.rule_id.clone(), filter)).collect();
         self.controller.publish_rules(RuleSet { version, filters, ..RuleSet::default() });

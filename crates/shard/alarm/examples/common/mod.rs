@@ -16,7 +16,15 @@ const RATE: u32 = 1000;
 pub(crate) fn row(prefix: IpNet, limits: [u64; 3]) -> Row {
     let [host, subnet, whole] = limits.map(|samples| Limit { pps: samples * u64::from(RATE), bps: u64::MAX });
     let (customer, limits) = (prefix.to_string(), Limits { host, subnet, prefix: whole, ..Limits::NONE });
-    Row { customer, prefix, limits, action: Action::Drop, alert_only: false, escalation: Default::default() }
+    Row {
+        customer,
+        prefix,
+        limits,
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation: Default::default(),
+    }
 }
 
 /// Each shard has one replica, whose name is the shard's number.

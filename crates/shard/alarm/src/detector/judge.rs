@@ -309,6 +309,7 @@ impl Detector {
             classes,
             arrived_at: self.time(arrived + 1).min(self.now),
             detected_at: earlier.map_or(self.now, |proved| proved.crossing.detected_at),
+            fingerprint: None,
         }
     }
 }

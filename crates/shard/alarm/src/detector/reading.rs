@@ -183,6 +183,7 @@ impl Detector {
             classes: ClassSet::NONE,
             arrived_at: self.now,
             detected_at: self.now,
+            fingerprint: None,
         })
     }
 

@@ -23,7 +23,15 @@ pub(crate) fn row(prefix: &str, [host, subnet, whole]: [u64; 3]) -> Row {
     let limit = |samples| Limit { pps: samples * u64::from(RATE), bps: u64::MAX };
     let limits = Limits { host: limit(host), subnet: limit(subnet), prefix: limit(whole), ..Limits::NONE };
     let (customer, prefix) = (format!("owner of {prefix}"), prefix.parse().unwrap());
-    Row { customer, prefix, limits, action: Action::Drop, alert_only: false, escalation: Default::default() }
+    Row {
+        customer,
+        prefix,
+        limits,
+        action: Action::Drop,
+        alert_only: false,
+        by_protocol: false,
+        escalation: Default::default(),
+    }
 }
 
 pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {

@@ -179,6 +179,7 @@ fn the_index_answers_for_a_nested_row_and_not_for_a_part_of_a_wider_one() {
         limits: Limits::NONE,
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     };
     let plan = Plan { customers: rows.iter().map(row).collect::<Vec<_>>().into(), ..Plan::clone(&plan(1)) };

@@ -96,6 +96,7 @@ fn row(customer: &str, prefix: IpNet, [host, subnet, whole]: [f64; 3]) -> Row {
         limits,
         action: Action::Drop,
         alert_only: false,
+        by_protocol: false,
         escalation: Default::default(),
     }
 }

@@ -36,6 +36,7 @@ impl Bench {
                 limits: Limits::NONE,
                 action: Action::Drop,
                 alert_only: false,
+                by_protocol: false,
                 escalation: Escalation { divert, ..Escalation::NONE },
             });
         let (customers, policy) = (rows.to_vec().into(), Policy::default());
@@ -96,6 +97,8 @@ fn filter(target: IpNet, classes: &[Class]) -> Filter {
         action: Action::Drop,
         mitigation: Mitigation::Filter,
         seniority: Default::default(),
+        fingerprint: None,
+        manual: None,
     }
 }
 

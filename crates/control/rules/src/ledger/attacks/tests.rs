@@ -11,7 +11,9 @@ const SUBNET: &str = "198.18.0.0/24";
 fn plan(version: u64, from: Epoch, customer: &str) -> Arc<Plan> {
     let (prefix, limits, action) = (SUBNET.parse().unwrap(), Limits::NONE, Action::Drop);
     let (customer, escalation) = (customer.into(), Default::default());
-    let customers = vec![Row { customer, prefix, limits, action, alert_only: false, escalation }].into();
+    let customers =
+        vec![Row { customer, prefix, limits, action, alert_only: false, by_protocol: false, escalation }]
+            .into();
     Arc::new(Plan { version, from, customers, shards: 1, members: Vec::new(), policy: Policy::default() })
 }
 
@@ -68,6 +70,7 @@ impl Log {
             classes: class.into(),
             arrived_at: self.now,
             detected_at: self.now,
+            fingerprint: None,
         }
     }
 
