@@ -44,8 +44,17 @@ dropped passes afterwards. I expected the first version to pass it. It failed tw
 My first guess at the cause was that a cover turned its ordinary members into large ones. Mending that did not help, though it is kept.
 Reading the code afterwards found a third fault: when a filter's holes changed, each piece got a grant and so a share of its own. Such pieces are now listed apart.
 
-One case is still open. A rate limit must repeat the stricter rules around it. If an old rule changes so that it needs one more repetition, that route
-has the old turn and displaces the newest. Letting repetitions use only free places would end that, but any new rule could then weaken a drop to a rate limit.
+A rate limit must repeat the stricter rules around it. That route was at first part of the later claim's price, so an old rule that changed could need one more
+at its old turn, and displace the newest filter. A widening does that, and so do a change of action and a cover that comes to enclose a limit.
+
+| option | against |
+| --- | --- |
+| Repetitions use only free places. | Any new rule could weaken a drop to a rate limit. |
+| Replay each filter's grants, and keep the narrow limit until the wide one fits with its repetitions. | It needs every earlier action and match, and the new flood passes meanwhile. |
+| FlowSpec's terminal bit, which lets a packet go on to the next route. | A router that ignored it would hide the drop, and BGP would not say so. |
+| **A repetition is a claim of its own, dated from the last change of either filter.** | Chosen. At a full edge, that change can leave their common traffic limited and not dropped. No third rule is touched, and nothing comes to pass freely. |
+
+The test above now plays 400 more histories in which every step draws one of three actions, and no packet that was dropped or limited may come to pass.
 
 ## Matches that overlap
 
@@ -67,3 +76,20 @@ drop.
 
 An independent, model-run test then tried edges that were nearly full. With 197 of 200 routes, the pieces of four old rules displaced 24 newer rules, so converted rules' offcuts now go to
 the back of the queue. With 199 needed, one piece waited 1.7 s for a sparing route's place, so that route now goes after 50 ms if its place is wanted.
+
+## What cannot be had together
+
+The enforcer decides before a router has the routes, and BGP neither keeps their order nor says what was applied. So it cannot tell the two situations
+in each line apart.
+
+| one situation | the other | what is done | test |
+| --- | --- | --- | --- |
+| 1,000 hosts are flooded, one source is trusted, and every router gets each sparing route before its block. All are owed blocks, and 2,000 routes hold them. | The same, but a session returns and gets some blocks first. The trusted source is owed its passage. | The sparing route is kept, sent first and withdrawn last. | `a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after` |
+| An upgrade finds a wide block with a hole at a full edge, and no session is ever reset. Keeping those two routes would stop the whole flood. | The same, but a session returns and gets the block first. Keeping them would drop a never-block address. | The widest pieces that fit replace them, and the rule is `pending`. | `a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole` |
+
+A FlowSpec route has at most one source prefix, and no negation. So a block that spares a host in any order takes 32 routes, and the budget of 3,000 would hold 93 floods of
+the 1,000. The rest would pass, or be answered by covers, which drop innocent neighbours for as long as the floods last. That is a far larger false block than
+the moment between two updates, so the sparing route is the safer side. A standing route for the source alone does not help, since routers try any route with a destination before it.
+
+With one to spare, or none, the pieces of an upgraded rule cannot all be in before the old routes are out, since the budget holds at every moment. The narrowest then wait for the sparing route's place,
+which takes 50 ms of the 3 s that a block may take. With two free places the test finds no gap.

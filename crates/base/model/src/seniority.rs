@@ -15,6 +15,8 @@ pub struct Seniority {
     pub offcuts: Vec<(IpNet, u64)>,
     /// Its grants from before this version go ahead of other filters', because it was large when routes became scarcer.
     pub favoured_before: u64,
+    /// The version in which it began, or last came to hit other traffic or to act otherwise.
+    pub changed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,6 +12,9 @@ use crate::remainder;
 /// Gives a filter the seniority of the one that it replaces. What it adds dates from `version`.
 pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
     new.seniority = old.seniority.clone();
+    if new.except != old.except || new.matches().ne(old.matches()) {
+        new.seniority.changed = version;
+    }
     if new.except != old.except {
         new.seniority.offcuts = offcuts(new, old, version);
     }
@@ -47,6 +50,10 @@ fn offcuts(new: &Filter, old: &Filter, version: u64) -> Vec<(IpNet, u64)> {
 /// A flood that has become large keeps its turn, and gets another for the last tenth of the budget.
 pub fn begin(filter: &mut Filter, floods: impl IntoIterator<Item = IpNet>, version: u64, is_large: bool) {
     let is_large = is_large || filter.seniority.is_large();
+    let granted = filter.seniority.grants.iter().fold(ClassSet::NONE, |all, grant| all | grant.classes);
+    if filter.seniority.changed == 0 || !filter.classes.without(granted).is_empty() {
+        filter.seniority.changed = version;
+    }
     for range in floods.into_iter().chain([filter.target]) {
         let range = piece_around(range, filter);
         filter.seniority.grant(Grant { version, range, classes: filter.classes, is_large });

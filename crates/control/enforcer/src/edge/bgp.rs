@@ -242,6 +242,10 @@ impl Edge for Speaker {
             let job = if part.redirects { Job::Step } else { Job::Filter(part.classes()) };
             gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push((job, spent()));
         }
+        for (target, piece, part) in &self.fitted.hidden {
+            let gap = (Job::Filter(part.classes()), Hindrance { reaches_some: true, ..spent() });
+            gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push(gap);
+        }
         let in_doubt = filters.iter().filter(|_| !gaps.is_empty());
         in_doubt.filter_map(|(target, filter)| Some((*target, self.lack(filter, &gaps, terms)?))).collect()
     }

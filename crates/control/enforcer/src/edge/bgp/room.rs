@@ -4,6 +4,9 @@
 //! and claims are granted in the order of their commits until the budget is spent. Later claims cannot overtake one that
 //! waits, so neither a new filter nor the end of an old one takes a route away.
 //!
+//! A rate limit would hide a wider and stricter filter, so that is repeated inside it. A repetition is a claim of its own,
+//! which dates from the last change of either filter. Their older claims therefore never come to cost more.
+//!
 //! Two kinds of claim only use what is left over, and give it back to any other. One is a redirect, whose filter still
 //! stops the flood. The other is whatever a single commit asks for beyond a tenth of the budget, so that one prefix with
 //! many holes cannot shut every later flood out. Its widest pieces come first.
@@ -29,6 +32,8 @@ pub(super) struct Fitted {
     pub(super) flows: Vec<(IpNet, Vec<Flow>)>,
     /// The target, piece and part of each claim that has no room.
     pub(super) waiting: Vec<(IpNet, IpNet, Part)>,
+    /// The same for each claim that has no room to be repeated inside some rate limit.
+    pub(super) hidden: Vec<(IpNet, IpNet, Part)>,
     /// The routes that the filters call for, and how many they may take. A filter that would not fit by itself is left
     /// out, since no cover can make room for it.
     pub(super) needed: usize,
@@ -44,11 +49,17 @@ struct Claim {
     first: Option<Class>,
     part: Part,
     is_large: bool,
+    /// The wider piece whose claim it repeats.
+    repeats: Option<IpNet>,
 }
 
 impl Claim {
     fn target(&self) -> IpNet {
         self.rank.2
+    }
+
+    fn is_rate_limit(&self) -> bool {
+        self.part.is_lenient() && !self.part.redirects
     }
 }
 
@@ -98,11 +109,15 @@ pub(super) fn fit(
         }
     }
 
-    let flows = table.stacks.keys().map(|piece| (*piece, table.flows(*piece, true))).collect();
+    let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
+    let flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect();
     let mut fitted = Fitted { flows, allowed: terms.budget.ordinary, ..Fitted::default() };
     for claim in refused {
         if !table.has(claim) {
-            fitted.waiting.push((claim.target(), claim.piece, claim.part));
+            match claim.repeats {
+                Some(wider) => fitted.hidden.push((claim.target(), wider, claim.part)),
+                None => fitted.waiting.push((claim.target(), claim.piece, claim.part)),
+            }
             _ = table.add(claim, usize::MAX);
         }
     }
@@ -140,12 +155,34 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
                     first: (classes & part.classes()).iter().next(),
                     part,
                     is_large,
+                    repeats: None,
                 });
             }
         }
     }
+    claims.extend(repetitions(&claims, filters));
     claims.sort_by_key(|claim| (claim.rank, claim.piece.prefix_len(), claim.piece, claim.first));
     claims
+}
+
+/// A claim for each filtering claim around each piece that has a rate limit. Those that hide nothing cost nothing.
+fn repetitions(claims: &[Claim], filters: &Filters) -> Vec<Claim> {
+    let turn = |claim: &Claim| claim.rank.1.max(filters[&claim.target()].seniority.changed);
+    let limits = claims.iter().filter(|claim| claim.is_rate_limit());
+    let limits = limits.map(|claim| (claim.piece, (turn(claim), claim.is_large)));
+    let mut newest = BTreeMap::<IpNet, (u64, bool)>::new();
+    for (piece, (turn, is_large)) in limits {
+        let known = newest.entry(piece).or_default();
+        *known = (known.0.max(turn), known.1 || is_large);
+    }
+    let inside = |wider: Claim| {
+        let pieces = newest.range(wider.piece..).take_while(move |(piece, _)| wider.piece.contains(*piece));
+        pieces.filter(move |(piece, _)| **piece != wider.piece).map(move |(&piece, &(version, is_large))| {
+            let rank = (true, version.max(turn(&wider)), wider.target(), usize::MAX);
+            Claim { rank, piece, is_large: is_large || wider.is_large, repeats: Some(wider.piece), ..wider }
+        })
+    };
+    claims.iter().copied().filter(|claim| !claim.part.redirects).flat_map(inside).collect()
 }
 
 /// The claims that have been granted.
@@ -167,14 +204,20 @@ struct Stack {
 
 impl Table<'_> {
     fn has(&self, claim: &Claim) -> bool {
-        self.at(claim.piece).any(|other| (other.target(), other.part) == (claim.target(), claim.part))
+        let name = |claim: &Claim| (claim.target(), claim.part, claim.repeats);
+        self.all_at(claim.piece).any(|other| name(other) == name(claim))
     }
 
     fn is_withheld(&self, claim: &Claim) -> bool {
         claim.part.redirects && self.withheld.contains(&claim.piece)
     }
 
+    /// A destination's own claims.
     fn at(&self, piece: IpNet) -> impl Iterator<Item = &Claim> + Clone {
+        self.all_at(piece).filter(|claim| claim.repeats.is_none())
+    }
+
+    fn all_at(&self, piece: IpNet) -> impl Iterator<Item = &Claim> + Clone {
         self.stacks.get(&piece).into_iter().flat_map(|stack| &stack.claims).map(|(claim, _)| claim)
     }
 
@@ -201,7 +244,7 @@ impl Table<'_> {
         }
         claims.push((*claim, cost));
         added.into_iter().for_each(|(it, added)| self.stacks.entry(it).or_default().places += added);
-        self.lenient.extend(claim.part.is_lenient().then_some(piece));
+        self.lenient.extend((claim.part.is_lenient() && claim.repeats.is_none()).then_some(piece));
         Ok(cost)
     }
 
@@ -226,9 +269,15 @@ impl Table<'_> {
 
     fn flows(&self, piece: IpNet, redirecting: bool) -> Vec<Flow> {
         let around = piece.supernet().filter(|_| self.at(piece).any(|claim| claim.part.is_lenient()));
-        let wider: Vec<_> =
-            std::iter::successors(around, IpNet::supernet).flat_map(|it| self.at(it)).collect();
         let own: Vec<_> = self.at(piece).collect();
+        // A redirect only takes free places, and so pays for its repetitions itself.
+        let is_repeated = |wider: &&Claim| {
+            wider.part.redirects
+                || !own.iter().any(|claim| claim.is_rate_limit())
+                || self.has(&Claim { piece, repeats: Some(wider.piece), ..**wider })
+        };
+        let wider = std::iter::successors(around, IpNet::supernet).flat_map(|it| self.at(it));
+        let wider: Vec<_> = wider.filter(is_repeated).collect();
         let is_redirected = |target: IpNet| {
             own.iter()
                 .chain(&wider)

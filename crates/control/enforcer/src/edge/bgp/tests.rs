@@ -155,27 +155,65 @@ fn no_route_by_itself_touches_what_is_spared_or_does_more_than_a_filter_asks() {
     }
 }
 
+/// A block that no order can turn on a trusted host takes 32 routes, so 93 floods would fill this edge.
 #[test]
-#[should_panic(expected = "a trusted source is dropped")]
-fn known_issue_no_route_by_itself_touches_a_trusted_source() {
-    let (mut bench, packet) = (Bench::new(10), Packet::to("10.0.0.7"));
+fn a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after() {
+    let (mut bench, packet) = (Bench::new(3000), Packet::to("10.1.0.7"));
     bench.trusted.push(packet.src.into());
-    bench.put(filter(packet.dst.into(), &[Class::Udp]));
-    for route in bench.fit().1 {
-        assert_eq!(
-            Router::new(&[route].into()).verdict(packet),
-            Verdict::Pass,
-            "a trusted source is dropped"
-        );
+    for host in 0..1000 {
+        bench.put(filter(net(&format!("10.1.{}.{}/32", host / 256, host % 256)), &[Class::Udp]));
     }
+    let (fitted, routes) = bench.fit();
+    assert_eq!((routes.len(), fitted.waiting.len()), (2000, 0));
+    assert_eq!(remainder(net("0.0.0.0/0"), &bench.trusted).len(), 32);
+
+    let routes = routes.into_iter().filter(|(_, route)| route.destination.contains(&packet.dst)).collect();
+    for (held, wanted) in [(&Routes::new(), &routes), (&routes, &Routes::new())] {
+        for router in routers_between(held, wanted, 2) {
+            assert_eq!(router.verdict(packet), Verdict::Pass);
+        }
+    }
+    let flood = Packet { src: [203, 0, 113, 1].into(), ..packet };
+    assert_eq!(Router::new(&routes).verdict(flood), Verdict::Allow(0));
+}
+
+/// What a router holds after each change, which is never over the budget.
+fn routers_between(held: &Routes, wanted: &Routes, budget: usize) -> Vec<Router> {
+    let mut routes = held.clone();
+    let apply = |(key, route): changes::Change| {
+        match route {
+            Some(route) => routes.insert(key, route),
+            None => routes.remove(&key),
+        };
+        assert!(routes.len() <= budget);
+        Router::new(&routes)
+    };
+    changes::between(held, wanted, budget, |_| true).into_iter().map(apply).collect()
 }
 
 #[test]
-#[should_panic(expected = "a piece has no route")]
-fn known_issue_a_rule_with_a_hole_fits_where_a_block_and_a_sparing_route_did() {
-    let mut bench = Bench::new(2);
-    bench.put(filter(net("10.0.0.0/24"), &[Class::Udp]));
-    assert!(is_dropped(&bench, "10.0.0.4"), "a piece has no route");
+fn a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole() {
+    let wide = filter(net("10.0.0.0/24"), &[Class::Udp]);
+    let mut old = Bench::new(1);
+    old.put(Filter { except: Vec::new(), ..wide.clone() });
+    let mut held = old.fit().1;
+    let spare = Route { job: Job::Spare, destination: net(NEVER), attributes: Vec::new() };
+    held.insert(Key::to(net(NEVER)), spare);
+    for budget in 2..=10 {
+        let mut bench = Bench::new(budget);
+        bench.is_large = true;
+        bench.put(wide.clone());
+        let ((fitted, wanted), fitting) = (bench.fit(), budget.min(8));
+        assert_eq!((fitted.waiting.len(), wanted.len()), (8 - fitting, fitting));
+        let routers = routers_between(&held, &wanted, budget);
+        assert!(routers.iter().all(|router| router.verdict(Packet::to("10.0.0.5")) == Verdict::Pass));
+        let open = |router: &Router| {
+            let hosts = (0..=255).map(|last| Packet::to(&format!("10.0.0.{last}")));
+            hosts.filter(|packet| router.verdict(*packet) == Verdict::Pass).count()
+        };
+        assert_eq!(routers.last().map(open), Some(256 >> fitting));
+        assert_eq!(routers.iter().all(|router| open(router) == 1), budget == 10);
+    }
 }
 
 #[test]
@@ -229,11 +267,14 @@ fn where_matches_with_any_fields_overlap_the_stricter_wins_and_trusted_sources_p
 #[test]
 fn at_a_full_edge_no_new_rule_widening_cover_growth_or_end_lets_other_traffic_through() {
     let mut short = 0;
-    for seed in 0..400 {
+    for seed in 0..800 {
         let (mut bench, dice) = (Bench::new(20), &mut Dice(seed));
         bench.trusted.extend((seed % 2 == 0).then(|| net("198.51.100.0/24")));
         for step in 0..25 {
-            let (before, new) = (bench.router(), any_filter(dice));
+            let (before, mut new) = (bench.router(), any_filter(dice));
+            if seed >= 400 {
+                new.action = dice.action();
+            }
             let inside = bench.filters.values().filter(|it| new.target.contains(&it.target));
             let (inside, old): (Vec<_>, _) =
                 (inside.cloned().collect(), bench.filters.get(&new.target).cloned());
@@ -258,16 +299,13 @@ fn at_a_full_edge_no_new_rule_widening_cover_growth_or_end_lets_other_traffic_th
             let after = bench.router();
             short += usize::from(!bench.fit().0.waiting.is_empty());
             for packet in packets().filter(|it| ended.is_none_or(|ended| !ended.contains(&it.dst))) {
-                let verdicts = [&before, &after].map(|router| router.verdict(packet));
-                assert_ne!(
-                    verdicts,
-                    [Verdict::Allow(0), Verdict::Pass],
-                    "seed {seed}, step {step}: {packet:?}"
-                );
+                let [before, after] = [&before, &after].map(|router| router.verdict(packet));
+                let is_kept = before == Verdict::Pass || after != Verdict::Pass;
+                assert!(is_kept, "seed {seed}, step {step}: {packet:?}");
             }
         }
     }
-    assert!(short > 3000, "{short}");
+    assert!(short > 6000, "{short}");
 }
 
 fn is_dropped(bench: &Bench, address: &str) -> bool {
@@ -304,8 +342,7 @@ fn a_prefix_with_many_holes_takes_what_is_free_and_shuts_no_later_flood_out() {
 }
 
 #[test]
-#[should_panic(expected = "the newest filter is gone")]
-fn known_issue_a_rate_limit_that_widens_over_a_wider_drop_displaces_nobody() {
+fn a_rate_limit_that_widens_over_a_wider_drop_displaces_nobody() {
     let mut bench = Bench::new(3);
     let limit =
         |class| Filter { action: Action::RateLimit { bps: 8000 }, ..filter(net("10.1.0.7/32"), &[class]) };
@@ -314,6 +351,15 @@ fn known_issue_a_rate_limit_that_widens_over_a_wider_drop_displaces_nobody() {
     bench.put(filter(net("10.2.0.1/32"), &[Class::Udp]));
     bench.put(limit(Class::Udp));
     assert!(is_dropped(&bench, "10.2.0.1"), "the newest filter is gone");
+    let verdicts = |bench: &Bench| {
+        [53, 40_000].map(|src_port| bench.router().verdict(Packet { src_port, ..Packet::to("10.1.0.7") }))
+    };
+    assert_eq!(verdicts(&bench), [Verdict::Allow(8000); 2]);
+    assert_eq!((bench.fit().0.hidden.len(), bench.fit().0.needed), (1, 4));
+
+    bench.filters.remove(&net("10.2.0.1/32"));
+    bench.put(filter(net("10.2.0.2/32"), &[Class::Udp]));
+    assert_eq!(verdicts(&bench), [Verdict::Allow(0), Verdict::Allow(8000)]);
 }
 
 #[test]
