@@ -68,6 +68,7 @@ pub fn sample(dst: IpAddr) -> Sample {
         dst,
         class: Class::ALL[0],
         treatment: Treatment::Evidence,
+        shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown: false,
         is_rest: false,
         start: START,

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwall_flow::Record;
 use floodwall_model::{ClassSet, Instant, Plan, ShardId, Time};
 use floodwall_sketch::Sample;
 use floodwall_wire::delta::Attribution;
@@ -25,27 +24,6 @@ const PAGE: (usize, Duration) = (900, Duration::from_millis(100));
 /// Records and datagrams together: about 6 MiB of IPv4, and 10 MiB of IPv6. Above this many a second, they wait
 /// less than `DELAY`.
 const MAX_WAITING: usize = 9 << 15;
-
-/// What an attribution needs of a record besides its sample.
-#[derive(Clone, Copy)]
-pub(crate) struct RecordOrigin {
-    /// The first bytes of its source address.
-    subnet: [u8; 6],
-    /// Both zero for a protocol without ports.
-    ports: [u16; 2],
-}
-
-impl RecordOrigin {
-    #[inline(always)]
-    pub(crate) fn of(record: &Record) -> Self {
-        let has_ports = (record.protocol == 6) | (record.protocol == 17) | (record.protocol == 132);
-        let subnet = match record.src {
-            IpAddr::V4(source) => std::array::from_fn(|at| source.octets().get(at).copied().unwrap_or(0)),
-            IpAddr::V6(source) => std::array::from_fn(|at| source.octets()[at]),
-        };
-        Self { subnet, ports: [record.src_port, record.dst_port].map(|port| port * u16::from(has_ports)) }
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Attributions {
@@ -90,21 +68,21 @@ impl Attributions {
     }
 
     #[inline(always)]
-    pub(crate) fn add(&mut self, sample: &Sample, origin: RecordOrigin) {
+    pub(crate) fn add(&mut self, sample: &Sample) {
         let span_ms = sample.end.ms_since(sample.start);
         let scale =
             if span_ms > 1000 { sample.rate as f32 * 1000.0 / span_ms as f32 } else { sample.rate as f32 };
         let scaled = |amount: u64| amount.min(i64::MAX as u64) as i64 as f32 * scale;
         let rest = Rest {
-            ports: origin.ports,
+            ports: sample.shape.ports_or_zero(),
             epoch_offset: (sample.end.ms_since(self.began.1) as i32).div_euclid(1000) as i16,
             class: sample.class,
             packets: scaled(sample.packets),
             bytes: scaled(sample.bytes),
         };
         match sample.dst {
-            IpAddr::V4(dst) => self.open.v4.push(dst.to_bits(), &origin.subnet, rest),
-            IpAddr::V6(dst) => self.open.v6.push(dst.to_bits(), &origin.subnet, rest),
+            IpAddr::V4(dst) => self.open.v4.push(dst.to_bits(), &sample.shape.src_or_zero(), rest),
+            IpAddr::V6(dst) => self.open.v6.push(dst.to_bits(), &sample.shape.src_or_zero(), rest),
         }
     }
 

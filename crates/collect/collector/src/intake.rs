@@ -10,9 +10,9 @@ use floodwall_wire::dual::Stretch;
 
 use crate::Received;
 use crate::apart::Apart;
-use crate::attributions::RecordOrigin;
 use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
+use crate::shapes::shape_of;
 use crate::trusted::Trusted;
 
 /// One moment by both clocks.
@@ -62,14 +62,16 @@ impl Sink {
         self.samples.all.extend(flows.records.iter().map(
             #[inline(always)]
             |record| {
-                let sample = Sample {
+                let class = Class::of(
+                    Class::number_in_family(record.protocol, record.dst.is_ipv4()),
+                    record.src_port,
+                    record.tcp_flags,
+                    record.later_fragment,
+                );
+                Sample {
                     dst: record.dst,
-                    class: Class::of(
-                        Class::number_in_family(record.protocol, record.dst.is_ipv4()),
-                        record.src_port,
-                        record.tcp_flags,
-                        record.later_fragment,
-                    ),
+                    class,
+                    shape: shape_of(record, class),
                     treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
                     protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,
@@ -79,8 +81,7 @@ impl Sink {
                     packets: record.packets,
                     bytes: record.bytes,
                     rate: flows.rate,
-                };
-                (sample, RecordOrigin::of(record))
+                }
             },
         ));
         if flows.records[0].is_sampled_whole {

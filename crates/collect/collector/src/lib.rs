@@ -26,6 +26,7 @@ mod prints;
 mod ruled;
 mod samples;
 mod saver;
+mod shapes;
 mod socket;
 mod store;
 mod streams;

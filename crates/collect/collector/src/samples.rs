@@ -12,7 +12,7 @@ use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Source;
 
 use crate::apart::SourceIndex;
-use crate::attributions::{Attributions, RecordOrigin};
+use crate::attributions::Attributions;
 use crate::counting::Counting;
 
 /// What the samples of one datagram share.
@@ -33,11 +33,11 @@ pub(crate) struct DatagramRun {
 #[derive(Default)]
 pub(crate) struct Samples {
     pub(crate) runs: Vec<DatagramRun>,
-    pub(crate) all: Vec<(Sample, RecordOrigin)>,
+    pub(crate) all: Vec<Sample>,
 }
 
 impl Samples {
-    fn by_run(&self) -> impl Iterator<Item = (&DatagramRun, &[(Sample, RecordOrigin)])> {
+    fn by_run(&self) -> impl Iterator<Item = (&DatagramRun, &[Sample])> {
         let range = |nth: usize| Range {
             start: self.runs[nth].first,
             end: self.runs.get(nth + 1).map_or(self.all.len(), |next| next.first),
@@ -50,12 +50,12 @@ impl Samples {
     #[cold]
     pub(crate) fn doubt_unexported_flows(&mut self, count: usize) {
         for place in self.all.len() - count..self.all.len() {
-            let (sample, origin) = self.all[place];
+            let sample = self.all[place];
             if sample.treatment == Treatment::Evidence && sample.packets > 1 && sample.rate > 1 {
-                self.all[place].0.rate = 1;
+                self.all[place].rate = 1;
                 let rest =
                     Sample { treatment: Treatment::Doubted, is_rest: true, rate: sample.rate - 1, ..sample };
-                self.all.push((rest, origin));
+                self.all.push(rest);
             }
         }
     }
@@ -64,8 +64,8 @@ impl Samples {
         for (run, samples) in self.by_run() {
             forwarder.begin(run.source, run.sent, run.arrived.1);
             match run.are_flows {
-                true => samples.iter().for_each(|(sample, _)| forwarder.add_flow(sample)),
-                false => samples.iter().for_each(|(sample, _)| forwarder.add(sample)),
+                true => samples.iter().for_each(|sample| forwarder.add_flow(sample)),
+                false => samples.iter().for_each(|sample| forwarder.add(sample)),
             }
         }
     }
@@ -73,10 +73,10 @@ impl Samples {
     pub(crate) fn count(&self, counting: &mut Counting, attributions: &mut Attributions) {
         for (run, samples) in self.by_run() {
             attributions.begin(run.exporter, run.arrived.0, run.arrived.1);
-            counting.add(run.place, samples.iter().map(|(sample, _)| sample));
-            for (sample, origin) in samples {
+            counting.add(run.place, samples.iter());
+            for sample in samples {
                 if sample.treatment != Treatment::Trusted {
-                    attributions.add(sample, *origin);
+                    attributions.add(sample);
                 }
             }
         }

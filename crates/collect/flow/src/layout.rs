@@ -13,7 +13,7 @@ use crate::record::{is_unknown_protocol, looks_like_fragment};
 use crate::reverse::ReverseFields;
 use crate::sampled::{self, Transport};
 use crate::times::TimeFields;
-use crate::{Datagram, Direction, FlowTimes, Format, Record, Skip, Skips};
+use crate::{Datagram, Direction, FlowTimes, Format, Given, Record, Skip, Skips};
 
 /// The offsets of a source and destination of one family.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +62,7 @@ pub(crate) struct FlowLayout {
     /// The flow's other keys: see [`Record::variant`].
     variants: [Number; 3],
     fragment_offset: Number,
+    given: Given,
     packets: Number,
     bytes: Number,
     out_packets: Number,
@@ -139,6 +140,10 @@ impl FlowLayout {
         let is_extended_report = ip_length.is_present() && !has_counters && !totals;
         let single_packet =
             !has(&[packets]) && (section.is_some() || has(&[id::FRAME_SIZE]) || is_extended_report);
+        let are_ip_bytes = match single_packet {
+            true => section.is_none() && !has(&[id::FRAME_SIZE]),
+            false => has(&[bytes]) && matches!(headers, Headers::Fields(..)),
+        };
         let bytes = match single_packet {
             true if section.is_some() => number(id::FRAME_SIZE).or(number(bytes)),
             true => number(id::FRAME_SIZE).or(number(bytes)).or(ip_length),
@@ -153,6 +158,9 @@ impl FlowLayout {
         let (rate, has_out_packets) =
             (RateFields::new(offsets), !is_outbound && !single_packet && has(&[id::OUT_PACKETS]));
         let times = TimeFields::new(format, offsets);
+        let given = (Given::SRC_PORT.when(has(&[ports[0]])).and(Given::DST_PORT.when(has(&[ports[1]]))))
+            .and(Given::FRAGMENT.when(has(&[id::FRAGMENT_OFFSET])))
+            .and(Given::IP_BYTES.when(are_ip_bytes));
         Self {
             headers,
             is_plain: matches!(headers, Headers::Fields(_, None))
@@ -168,6 +176,7 @@ impl FlowLayout {
             variants: [(id::TOS, id::DSCP), (id::VLAN, id::DOT1Q_VLAN), (id::ICMP_TYPE, id::ICMP_TYPE_V6)]
                 .map(|(usual, other)| number(usual).or(number(other))),
             fragment_offset: number(id::FRAGMENT_OFFSET),
+            given,
             packets: number(packets),
             bytes,
             out_packets: if has_out_packets { number(id::OUT_PACKETS) } else { Number::default() },
@@ -253,6 +262,8 @@ impl FlowLayout {
                 later_fragment,
                 packets: self.packets.read(fields) | u64::from(self.single_packet),
                 bytes: self.bytes.read(fields),
+                ip_length: 0,
+                given: self.given,
                 sampling_rate,
                 times: self.times.as_ref().map_or(untimed, |times| times.read_plain(fields)),
                 direction: directions[self.direction.read(fields).min(2) as usize],
@@ -309,6 +320,8 @@ impl FlowLayout {
         }
         if let Some([src, dst]) = self.tcp_ports.filter(|_| record.protocol == 6) {
             (record.src_port, record.dst_port) = (src.read(fields) as u16, dst.read(fields) as u16);
+            record.given = (record.given.without(Given::PORTS))
+                .and(Given::SRC_PORT.when(src.is_present()).and(Given::DST_PORT.when(dst.is_present())));
         }
     }
 
@@ -332,6 +345,8 @@ impl FlowLayout {
             sampled::take_transport(&Record { protocol, src_port, dst_port, tcp_flags, ..*record }, record);
         }
         if !is_one {
+            // The other packets' lengths are not known.
+            record.ip_length = 0;
             record.bytes = bytes.unwrap_or(record.bytes.saturating_mul(self.packets.read(fields)));
         }
         Ok(())

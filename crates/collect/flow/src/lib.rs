@@ -26,4 +26,4 @@ mod v5;
 
 pub use datagram::{Datagram, Format, Header, RateChange, SampleSource, Skip, Skips, StreamId, Timeouts};
 pub use decoder::{Decoder, Refused};
-pub use record::{Direction, FlowEnd, FlowTimes, Record};
+pub use record::{Direction, FlowEnd, FlowTimes, Given, Record};

@@ -26,6 +26,11 @@ pub struct Record {
     pub packets: u64,
     /// IP bytes in a flow record; the frame's length in a packet sample.
     pub bytes: u64,
+    /// A sampled packet's length by its IP header, or zero.
+    #[serde(skip)]
+    pub ip_length: u16,
+    #[serde(skip)]
+    pub given: Given,
     /// One packet in this many was sampled. `None` while the exporter has not said, or has said zero.
     pub sampling_rate: Option<NonZeroU32>,
     /// The rate is one of flows, and `packets` are all of this one's (RFC 7014).
@@ -60,6 +65,8 @@ impl Default for Record {
             later_fragment: false,
             packets: 0,
             bytes: 0,
+            ip_length: 0,
+            given: Given::default(),
             sampling_rate: None,
             times: FlowTimes::Unknown,
             lacks: None,
@@ -70,6 +77,41 @@ impl Default for Record {
             is_sampled_whole: false,
             is_suspect: false,
         }
+    }
+}
+
+/// The fields of a [`Record`] that its exporter has filled in. The others are zero, which then says nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Given(u8);
+
+impl Given {
+    pub const SRC_PORT: Self = Self(1);
+    pub const DST_PORT: Self = Self(1 << 1);
+    pub const PORTS: Self = Self::SRC_PORT.and(Self::DST_PORT);
+    /// The ports and the flags are from the packet's own header, so even zeros are true.
+    pub const TRANSPORT_HEADER: Self = Self(1 << 2);
+    /// `later_fragment` is stated, and no guess from the ports.
+    pub const FRAGMENT: Self = Self(1 << 3);
+    /// `bytes` counts no link headers.
+    pub const IP_BYTES: Self = Self(1 << 4);
+
+    #[inline]
+    pub const fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    #[inline]
+    pub const fn has(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub(crate) fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    #[inline]
+    pub(crate) fn when(self, is_so: bool) -> Self {
+        Self(self.0 * u8::from(is_so))
     }
 }
 

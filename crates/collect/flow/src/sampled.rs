@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use crate::cursor::Cursor;
 use crate::packet::{Link, Packet};
 use crate::record::is_unknown_protocol;
-use crate::{Record, Skip};
+use crate::{Given, Record, Skip};
 
 const TCP: u8 = 6;
 const UDP: u8 = 17;
@@ -50,11 +50,11 @@ pub(crate) fn describe(
     record.dst_port = select_unpredictable(has_ports, ports.u16().unwrap_or(0), 0);
     record.tcp_flags = select_unpredictable(is_tcp, packet.payload.get(13).copied().unwrap_or(0), 0);
     let needed = usize::from(has_ports) * 4 + usize::from(is_tcp) * 10;
-    Ok(if record.protocol_unknown | (packet.payload.len() < needed) {
-        Transport::Cut
-    } else {
-        Transport::Whole
-    })
+    let is_cut = record.protocol_unknown | (packet.payload.len() < needed);
+    record.ip_length = packet.len.try_into().unwrap_or(0);
+    record.given = (Given::FRAGMENT.and(Given::PORTS.when(packet.payload.len() >= 4)))
+        .and(Given::TRANSPORT_HEADER.when(!is_cut));
+    Ok(if is_cut { Transport::Cut } else { Transport::Whole })
 }
 
 /// Completes a record whose sampled header was cut, from what the exporter says of the same packet.
@@ -64,6 +64,9 @@ pub(crate) fn take_transport(stated: &Record, record: &mut Record) {
     }
     if stated.src_port != 0 || stated.dst_port != 0 {
         (record.src_port, record.dst_port) = (stated.src_port, stated.dst_port);
+        let ports =
+            Given::SRC_PORT.when(stated.src_port != 0).and(Given::DST_PORT.when(stated.dst_port != 0));
+        record.given = record.given.without(Given::PORTS).and(ports);
     }
     if record.protocol == TCP {
         record.tcp_flags = stated.tcp_flags;

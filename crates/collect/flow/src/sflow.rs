@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use crate::cursor::Cursor;
 use crate::packet::{Link, not_ip};
 use crate::sampled::{self, Transport};
-use crate::{Datagram, Direction, FlowTimes, Format, Header, Record, SampleSource, Skip, StreamId};
+use crate::{Datagram, Direction, FlowTimes, Format, Given, Header, Record, SampleSource, Skip, StreamId};
 
 const FLOW_SAMPLE: u32 = 1;
 const EXPANDED_FLOW_SAMPLE: u32 = 3;
@@ -197,6 +197,9 @@ where
         src_port: cursor.u32()? as u16,
         dst_port: cursor.u32()? as u16,
         tcp_flags: cursor.u32()? as u8,
+        // Some agents give the frame's length here.
+        ip_length: 0,
+        given: Given::PORTS,
         ..*record
     })
 }

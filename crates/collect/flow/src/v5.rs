@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
 use crate::record::looks_like_fragment;
-use crate::{Datagram, Direction, FlowTimes, Format, Header, Record, StreamId};
+use crate::{Datagram, Direction, FlowTimes, Format, Given, Header, Record, StreamId};
 
 const RECORD_LEN: usize = 48;
 const HEADER_LEN: usize = 24;
@@ -56,6 +56,8 @@ fn record(bytes: &[u8; RECORD_LEN], sampling_rate: Option<NonZeroU32>) -> Record
         output: u16_at(14).into(),
         packets: u32_at(16).into(),
         bytes: u32_at(20).into(),
+        ip_length: 0,
+        given: Given::PORTS.and(Given::IP_BYTES),
         times: FlowTimes::Uptime { start_ms: u32_at(24), end_ms: u32_at(28) },
         lacks: None,
         src_port,

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use floodwall_model::{Class, Count, Slack, Time};
+use floodwall_model::{Class, Count, Shape, Slack, Time};
 
 /// What a sample may do beside being counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,7 @@ pub enum Treatment {
 pub struct Sample {
     pub dst: IpAddr,
     pub class: Class,
+    pub shape: Shape,
     pub treatment: Treatment,
     /// The router did not say which protocol it is, so only a rule for all of them stops it.
     pub protocol_unknown: bool,

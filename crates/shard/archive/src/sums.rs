@@ -172,6 +172,7 @@ mod tests {
             dst: [10, 0, 0, 1].into(),
             class: Class::Udp,
             treatment: Treatment::Evidence,
+            shape: floodwall_model::Shape::UNKNOWN,
             protocol_unknown: false,
             is_rest: false,
             slack: Slack::NONE,

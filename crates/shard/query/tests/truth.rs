@@ -147,6 +147,7 @@ fn cluster(rng: &mut StdRng) -> (Shards, Vec<Truth>) {
                 dst,
                 class,
                 treatment: Treatment::Evidence,
+                shape: floodwall_model::Shape::UNKNOWN,
                 protocol_unknown: false,
                 is_rest: false,
                 slack: Slack::NONE,

@@ -32,6 +32,8 @@ fn a_record_and_its_header_are_read_whole() {
         is_suspect: false,
         variant: 0,
         protocol_unknown: false,
+        ip_length: 0,
+        given: floodwall_flow::Given::PORTS.and(floodwall_flow::Given::IP_BYTES),
     };
     assert_eq!(datagram.records[1], expected);
 }

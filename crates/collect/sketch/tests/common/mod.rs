@@ -32,6 +32,7 @@ pub(crate) fn sample(dst: IpAddr, start: Time, end: Time, packets: u64, bytes: u
         dst,
         class,
         treatment,
+        shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown: false,
         is_rest: false,
         slack: Slack::NONE,

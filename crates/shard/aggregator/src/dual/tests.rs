@@ -98,6 +98,7 @@ fn parcel(sketcher: &mut Sketcher, path: &Path, times: &[i64]) -> Parcel {
             dst: Ipv6Addr::from_bits((time + path.others) as u128).into(),
             class: Class::Udp,
             treatment: Treatment::Evidence,
+            shape: floodwall_model::Shape::UNKNOWN,
             protocol_unknown: false,
             is_rest: false,
             slack: Slack::NONE,

@@ -69,6 +69,7 @@ impl Rig {
             dst: victim().addr(),
             class: Class::Udp,
             treatment: Treatment::Evidence,
+            shape: floodwall_model::Shape::UNKNOWN,
             protocol_unknown: false,
             is_rest: false,
             slack: Slack::NONE,

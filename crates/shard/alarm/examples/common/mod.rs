@@ -43,6 +43,7 @@ pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
         dst,
         class,
         treatment,
+        shape: floodwall_model::Shape::UNKNOWN,
         protocol_unknown,
         is_rest,
         slack: Slack::NONE,

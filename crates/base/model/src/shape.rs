@@ -1,0 +1,276 @@
+//! What a match can see of a record's packets.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Class, Protocol, Selector, subnet_of};
+
+/// The headers of a record's packets, as far as the router has told them. It is [`Headers`] in twenty bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    protocol: Option<Protocol>,
+    /// Which of the fields below are known, and the two small enums of [`Headers`]. An unknown field is zero.
+    bits: u16,
+    dst_port: u16,
+    tcp_flags: u8,
+    length: u16,
+    src_port: u16,
+    src: [u8; 6],
+    interface: u32,
+}
+
+/// A [`Shape`], unpacked. What the router has not told, or the packet does not have, is `None`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Headers {
+    pub protocol: Option<Protocol>,
+    /// Of an IPv6 address, a shape keeps the first 48 bits.
+    pub src: Option<IpAddr>,
+    pub src_port: Option<u16>,
+    pub dst_port: Option<u16>,
+    /// It includes the IP header.
+    pub length: Option<u16>,
+    pub tcp_flags: Option<u8>,
+    pub fragment: Fragment,
+    pub blend: Blend,
+    /// The SNMP index of the interface by which they came in.
+    pub interface: Option<u32>,
+}
+
+/// Whether a record's packets are fragments after the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fragment {
+    /// Some may be. A flow cache that tracks fragments reports them under their datagram's ports.
+    #[default]
+    Unknown,
+    No,
+    /// They are, or else they are UDP with both ports zero.
+    Likely,
+    Yes,
+}
+
+/// How far a record's length and flags are those of a packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Blend {
+    /// It has one packet.
+    #[default]
+    Single,
+    /// They are the mean and the union of several packets', which may all be alike.
+    Even,
+    /// The same, and the mean is no whole number.
+    Uneven,
+}
+
+const SRC_PORT: u16 = 1;
+const DST_PORT: u16 = 1 << 1;
+const LENGTH: u16 = 1 << 2;
+const FLAGS: u16 = 1 << 3;
+const SRC_V4: u16 = 1 << 4;
+const SRC_V6: u16 = 1 << 5;
+const FRAGMENT_SHIFT: u32 = 6;
+const BLEND_SHIFT: u32 = 8;
+
+impl From<Headers> for Shape {
+    #[inline(always)]
+    fn from(headers: Headers) -> Self {
+        let Headers { protocol, src, src_port, dst_port, length, tcp_flags, fragment, blend, interface } =
+            headers;
+        let (src, family) = match src {
+            Some(IpAddr::V4(src)) => (std::array::from_fn(|at| *src.octets().get(at).unwrap_or(&0)), SRC_V4),
+            Some(IpAddr::V6(src)) => (std::array::from_fn(|at| src.octets()[at]), SRC_V6),
+            None => ([0; 6], 0),
+        };
+        let bit = |is_known: bool, bit: u16| u16::from(is_known) * bit;
+        Self {
+            protocol,
+            bits: bit(src_port.is_some(), SRC_PORT)
+                | bit(dst_port.is_some(), DST_PORT)
+                | bit(length.is_some(), LENGTH)
+                | bit(tcp_flags.is_some(), FLAGS)
+                | family
+                | (fragment as u16) << FRAGMENT_SHIFT
+                | (blend as u16) << BLEND_SHIFT,
+            dst_port: dst_port.unwrap_or(0),
+            tcp_flags: tcp_flags.unwrap_or(0),
+            length: length.unwrap_or(0),
+            src_port: src_port.unwrap_or(0),
+            src,
+            interface: interface.unwrap_or(0),
+        }
+    }
+}
+
+impl Shape {
+    pub const UNKNOWN: Self = Self {
+        protocol: None,
+        bits: 0,
+        dst_port: 0,
+        tcp_flags: 0,
+        length: 0,
+        src_port: 0,
+        src: [0; 6],
+        interface: 0,
+    };
+
+    #[inline(always)]
+    pub fn headers(self) -> Headers {
+        let (has, [a, b, c, d, e, f]) = (|bit: u16| self.bits & bit != 0, self.src);
+        let src = match has(SRC_V6) {
+            true => Some([a, b, c, d, e, f, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0].into()),
+            false => has(SRC_V4).then_some(Ipv4Addr::new(a, b, c, d).into()),
+        };
+        let two_bits = |shift: u32| usize::from(self.bits >> shift) % 4;
+        Headers {
+            protocol: self.protocol,
+            src,
+            src_port: has(SRC_PORT).then_some(self.src_port),
+            dst_port: has(DST_PORT).then_some(self.dst_port),
+            length: has(LENGTH).then_some(self.length),
+            tcp_flags: has(FLAGS).then_some(self.tcp_flags),
+            fragment: [Fragment::Unknown, Fragment::No, Fragment::Likely, Fragment::Yes]
+                [two_bits(FRAGMENT_SHIFT)],
+            blend: [Blend::Single, Blend::Even, Blend::Uneven, Blend::Uneven][two_bits(BLEND_SHIFT)],
+            interface: Some(self.interface).filter(|index| *index != 0),
+        }
+    }
+
+    /// The source port and the destination port, each zero if it is not known.
+    #[inline]
+    pub fn ports_or_zero(self) -> [u16; 2] {
+        [self.src_port, self.dst_port]
+    }
+
+    /// The first bytes of the source address, which are zero if it is not known.
+    #[inline]
+    pub fn src_or_zero(self) -> [u8; 6] {
+        self.src
+    }
+}
+
+impl Headers {
+    /// The /24 or the /48 that they came from.
+    pub fn network(&self) -> Option<IpNet> {
+        self.src.map(subnet_of)
+    }
+
+    #[inline]
+    pub fn is_fragment(&self) -> bool {
+        matches!(self.fragment, Fragment::Likely | Fragment::Yes)
+    }
+
+    /// Whether a selector hits them as they are reported. A field that is not known meets no condition.
+    #[inline]
+    pub fn seem_hit_by(&self, selector: &Selector) -> bool {
+        let within = |range: Option<(u16, u16)>, value: Option<u16>| {
+            range.is_none_or(|(first, last)| value.is_some_and(|value| (first..=last).contains(&value)))
+        };
+        self.protocol == Some(selector.protocol)
+            && within(selector.dst_port, self.dst_port)
+            && within(selector.length, self.length)
+            && within(selector.src_port, self.src_port)
+            && (!selector.fragment || self.is_fragment())
+            && (selector.tcp_flags)
+                .is_none_or(|it| self.tcp_flags.is_some_and(|flags| flags & (it.set | it.clear) == it.set))
+            && selector.src.is_none_or(|range| self.src.is_some_and(|src| range.contains(&src)))
+    }
+
+    /// Whether a selector surely hits every one of the packets, or surely none. `None` if the record leaves that open.
+    #[inline]
+    pub fn are_hit_by(&self, selector: &Selector) -> Option<bool> {
+        if self.protocol? != selector.protocol {
+            return Some(false);
+        }
+        let is_single = self.blend == Blend::Single;
+        let within = |range: Option<(u16, u16)>, value: Option<u16>| match range {
+            Some((first, last)) => value.map(|value| (first..=last).contains(&value)),
+            None => Some(true),
+        };
+        let port =
+            |range, value| within(range, if self.fragment == Fragment::Likely { Some(0) } else { value });
+        let needs_header = selector.src_port.or(selector.dst_port).is_some() || selector.tcp_flags.is_some();
+        let is_later = match self.fragment {
+            Fragment::No | Fragment::Yes => Some(self.fragment == Fragment::Yes),
+            Fragment::Unknown | Fragment::Likely => None,
+        };
+        // A flag that a union lacks is in no packet, and one that it has is in all only if it is the only one.
+        let flags = selector.tcp_flags.map_or(Some(true), |it| match self.tcp_flags? {
+            flags if flags & it.set != it.set => Some(false),
+            flags if is_single || flags.is_power_of_two() => Some(flags & it.clear == 0),
+            flags => (it.set == 0 && flags & it.clear == 0).then_some(true),
+        });
+        let src = selector.src.map_or(Some(true), |range| match self.src? {
+            src @ IpAddr::V6(_) if range.prefix_len() > 48 => {
+                (!subnet_of(src).contains(&range)).then_some(false)
+            }
+            src => Some(range.contains(&src)),
+        });
+        let each = [
+            port(selector.src_port, self.src_port),
+            port(selector.dst_port, self.dst_port),
+            within(selector.length, self.length.filter(|_| is_single)),
+            if selector.fragment { is_later } else { Some(true) },
+            if needs_header { is_later.map(|is_later| !is_later) } else { Some(true) },
+            flags,
+            src,
+        ];
+        if each.contains(&Some(false)) { Some(false) } else { (!each.contains(&None)).then_some(true) }
+    }
+}
+
+/// Some traffic of one shape. A few hundred stand for all of a target's, and give the share that any match would hit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Portion {
+    pub shape: Shape,
+    pub class: Class,
+    /// Packets and bytes on the wire.
+    pub amounts: [f32; 2],
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TcpFlags;
+
+    fn syn() -> Headers {
+        Headers {
+            protocol: Some(Protocol::Tcp),
+            src: "192.0.2.7".parse().ok(),
+            src_port: Some(0),
+            dst_port: Some(443),
+            length: Some(60),
+            tcp_flags: Some(0x02),
+            fragment: Fragment::No,
+            blend: Blend::Single,
+            interface: Some(7),
+        }
+    }
+
+    #[test]
+    fn a_shape_keeps_its_headers_and_tells_zero_from_unknown() {
+        let v6 = Headers { src: "2001:db8:1::".parse().ok(), src_port: None, blend: Blend::Uneven, ..syn() };
+        for headers in [syn(), v6, Headers::default()] {
+            assert_eq!(Shape::from(headers).headers(), headers);
+        }
+        assert_eq!((Shape::from(Headers::default()), size_of::<Shape>()), (Shape::UNKNOWN, 20));
+    }
+
+    #[test]
+    fn a_mean_or_an_unknown_field_leaves_a_hit_open_unless_another_field_misses() {
+        let short = Selector { length: Some((40, 64)), ..Selector::whole(Protocol::Tcp) };
+        let elsewhere = Selector { dst_port: Some((80, 80)), ..short };
+        assert_eq!([short, elsewhere].map(|it| syn().are_hit_by(&it)), [Some(true), Some(false)]);
+        for vague in [Headers { blend: Blend::Even, ..syn() }, Headers { length: None, ..syn() }] {
+            assert_eq!([short, elsewhere].map(|it| vague.are_hit_by(&it)), [None, Some(false)]);
+            assert_eq!(vague.seem_hit_by(&short), vague.length.is_some());
+        }
+    }
+
+    #[test]
+    fn a_union_of_flags_is_sure_only_of_what_it_lacks_or_of_a_lone_flag() {
+        let opening = Selector { tcp_flags: Some(TcpFlags::SYN), ..Selector::whole(Protocol::Tcp) };
+        let verdict =
+            |flags| Headers { tcp_flags: Some(flags), blend: Blend::Even, ..syn() }.are_hit_by(&opening);
+        assert_eq!([0x02, 0x12, 0x18].map(verdict), [Some(true), None, Some(false)]);
+    }
+}

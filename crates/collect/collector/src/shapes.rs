@@ -1,0 +1,110 @@
+//! Reads a record's shape. Protocols and formats come in no order, so little here branches.
+
+use std::hint::select_unpredictable;
+
+use floodwall_flow::{Given, Record};
+use floodwall_model::{Blend, Class, Fragment, Headers, Shape};
+
+/// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
+const FRAGMENTED_LENGTH: u16 = 640;
+
+#[inline(always)]
+pub(crate) fn shape_of(record: &Record, class: Class) -> Shape {
+    let Record { protocol, src_port, dst_port, tcp_flags, packets, bytes, given, later_fragment, .. } =
+        *record;
+    // Routers leave zeros in the fields that their hardware does not fill.
+    let has_header = given.has(Given::TRANSPORT_HEADER);
+    let has_ports = ((protocol == 6) | (protocol == 17) | (protocol == 132))
+        & !later_fragment
+        & (has_header | (src_port | dst_port != 0));
+    let has_flags = (protocol == 6) & !later_fragment & (has_header | (tcp_flags != 0));
+
+    let mean = (bytes as i64 as f32 / packets as i64 as f32 + 0.5) as u16;
+    let length = select_unpredictable(given.has(Given::IP_BYTES), mean, record.ip_length);
+    let is_even = u64::from(mean).wrapping_mul(packets) == bytes;
+    let blend = select_unpredictable(is_even, Blend::Even, Blend::Uneven);
+
+    let is_stated = given.has(Given::FRAGMENT);
+    let is_whole = is_stated | (has_ports & ((protocol != 17) | (mean < FRAGMENTED_LENGTH)));
+    let fragment = select_unpredictable(
+        later_fragment,
+        select_unpredictable(is_stated, Fragment::Yes, Fragment::Likely),
+        select_unpredictable(is_whole, Fragment::No, Fragment::Unknown),
+    );
+    Shape::from(Headers {
+        protocol: (!record.protocol_unknown).then_some(class.protocol()),
+        src: (!record.src.is_unspecified()).then_some(record.src),
+        src_port: (has_ports & given.has(Given::SRC_PORT)).then_some(src_port),
+        dst_port: (has_ports & given.has(Given::DST_PORT)).then_some(dst_port),
+        length: (length != 0).then_some(length),
+        tcp_flags: has_flags.then_some(tcp_flags),
+        fragment,
+        blend: select_unpredictable(packets > 1, blend, Blend::Single),
+        interface: Some(record.input),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_flow::{Datagram, Decoder};
+
+    use super::*;
+
+    fn words(words: &[u32]) -> Vec<u8> {
+        words.iter().flat_map(|word| word.to_be_bytes()).collect()
+    }
+
+    fn headers(payload: &[u8]) -> Headers {
+        let mut datagram = Datagram::default();
+        Decoder::default().decode(([192, 0, 2, 1], 4000).into(), payload, &mut datagram).unwrap();
+        let record = datagram.records[0];
+        shape_of(
+            &record,
+            Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
+        )
+        .headers()
+    }
+
+    /// A record with a destination and these other fields, each of four bytes.
+    fn ipfix(fields: &[(u32, u32)]) -> Headers {
+        let (count, fields) = (fields.len() as u32 + 1, [&[(12, 0x0a00_0001)], fields].concat());
+        let mut all = vec![10 << 16 | (28 + 8 * count), 1_800_000_000, 0, 1];
+        all.extend([2 << 16 | (8 + 4 * count), 256 << 16 | count]);
+        all.extend(fields.iter().map(|(id, _)| id << 16 | 4));
+        all.push(256 << 16 | (4 + 4 * count));
+        all.extend(fields.iter().map(|(_, value)| value));
+        headers(&words(&all))
+    }
+
+    #[test]
+    fn what_a_template_lacks_or_a_router_leaves_zero_is_unknown() {
+        let bare = ipfix(&[(4, 6), (11, 443), (6, 0), (2, 1), (352, 78)]);
+        assert_eq!((bare.src, bare.src_port, bare.dst_port), (None, None, Some(443)));
+        assert_eq!((bare.length, bare.tcp_flags, bare.interface), (None, None, None));
+
+        let full = ipfix(&[(8, 0xc000_0207), (4, 17), (7, 4000), (11, 0), (10, 9), (2, 1), (1, 60)]);
+        assert_eq!((full.src, full.dst_port), ("192.0.2.7".parse().ok(), Some(0)));
+        assert_eq!((full.length, full.fragment, full.interface), (Some(60), Fragment::No, Some(9)));
+    }
+
+    #[test]
+    fn a_flow_has_a_mean_length_and_a_large_one_may_hide_fragments() {
+        let flow = |ports, bytes| ipfix(&[(4, 17), (7, ports), (11, ports), (2, 3), (1, bytes)]);
+        let seen =
+            [flow(53, 300), flow(53, 3001), flow(0, 4500)].map(|it| (it.length, it.blend, it.fragment));
+        let expected = [
+            (Some(100), Blend::Even, Fragment::No),
+            (Some(1000), Blend::Uneven, Fragment::Unknown),
+            (Some(1500), Blend::Even, Fragment::Likely),
+        ];
+        assert_eq!(seen, expected);
+    }
+
+    #[test]
+    fn a_packet_sample_has_the_length_of_its_ip_header_and_not_of_its_frame() {
+        let packet = [0x4500_0028, 0, 0x4006_0000, 0xc000_0207, 0x0a00_0001, 0x0fa0_01bb, 0, 0, 0x5000_0000];
+        let head = [5, 1, 0xc000_0201, 0, 1, 1000, 1, 1, 92, 1, 7, 512, 0, 0, 7, 8, 1, 1, 52, 11, 64, 0, 36];
+        let seen = headers(&words(&[&head[..], &packet].concat()));
+        assert_eq!((seen.length, seen.tcp_flags, seen.dst_port), (Some(40), Some(0), Some(443)));
+    }
+}
