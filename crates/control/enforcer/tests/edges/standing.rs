@@ -143,16 +143,21 @@ async fn a_reboot_with_a_lost_disk_brings_back_the_routes_of_a_full_edge() {
 #[tokio::test]
 #[ignore = "needs root, gobgpd and bird2"]
 async fn a_wide_rule_that_would_be_repeated_past_the_budget_displaces_nothing() {
-    let _speakers = Speakers::start();
+    let speakers = Speakers::start();
     let mut rig = Rig::start(FLOWSPEC).await;
     rig.replan(|policy| policy.budget = 9);
     let limit = |host| Filter { action: Action::RateLimit { bps: 8000 }, ..host };
     let mut filters: Vec<_> = udp_hosts(8).into_iter().map(limit).collect();
     rig.install(1, &filters).await;
+    until(8, || routes(&speakers).len()).await;
+    let before = routes(&speakers);
     filters.push(filter("10.0.4.0/24", &[Class::Ntp]));
     rig.commit(2, &filters);
     until(Some(2), || rig.lacks().0).await;
-    assert_eq!((rig.lacks().1, rig.targets().len()), (only("10.0.4.0/24"), 8));
+    assert_eq!((rig.lacks().1, rig.targets().len()), (only("10.0.4.0/24"), 9));
+    until(9, || routes(&speakers).len()).await;
+    let after = routes(&speakers);
+    assert!(before.iter().all(|route| after.iter().any(|it| it == route)), "a rate limit is gone");
 }
 
 #[tokio::test]
