@@ -26,7 +26,7 @@ use floodwall_keys::{CertError, Credentials, Declaration};
 use floodwall_node::seam::Mesh;
 use floodwall_node::{Clock, Disk, Env, Monitor};
 
-/// A controller's rules, log and connections share these. Every other role runs on one thread.
+/// A controller's rules, log and connections share these. Every other role has one thread for its state.
 const CONTROLLER_THREADS: usize = 4;
 /// Threads for work on the disk, and as many again for other long work. More work than this waits its turn.
 const BLOCKING_THREADS: usize = 16;

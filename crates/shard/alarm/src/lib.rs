@@ -11,6 +11,7 @@
 //! watched leaves the evidence under the truth. `journal/alarm-lane.md` compares this with sending everything.
 
 mod combiner;
+mod crew;
 mod detector;
 mod forwarder;
 mod scale;
@@ -18,6 +19,7 @@ mod sieves;
 
 use std::net::IpAddr;
 
+pub use crew::spread;
 pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen};
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;

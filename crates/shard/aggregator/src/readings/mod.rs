@@ -197,7 +197,7 @@ impl Readings {
     ) {
         let Some(window) = windows.ledgers.get(&epoch) else { return };
         let mut sheet = Sheet::new(epoch, window, self.absences.of(epoch, window, sources), sources);
-        targets.iter().for_each(|target| sheet.add(*target, &mut self.floods));
+        sheet.add(targets, &mut self.floods);
         sheet.finish(read);
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_account::cells::Cells;
-use floodwall_alarm::Seen;
+use floodwall_alarm::{Seen, spread};
 use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
@@ -12,6 +12,7 @@ use ipnet::IpNet;
 
 use super::absences::Absence;
 use super::doubt::{Doubt, weigh};
+use super::flood::Flood;
 use super::floods::Floods;
 use super::mending::{Lacking, Mending};
 use super::{Read, Sources};
@@ -29,6 +30,15 @@ pub(super) struct Sheet<'a> {
     to_mend: Vec<Lacking>,
 }
 
+/// One target's reading, before it is put on the sheet.
+struct Entry {
+    reading: Reading,
+    /// The absences that it names, by their places.
+    causes: Vec<usize>,
+    to_mend: Option<Lacking>,
+    is_flooded: bool,
+}
+
 impl<'a> Sheet<'a> {
     pub(super) fn new(
         epoch: Epoch,
@@ -40,19 +50,39 @@ impl<'a> Sheet<'a> {
         Self { epoch, window, absences, sources, plan: sources.plans.at(epoch), readings, named, to_mend }
     }
 
-    pub(super) fn add(&mut self, target: IpNet, floods: &mut Floods) {
-        let Self { epoch, window, sources, .. } = *self;
-        let is_read = floods
-            .by_target
-            .get(&target)
-            .is_some_and(|it| (it.from..=it.until.unwrap_or(Epoch::MAX)).contains(&epoch));
-        if !is_read || !super::reads(sources.shard, self.plan, target) {
-            return;
+    /// Reads some targets side by side, each with its flood taken out of the others.
+    pub(super) fn add(&mut self, targets: &[IpNet], floods: &mut Floods) {
+        let mut cells = Vec::from_iter(targets.iter().map(|target| (*target, None)));
+        spread(&mut cells, |(target, cells)| *cells = self.cells(*target, floods));
+        let lend = |(target, cells): (IpNet, Option<Cells>)| {
+            Some((target, cells?, std::mem::take(floods.by_target.get_mut(&target)?), None))
+        };
+        let mut lent = Vec::from_iter(cells.into_iter().filter_map(lend));
+        spread(&mut lent, |(target, cells, flood, entry)| *entry = Some(self.read(*target, cells, flood)));
+        for (target, _, flood, entry) in lent {
+            floods.by_target.insert(target, flood);
+            let Entry { reading, causes, to_mend, is_flooded } = entry.expect("each has been read");
+            let missing = causes.into_iter().filter_map(|place| self.name(place)).collect();
+            self.readings.push(Reading { missing, ..reading });
+            self.to_mend.extend(to_mend);
+            if is_flooded {
+                floods.pass_to_cover(target);
+            }
         }
-        let cells = floods.cells(target, epoch, self.plan);
-        let flood = floods.by_target.get_mut(&target).expect("it is read");
+    }
+
+    /// Those of a target that is read in this second.
+    fn cells(&self, target: IpNet, floods: &Floods) -> Option<Cells> {
+        let flood = floods.by_target.get(&target)?;
+        let is_read = (flood.from..=flood.until.unwrap_or(Epoch::MAX)).contains(&self.epoch)
+            && super::reads(self.sources.shard, self.plan, target);
+        is_read.then(|| floods.cells(target, self.epoch, self.plan))
+    }
+
+    fn read(&self, target: IpNet, cells: &Cells, flood: &mut Flood) -> Entry {
+        let Self { epoch, window, sources, .. } = *self;
         let seen = sources.detector.reading(target, epoch);
-        let Traffic { own, judged, inner_rows } = Traffic::of((target, epoch), &seen, &cells, sources);
+        let Traffic { own, judged, inner_rows } = Traffic::of((target, epoch), &seen, cells, sources);
         let is_flooded = flood.handle_second((target, epoch), seen.load, &self.absences, sources);
 
         let absences = || self.absences.iter().enumerate();
@@ -66,11 +96,12 @@ impl<'a> Sheet<'a> {
         let has_all_alarms = is_watched
             && !sources.detector.has_forgotten(target, epoch)
             && !self.absences.iter().any(|it| it.is_counted);
+        let mut to_mend = None;
         if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
             let lacking =
                 weigh(absences().filter(|(_, it)| !it.is_counted), flood.known(), [epoch, sources.epoch])
                     .lacking;
-            self.to_mend.push(Lacking { target, cells: cells.clone(), own: own.clone(), lacking });
+            to_mend = Some(Lacking { target, cells: cells.clone(), own: own.clone(), lacking });
         }
         let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
         let export = Export {
@@ -84,11 +115,8 @@ impl<'a> Sheet<'a> {
             inner_rows,
         };
         let (detail, carriers) = (flood.details.take(epoch), flood.poll_news(sources.epoch));
-        let missing = causes.into_iter().filter_map(|place| self.name(place)).collect();
-        self.readings.push(Reading { target, export, missing, detail, carriers });
-        if is_flooded {
-            floods.pass_to_cover(target);
-        }
+        let reading = Reading { target, export, missing: Vec::new(), detail, carriers };
+        Entry { reading, causes, to_mend, is_flooded }
     }
 
     /// The place of an absence among those that are named.

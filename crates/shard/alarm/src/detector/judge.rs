@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use super::Detector;
 use super::aside::{Aside, inside};
 use super::choice::{Choice, Decision, Ground, Rest, choose};
+use super::hearing::Hearing;
 use super::log::HORIZON;
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
@@ -47,91 +48,77 @@ pub(super) struct Finding {
 }
 
 impl Detector {
-    /// Adds any crossings to `found`, and puts the target back on the agenda if it needs that. Returns the work done.
-    pub(super) fn judge(&mut self, target: IpNet, found: &mut Vec<Crossing>) -> usize {
-        let (plan, now) = (self.plan.clone(), self.now);
-        let Some(row) = plan.customers.row_around(target) else { return 0 };
-        let Some(track) = self.tree.track(target) else { return 0 };
-        let (unjudged_from, is_quiet) = (track.unjudged_from, track.is_quiet);
+    /// Finds a target's crossings, and when it must next be judged.
+    pub(super) fn judge(&self, hearing: &mut Hearing) {
+        let (target, now) = (hearing.target, self.now);
+        let Some(row) = self.plan.customers.row_around(target) else { return };
+        let (unjudged_from, is_quiet) = (hearing.track.unjudged_from, hearing.track.is_quiet);
         let present = self.slice(now);
         let from = (unjudged_from.min(present - USUAL_REACH) - SECOND).max(present - HORIZON);
-        let mut all =
-            Finding { verdict: Verdict { shortfall: f64::MAX, ..Verdict::default() }, ..Finding::default() };
-        let mut trigger = Test::Chosen;
+        let (mut all, mut trigger) = (Verdict { shortfall: f64::MAX, ..Verdict::default() }, Test::Chosen);
         for test in Test::ALL {
-            let is_proved = |this: &mut Self, test: Test| {
-                this.tree.track(target).is_some_and(|it| it.proved[test as usize].is_some())
-            };
             let applies = match test {
                 Test::Chosen => true,
                 Test::BuiltIn => {
-                    !is_proved(self, Test::Chosen) && row.limit(target) != row.chosen_limit(target)
+                    hearing.track.proved[Test::Chosen as usize].is_none()
+                        && row.limit(target) != row.chosen_limit(target)
                 }
                 Test::Spared => inside(&self.tree.spared, target).next().is_some(),
             };
             if !applies {
-                self.tree.track(target).into_iter().for_each(|track| {
-                    (track.proved[test as usize], track.waits_since[test as usize]) = (None, None)
-                });
+                (hearing.track.proved[test as usize], hearing.track.waits_since[test as usize]) =
+                    (None, None);
                 continue;
             }
-            all.work += self.repeat(target, row, test, found);
-            let finding = self.prove_anew(target, row, test, from, found);
-            all.work += finding.work;
+            self.repeat(hearing, row, test);
+            if hearing.forgets_past {
+                return hearing.again_by(now);
+            }
+            let finding = self.prove_anew(hearing, row, test, from);
+            hearing.work += finding.work;
             // Traffic that only raises an alert is looked at when that is repeated.
-            if test == Test::Chosen || !is_proved(self, test) {
+            if test == Test::Chosen || hearing.track.proved[test as usize].is_none() {
                 trigger = if test == Test::Spared { trigger } else { test };
-                all.verdict.join(&finding.verdict);
+                all.join(&finding.verdict);
             }
         }
-        let mut ignored = self.case(target, row, trigger).track.covered(trigger);
+        let mut ignored = hearing.track.covered(trigger);
         if is_quiet {
-            match self.returned(target, row, from) {
-                Ok(crossing) => found.push(crossing),
-                Err(highest) => {
-                    (all.verdict.highest, all.verdict.shortfall, ignored) = (highest, 0.0, ClassSet::NONE)
-                }
+            match self.returned(self.case(hearing, row, Test::Chosen), from) {
+                Ok(crossing) => hearing.found.push(crossing),
+                Err(highest) => (all.highest, all.shortfall, ignored) = (highest, 0.0, ClassSet::NONE),
             }
         }
 
-        all.work += self.prove_coming_rows(target, row, found);
+        self.prove_coming_rows(hearing, row);
 
-        let pause_ms = ((all.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
+        let pause_ms = ((hearing.work / SHARES_PER_MS) as i64).clamp(PAUSE_MS[0], PAUSE_MS[1]);
         let pause_ms = if self.is_behind { PAUSES_BEHIND * pause_ms } else { pause_ms };
-        let is_warm = all.verdict.highest >= WARM_LOAD && all.work < DEAR;
-        let Some(track) = self.tree.track(target) else { return all.work };
+        let (is_warm, track) = (all.highest >= WARM_LOAD && hearing.work < DEAR, &mut hearing.track);
         if is_warm || !ignored.is_empty() {
             track.warm_until = track.warm_until.max(now.plus_ms(WARM_MS));
         }
         if is_quiet && !ignored.is_empty() {
             (track.is_quiet, track.loud_at) = (false, now);
         }
-        track.settle(&all.verdict, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
+        track.settle(&all, &trigger.limits(row, target), ignored, from, [now, now.plus_ms(pause_ms)]);
         let open = Test::ALL.iter().filter_map(|test| track.choosing(*test, now));
         if let Some(at) = open.filter(|(choice, _)| choice.taken.may_grow()).map(|(_, at)| *at).max() {
-            self.agenda.add(target, track, now.plus_ms(pause_ms.max(CHOOSING_MS).max(now.ms_since(at) / 8)));
+            hearing.again_by(now.plus_ms(pause_ms.max(CHOOSING_MS).max(now.ms_since(at) / 8)));
         }
-        if track.waits_since.iter().any(Option::is_some) {
-            self.agenda.add(target, track, now.plus_ms(pause_ms.max(WAITING_MS)));
+        if hearing.track.waits_since.iter().any(Option::is_some) {
+            hearing.again_by(now.plus_ms(pause_ms.max(WAITING_MS)));
         }
-        all.work
     }
 
-    pub(super) fn case<'a>(&'a self, target: IpNet, row: &'a Row, test: Test) -> Case<'a> {
-        let track = self.tree.nodes[&target].track.as_ref().expect("only tracked targets are judged");
+    pub(super) fn case<'a>(&self, hearing: &'a Hearing, row: &'a Row, test: Test) -> Case<'a> {
+        let Hearing { target, ref track, .. } = *hearing;
         Case { target, row, test, track, floor: self.floor(target, row, test) }
     }
 
     /// Sends a crossing if the traffic that is neither ruled nor proved already is a flood. Returns what is then left.
-    fn prove_anew(
-        &mut self,
-        target: IpNet,
-        row: &Row,
-        test: Test,
-        from: Slice,
-        found: &mut Vec<Crossing>,
-    ) -> Finding {
-        let (case, now) = (self.case(target, row, test), self.now);
+    fn prove_anew(&self, hearing: &mut Hearing, row: &Row, test: Test, from: Slice) -> Finding {
+        let (case, target, now) = (self.case(hearing, row, test), hearing.target, self.now);
         let (covered, open) = (case.track.covered(test), case.track.choosing(test, now));
         let mut finding = self.look(case, covered, from);
         let Verdict { proof, crossing: second, .. } = &finding.verdict;
@@ -142,7 +129,7 @@ impl Detector {
             (Some(proof), _) => (Ground::Proved(proof), proof.flood.start, now),
             (None, Some((choice, at))) => (Ground::Open(choice), choice.proof.flood.start, *at),
             (None, None) => {
-                self.tree.track(target).expect("it is tracked").waits_since[test as usize] = None;
+                hearing.track.waits_since[test as usize] = None;
                 return finding;
             }
         };
@@ -153,7 +140,7 @@ impl Detector {
             false => Decision::Wait,
         };
         let Decision::Match(choice, rest) = decision else {
-            self.tree.track(target).expect("it is tracked").waits_since[test as usize] = Some(proved_at);
+            hearing.track.waits_since[test as usize] = Some(proved_at);
             return finding;
         };
         let classes = choice.taken.classes;
@@ -165,12 +152,12 @@ impl Detector {
             let proved_at = crossed_by.map_or(proved_at, |slice| self.time(slice).max(proved_at));
             Crossing { detected_at: crossing.detected_at.min(proved_at), ..crossing }
         });
-        let track = self.tree.track(target).expect("it is tracked");
+        let track = &mut hearing.track;
         (track.choices[test as usize], track.waits_since[test as usize]) =
             (Some(Box::new((choice, chosen_at))), None);
         let Some(crossing) = crossing else { return finding };
-        found.push(crossing.clone());
-        self.keep_proof(target, test, crossing);
+        hearing.found.push(crossing.clone());
+        self.keep_proof(hearing, test, crossing);
         let from = from.max(self.floor(target, row, test));
         Finding { verdict: prove(&finding.shares, from, &test.limits(row, target), classes), ..finding }
     }
@@ -185,9 +172,8 @@ impl Detector {
 
     /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if
     /// it beats chance does it name classes, with which it starts the next rule should this one have just ended.
-    fn returned(&self, target: IpNet, row: &Row, from: Slice) -> Result<Crossing, f64> {
-        let case = self.case(target, row, Test::Chosen);
-        let (shares, _) = self.shares(case, from);
+    fn returned(&self, case: Case<'_>, from: Slice) -> Result<Crossing, f64> {
+        let (Case { target, row, .. }, (shares, _)) = (case, self.shares(case, from));
         let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
         let matched = case.track.matched;
         match (verdict.proof, verdict.crossing) {

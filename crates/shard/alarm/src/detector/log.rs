@@ -1,5 +1,6 @@
 //! The exact sums that have come for one prefix: as they came for a few seconds, and then ever more coarsely.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -23,7 +24,12 @@ const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
 /// Traffic by what it went to, its first slice, the one after its last, its slack and margin, and its kind.
-pub(super) type Folded = Combiner<(IpNet, Slice, Slice, [u16; 2], (Tag, Grade)), Amount>;
+type Folded = Combiner<(IpNet, Slice, Slice, [u16; 2], (Tag, Grade)), Amount>;
+
+thread_local! {
+    /// Kept from one folding to the next for its memory.
+    static FOLDED: RefCell<Folded> = RefCell::default();
+}
 
 /// The past of a log's prefix, or of a narrower one that may have to be set aside.
 struct Past {
@@ -104,18 +110,26 @@ impl Log {
     }
 
     /// Moves the oldest of the recent pieces to the past, where each goes under the prefix that `part_of` gives. Call it
-    /// every two seconds. `sums` is only a buffer.
-    pub(super) fn fold(
-        &mut self,
-        copies: &Copies,
-        now: Slice,
-        part_of: impl Fn(&Piece) -> IpNet,
-        sums: &mut Folded,
-    ) {
+    /// every two seconds.
+    pub(super) fn fold(&mut self, copies: &Copies, now: Slice, part_of: impl Fn(&Piece) -> IpNet) {
         if let Some(is_rival) = copies.rivals_of_first(&self.recent, self.marks[0]) {
             self.take(is_rival);
         }
-        let (due, tenth) = (self.marks[0], |slice: Slice| slice.div_euclid(TENTH) * TENTH);
+        let due = self.marks[0];
+        FOLDED.with_borrow_mut(|sums| self.move_to_past(due, part_of, sums));
+        self.marks = [self.marks[1] - due, self.recent.len()];
+        self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
+        if self.folds == 0 {
+            self.past.iter_mut().for_each(|past| past.coarsen(now));
+            self.past.retain(|past| !past.shares.is_empty());
+        }
+        if self.recent.len() < self.recent.capacity() / 4 {
+            self.recent.shrink_to(2 * self.recent.len());
+        }
+    }
+
+    fn move_to_past(&mut self, due: usize, part_of: impl Fn(&Piece) -> IpNet, sums: &mut Folded) {
+        let tenth = |slice: Slice| slice.div_euclid(TENTH) * TENTH;
         for piece @ Piece { share, .. } in self.recent.drain(..due) {
             let (start, end) = match share.slack {
                 0 => (tenth(share.first()), tenth(share.last) + TENTH),
@@ -133,15 +147,6 @@ impl Log {
             self.past[place].push(Share { slack, margin, ..Share::new(start..end, kind, Age::Past, amount) });
         }
         sums.clear();
-        self.marks = [self.marks[1] - due, self.recent.len()];
-        self.folds = (self.folds + 1) % FOLDS_PER_COARSENING;
-        if self.folds == 0 {
-            self.past.iter_mut().for_each(|past| past.coarsen(now));
-            self.past.retain(|past| !past.shares.is_empty());
-        }
-        if self.recent.len() < self.recent.capacity() / 4 {
-            self.recent.shrink_to(2 * self.recent.len());
-        }
     }
 }
 

@@ -7,7 +7,9 @@ mod carriers;
 mod choice;
 mod collectors;
 mod copies;
+mod folding;
 mod gather;
+mod hearing;
 mod judge;
 mod log;
 mod merge;
@@ -36,22 +38,17 @@ use self::carriers::Carriers;
 use self::collectors::{Collectors, Watchlist};
 pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
-use self::repeat::FRESH_MS;
 use self::series::Slice;
-use self::track::{Test, Track, WARM_MS};
+use self::track::{Test, Track};
 use self::tree::Tree;
 use self::warmth::Warmth;
 use crate::scale::Scale;
 use crate::sieves::Sieves;
-use crate::{HORIZON, slice_of};
+use crate::slice_of;
 
 /// A collector's number at one replica.
 pub type CollectorId = u16;
 
-/// The time between two foldings of a log.
-const FOLD_MS: i64 = 2000;
-/// A ruled flood is looked out for again once it has been gone this long, when none of it is recent any more.
-const QUIET_MS: i64 = 7000;
 /// The time between two ageings of the signs and of what is known of dual export.
 const AGE_MS: i64 = 1500;
 /// A new feed is held apart from older ones for less than this.
@@ -95,7 +92,6 @@ pub struct Detector {
     read: BTreeSet<IpNet>,
     /// Kept from one alarm to the next for their memory.
     pieces: Vec<(series::Piece, bool)>,
-    folded: log::Folded,
     warm: Vec<warmth::Warm>,
     has_dual_export: bool,
     /// The last slice of any total that has been taken in.
@@ -131,7 +127,6 @@ impl Detector {
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
             pieces: Vec::new(),
-            folded: log::Folded::default(),
             warm: Vec::new(),
             has_dual_export: false,
             totalled_through: None,
@@ -303,26 +298,7 @@ impl Detector {
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
-        let (mut found, mut work) = (Vec::new(), 0);
-        while work < WORK_PER_POLL
-            && let Some(target) = self.agenda.pop(&mut self.tree, self.now)
-        {
-            work += self.judge(target, &mut found);
-        }
-        while work < WORK_PER_POLL
-            && let Some(Reverse((_, target))) =
-                self.repeats.peek().copied().filter(|next| next.0.0 <= self.now)
-        {
-            self.repeats.pop();
-            let now = self.now;
-            if self
-                .tree
-                .track(target)
-                .is_some_and(|track| track.proved.iter().flatten().any(|it| it.repeat_at <= now))
-            {
-                work += self.judge(target, &mut found);
-            }
-        }
+        let found = self.judge_due();
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
             self.review_muting();
@@ -332,54 +308,6 @@ impl Detector {
         }
         self.fold_logs();
         found
-    }
-
-    /// Folds the logs whose turn it is, and lets go of the targets that have cooled.
-    fn fold_logs(&mut self) {
-        let (now, present) = (self.now, self.slice(self.now));
-        self.foldings.extend(self.tree.new.drain(..).map(|prefix| (now.plus_ms(FOLD_MS), prefix)));
-        let mut work = 0;
-        while work < WORK_PER_POLL
-            && let Some((_, prefix)) = self.foldings.pop_front_if(|(due, _)| *due <= now)
-        {
-            // What is folded starts no rule, so a log waits for a judgement that is overdue.
-            let due = self
-                .tree
-                .track(prefix)
-                .filter(|it| it.covered(Test::Chosen).is_empty())
-                .and_then(|it| it.due);
-            if due.is_some_and(|due| (FOLD_MS / 4..FRESH_MS - 2 * FOLD_MS).contains(&now.ms_since(due))) {
-                self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
-                continue;
-            }
-            let row = self.plan.customers.row_around(prefix);
-            self.tree.fold(prefix, row, present, &mut self.folded);
-            let node = self.tree.nodes.get_mut(&prefix).expect("a node is removed only here");
-            work += 100 + node.log.recent().len();
-            let is_needed = |track: &Track| {
-                now < track.warm_until
-                    || track.due.is_some_and(|due| due <= now)
-                    || !self.collectors.have_answered(track.asked.0, now)
-                        && now.ms_since(track.asked.1) < WARM_MS
-                    || track.proved.iter().any(Option::is_some)
-            };
-            if node.track.take_if(|track| !is_needed(track) && !self.read.contains(&prefix)).is_some() {
-                self.watchlist.remove(prefix);
-                self.watchlist.total(prefix, ClassSet::NONE);
-            }
-            if node.track.is_none() && node.log.is_empty() && node.muted.end < present - HORIZON {
-                self.tree.remove(prefix);
-                continue;
-            }
-            self.foldings.push_back((now.plus_ms(FOLD_MS), prefix));
-            let has_quietened =
-                |track: &&mut Track| !track.matched.is_empty() && now.ms_since(track.loud_at) >= QUIET_MS;
-            if let Some(track) = node.track.as_mut().filter(|track| !track.is_quiet).filter(has_quietened) {
-                track.is_quiet = true;
-                self.agenda.add(prefix, track, now);
-            }
-            self.choose_totals(prefix);
-        }
     }
 }
 

@@ -8,6 +8,7 @@ use floodwall_model::{ClassSet, Crossing, Epoch, Level, Plan, Plans, Row, Sieve,
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use super::hearing::Hearing;
 use super::proof::prove;
 use super::series::{Condensed, Piece, Slice};
 use super::track::Test;
@@ -140,12 +141,13 @@ impl Detector {
         lowered.unwrap_or(Slice::MIN).max(self.sifted_from).max(self.slice(self.now) - HORIZON)
     }
 
-    /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits. Returns the work done.
+    /// Proves the rows that a coming plan makes inside a flooded target, by their coming limits.
     ///
     /// A rule lets go of those rows when that plan is committed, which is seconds before it takes effect here. A flood
     /// that both plans block must not get through meanwhile.
-    pub(super) fn prove_coming_rows(&mut self, target: IpNet, row: &Row, found: &mut Vec<Crossing>) -> usize {
-        let (coming, case) = (self.plans.newest(), self.case(target, row, Test::Chosen));
+    pub(super) fn prove_coming_rows(&self, hearing: &mut Hearing, row: &Row) {
+        let (coming, case) = (self.plans.newest(), self.case(hearing, row, Test::Chosen));
+        let (target, mut found) = (hearing.target, Vec::new());
         let is_new = |row: &Row| {
             let was = self.plan.customers.row_around(row.prefix);
             row.prefix != target
@@ -157,7 +159,7 @@ impl Detector {
             || classes.is_empty()
             || !coming.customers.inside(target).any(is_new)
         {
-            return 0;
+            return;
         }
         let (pieces, mut by_row) = (
             self.gather(case, ClassSet::NONE, self.slice(self.now)).without_arrived_suspects().pieces,
@@ -180,8 +182,8 @@ impl Detector {
                 found.push(Crossing { target: row.prefix, level, detected_at, ..crossing });
             }
         }
-        let work = pieces.len();
-        self.agenda.add(target, self.tree.track(target).expect("it is tracked"), self.now.plus_ms(COMING_MS));
-        work
+        hearing.work += pieces.len();
+        hearing.found.append(&mut found);
+        hearing.again_by(self.now.plus_ms(COMING_MS));
     }
 }

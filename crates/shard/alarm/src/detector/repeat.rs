@@ -1,12 +1,10 @@
 //! Repeats a proof until a rule answers it, with the classes that still carry the flood.
 
-use std::cmp::Reverse;
-
 use floodwall_model::{Class, ClassSet, Crossing, Row};
-use ipnet::IpNet;
 
 use super::Detector;
 use super::choice::LEAST_RISE;
+use super::hearing::Hearing;
 use super::judge::USUAL_REACH;
 use super::proof::{Proof, seconds};
 use super::series::{Amount, Share, units};
@@ -29,31 +27,24 @@ fn peaks(crossing: &Crossing, mut peaks: [f64; Class::ALL.len()]) -> [f64; Class
 
 impl Detector {
     /// Keeps a crossing that has just been sent for the first time.
-    pub(super) fn keep_proof(&mut self, target: IpNet, test: Test, crossing: Crossing) {
-        let (track, repeat_at) =
-            (self.tree.track(target).expect("it is tracked"), self.now.plus_ms(REPEAT.0));
+    pub(super) fn keep_proof(&self, hearing: &mut Hearing, test: Test, crossing: Crossing) {
+        let (track, repeat_at) = (&mut hearing.track, self.now.plus_ms(REPEAT.0));
         let peaks =
             peaks(&crossing, track.proved[test as usize].as_ref().map(|it| it.peaks).unwrap_or_default());
-        self.new_proofs += u64::from(track.proved[test as usize].is_none());
+        hearing.new_proofs += u64::from(track.proved[test as usize].is_none());
         let crossing = Crossing { matched: track.matched(test), ..crossing };
         track.proved[test as usize] =
             Some(Box::new(Proved { crossing, repeat_at, repeats: 0, is_overtaken: false, peaks }));
-        self.repeats.push(Reverse((repeat_at, target)));
-        self.choose_totals(target);
+        hearing.repeats.push(repeat_at);
+        hearing.has_other_proofs = true;
     }
 
     /// Sends an unanswered crossing again when that is due, with the newest traffic, for as long as it is fresh.
-    pub(super) fn repeat(
-        &mut self,
-        target: IpNet,
-        row: &Row,
-        test: Test,
-        found: &mut Vec<Crossing>,
-    ) -> usize {
-        let (case, now) = (self.case(target, row, test), self.now);
+    pub(super) fn repeat(&self, hearing: &mut Hearing, row: &Row, test: Test) {
+        let (case, now) = (self.case(hearing, row, test), self.now);
         let Some(proved) = case.track.proved[test as usize].as_ref().filter(|proved| proved.repeat_at <= now)
         else {
-            return 0;
+            return;
         };
         let (matched, finding) = (case.track.matched(test), self.look_again(case));
         let renewed = finding.verdict.proof.as_ref().map(|proof| {
@@ -66,17 +57,13 @@ impl Detector {
         let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
         let (is_fresh, repeat_at) =
             (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(REPEAT.0 << repeats));
-        found.extend((is_fresh && is_current && !is_overtaken).then(|| crossing.clone()));
-        self.tree.track(target).expect("it is tracked").proved[test as usize] =
+        hearing.found.extend((is_fresh && is_current && !is_overtaken).then(|| crossing.clone()));
+        hearing.track.proved[test as usize] =
             is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, is_overtaken, peaks }));
-        self.repeats.extend(is_fresh.then_some(Reverse((repeat_at, target))));
-        if !is_fresh && matched.is_empty() && test != Test::Spared {
-            self.tree.forget_past(target, row);
-        }
-        if !is_fresh {
-            self.choose_totals(target);
-        }
-        finding.work
+        hearing.repeats.extend(is_fresh.then_some(repeat_at));
+        hearing.forgets_past |= !is_fresh && matched.is_empty() && test != Test::Spared;
+        hearing.has_other_proofs |= !is_fresh;
+        hearing.work += finding.work;
     }
 
     /// A crossing's classes, less those that have left the flood since they were chosen.

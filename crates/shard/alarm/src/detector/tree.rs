@@ -17,7 +17,7 @@ use ipnet::IpNet;
 
 use super::aside::{Aside, inside};
 use super::copies::Copies;
-use super::log::{Folded, Log};
+use super::log::Log;
 use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
 use crate::scale::Scale;
@@ -272,11 +272,10 @@ impl Tree {
 
     /// Folds a log. Ruled, never-block and dissolved ranges keep a past of their own, and so do the hosts and subnets that are
     /// heavy enough to be flooded, which may be another shard's to judge.
-    pub(super) fn fold(&mut self, prefix: IpNet, row: Option<&Row>, now: Slice, sums: &mut Folded) {
+    pub(super) fn fold(&self, (prefix, log): (IpNet, &mut Log), row: Option<&Row>, now: Slice) {
         let ranges =
             [&self.rules, &self.spared].into_iter().chain(self.dissolved.iter().map(|(rows, _)| rows));
         let ranges: Aside = ranges.flat_map(|ranges| inside(ranges, prefix)).collect();
-        let Some(node) = self.nodes.get_mut(&prefix) else { return };
         let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));
         let mut loads = Vec::new();
         for (row, level) in targets {
@@ -285,7 +284,7 @@ impl Tree {
                 let limits = Test::BuiltIn.limits(row, like);
                 let (scale, mut sums) =
                     (Scale::new(limits[0].limit, &limits[1..]), HashMap::<_, f32>::default());
-                for Piece { share, host, .. } in node.log.recent() {
+                for Piece { share, host, .. } in log.recent() {
                     *sums.entry(row.target(level, *host)).or_default() +=
                         scale.load(share.tag.class(), share.sums);
                 }
@@ -300,7 +299,7 @@ impl Tree {
                 heavy.chain(ranges.around(to).map(|(range, _)| range)).filter(|part| part.contains(&to));
             parts.max_by_key(IpNet::prefix_len).unwrap_or(prefix)
         };
-        node.log.fold(&self.copies, now, part_of, sums);
+        log.fold(&self.copies, now, part_of);
     }
 
     /// Forgets the past of a flood that no longer explains itself, so that it supports no other crossing.
