@@ -22,6 +22,7 @@ the sketch. The files follow the data's path.
 - [Flow records keep their clock, and gain lengths](flow-clocks.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
+- [Declared routers, and the copies that no record shows](declared-routers.md)
 - [The collector's cost for each record](counting.md)
 - [Receiving, and a collector on several cores](receive-path.md)
 - [The time between deltas, and the number of shards](delta-interval.md)

@@ -11,5 +11,5 @@
 - **An open window 0.2% too high after a collector's start.** It was seen once, settled as partial, and the window before it was lower by more than that. The interface lets a router's first seconds hold records that belong next door. It was not reproduced.
 - **Two independent samplers on one interface.** They share no record, like the halves behind a balancer, which must add up.
 
-A rate that has become denser stays a known issue. Four times the records at the old rate are the same bytes as a flood, and the
-interface says that announced rates are believed. `known_issue_a_denser_rate_blocks_nothing_before_it_is_announced` shows it.
+A rate that has become denser is such a limit too. Four times the records at the old rate are the same bytes as a flood, and the
+interface says that announced rates are believed. See [declared routers](../declared-routers.md#a-denser-sampling-rate).

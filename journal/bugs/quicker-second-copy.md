@@ -14,7 +14,7 @@ counts wait. Detection takes the greater of the new feed and the sum of those ol
 Making them ordinary rivals would have let one new router hide all of its smaller neighbours.
 
 **What remains.** A lag of over 5 s is taken for another router's clock. Routers' clocks may be wrong by any amount, and a longer
-hold would break the deadline for ordinary floods. `known_issue_a_copy_that_is_over_five_seconds_quicker_...` shows it.
+hold would break the deadline for ordinary floods. [A declaration](../declared-routers.md) avoids it.
 
 **Cost.** A flood that is over its limit only with a new router's share waits for that router's lead, and half a second more.
 

@@ -4,7 +4,7 @@
 
 **A move off a slow path.** An export that took 2 s to arrive, with no `path_delay_ms`, had its records placed 2 s late. It then moved to a quick path. With the same address nothing was blocked, at the same collector or another. With a new address, the old stream's last two seconds and the new one's first lay on one another, and 0.7 times a limit was blocked.
 
-The two streams share no record, and two routers with those clocks that each carried 0.7 times a limit would send the same bytes, but for the sequence that runs on. Joining them by that would need a new mechanism across collectors. The quickest datagrams are specified to take 20 ms unless a delay is configured, so the setting is the cure today. `routers/move_off_a_slow_path_blocks` shows it.
+The two streams share no record, and two routers with those clocks that each carried 0.7 times a limit would send the same bytes, but for the sequence that runs on. Joining them by that would need a new mechanism across collectors. The quickest datagrams are specified to take 20 ms unless a delay is configured, so the setting is the cure today. `routers/move_off_a_slow_path_blocks` showed it, until [that mechanism was built](../declared-routers.md).
 
 One attempt took no evidence from a new stream's first two seconds. It was dropped on review, since it hides any short flood behind a new router, and cures only delays of up to two seconds.
 

@@ -189,6 +189,7 @@ type Member = {
 };
 type Exporter = {
   address: string;
+  name: string | null;
   collector: string;
   state: "warming_up" | "live" | "silent" | "gone";
   formats: string[];

@@ -20,6 +20,8 @@ pub enum ExporterState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExporterHealth {
     pub address: IpAddr,
+    /// That of the declared router whose address it is.
+    pub name: Option<String>,
     pub state: ExporterState,
     pub formats: Vec<String>,
     pub last_heard_ms_ago: i64,
@@ -47,6 +49,61 @@ pub struct ExporterHealth {
     pub warnings: Vec<String>,
     /// Those of the warnings that mean that its traffic is going uncounted, or could not be blocked.
     pub faults: Vec<String>,
+}
+
+impl ExporterHealth {
+    /// Its address, after its name if it has one.
+    pub fn title(&self) -> String {
+        self.name
+            .as_ref()
+            .map_or_else(|| self.address.to_string(), |name| format!("{name} ({})", self.address))
+    }
+}
+
+/// Two exports that a replica may be counting wrongly, for all that their records show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Suspicion {
+    pub exporter: IpAddr,
+    /// It may be the same.
+    pub other: IpAddr,
+    pub ground: Ground,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ground {
+    /// They add up, though they have records in common.
+    Alike,
+    /// They add up, and are alike in all but their clocks, which are further apart than records are compared.
+    FarApart,
+    /// They add up, and are one router's sFlow and its flow records.
+    TwoSamplers,
+    /// Only one counts, since they have shown neither the same records nor different ones.
+    Undecided,
+    CopiesDiffer,
+    PartsMatch,
+}
+
+impl Suspicion {
+    /// For the health of `exporter`. It names the setting that settles the matter.
+    pub fn warning(&self) -> String {
+        let (pair, entry) = match self.other {
+            other if other == self.exporter => ("two of its exports".to_owned(), "set"),
+            other => (format!("its export and that of {other}"), "list both in one entry with"),
+        };
+        let remedy =
+            format!(r#"if they are copies, {entry} exports = "copies", and if not, exports = "parts""#);
+        match self.ground {
+            Ground::Alike => format!("{pair} have like records, and add up: {remedy}"),
+            Ground::FarApart => format!("{pair} have clocks too far apart to be compared, and add up: {remedy}"),
+            Ground::TwoSamplers => r#"its sFlow and its flow records add up: if they sample the same packets, turn one off, and if not, set exports = "parts""#.to_owned(),
+            Ground::Undecided => format!("{pair} may have the same records, so only one counts: {remedy}"),
+            Ground::CopiesDiffer => {
+                format!(r#"{pair} have different records, and only one counts: check exports = "copies""#)
+            }
+            Ground::PartsMatch => format!(r#"{pair} have the same records, and add up: check exports = "parts""#),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,7 +35,7 @@ pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
 pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
 pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
-pub use exporter::{ExporterCounters, ExporterHealth, ExporterState};
+pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Suspicion};
 pub use fingerprint::{Fingerprint, Matching};
 pub use limits::{BuiltIn, BySubject, ClassLimit, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;

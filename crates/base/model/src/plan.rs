@@ -188,7 +188,13 @@ impl Plan {
             .rows()
             .iter()
             .map(|row| 240 + 4 * row.customer.len() + 32 * row.limits.by_class.len());
-        let routers = exporters.routers.iter().map(|router| 100 + 4 * router.external_interfaces.len());
+        let routers = exporters.routers.iter().map(|router| {
+            let labels =
+                router.name.iter().chain(router.interfaces.values()).map(|label| 60 + 4 * label.len());
+            100 + 4 * router.external_interfaces.len()
+                + 20 * router.other_addresses.len()
+                + labels.sum::<usize>()
+        });
         let members = self.members.iter().map(|member| 200 + member.peer.len() + member.http.len());
         rows.chain(routers).chain(members).sum::<usize>()
             + 20 * (never_block.len() + trusted.len() + exporters.allowed.len())

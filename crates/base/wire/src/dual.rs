@@ -8,7 +8,11 @@ use serde::{Deserialize, Serialize};
 
 /// A stream, as its collector names it. The lower half is a hash of its exporter's address, format and domain, which it
 /// shares with its *kin*. The upper half tells kin apart at one collector.
+///
+/// A router whose exports are declared has one source for each of them, and those are its kin. Each has one of these two bits.
 pub type Source = u64;
+pub const COPIES: Source = 1 << 63;
+pub const PARTS: Source = 1 << 62;
 
 /// The most fingerprints in a parcel.
 pub const PRINTS: usize = 32;
@@ -82,6 +86,9 @@ pub struct Clues {
     /// The collector's times of sending less the headers' own, in milliseconds that wrap. A path's delay can pass for an
     /// error of the router's clock, and then two collectors differ in this.
     pub clock_offset: u32,
+    pub machine: Machine,
+    /// The sequence numbers of its first and its last datagram.
+    pub numbers: [u32; 2],
     /// Of single records.
     pub records: Vec<u64>,
     /// Of a record with no times, together with those before it and its datagram's number.
@@ -89,6 +96,17 @@ pub struct Clues {
     pub run: Option<Run>,
     /// Of many records in a row from several senders, less their times. Chance does not repeat these.
     pub series: Vec<(u64, Stamp)>,
+}
+
+/// What a header shows of whether its kin come from the same machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Machine {
+    #[default]
+    Unknown,
+    /// It booted then, in Unix milliseconds that wrap.
+    Booted(u32),
+    /// It is an sFlow agent, and kin have the same agent address.
+    Agent,
 }
 
 /// Many records in a row from any senders, less their times. A copy has them too, unless either has lost one of them.
@@ -110,11 +128,12 @@ pub struct Shared {
     pub has_moved: bool,
 }
 
-/// What else a copy in the same format would have in common with the last record of a series.
+/// What else a copy would have in common with the last record of a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stamp {
-    /// The flow's end, in milliseconds of uptime.
-    Uptime(u32),
+    /// The flow's end, in milliseconds of uptime. If the header has the time of day, also the earliest that this can be in
+    /// Unix milliseconds that wrap, and how much later it can be.
+    Uptime(u32, Option<(u32, u16)>),
     /// The flow's end, in Unix milliseconds that wrap.
     Unix(u32),
     /// A hash of the sFlow agent's address.

@@ -83,6 +83,7 @@ impl Apart {
             self.sources.len() - 1
         });
         let tracked = &mut self.sources[place].1;
+        tracked.exporter = exporter;
         tracked.sent = Some(tracked.sent.map_or(sent, |earlier| earlier.cover(sent)));
         self.current = (!tracked.folded).then_some(place);
         self.current.map(|place| place as SourceIndex)

@@ -10,6 +10,7 @@ use floodwall_wire::dual::Stretch;
 
 use crate::Received;
 use crate::apart::Apart;
+use crate::declared::Declared;
 use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
 use crate::shapes::shape_of;
@@ -145,6 +146,7 @@ impl Intake {
             ..starts().filter(|start| *start > time).min().unwrap_or(Time(i64::MAX));
         let plan = self.plans.at(time.epoch());
         self.exporters.set_settings(plan.policy.exporters.clone());
+        self.sink.printer.set_declared(Declared::new(&plan.policy.exporters));
         self.sink.trusted = Trusted::new(&plan.policy.trusted);
     }
 

@@ -14,6 +14,7 @@ mod apart;
 mod attributions;
 mod collector;
 mod counting;
+mod declared;
 mod description;
 mod driver;
 mod intake;

@@ -7,17 +7,22 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use floodwall_exporters::{Exporters, Flows, Sending};
-use floodwall_flow::{FlowTimes, Header, Record, StreamId};
+use floodwall_flow::{FlowTimes, Format, Header, Record, StreamId};
 use floodwall_model::{Instant, Time};
-use floodwall_wire::dual::{Clues, Run, Shared, Source, Stamp, Stretch, UNTIMED};
+use floodwall_wire::dual::{COPIES, Clues, Machine, PARTS, Run, Shared, Source, Stamp, Stretch, UNTIMED};
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::declared::Declared;
 
 /// How many kin are told apart. Any more share the last name, since a replica compares them in pairs.
 const MOST_KIN: Source = 16;
 /// A name is free again after this long, when the replicas have forgotten it too.
 const IDLE: Duration = Duration::from_secs(400);
+/// A declared copy's name is free after this long. A line card that comes back on another port must rejoin its export while
+/// its windows are still partial for its warming up.
+const QUIET: Duration = Duration::from_secs(3);
 /// The clues of each kind in a tick. Collectors tick at different moments, so their very least often differ.
 const CLUES: usize = 2;
 /// The records in a series, and how many senders they must have among them.
@@ -54,6 +59,10 @@ impl Series {
 
 struct Stream {
     source: Source,
+    /// See [`Sending::source`].
+    kin: u32,
+    /// Its router's declaration has changed since it was named.
+    is_misnamed: bool,
     first_heard_at: Instant,
     heard_at: Instant,
     series: [Series; 2],
@@ -67,6 +76,11 @@ struct Stream {
 }
 
 impl Stream {
+    fn wants_a_name(&self, now: Instant) -> bool {
+        let is_beside_another = !(self.source >> 32).is_multiple_of(MOST_KIN) && self.clues.is_none();
+        self.is_misnamed || (self.source & COPIES != 0 && (is_beside_another || now - self.heard_at >= QUIET))
+    }
+
     /// Returns the offset that holds now.
     fn observe_offset(&mut self, offset: u32, sent: Time) -> u32 {
         let least =
@@ -87,9 +101,17 @@ pub(crate) struct Printer {
     current: usize,
     /// Each source's group, and when a replica last named it.
     groups: BTreeMap<Source, (Source, Instant)>,
+    declared: Declared,
 }
 
 impl Printer {
+    pub(crate) fn set_declared(&mut self, declared: Declared) {
+        for (id, stream) in &mut self.streams {
+            stream.is_misnamed |= declared.export_of(id) != self.declared.export_of(id);
+        }
+        self.declared = declared;
+    }
+
     pub(crate) fn handle_ack(&mut self, shared: &[Shared], now: Instant) {
         self.groups.extend(shared.iter().filter_map(|it| Some((it.source, (it.group?, now)))));
         self.groups.retain(|_, (_, named_at)| now - *named_at < GROUP_LASTS);
@@ -101,26 +123,13 @@ impl Printer {
 
     /// Begins a datagram with these flows, and returns its stream's name.
     pub(crate) fn begin(&mut self, flows: &Flows, now: Instant) -> Source {
-        let Sending { source: kin, header, earliest, latest } = *flows.sending;
-        let offset = (latest.0 as u32).wrapping_sub(clock_ms(&header));
-        self.current = self.streams.get_index_of(flows.stream).unwrap_or_else(|| {
-            let taken: Vec<_> =
-                self.streams.values().map(|it| it.source).filter(|it| *it as u32 == kin).collect();
-            let name = |nth: Source| nth << 32 | Source::from(kin);
-            let free = (0..MOST_KIN).map(name).find(|name| !taken.contains(name));
-            let stream = Stream {
-                source: free.unwrap_or(name(MOST_KIN - 1)),
-                first_heard_at: now,
-                heard_at: now,
-                series: Default::default(),
-                offsets: [offset; 2],
-                offset_since: latest,
-                has_new_delay: false,
-                clues: None,
-            };
-            self.streams.insert_full(*flows.stream, stream).0
-        });
+        let Sending { header, earliest, latest, .. } = *flows.sending;
+        self.current = match self.streams.get_full(flows.stream) {
+            Some((place, _, stream)) if !stream.wants_a_name(now) => place,
+            _ => self.name(flows, now),
+        };
         let stream = &mut self.streams[self.current];
+        let offset = clock_offset(flows.sending, stream.source);
         let clock_offset = stream.observe_offset(offset, latest);
         (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
         let sent = Stretch { from: earliest, to: latest };
@@ -131,13 +140,53 @@ impl Printer {
             is_new: now - stream.first_heard_at < NEW,
             group: self.groups.get(&stream.source).map(|(group, _)| *group),
             clock_offset,
+            machine: match header.stream.format {
+                Format::Sflow => Machine::Agent,
+                _ => header.boot().map_or(Machine::Unknown, Machine::Booted),
+            },
+            numbers: [header.sequence; 2],
             records: Vec::new(),
             numbered: None,
             run: None,
             series: Vec::new(),
         });
         (clues.sent, clues.clock_offset) = (clues.sent.cover(sent), clock_offset);
+        clues.numbers[1] = header.sequence;
         stream.source
+    }
+
+    /// Gives a stream the first name that none of its kin here has, and returns its place. Declared parts need only one.
+    #[cold]
+    fn name(&mut self, flows: &Flows, now: Instant) -> usize {
+        let (id, kin, export) = (flows.stream, flows.sending.source, self.declared.export_of(flows.stream));
+        let holds_its_name = |stream: &Stream| {
+            export.is_none_or(|export| export & PARTS == 0 && now - stream.heard_at < QUIET)
+        };
+        let others =
+            self.streams.iter().filter(|(other, it)| it.kin == kin && *other != id && holds_its_name(it));
+        let taken: Vec<_> = others.map(|(_, it)| it.source).collect();
+        let name = |nth: Source| nth << 32 | export.unwrap_or(kin.into());
+        let source = (0..MOST_KIN).map(name).find(|name| !taken.contains(name)).unwrap_or(name(MOST_KIN - 1));
+        let first_heard_at = match self.streams.get_full_mut(id) {
+            Some((place, _, stream)) if stream.source == source => {
+                stream.is_misnamed = false;
+                return place;
+            }
+            known => known.map_or(now, |(.., stream)| stream.first_heard_at),
+        };
+        let stream = Stream {
+            source,
+            kin,
+            is_misnamed: false,
+            first_heard_at,
+            heard_at: now,
+            series: Default::default(),
+            offsets: [clock_offset(flows.sending, source); 2],
+            offset_since: flows.sending.latest,
+            has_new_delay: false,
+            clues: None,
+        };
+        self.streams.insert_full(*id, stream).0
     }
 
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
@@ -146,9 +195,11 @@ impl Printer {
         let Stream { series, has_new_delay, clues: Some(clues), .. } = &mut self.streams[self.current] else {
             return;
         };
+        // Declared copies may differ in format, and so in how they give times.
+        let has_comparable_times = clues.source & COPIES == 0;
         for record in flows.records.iter().filter(|_| !flows.is_rest) {
             let sender = hash([bits(record.src), record.src_port.into()]);
-            let (content, times) = (content(record, sender), times(record));
+            let (content, times) = (content(record, sender), times(record).filter(|_| has_comparable_times));
             let print = times.map_or(content, |(start, end)| hash([pair(start, end), content.into()]));
             note(print as u32 & !UNTIMED | if times.is_none() { UNTIMED } else { 0 });
             keep_least(&mut clues.records, CLUES, print);
@@ -233,9 +284,19 @@ fn clock_ms(header: &Header) -> u32 {
     header.uptime_ms.unwrap_or(header.unix_ms.unwrap_or(0) as u32)
 }
 
+/// See [`Clues::clock_offset`]. Declared copies go by the time of day, which is the same in any format that has it.
+fn clock_offset(Sending { header, latest, .. }: &Sending, source: Source) -> u32 {
+    let time_of_day = header.unix_ms.filter(|_| source & COPIES != 0);
+    (latest.0 as u32).wrapping_sub(time_of_day.map_or(clock_ms(header), |ms| ms as u32))
+}
+
 fn stamp(record: &Record, flows: &Flows) -> Stamp {
     match (record.times, flows.stream.agent) {
-        (FlowTimes::Uptime { end_ms, .. }, _) => Stamp::Uptime(end_ms),
+        (FlowTimes::Uptime { end_ms, .. }, _) => {
+            let header = &flows.sending.header;
+            let rounding = if header.unix_ms.is_some_and(|ms| ms % 1000 == 0) { 999 } else { 0 };
+            Stamp::Uptime(end_ms, header.boot().map(|boot| (boot.wrapping_add(end_ms), rounding)))
+        }
         (FlowTimes::Unix { end_ms, .. }, _) => Stamp::Unix(end_ms as u32),
         (_, Some(agent)) => Stamp::Agent(hash([bits(agent)]) as u32),
         (_, None) => Stamp::Header(clock_ms(&flows.sending.header) / 1000),

@@ -64,6 +64,7 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         streams().max_by_key(|stream| stream.pace.last_heard).and_then(|s| s.timeline.wall_offset());
     let mut health = ExporterHealth {
         address: router.address.to_canonical(),
+        name: router.name.clone(),
         state,
         formats: formats.into_iter().map(str::to_owned).collect(),
         last_heard_ms_ago: (now - exporter.last_heard).max(0),
@@ -97,6 +98,7 @@ pub(crate) fn health(exporter: &Exporter, now: Ms, shift: Ms) -> ExporterHealth 
         health.warnings.extend(exporter.rates.warning(local));
         let needs_options = router.sampling_rate.is_none() && streams().any(|stream| stream.needs_options);
         health.warnings.extend(exporter.rate_changes.warning(local).filter(|_| needs_options));
+        health.warnings.extend(exporter.repeats.warning(local).filter(|_| needs_options));
     }
     health
 }

@@ -22,6 +22,7 @@ mod placer;
 mod ports;
 mod queue;
 mod rate_changes;
+mod repeats;
 mod sample_loss;
 mod senders;
 mod sequence;

@@ -1,4 +1,4 @@
-//! Notices two counters in what passes for one stream.
+//! Notices several counters in what passes for one stream.
 //!
 //! Two exports from one socket, or two routers behind one, may have numbers so near that each looks like the other's
 //! reordering. But each counter goes on in its own turn. So do the old and the new datagrams of one stream after its path
@@ -9,8 +9,10 @@ use floodwall_flow::Header;
 use crate::senders::{ahead, later};
 use crate::span::SECOND;
 
-/// How often two counters must have taken over from each other. Reordering seldom gives as many.
+/// How often counters must have taken over from each other. Reordering seldom gives as many.
 const TURNS: u8 = 6;
+/// How many counters are followed.
+const MOST: usize = 16;
 
 /// An unbroken run of numbers.
 #[derive(Clone, Copy)]
@@ -20,6 +22,8 @@ struct Counter {
     last: Header,
     /// The last header before its clock moved on.
     before: Header,
+    /// It has taken over from another, or been taken over from, since the last number that none expected.
+    takes_turns: bool,
 }
 
 impl Counter {
@@ -36,44 +40,67 @@ impl Counter {
 #[derive(Default)]
 pub(crate) struct Twins {
     /// The one that was used last comes first.
-    counters: [Option<Counter>; 2],
+    counters: Vec<Counter>,
     turns: u8,
 }
 
 impl Twins {
-    /// Takes a header and how many numbers its datagram uses. If it may be the lower counter's of two, returns how
-    /// many numbers it has left before it meets the higher one's.
+    /// Takes a header and how many numbers its datagram uses. If it may be of a lower counter than another, returns how
+    /// many numbers it has left before it meets that one's: the most of any, or fewer than one if it has met some.
     #[inline]
     pub(crate) fn observe(&mut self, header: &Header, step: Option<u32>) -> Option<i64> {
         if step == Some(0) {
             return None;
         }
-        let expects = |counter: &Option<Counter>| counter.is_some_and(|it| it.next == header.sequence);
-        if expects(&self.counters[1]) {
-            self.counters.swap(0, 1);
-            self.turns = self.turns.saturating_add(1);
-        } else if !expects(&self.counters[0]) {
-            (self.counters, self.turns) = ([None, self.counters[0]], 0);
+        let number = header.sequence;
+        match self.counters.iter().position(|it| it.next == number) {
+            Some(0) => {}
+            Some(place) => {
+                // A late datagram goes on from an old counter too, but only once.
+                let is_turn = place == 1 || self.counters[place].takes_turns;
+                self.turns = if is_turn { self.turns.saturating_add(1) } else { 0 };
+                self.counters[..=place].rotate_right(1);
+                self.counters[..2].iter_mut().for_each(|it| it.takes_turns = true);
+            }
+            None => {
+                self.counters.truncate(MOST - 1);
+                self.counters.iter_mut().for_each(|it| it.takes_turns = false);
+                let new = Counter {
+                    first: number,
+                    next: number,
+                    last: *header,
+                    before: *header,
+                    takes_turns: false,
+                };
+                self.counters.insert(0, new);
+                self.turns = 0;
+            }
         }
-        let [own, other] = &mut self.counters;
-        *own = step.map(|step| Counter {
-            first: own.map_or(header.sequence, |own| own.first),
-            next: header.sequence.wrapping_add(step),
-            last: *header,
-            before: own
-                .map_or(*header, |own| if later(header, &own.last) > 0 { own.last } else { own.before }),
-        });
-        let is_lower = |it: &Counter| ahead(header.sequence, it.next) < 0 && later(header, &it.last) >= 0;
-        other.filter(|it| self.turns >= TURNS && is_lower(it)).map(|it| ahead(it.first, header.sequence))
+        let is_lower = |it: &&Counter| ahead(number, it.next) < 0 && later(header, &it.last) >= 0;
+        let higher = self.in_turns().skip(1).filter(is_lower);
+        let unused = higher.map(|it| ahead(it.first, number)).max_by_key(|unused| (*unused < 1, *unused));
+        let own = &mut self.counters[0];
+        if later(header, &own.last) > 0 {
+            own.before = own.last;
+        }
+        own.last = *header;
+        match step {
+            Some(step) => own.next = number.wrapping_add(step),
+            None => _ = self.counters.remove(0),
+        }
+        unused
     }
 
-    /// Whether a datagram has proved to be the lower counter's of two. That one is then forgotten.
+    /// The counters that have taken turns too often for reordering.
+    fn in_turns(&self) -> impl Iterator<Item = &Counter> {
+        self.counters.iter().take_while(|it| self.turns >= TURNS && it.takes_turns)
+    }
+
+    /// Whether a datagram has proved to be of a lower counter than another. All are then forgotten.
     #[inline]
     pub(crate) fn part_with(&mut self, header: &Header) -> bool {
-        let [Some(one), Some(other)] = &self.counters else { return false };
-        let parts =
-            |lower: &Counter, higher: &Counter| lower.next == header.sequence && higher.excludes(header);
-        let is_parted = self.turns >= TURNS && (parts(one, other) || parts(other, one));
+        let Some(own) = self.in_turns().position(|it| it.next == header.sequence) else { return false };
+        let is_parted = self.in_turns().enumerate().any(|(place, it)| place != own && it.excludes(header));
         if is_parted {
             *self = Self::default();
         }

@@ -110,6 +110,16 @@ impl Decoder {
         self.sessions.forget(exporter.to_canonical());
     }
 
+    /// Rises whenever an exporter announces a sampling rate, new or not.
+    pub fn rate_statements(&self, exporter: IpAddr) -> u64 {
+        self.sessions.rate_statements(exporter.to_canonical())
+    }
+
+    /// Lets the rates that an exporter has announced expire.
+    pub fn forget_rates(&mut self, exporter: IpAddr) {
+        self.sessions.forget_rates(exporter.to_canonical());
+    }
+
     /// A hash of each stream's announced rates. It is the same after saving and loading.
     pub fn rate_digests(&self) -> BTreeSet<u64> {
         self.sessions.rate_digests()

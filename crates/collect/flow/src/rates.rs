@@ -119,6 +119,9 @@ pub(crate) struct Rates {
     by_interface: bool,
     #[serde(skip)]
     heard: Heard,
+    /// How often one has been announced.
+    #[serde(skip)]
+    pub(crate) statements: u64,
     /// Their digest when they were loaded from a disk that may be old.
     #[serde(skip)]
     pub(crate) loaded_as: Option<u64>,
@@ -181,6 +184,7 @@ impl Rates {
         changes: &mut Vec<RateChange>,
     ) -> bool {
         let Some(&new) = self.announced.get(&subject) else { return false };
+        self.statements += 1;
         let (old, had_stood) = (old.filter(|old| *old != new), self.heard.has_stood(subject));
         changes.extend(old.map(|old| RateChange { old, new, had_stood }));
         let rates = self.announced.keys().copied().filter(|(_, scope)| *scope <= Scope::Part(u32::MAX));

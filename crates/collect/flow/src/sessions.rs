@@ -49,6 +49,17 @@ impl From<StreamId> for Key {
     }
 }
 
+/// The keys of an exporter's sessions, in any format.
+fn keys_of(address: IpAddr) -> std::ops::RangeInclusive<Key> {
+    Key { address, format: Format::NetflowV5, domain: 0, port: 0, sender: 0 }..=Key {
+        address,
+        format: Format::Sflow,
+        domain: u32::MAX,
+        port: u16::MAX,
+        sender: u8::MAX,
+    }
+}
+
 /// The rates that were last looked up.
 pub(crate) type FoundRates = [Cell<Option<(Selection, Option<NonZeroU32>)>>; 8];
 
@@ -136,6 +147,15 @@ impl Sessions {
     pub(crate) fn rate_digests(&self) -> BTreeSet<u64> {
         let current = self.sessions.iter().filter(|(_, session)| !session.run.is_replaced);
         current.filter_map(|(key, session)| session.rate_digest(*key)).collect()
+    }
+
+    pub(crate) fn rate_statements(&self, address: IpAddr) -> u64 {
+        self.sessions.range(keys_of(address)).map(|(_, session)| session.announced.rates.statements).sum()
+    }
+
+    pub(crate) fn forget_rates(&mut self, address: IpAddr) {
+        self.sessions.range_mut(keys_of(address)).for_each(|(_, it)| it.announced.rates = Default::default());
+        self.revision += 1;
     }
 
     pub(crate) fn withhold_rates(&mut self) {

@@ -68,15 +68,14 @@ fn member(old: &frozen::Member) -> Member {
 
 fn router(old: &frozen::Router) -> Router {
     Router {
-        address: old.address,
         sampling_rate: old.sampling_rate,
-        sampling: None,
         path_delay_ms: old.path_delay_ms,
         active_timeout_s: old.active_timeout_s,
         external_interfaces: old.external_interfaces.clone(),
         count_egress: old.count_egress,
         retired: old.flags & 1 != 0,
         no_sequence: old.flags & 2 != 0,
+        ..Router::new(old.address)
     }
 }
 

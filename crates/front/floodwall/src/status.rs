@@ -49,7 +49,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
             or_dash(status.leader.as_ref()),
             or_dash(status.plan),
             if unheard.is_empty() { "" } else { "≥ " },
-            exporters.iter().map(|one| one.health.address).collect::<BTreeSet<_>>().len(),
+            exporters
+                .iter()
+                .map(|one| one.health.name.as_ref().ok_or(one.health.address))
+                .collect::<BTreeSet<_>>()
+                .len(),
             or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), rules.budget))),
             status.controller,
         ))?;
@@ -123,7 +127,7 @@ fn exporter_table(exporters: &[Exporter]) -> Table {
     ]);
     for Exporter { collector, health } in exporters {
         table.row([
-            health.address.to_string(),
+            health.title(),
             collector.to_string(),
             units::name(health.state),
             health.formats.join(" "),

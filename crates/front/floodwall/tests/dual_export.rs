@@ -114,3 +114,38 @@ fn different_records_from_one_address_count_at_both_collectors() {
         Router { balanced: true, second_destination: true.into(), ..Router::default() }.start(&cluster);
     router.check_windows_from(&cluster, unix_ms() / 1000 + 1);
 }
+
+#[test]
+fn health_suspects_copies_until_a_reload_declares_their_router_and_then_shows_its_name() {
+    let mut cluster = start();
+    let flows: Vec<_> = cluster.with_role("collector").into_iter().filter_map(|node| node.flows).collect();
+    let sockets = ["127.0.0.2:0", "127.0.0.3:0"].map(|from| UdpSocket::bind(from).unwrap());
+    let (started, mut sequence) = (Instant::now(), (0..).step_by(16));
+    let mut after_export = |cluster: &Cluster, path: &str| {
+        let datagram =
+            v5_datagram(sequence.next()?, started.elapsed().as_millis() as u32, &[(1, 0xc612_0007, 1); 16]);
+        sockets.iter().zip(&flows).for_each(|(socket, to)| _ = socket.send_to(&datagram, to));
+        Some(cluster.get("controller-0", &format!("/api/v1/{path}")).1[path].to_string())
+    };
+    eventually("the suspicion", || {
+        after_export(&cluster, "exporters").filter(|all| all.contains("that of 127.0.0.3 have like records"))
+    });
+
+    let path = cluster.dir().join("floodwall.toml");
+    let router = "\n[[exporters.router]]\naddress = '127.0.0.2'\nother_addresses = ['127.0.0.3']\nname = 'ams-1'\n\
+        exports = 'copies'\ninterfaces = { 1 = 'transit' }\n";
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + router).unwrap();
+    cluster.succeed(&["check"]);
+    cluster.succeed(&["reload"]);
+    eventually("the name", || {
+        let all = after_export(&cluster, "exporters")?;
+        (all.matches(r#""name":"ams-1""#).count() == 2 && !all.contains("like records")).then_some(())
+    });
+    let status = String::from_utf8(cluster.command(&["status", "--exporters"]).stdout).unwrap();
+    assert!(status.contains("ams-1 (127.0.0.3)") && status.contains("Routers: 1."), "{status}");
+
+    cluster.kill("collector-1");
+    eventually("the copy to stand in", || {
+        after_export(&cluster, "problems").filter(|all| all.contains("still hear all"))
+    });
+}

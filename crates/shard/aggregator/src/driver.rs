@@ -42,6 +42,7 @@ struct Health {
     siblings: i64,
     silent_collectors: i64,
     archive: floodwall_archive::Health,
+    suspicions: Vec<floodwall_model::Suspicion>,
 }
 
 struct Driver {
@@ -230,6 +231,7 @@ impl Driver {
             siblings: self.metrics.siblings.get(),
             silent_collectors: self.metrics.silent_collectors.get(),
             archive: self.archive.health(),
+            suspicions: self.replica.suspicions().to_vec(),
         };
         let has_waited = health.uncopied_windows == 0 || self.now().instant - self.started >= COPY_PATIENCE;
         self.uplink.env.monitor.set_ready(health.caught_up && health.archive.caught_up && has_waited);

@@ -1,8 +1,12 @@
 //! Sampling rates that a router has replaced without the collector knowing.
 
-use floodwall_model::Epoch;
+use std::num::NonZeroU32;
+use std::sync::Arc;
 
-use crate::rig::{COLLECTOR, REPLICAS, Rig, SECOND, sleep_ms};
+use floodwall_model::routers::Router;
+use floodwall_model::{Epoch, Plan};
+
+use crate::rig::{COLLECTOR, Publish, REPLICAS, ROUTER, Rig, SECOND, sleep_ms};
 
 /// Restarts on a disk from before the router went to 1 in 250. Returns the first second after that.
 async fn restart_on_an_old_disk(rig: &mut Rig, is_cut_off: bool) -> Epoch {
@@ -48,16 +52,34 @@ async fn a_current_disks_rates_count_every_record_from_the_restart_on() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old rate caused a block")]
-async fn known_issue_a_denser_rate_blocks_nothing_before_it_is_announced() {
+/// When a router samples the next three seconds of an even flow, in milliseconds.
+fn samples(pps: u64, one_in: u64) -> Vec<u64> {
+    (1..=3 * pps).filter(|packet| packet % one_in == 0).map(|packet| packet * 1000 / pps).collect()
+}
+
+/// Sends a record at each of those times, and says whether a limit of twice the usual traffic was crossed.
+async fn is_blocked(times: &[u64], configured: Option<u32>) -> bool {
     let mut rig = Rig::detecting(2 * SECOND.packets).await;
-    for _ in 0..1_000 {
+    let mut plan = Plan { version: 2, from: rig.epoch() + 2, ..Plan::clone(rig.plans.newest()) };
+    let sampling_rate = configured.and_then(NonZeroU32::new);
+    plan.policy.exporters.routers.push(Router { sampling_rate, ..Router::new(ROUTER.0.into()) });
+    rig.plans.push(Arc::new(plan));
+    assert!(rig.controller.send(Publish::Plans(rig.plans.clone())).is_ok());
+    rig.play(3).await;
+    for (before, at) in [0].iter().chain(times).zip(times) {
+        sleep_ms(at - before).await;
         rig.send_record(rig.world.now());
-        sleep_ms(3).await;
     }
-    rig.announce_rate(300);
-    assert_eq!(rig.crossings(), 0, "the old rate caused a block");
+    rig.crossings() > 0
+}
+
+/// A flood at twice the limit is owed its block, and announced rates are believed.
+#[tokio::test(start_paused = true)]
+async fn a_denser_rate_equals_a_flood_until_it_is_announced_or_configured() {
+    let (innocent, flood) = (samples(SECOND.packets, 250), samples(4 * SECOND.packets, 1_000));
+    assert_eq!(innocent, flood);
+    assert!(is_blocked(&flood, None).await);
+    assert!(!is_blocked(&innocent, Some(250)).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -191,3 +191,46 @@ async fn an_agent_that_restarts_is_no_late_copy_of_its_former_self() {
         assert!(rig.windows(18..26).await.iter().all(|(_, tenths)| *tenths == 10), "at {collector}");
     }
 }
+
+async fn assert_blocks_nothing(exports: &[Export]) {
+    let mut rig = Rig::start(exports, 75).await;
+    rig.run_until(exports[0].during.end).await;
+    assert_eq!(rig.crossed_at, None, "a copy caused a block: {exports:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_minutes_slower_blocks_nothing() {
+    for (format, lag) in [(Sflow, 125_000), (Ipfix, 125_000), (Sflow, 400_000), (V5, 400_000)] {
+        let first = Export::new(format, 0..lag + 15_000);
+        let late = Export { during: 0..15_000, delay: (0, lag), ..first.second() };
+        // The past of the first export is of no use beyond what a replica remembers.
+        let from = if lag > 200_000 { lag - 10_000 } else { 0 };
+        assert_blocks_nothing(&[Export { during: from..first.during.end, ..first }, late]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_another_address_and_format_counts_once() {
+    let first = Export::new(Ipfix, 0..END);
+    assert_counts_once(&first, &Export { format: V5, ..first.elsewhere() }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn routers_in_two_formats_add_up_if_their_like_records_have_other_times() {
+    let first = Export { senders: Senders::InTurn(300), ..Export::new(Ipfix, 0..END) };
+    assert_adds_up([first.clone(), Export { format: V5, clock: 3, ..first.elsewhere() }]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_copies_from_one_socket_with_near_numbers_count_once() {
+    for (format, copies, apart) in FORMATS.into_iter().flat_map(|it| [(it, 3, 300), (it, 3, 7), (it, 4, 300)])
+    {
+        let first = Export::new(format, 0..END);
+        let nth = |nth: u32| Export {
+            first_number: first.first_number - apart * nth,
+            in_a_datagram: 3 + nth as usize,
+            ..first.clone()
+        };
+        assert_blocks_nothing(&(0..copies).map(nth).collect::<Vec<_>>()).await;
+    }
+}

@@ -25,6 +25,8 @@ pub(crate) enum Format {
 pub(crate) enum Senders {
     /// Any of so many, at random.
     Among(u64),
+    /// So many, one after the other.
+    InTurn(u64),
     /// One sends seven in eight.
     MostlyOne,
     /// A stranger now and then, and from this time on any of so many.
@@ -40,6 +42,8 @@ pub(crate) struct Export {
     pub(crate) agent: u32,
     pub(crate) first_number: u32,
     pub(crate) booted: i64,
+    /// How far its clocks are ahead.
+    pub(crate) clock: i64,
     pub(crate) in_a_datagram: usize,
     /// In milliseconds from the start, as are all times here.
     pub(crate) during: Range<i64>,
@@ -68,6 +72,7 @@ impl Export {
             agent: 9,
             first_number,
             booted: -9_000_000,
+            clock: 0,
             in_a_datagram,
             during,
             delay,
@@ -86,6 +91,11 @@ impl Export {
         Self { collector: 1, from, first_number: 300, in_a_datagram: 3, ..self.clone() }
     }
 
+    /// The same from another address.
+    pub(crate) fn elsewhere(&self) -> Self {
+        Self { from: ([127, 0, 0, 10], 4000).into(), ..self.second() }
+    }
+
     /// Each with the time at which it arrives.
     pub(crate) fn datagrams(&self, start: Time) -> Vec<(i64, Vec<u8>)> {
         let every = |ms| match self.senders {
@@ -99,7 +109,8 @@ impl Export {
         let datagram = |(nth, times): (u32, &[i64])| {
             let sent = times[times.len() - 1];
             let delay = if sent >= self.delay.0 { self.delay.1 } else { 0 };
-            (sent + delay, self.words(nth, times, start).into_iter().flat_map(u32::to_be_bytes).collect())
+            let stamps: Vec<_> = times.iter().map(|ms| ms + self.clock).collect();
+            (sent + delay, self.words(nth, &stamps, start).into_iter().flat_map(u32::to_be_bytes).collect())
         };
         (0..).zip(times.chunks(self.in_a_datagram)).filter(arrives).map(datagram).collect()
     }
@@ -108,6 +119,7 @@ impl Export {
         let random = xxh3_64([self.seed, ms as u64].map(u64::to_le_bytes).as_flattened());
         let among = match self.senders {
             Senders::Among(among) => among,
+            Senders::InTurn(among) => return 0x0b00_0000 + ((ms / EVERY_MS) as u64 % among) as u32,
             Senders::MostlyOne if random >> 61 == 0 => 1 << 24,
             Senders::MostlyOne => 1,
             Senders::Flood(from, _) if ms < from => 1 << 24,

@@ -1,10 +1,11 @@
 //! Routers' datagrams through real collectors to real replicas.
 
 mod copies;
+mod declared;
 mod export;
 mod fragments;
 mod moves;
 mod newcomers;
-mod open;
+mod pairs;
 mod reflectors;
 mod rig;

@@ -1,7 +1,7 @@
 //! A router that is heard at another collector is not silent, but half of one is.
 
-use crate::export::Export;
 use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
+use crate::export::{EVERY_MS, Export, Senders};
 use crate::rig::Rig;
 
 const END: i64 = 36_000;
@@ -55,4 +55,37 @@ async fn no_window_is_complete_while_a_slower_copy_has_yet_to_take_over() {
         assert!(windows.iter().all(|(is_complete, tenths)| !is_complete || *tenths == 10), "{windows:?}");
         assert_eq!(windows.last(), Some(&(true, 10)));
     }
+}
+
+/// An export whose path takes `lag`, and the same from another address on a quick one, with its numbers carried on.
+fn moved_off_a_slow_path(old: Export, lag: i64, collector: usize, outage: i64) -> [Export; 2] {
+    let records = ((old.during.end + outage) / EVERY_MS) as u32;
+    let first_number = old.first_number + if matches!(old.format, Sflow) { records / 2 } else { records };
+    let new = Export { during: old.during.end + outage..24_000, collector, first_number, ..old.elsewhere() };
+    [Export { delay: (0, lag), ..old }, new]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_that_moves_off_a_slow_path_is_not_added_to_its_former_self() {
+    for format in [V5, Ipfix, Untimed, Sflow] {
+        for (lag, collector, outage) in [(700, 1, 0), (2_000, 0, 0), (2_000, 1, 0), (4_500, 1, 1_000)] {
+            let exports = moved_off_a_slow_path(Export::new(format, 0..12_300), lag, collector, outage);
+            let mut rig = Rig::start(&exports, 75).await;
+            rig.run_until(END).await;
+            assert_eq!(rig.crossed_at, None, "{exports:#?}");
+            let windows = rig.windows(10..23).await;
+            assert!(windows.iter().all(|(_, tenths)| *tenths <= 10), "{windows:?} of {exports:#?}");
+            assert_eq!(windows.last().unwrap().1, 10, "{exports:#?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_just_after_such_a_move_is_blocked() {
+    let old = Export { senders: Senders::Flood(15_000, 1 << 24), ..Export::new(Ipfix, 0..12_000) };
+    let [old, new] = moved_off_a_slow_path(old, 2_000, 1, 0);
+    let new = Export { first_number: old.first_number + 60, ..new };
+    let mut rig = Rig::start(&[old, new], 200).await;
+    rig.run_until(17_000).await;
+    assert!(rig.crossed_at.is_some_and(|at| at > 15_000), "{:?}", rig.crossed_at);
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use floodwall_collector::memory::MemorySocket;
 use floodwall_fakes::{World, member};
+use floodwall_model::routers::{ExportKind, Router};
 use floodwall_model::{Action, ClassSet, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
-use floodwall_node::{Downlink, Event, Net, RuleSet};
+use floodwall_node::{Downlink, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
 use floodwall_wire::evidence::Evidence;
@@ -24,6 +25,9 @@ pub(crate) const REPLICAS: [&str; 3] = ["a", "b", "c"];
 pub(crate) struct Rig {
     world: World,
     controller: Downlink,
+    plans: Plans,
+    /// That of the first replica.
+    monitor: Monitor,
     net: Net,
     sockets: [MemorySocket; 2],
     /// The replicas, and then the collectors.
@@ -36,6 +40,13 @@ pub(crate) struct Rig {
     pub(crate) crossed_at: Option<i64>,
     /// What the crossings have asked to have blocked.
     pub(crate) classes: ClassSet,
+}
+
+pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
+    let addresses: std::collections::BTreeSet<_> = exports.iter().map(|export| export.from.ip()).collect();
+    let mut addresses = addresses.into_iter();
+    let router = Router::new(addresses.next().unwrap());
+    Router { other_addresses: addresses.collect(), exports: Some(kind), ..router }
 }
 
 impl Drop for Rig {
@@ -71,10 +82,12 @@ impl Rig {
         };
         let env = world.env("controller");
         let (net, mut controller) = (env.net.clone(), Downlink::new(env));
-        controller.publish_plans(Plans::new(Arc::new(plan)));
+        let plans = Plans::new(Arc::new(plan));
+        controller.publish_plans(plans.clone());
         controller.publish_rules(RuleSet { version: 1, filters: BTreeMap::new(), ..RuleSet::default() });
-        let mut nodes =
-            Vec::from(REPLICAS.map(|name| tokio::spawn(floodwall_aggregator::run(world.env(name)))));
+        let replicas = REPLICAS.map(|name| world.env(name));
+        let monitor = replicas[0].monitor.clone();
+        let mut nodes = Vec::from(replicas.map(|env| tokio::spawn(floodwall_aggregator::run(env))));
         let sockets = COLLECTORS.map(|name| {
             let env = world.env(name);
             let socket = MemorySocket::new(env.clock.clone(), 1 << 20);
@@ -91,6 +104,8 @@ impl Rig {
         Self {
             world,
             controller,
+            plans,
+            monitor,
             net,
             sockets,
             nodes,
@@ -100,6 +115,32 @@ impl Rig {
             crossed_at: None,
             classes: ClassSet::NONE,
         }
+    }
+
+    /// The same where all the exports are declared to be one router's.
+    pub(crate) async fn declared(exports: &[Export], percent: u64, kind: ExportKind) -> Self {
+        let mut rig = Self::start(exports, percent).await;
+        rig.declare(vec![one_router(exports, kind)]);
+        rig
+    }
+
+    /// From the second after next.
+    pub(crate) fn declare(&mut self, routers: Vec<Router>) {
+        let (newest, from) = (self.plans.newest(), self.world.now().epoch() + 2);
+        let mut plan = Plan { version: newest.version + 1, from, ..Plan::clone(newest) };
+        plan.policy.exporters.routers = routers;
+        self.plans.push(Arc::new(plan));
+        self.controller.publish_plans(self.plans.clone());
+    }
+
+    /// The grounds of the first replica's suspicions.
+    pub(crate) fn suspicions(&self) -> Vec<String> {
+        let detail = self.monitor.detail();
+        detail
+            .split(r#""ground":""#)
+            .skip(1)
+            .filter_map(|rest| Some(rest.split_once('"')?.0.into()))
+            .collect()
     }
 
     /// Runs until `ms`, or until a replica answers.

@@ -14,6 +14,7 @@ use crate::gaps::{Marks, Reason};
 use crate::held::{Held, Unfinished};
 use crate::lags::LONGEST_LAG;
 use crate::rate_changes::RateChanges;
+use crate::repeats::Repeats;
 use crate::senders::Senders;
 use crate::sift::{Rates, Sifted};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -44,6 +45,7 @@ pub(crate) struct Exporter {
     pub(crate) counters: ExporterCounters,
     pub(crate) rates: Rates,
     pub(crate) rate_changes: RateChanges,
+    pub(crate) repeats: Repeats,
     pub(crate) first_heard: Ms,
     pub(crate) last_heard: Ms,
     pub(crate) held: Held,
@@ -75,6 +77,7 @@ impl Exporter {
             counters: ExporterCounters::default(),
             rates: Rates::new(),
             rate_changes: RateChanges::default(),
+            repeats: Repeats::default(),
             first_heard: now,
             last_heard: now,
             held: Held::default(),
@@ -371,6 +374,10 @@ impl Exporter {
     pub(crate) fn tidy(&mut self, now: Ms, decoder: &mut Decoder) {
         let now = self.local(now);
         self.rate_changes.tidy(now);
+        if self.repeats.have_ceased(decoder.rate_statements(self.router.address), now) {
+            decoder.forget_rates(self.router.address);
+            self.doubt_rates(now);
+        }
         for [old, new] in end_replaced(&mut self.streams, now) {
             let is_restart = self.senders.is_restart(&old, &new);
             decoder.replace(old, new, is_restart);
@@ -407,8 +414,8 @@ impl Exporter {
     }
 }
 
-/// The settings for an exporter, or `None` if it is not wanted. One with no entry under its name has that of its
-/// former name, or else of its source.
+/// The settings for an exporter, or `None` if it is not wanted. One with no entry under its name has the corrections
+/// of its former name, or else of its source.
 pub(crate) fn settings_of(
     name: IpAddr,
     source: IpAddr,
@@ -421,7 +428,7 @@ pub(crate) fn settings_of(
     }
     let former =
         former_name.filter(|former| settings.lists(*former)).and_then(|former| settings.admit(former));
-    Some(Router { address: name, ..former.unwrap_or(of_source) })
+    Some(former.unwrap_or(of_source).corrections_for(name))
 }
 
 /// Makes the windows of a datagram partial if some of it could not be believed. It carries `part` of a second.

@@ -130,3 +130,38 @@ fn a_v5_router_with_several_rates_has_its_flows_believed() {
         rig.assert_complete(10..18);
     }
 }
+
+/// Whether records still count after each of three further stretches of 50 minutes with no options.
+fn counts_without_options(rig: &mut Rig) -> [bool; 3] {
+    rig.router().head.options = None;
+    rig.run_to(rig.now + 1_000);
+    [(); 3].map(|()| {
+        rig.router().forget_cache();
+        rig.now += 3_000_000;
+        let before = rig.run_to(rig.now + 4_000).counted.len();
+        rig.run_to(rig.now + 2_000).counted.len() > before
+    })
+}
+
+#[test]
+fn a_rate_whose_options_stop_altogether_lapses_if_they_had_been_repeated() {
+    for format in TEMPLATED {
+        let mut rig = changed(format, [4000, 4000], 0, |_| ());
+        assert_eq!(counts_without_options(&mut rig), [true, true, false]);
+        assert!(rig.health().faults[0].contains("sampling_rate"), "{:?}", rig.health().faults);
+        rig.router().head.options = Some((1, 0));
+        assert_eq!(rig.run_to(rig.now + 3_000).counted.last().unwrap().rate, 1);
+
+        let mut once =
+            Rig::with(format, |router| (router.head.rate, router.head.options) = (0, Some((4000, 0))));
+        assert_eq!(counts_without_options(once.run_to(600)), [true; 3]);
+    }
+}
+
+#[test]
+fn health_names_the_setting_once_a_rate_is_no_longer_repeated() {
+    let mut rig = changed(Format::Ipfix, [4000, 4000], 62_000, |_| ());
+    let is_warned = |rig: &Rig| rig.health().warnings.iter().any(|it| it.contains("set sampling_rate"));
+    assert!(is_warned(&rig));
+    assert!(!is_warned(rig.run_to(CHANGE + 63_000)));
+}

@@ -95,13 +95,32 @@ fn datagrams_that_are_overtaken_when_a_path_gets_quicker_are_no_second_router() 
     }
 }
 
+/// Routers behind one socket whose numbers are near. The first samples one in 4,000, and the others one in 100.
+fn three_behind_one_socket() -> Rig {
+    let others = [1_100, 1_200].map(|first| neighbour(Format::Ipfix, 4000, first));
+    let mut rig = Rig::new([Router::new(Format::Ipfix)].into_iter().chain(others));
+    rig.routers.iter_mut().for_each(|router| announce(router, Some(100)));
+    announce(&mut rig.routers[0], Some(4000));
+    rig
+}
+
+#[test]
+fn three_routers_with_near_numbers_each_get_their_own_rate() {
+    let mut rig = three_behind_one_socket();
+    rig.run_to(20_000);
+    let sparse: std::collections::BTreeSet<_> =
+        rig.routers[0].exported.iter().map(|(own, _)| *own as usize).collect();
+    for counted in rig.counted.iter().filter(|counted| counted.at >= 500) {
+        let is_sparse = sparse.contains(&counted.number);
+        assert!(counted.rate == 100 || is_sparse, "at {}", counted.at);
+        assert!(counted.rate == 4000 || !is_sparse || counted.at < 10_000, "at {}", counted.at);
+    }
+}
+
 #[test]
 fn routers_that_cannot_be_told_apart_get_the_lower_rate_and_a_fault() {
-    let [second, third] = [1_100, 1_200].map(|first| neighbour(Format::Ipfix, 4000, first));
-    let mut rig = Rig::new([Router::new(Format::Ipfix), second, third]);
-    announce(&mut rig.routers[0], Some(4000));
-    announce(&mut rig.routers[1], Some(100));
-    announce(&mut rig.routers[2], Some(100));
+    let mut rig = three_behind_one_socket();
+    rig.routers.iter_mut().for_each(|router| router.renumber = Box::new(|_, _| 0));
     rig.run_to(20_000).assert_partial(5..16, "sampling rate changed");
     assert!(rig.counted.iter().all(|counted| counted.rate == 100 || counted.at < 500));
     assert!(rig.health().faults[0].contains("two routers"));

@@ -1,8 +1,11 @@
 //! The cluster's health, which needs no leader.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
 use axum::Json;
 use axum::extract::State;
-use floodwall_model::{ExporterHealth, Member, NodeName, Role, ShardId, Time};
+use floodwall_model::{ExporterHealth, Member, NodeName, Role, ShardId, Suspicion, Time};
 use floodwall_node::NodeHealth;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -99,7 +102,7 @@ pub struct Exporters {
     pub unheard: Vec<NodeName>,
 }
 
-/// One router as one collector sees it: its `address`, `state`, `sampling_rates`, clock, lag and losses.
+/// One router as one collector sees it: its `address`, `name`, `state`, `sampling_rates`, clock, lag and losses.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Exporter {
     #[schema(value_type = String)]
@@ -120,10 +123,28 @@ pub(super) fn last_routers(api: &Api, collector: &NodeName) -> Option<Vec<Export
     Some(serde_json::from_str::<Report>(&health.detail).ok()?.exporters)
 }
 
+/// What the replicas suspect, under each of the two exporters.
+fn suspicions(replicas: impl Iterator<Item = NodeHealth>) -> BTreeMap<IpAddr, BTreeSet<Suspicion>> {
+    #[derive(Deserialize)]
+    struct Report {
+        suspicions: Vec<Suspicion>,
+    }
+    let reports =
+        replicas.filter(|it| it.up).filter_map(|it| serde_json::from_str::<Report>(&it.detail).ok());
+    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+    for one in reports.flat_map(|report| report.suspicions) {
+        for way in [one, Suspicion { exporter: one.other, other: one.exporter, ..one }] {
+            all.entry(way.exporter).or_default().insert(way);
+        }
+    }
+    all
+}
+
 /// Every router's health.
 #[utoipa::path(get, path = "/exporters", tag = "cluster", responses((status = OK, body = Exporters)))]
 pub(super) async fn exporters(State(api): State<Api>) -> Json<Exporters> {
-    let collectors = members(&api).filter(|(member, _)| member.role == Role::Collector);
+    let (collectors, others): (Vec<_>, Vec<_>) =
+        members(&api).partition(|(member, _)| member.role == Role::Collector);
     let gather = move || {
         let mut all = Exporters { exporters: Vec::new(), unheard: Vec::new() };
         for (Member { name, .. }, health) in collectors {
@@ -136,6 +157,13 @@ pub(super) async fn exporters(State(api): State<Api>) -> Json<Exporters> {
                     .extend(exporters.into_iter().map(|health| Exporter { collector: name.clone(), health })),
                 None => all.unheard.push(name),
             }
+        }
+        let replicas = others.into_iter().filter(|(member, _)| member.role == Role::Aggregator);
+        let suspicions = suspicions(replicas.filter_map(|(_, health)| health));
+        for Exporter { health, .. } in &mut all.exporters {
+            health
+                .warnings
+                .extend(suspicions.get(&health.address).into_iter().flatten().map(Suspicion::warning));
         }
         all
     };

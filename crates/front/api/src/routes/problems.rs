@@ -1,7 +1,11 @@
 //! What needs an operator's attention, and what follows from it. The dashboard and `floodwall status` both show this.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
 use axum::Json;
 use axum::extract::State;
+use floodwall_model::routers::ExportKind;
 use floodwall_model::{ExporterState, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -78,6 +82,24 @@ fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
 fn behind<'a>(replicas: impl Iterator<Item = &'a Node>) -> Vec<String> {
     let is_behind = |node: &&Node| node.detail.as_ref().is_some_and(|detail| detail["behind"] == true);
     replicas.filter(is_behind).map(|node| format!("{} is short of processor time", node.name)).collect()
+}
+
+/// The addresses whose traffic the `live` exporters are taken to carry. A declared copy stands for all of its router's
+/// addresses, and a declared part for none.
+fn heard_whole<'a>(api: &Api, live: impl Iterator<Item = &'a Exporter>) -> BTreeSet<IpAddr> {
+    let plan = api.plan().ok();
+    let routers = plan.iter().flat_map(|plan| &plan.policy.exporters.routers);
+    let routers: BTreeMap<_, _> =
+        routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
+    let mut heard = BTreeSet::new();
+    for address in live.map(|one| one.health.address) {
+        match routers.get(&address).and_then(|router| Some((router, router.exports?))) {
+            Some((router, ExportKind::Copies)) => heard.extend(router.addresses()),
+            Some((_, ExportKind::Parts)) => {}
+            None => _ = heard.insert(address),
+        }
+    }
+    heard
 }
 
 pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Problem> {
@@ -158,8 +180,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     add(hooks, "those hooks have not heard of every rule and alert", false);
     add(reported(Role::Enforcer, "/trouble"), "those edges may not hold the filters that they should", false);
     let is_live = |one: &Exporter| matches!(one.health.state, ExporterState::Live | ExporterState::WarmingUp);
-    let heard: std::collections::BTreeSet<_> =
-        exporters.iter().filter(|one| is_live(one)).map(|one| one.health.address).collect();
+    let heard = heard_whole(api, exporters.iter().filter(|one| is_live(one)));
     let (covered, alone): (Vec<_>, Vec<_>) =
         with_role(Role::Collector).filter(|it| !it.ready).partition(|node| {
             let routers = cluster::last_routers(api, &node.name).filter(|it| !node.up && !it.is_empty());
@@ -175,7 +196,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let silence = |Exporter { collector, health }: &Exporter| {
         format!(
             "router {} has sent {collector} nothing for {} s",
-            health.address,
+            health.title(),
             health.last_heard_ms_ago / 1000
         )
     };
@@ -189,7 +210,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let faulty = exporters.iter().filter(|one| is_live(one) && !one.health.faults.is_empty());
     let faults = faulty.clone().flat_map(|Exporter { health, .. }| {
         let verdict = if health.sampling_rates.is_empty() { " is not counted" } else { "" };
-        health.faults.iter().map(move |fault| format!("router {}{verdict}: {fault}", health.address))
+        health.faults.iter().map(move |fault| format!("router {}{verdict}: {fault}", health.title()))
     });
     add(
         faults.collect(),

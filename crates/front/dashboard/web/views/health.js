@@ -186,20 +186,23 @@ function offset(ms) {
   return ms === null ? UNKNOWN : `${ms > 0 ? "+" : ""}${delay(ms)}`;
 }
 
+/** @param {Exporter} exporter */
+const title = ({ name, address }) => (name ? `${name} (${address})` : address);
+
 /** @param {Health} health @param {string} text */
 function exportersPanel({ exporters, unheard }, text) {
   const rank = (/** @type {Exporter} */ one) =>
     2 * Object.keys(EXPORTER_TONES).indexOf(one.state) + Number(one.warnings.length === 0);
   const matching = exporters
-    .filter((one) => `${one.address} ${one.collector} ${one.formats}`.toLowerCase().includes(text))
-    .sort((a, b) => rank(a) - rank(b) || byName(a.address, b.address));
+    .filter((one) => `${title(one)} ${one.collector} ${one.formats}`.toLowerCase().includes(text))
+    .sort((a, b) => rank(a) - rank(b) || byName(title(a), title(b)));
   /** @param {Exporter} one */
   const word = (one) =>
     EXPORTER_TONES[one.state] === "bad"
       ? `${one.state} ${duration(one.last_heard_ms_ago)}`
       : one.state.replace("_", " ");
   const content = table(matching.slice(0, MOST_EXPORTERS), [
-    ["Router", (one) => [one.address, one.warnings.map((warning) => h(".warn", null, warning))], "wrap"],
+    ["Router", (one) => [title(one), one.warnings.map((warning) => h(".warn", null, warning))], "wrap"],
     [
       "State",
       (one) => (isUncounted(one) ? state("bad", "not counted") : state(EXPORTER_TONES[one.state], word(one))),

@@ -17,7 +17,9 @@ use super::GUARD_MS;
 
 /// Once the other collector has read this far past a parcel, it is tried even if nothing later has come.
 const RIPE_MS: i64 = 500;
-/// So many parcels are kept, for so long beyond the lag between two feeds.
+/// Collectors send a source's parcels no more often than this.
+const BETWEEN_PARCELS_MS: u64 = 90;
+/// So many parcels are kept, for so long, beyond those of the lag between two feeds.
 const KEPT: (usize, Duration) = (1_024, Duration::from_secs(5));
 /// Once a comparison has this many votes, it adds one only now and then.
 const SETTLED: (u32, Duration) = (16, Duration::from_millis(200));
@@ -59,6 +61,8 @@ impl Printed {
 #[derive(Default)]
 pub(super) struct Prints {
     recent: VecDeque<Printed>,
+    /// How many parcels its longest lag can take.
+    of_the_lag: usize,
     serial: u64,
     through: Time,
     run: Option<Stretch>,
@@ -94,7 +98,7 @@ impl Prints {
             run_from,
             prints,
         });
-        if self.recent.len() > KEPT.0 {
+        if self.recent.len() > KEPT.0 + self.of_the_lag {
             self.forget_oldest();
         }
     }
@@ -105,6 +109,7 @@ impl Prints {
     }
 
     pub(super) fn tidy(&mut self, lag_ms: i64, now: Instant) {
+        self.of_the_lag = (lag_ms.unsigned_abs() / BETWEEN_PARCELS_MS) as usize;
         let kept = KEPT.1 + Duration::from_millis(lag_ms.unsigned_abs());
         while self.recent.front().is_some_and(|oldest| now - oldest.arrived >= kept) {
             self.forget_oldest();

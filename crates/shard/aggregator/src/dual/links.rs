@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use floodwall_alarm::Feed;
 use floodwall_model::Instant;
+use floodwall_model::routers::ExportKind;
 use floodwall_wire::dual::{Clues, Stamp};
 use foldhash::HashMap;
 
@@ -21,12 +22,24 @@ const HOLDERS: u8 = 4;
 /// many that match nothing. A feed that is silent or cut off therefore ends neither.
 const PROOF_LASTS: u16 = 40;
 const LINK_LASTS: u16 = 1_200;
+/// Two feeds are alike after this many matches that could not link them, until they have had none for this long.
+const ALIKE: (u16, Duration) = (20, Duration::from_secs(10));
+/// Two times of one moment differ by no more, if neither is in whole seconds.
+const ROUNDING_MS: i32 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Clue {
-    Record { kin: u32, hash: u64 },
-    Numbered { kin: u32, hash: u64 },
+    Record {
+        kin: u32,
+        hash: u64,
+    },
+    Numbered {
+        kin: u32,
+        hash: u64,
+    },
     Series(u64),
+    /// A record from a feed that has too few senders for a series.
+    Plain(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -37,12 +50,21 @@ struct Holder {
 }
 
 impl Holder {
-    /// Times in different formats cannot be compared, and then the exporter must be the same.
-    fn agrees_with(&self, other: &Self) -> bool {
-        self.stamp.zip(other.stamp).is_none_or(|(one, another)| {
-            one == another
-                || (discriminant(&one) != discriminant(&another) && self.exporter == other.exporter)
-        })
+    /// Whether the two have the same time. Some formats' times cannot be compared, and then it is `None` unless the exporter
+    /// is the same.
+    fn agrees_with(&self, other: &Self) -> Option<bool> {
+        let Some(stamps) = self.stamp.zip(other.stamp) else { return Some(true) };
+        match stamps {
+            (Stamp::Uptime(one, _), Stamp::Uptime(another, _)) => Some(one == another),
+            (one, another) if discriminant(&one) == discriminant(&another) => Some(one == another),
+            _ if self.exporter == other.exporter => Some(true),
+            (Stamp::Uptime(_, Some((earliest, doubt))), Stamp::Unix(unix))
+            | (Stamp::Unix(unix), Stamp::Uptime(_, Some((earliest, doubt)))) => {
+                let later = unix.wrapping_sub(earliest).cast_signed();
+                Some((-ROUNDING_MS..=i32::from(doubt) + ROUNDING_MS).contains(&later))
+            }
+            _ => None,
+        }
     }
 }
 
@@ -59,6 +81,8 @@ pub(super) struct Links {
     newer_since: Instant,
     /// Each in both orders.
     links: BTreeMap<(Feed, Feed), Since>,
+    /// How many matches have not linked a pair, and when the last came.
+    alike: BTreeMap<(Feed, Feed), (u16, Instant)>,
 }
 
 impl Links {
@@ -86,17 +110,27 @@ impl Links {
         let records = clues.records.iter().map(|&hash| (Clue::Record { kin, hash }, None));
         let numbered = clues.numbered.map(|hash| (Clue::Numbered { kin, hash }, None));
         let series = clues.series.iter().map(|&(hash, stamp)| (Clue::Series(hash), Some(stamp)));
-        for (clue, stamp) in records.chain(numbered).chain(series) {
+        let plain = clues.records.first().filter(|_| clues.series.is_empty() && clues.run.is_some());
+        let plain = plain.map(|&hash| (Clue::Plain(hash), None));
+        for (clue, stamp) in records.chain(numbered).chain(series).chain(plain) {
             let own = Holder { feed, exporter: clues.exporter, stamp };
-
-            let others = self
-                .seen
-                .iter()
-                .flat_map(|seen| Self::holders(seen, clue))
-                .filter(|it| it.feed != feed && it.agrees_with(&own));
-            let others = others.map(|it| it.feed).filter(|other| clues.numbered.is_none() || has_met(*other));
-            for other in others.collect::<Vec<_>>() {
-                is_news |= self.link(feed, other, !matches!(clue, Clue::Record { .. }));
+            let others = self.seen.iter().flat_map(|seen| Self::holders(seen, clue));
+            let others =
+                others.filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)));
+            for (other, agrees) in others.map(|it| (it.feed, it.agrees_with(&own))).collect::<Vec<_>>() {
+                let are_parts = feed.declared_with(other) == Some(ExportKind::Parts);
+                match (clue, agrees) {
+                    (_, Some(false)) => {}
+                    (Clue::Record { .. } | Clue::Plain(_), _) if are_parts => {}
+                    (Clue::Record { .. }, _) => is_news |= self.link(feed, other, false),
+                    (Clue::Series(_) | Clue::Numbered { .. }, Some(true)) if !are_parts => {
+                        is_news |= self.link(feed, other, true)
+                    }
+                    _ => {
+                        let alike = self.alike.entry((feed.min(other), feed.max(other))).or_default();
+                        *alike = (alike.0.saturating_add(1), now);
+                    }
+                }
             }
             let place = Self::holders(&self.seen[0], clue).take_while(|it| it.feed != feed).count() as u8;
             self.seen[0].insert((clue, place.min(HOLDERS - 1)), own);
@@ -108,8 +142,17 @@ impl Links {
         (0..HOLDERS).map_while(move |place| seen.get(&(clue, place)))
     }
 
-    /// Returns whether that is news.
+    /// The pairs that keep matching in ways that prove nothing, or that are declared to be parts.
+    pub(super) fn alike(&self) -> impl Iterator<Item = (Feed, Feed)> {
+        let often = self.alike.iter().filter(|(_, (matches, _))| *matches >= ALIKE.0);
+        often.map(|(pair, _)| *pair).filter(|(one, other)| !self.are_linked(*one, *other))
+    }
+
+    /// Returns whether that is news. What is declared takes no link.
     pub(super) fn link(&mut self, one: Feed, other: Feed, is_proof: bool) -> bool {
+        if one.declared_with(other).is_some() {
+            return false;
+        }
         let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
         for pair in [(one, other), (other, one)] {
             let since = self.links.entry(pair).or_insert(Since { matched: 0, proved: u16::MAX });
@@ -138,7 +181,8 @@ impl Links {
         self.links.keys().copied().filter(move |&(one, other)| is_old((one, other)) && is_old((other, one)))
     }
 
-    pub(super) fn retain(&mut self, keep: impl Fn(Feed, Feed) -> bool) {
+    pub(super) fn retain(&mut self, keep: impl Fn(Feed, Feed) -> bool, now: Instant) {
         self.links.retain(|(one, other), _| keep(*one, *other));
+        self.alike.retain(|(one, other), (_, at)| now - *at < ALIKE.1 && keep(*one, *other));
     }
 }

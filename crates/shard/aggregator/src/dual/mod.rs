@@ -7,7 +7,8 @@
 //!
 //! Feeds with one address, format and domain at different collectors may be copies until their records differ
 //! (`likeness`, `order`). Any others are not until their records match (`links`), once they have had the time to
-//! (`newcomers`).
+//! (`newcomers`). None of that is asked of exports that the operator has declared to be copies or parts. Where the records
+//! leave doubt, or belie a declaration, the router's health says so (`suspects`).
 //!
 //! The rest only chooses well. The collector that has had the source longest is preferred, so all replicas
 //! choose alike, unless its copy lacks most of the other's. The other's parcels wait half a second, and count
@@ -19,6 +20,7 @@ mod links;
 mod newcomers;
 mod order;
 mod receivers;
+mod suspects;
 #[cfg(test)]
 mod tests;
 
@@ -28,7 +30,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_alarm::{Feed, Relation, Relations};
-use floodwall_model::{Epoch, Instant, NodeName, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Suspicion, Time};
 use floodwall_wire::delta::Incarnation;
 use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
@@ -90,6 +92,8 @@ pub(crate) struct Arbiter {
     waiting: VecDeque<(Instant, Delivery)>,
     rulings: VecDeque<Ruling>,
     next_review: Instant,
+    /// As of the last [`Self::tidy`].
+    pub(crate) suspicions: Vec<Suspicion>,
 }
 
 impl Arbiter {
@@ -149,8 +153,7 @@ impl Arbiter {
 
     fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {
         if !self.receivers.all.contains_key(&feed) {
-            let kin = self.receivers.all.range(feed.family());
-            self.shared.extend(kin.flat_map(|(other, _)| [feed, *other]));
+            self.shared.extend(self.receivers.kin(feed).flat_map(|(other, _)| [feed, *other]));
         }
         self.receivers.hear(feed, name, now)
     }
@@ -317,5 +320,6 @@ impl Arbiter {
         let all = &self.receivers.all;
         self.shared = all.keys().copied().filter(|feed| self.receivers.is_shared(*feed, now)).collect();
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
+        self.suspicions = self.receivers.suspicions(now);
     }
 }

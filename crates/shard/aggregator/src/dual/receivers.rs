@@ -1,23 +1,25 @@
 //! The feeds that a replica receives, which of them may have the same records, and which counts for a given sending time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use floodwall_alarm::{Feed, Relation};
+use floodwall_model::routers::ExportKind;
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::dual::{Clues, Source, Stretch};
+use floodwall_wire::dual::{Clues, Machine, Source, Stretch};
 use rangemap::RangeSet;
 
 use super::likeness::{Likeness, Prints, Votes};
 use super::links::Links;
-use super::newcomers::Newcomer;
+use super::newcomers::{Mark, Newcomer};
 use super::order::Runs;
 use super::{GUARD_MS, Progress};
 use crate::streams::{CollectorId, StreamId};
 
 /// How long the parcels of a new feed wait for its clues to show whose copy it is.
-const VETTING: Duration = Duration::from_millis(500);
+pub(super) const VETTING: Duration = Duration::from_millis(500);
 /// How long a parcel waits for the preferred copy.
 const DEFERENCE: Duration = Duration::from_millis(500);
 /// A preferred copy is waited for this long after it was last heard.
@@ -26,8 +28,12 @@ pub(super) const PRESENCE: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
 /// How long it waits if the little evidence that there is says that it is not.
 const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
-/// Two feeds whose clocks differ by more have different clocks, and not different delays.
-const LONGEST_LAG_MS: i64 = 60_000;
+/// Feeds are compared across a lag of up to this much.
+const LONGEST_LAG_MS: i64 = 300_000;
+/// The same for those whose boot times differ. They are two machines, unless a clock has just stepped.
+const LONGEST_LAG_OF_STRANGERS_MS: i64 = 60_000;
+/// One machine's boot time wanders by no more.
+const SAME_BOOT_MS: u32 = 3_000;
 
 /// A feed has been outlasted by one that is heard this much later.
 const OUTLASTED: Duration = Duration::from_secs(2);
@@ -40,7 +46,11 @@ pub(super) struct Receiver {
     pub(super) rank: (Time, NodeName),
     pub(super) heard_at: Instant,
     /// When its first and its latest clues came.
-    clued_at: Option<[Instant; 2]>,
+    pub(super) clued_at: Option<[Instant; 2]>,
+    /// Where those clues began and ended.
+    pub(super) marks: Option<[Mark; 2]>,
+    pub(super) exporter: Option<IpAddr>,
+    pub(super) machine: Machine,
     /// See [`Clues::clock_offset`].
     clock_offset: Option<u32>,
     /// Its newest header's clock less this replica's when that came, in milliseconds that wrap.
@@ -85,11 +95,34 @@ impl Receiver {
         times.is_some_and(|(own, other)| own[0] > other[0] && own[0] + OVERLAP >= other[1])
     }
 
-    /// How much later than another feed this one takes the same header to have been sent, if the guard does not cover it.
-    fn lag_behind(&self, other: &Self) -> i64 {
+    /// `None` if their headers do not say.
+    pub(super) fn is_one_machine_with(&self, other: &Self) -> Option<bool> {
+        match (self.machine, other.machine) {
+            (Machine::Agent, Machine::Agent) => Some(true),
+            (Machine::Booted(own), Machine::Booted(other)) => {
+                Some(own.wrapping_sub(other).cast_signed().unsigned_abs() <= SAME_BOOT_MS)
+            }
+            _ => None,
+        }
+    }
+
+    /// How much later than another feed this one takes the same header to have been sent.
+    fn offset_from(&self, other: &Self) -> i64 {
         let offsets = self.clock_offset.zip(other.clock_offset).filter(|_| self.has_met(other));
-        let lag = offsets.map_or(0, |(own, other)| own.wrapping_sub(other).cast_signed().into());
-        if (GUARD_MS..=LONGEST_LAG_MS).contains(&i64::abs(lag)) { lag } else { 0 }
+        offsets.map_or(0, |(own, other)| own.wrapping_sub(other).cast_signed().into())
+    }
+
+    /// Whether their clocks are further apart than any lag that they are compared across.
+    pub(super) fn is_far_from(&self, other: &Self) -> bool {
+        let are_strangers = self.is_one_machine_with(other) == Some(false);
+        self.offset_from(other).abs()
+            > if are_strangers { LONGEST_LAG_OF_STRANGERS_MS } else { LONGEST_LAG_MS }
+    }
+
+    /// Its offset from another feed, if that may be a delay which the guard does not cover.
+    fn lag_behind(&self, other: &Self) -> i64 {
+        let lag = self.offset_from(other);
+        if lag.abs() < GUARD_MS || self.is_far_from(other) { 0 } else { lag }
     }
 }
 
@@ -102,7 +135,7 @@ pub(super) type Strays = BTreeMap<CollectorId, (Epoch, bool)>;
 #[derive(Default)]
 pub(super) struct Receivers {
     pub(super) all: BTreeMap<Feed, Receiver>,
-    links: Links,
+    pub(super) links: Links,
     newcomers: BTreeMap<Feed, Newcomer>,
 }
 
@@ -113,6 +146,9 @@ impl Receivers {
             rank: (Time(i64::MIN), name.clone()),
             heard_at: now,
             clued_at: None,
+            marks: None,
+            exporter: None,
+            machine: Machine::Unknown,
             clock_offset: None,
             lead: None,
             is_new: false,
@@ -140,6 +176,11 @@ impl Receivers {
             (receiver.began_here, receiver.group) = (clues.is_new, clues.group);
         }
         receiver.clued_at.get_or_insert([now; 2])[1] = now;
+        let mark =
+            |number, sent: Time| Mark { number, clock_ms: (sent.0 as u32).wrapping_sub(clues.clock_offset) };
+        let marks = [mark(clues.numbers[0], clues.sent.from), mark(clues.numbers[1], clues.sent.to)];
+        receiver.marks.get_or_insert(marks)[1] = marks[1];
+        (receiver.exporter, receiver.machine) = (Some(clues.exporter), clues.machine);
         let lead = ((clues.sent.to.0 - now.0 / 1000) as u32).wrapping_sub(clues.clock_offset);
         (receiver.lead, receiver.is_new) = (Some(lead), clues.is_new);
         if let Some(run) = clues.run.filter(|_| has_kin) {
@@ -151,7 +192,7 @@ impl Receivers {
             self.newcomers.insert(feed, Newcomer::new(now));
         }
         if let Some(newcomer) = self.newcomers.get_mut(&feed) {
-            is_news |= newcomer.observe(lead, &self.all, now);
+            is_news |= newcomer.observe(feed, lead, &self.all, now);
         }
         if is_first && clues.group.is_some() {
             for (other, _) in self.all.iter().filter(|(other, it)| **other != feed && it.group == clues.group)
@@ -165,10 +206,10 @@ impl Receivers {
 
     /// Forgets the newcomers that have had the time to prove copies.
     pub(super) fn handle_time(&mut self, now: Instant) {
-        self.newcomers.retain(|_, newcomer| now < newcomer.overtaken_at() + VETTING);
+        self.newcomers.retain(|feed, newcomer| newcomer.handle_time(*feed, &self.all, now));
     }
 
-    /// The older feeds whose copy a new one may yet prove to be.
+    /// The older feeds whose copy a new one may yet prove to be, or its predecessors.
     pub(super) fn elders(&self, feed: Feed) -> impl Iterator<Item = Feed> {
         self.newcomers.get(&feed).into_iter().flat_map(|newcomer| newcomer.elders.iter().copied())
     }
@@ -218,9 +259,16 @@ impl Receivers {
             .map(|(feed, it)| (*feed, it))
     }
 
+    /// A feed's kin and itself, unless they are declared to be parts.
+    pub(super) fn kin(&self, feed: Feed) -> impl Iterator<Item = (&Feed, &Receiver)> {
+        self.all
+            .range(feed.family())
+            .filter(move |(it, _)| feed.declared_with(**it) != Some(ExportKind::Parts))
+    }
+
     /// Whether its collector must keep it apart. Kin at one collector are, because a single record can link them.
     pub(super) fn is_shared(&self, feed: Feed, now: Instant) -> bool {
-        let mut sending = self.all.range(feed.family()).filter(|(_, it)| now - it.heard_at < PRESENCE);
+        let mut sending = self.kin(feed).filter(|(_, it)| now - it.heard_at < PRESENCE);
         self.peers(feed).next().is_some() || self.elders(feed).next().is_some() || sending.nth(1).is_some()
     }
 
@@ -232,11 +280,30 @@ impl Receivers {
         Likeness::of(self.votes(one, other), self.votes(other, one))
     }
 
-    /// Of two peers. Only kin are sure to give a record the same print, so a miss between others shows nothing.
-    fn likeness(&self, one: Feed, other: Feed) -> Likeness {
+    /// Whether two feeds are declared to be copies, and each has records that the other lacks.
+    pub(super) fn belie_declaration(&self, one: Feed, other: Feed) -> bool {
+        one.declared_with(other) == Some(ExportKind::Copies)
+            && self.by_votes(one, other) == Likeness::Different
+    }
+
+    /// Whether a miss between two peers shows anything. Only kin are sure to give a record the same print, and one machine's
+    /// clocks differ only by a delay, which must be short enough to compare across.
+    fn can_differ(&self, one: Feed, other: Feed) -> bool {
+        let (own, peer) = (&self.all[&one], &self.all[&other]);
+        let is_late_copy = own.is_one_machine_with(peer) == Some(true) && own.is_far_from(peer);
+        one.kin == other.kin && !(is_late_copy && one.is_presumed_copy_of(other))
+    }
+
+    /// Of two peers.
+    pub(super) fn likeness(&self, one: Feed, other: Feed) -> Likeness {
+        if one.declared_with(other) == Some(ExportKind::Copies) {
+            return Likeness::Copies;
+        }
         match self.by_votes(one, other) {
             _ if self.links.are_proved(one, other) => Likeness::Copies,
-            Likeness::Different | Likeness::SeemDifferent if one.kin != other.kin => Likeness::Unknown,
+            Likeness::Different | Likeness::SeemDifferent if !self.can_differ(one, other) => {
+                Likeness::Unknown
+            }
             likeness => likeness,
         }
     }
@@ -245,7 +312,9 @@ impl Receivers {
     pub(super) fn relations(&self, feed: Feed) -> impl Iterator<Item = (Feed, Relation)> {
         let known = self.peers(feed).map(move |(other, peer)| match self.likeness(feed, other) {
             Likeness::Different => (other, Relation::Distinct),
-            _ if !self.links.are_linked(feed, other) => (other, Relation::Rival { behind_ms: 0 }),
+            _ if !self.links.are_linked(feed, other) && feed.declared_with(other).is_none() => {
+                (other, Relation::Rival { behind_ms: 0 })
+            }
             _ => (other, Relation::Rival { behind_ms: self.all[&feed].lag_behind(peer).max(0) }),
         });
         let strangers = self.elders(feed).filter(move |elder| self.peers(feed).all(|(it, _)| it != *elder));
@@ -326,8 +395,13 @@ impl Receivers {
         now: Instant,
     ) -> Decision {
         let vetted_at = self.all[&feed].clued_at.map_or(arrived, |[first, _]| first + VETTING);
-        if now < vetted_at || self.elders(feed).next().is_some() {
+        let is_held = self.newcomers.get(&feed).is_some_and(|it| !it.is_vetted && !it.elders.is_empty());
+        if now < vetted_at || is_held {
             return Decision::Wait;
+        }
+        let mut predecessors = self.elders(feed).filter_map(|elder| self.all.get(&elder));
+        if predecessors.any(|old| self.may_have_counted(old, feed, sent)) {
+            return Decision::Doubtful;
         }
         let (waited, mut decision) = (now - arrived.max(vetted_at), Decision::Count);
         for (other, rival, likeness) in self.rivals(feed) {
@@ -336,6 +410,7 @@ impl Receivers {
             }
             if self.may_have_counted(rival, feed, sent) {
                 match likeness {
+                    Likeness::Copies if self.belie_declaration(feed, other) => return Decision::Doubtful,
                     Likeness::Copies => return Decision::Copy,
                     _ if waited >= LONGEST_WAIT => return Decision::Doubtful,
                     _ => decision = Decision::Wait,
@@ -355,9 +430,14 @@ impl Receivers {
         self.all.retain(|feed, receiver| !is_gone(*feed, receiver));
         let is_upheld = |(one, other): &(Feed, Feed)| self.by_votes(*one, *other) == Likeness::Copies;
         let lapsed: BTreeSet<_> = self.links.lapsed().filter(|pair| !is_upheld(pair)).collect();
-        self.links.retain(|one, other| {
-            self.all.contains_key(&one) && self.all.contains_key(&other) && !lapsed.contains(&(one, other))
-        });
+        self.links.retain(
+            |one, other| {
+                self.all.contains_key(&one)
+                    && self.all.contains_key(&other)
+                    && !lapsed.contains(&(one, other))
+            },
+            now,
+        );
         for feed in self.all.keys().copied().collect::<Vec<_>>() {
             let lags = self.peers(feed).map(|(other, peer)| (other, self.all[&feed].lag_behind(peer).abs()));
             let lags: BTreeMap<_, _> = lags.collect();

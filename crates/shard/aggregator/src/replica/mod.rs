@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use floodwall_alarm::Detector;
 use floodwall_archive::{Draft, Late, WindowCounts};
-use floodwall_model::{Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Time};
+use floodwall_model::{Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Suspicion, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
 use floodwall_wire::delta::Ack;
@@ -140,6 +140,11 @@ impl Replica {
     /// How many of the windows that its siblings held when it started it has yet to copy.
     pub fn uncopied_windows(&self) -> usize {
         self.siblings.uncopied().len()
+    }
+
+    /// The exports that it may be counting wrongly.
+    pub fn suspicions(&self) -> &[Suspicion] {
+        &self.arbiter.suspicions
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -228,6 +228,8 @@ impl Collector {
             is_new: false,
             group: None,
             clock_offset: 0,
+            machine: Default::default(),
+            numbers: [0; 2],
             records: Vec::new(),
             numbered: None,
             run: None,

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use floodwall_model::routers::ExportKind;
 use floodwall_wire::alarm::SLICE_MS;
-use floodwall_wire::dual::Source;
+use floodwall_wire::dual::{COPIES, PARTS, Source};
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
@@ -52,9 +53,28 @@ impl Feed {
         (self, *Self::ALL.start())..=(self, *Self::ALL.end())
     }
 
-    /// Kin at different collectors are taken for copies until they differ. All others add up until they match.
+    /// Whether it is an export of a router whose exports are declared.
+    pub fn is_declared(self) -> bool {
+        self.source() & (COPIES | PARTS) != 0
+    }
+
+    /// What the operator has said of the two, if they are one router's.
+    pub fn declared_with(self, other: Self) -> Option<ExportKind> {
+        match self.source() & other.source() & (COPIES | PARTS) {
+            _ if self.kin != other.kin => None,
+            COPIES => Some(ExportKind::Copies),
+            PARTS => Some(ExportKind::Parts),
+            _ => None,
+        }
+    }
+
+    /// Unless they are declared, kin at different collectors are taken for copies until they differ. All others add up until
+    /// they match.
     pub fn is_presumed_copy_of(self, other: Self) -> bool {
-        self.kin == other.kin && self.collector != other.collector
+        match self.declared_with(other) {
+            Some(kind) => kind == ExportKind::Copies && self != other,
+            None => self.kin == other.kin && self.collector != other.collector,
+        }
     }
 }
 

@@ -110,8 +110,9 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
     fn settings(object: Value) -> Settings {
         let Value::Object(fields) = object else { return Settings::new() };
         let text = |value: Value| value.as_str().map_or_else(|| value.to_string(), String::from);
-        let set =
-            fields.into_iter().filter(|(_, value)| !value.is_null() && *value != json!([]) && value != "");
+        let set = fields
+            .into_iter()
+            .filter(|(_, value)| !value.is_null() && ![json!([]), json!({}), json!("")].contains(value));
         set.map(|(name, value)| (name, text(value))).collect()
     }
 

@@ -1,0 +1,73 @@
+//! One router at three quarters of the limit that sends the very bytes of two routers at one and a half times.
+//!
+//! The two are owed a block, so both get one. A declaration tells them apart.
+
+use floodwall_model::Time;
+use floodwall_model::routers::ExportKind;
+
+use crate::export::Format::{Ipfix, Sflow, Untimed};
+use crate::export::{Export, Senders};
+use crate::rig::Rig;
+
+const END: i64 = 32_000;
+
+/// All that the collectors get before a time.
+fn bytes(exports: &[Export], until: i64) -> Vec<impl Ord + use<>> {
+    let each = exports.iter().flat_map(|export| {
+        let early = export.datagrams(Time(1_800_000_000_000)).into_iter().filter(|(at, _)| *at < until);
+        early.map(|(at, payload)| (at, export.collector, export.from, payload))
+    });
+    let mut all: Vec<_> = each.collect();
+    all.sort();
+    all
+}
+
+/// The flood is blocked while the two are still the same. Returns what a replica suspects by the end.
+async fn assert_pair(innocent: [Export; 2], flood: [Export; 2], same_until: i64) -> Vec<String> {
+    assert!(bytes(&innocent, same_until) == bytes(&flood, same_until));
+    let mut undeclared = Rig::start(&flood, 75).await;
+    undeclared.run_until(END).await;
+    let (crossed_at, suspicions) = (undeclared.crossed_at, undeclared.suspicions());
+    assert!(crossed_at.is_some_and(|at| at < same_until), "{crossed_at:?}");
+    drop(undeclared);
+
+    let mut declared = Rig::declared(&innocent, 75, ExportKind::Copies).await;
+    declared.run_until(END).await;
+    assert_eq!(declared.crossed_at, None, "a copy caused a block");
+    let windows = declared.windows(10..28).await;
+    assert!(windows.iter().all(|(_, tenths)| *tenths <= 10), "{windows:?}");
+    suspicions
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_copy_that_is_eight_seconds_quicker_equals_a_new_router_whose_clock_is_ahead() {
+    let first = Export::new(Ipfix, 0..END);
+    let second = Export { during: 20_000..END, ..first.elsewhere() };
+    let behind = Export { during: 8_000..28_000, clock: -8_000, ..first.clone() };
+    assert_pair([Export { delay: (0, 8_000), ..first }, second.clone()], [behind, second], 28_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_few_even_senders_equals_a_second_router_that_carries_as_much_of_them() {
+    for among in [1, 4] {
+        let first = Export { senders: Senders::InTurn(among), ..Export::new(Ipfix, 0..END) };
+        let other = Export { seed: 1, ..first.elsewhere() };
+        assert_eq!(assert_pair([first.clone(), first.elsewhere()], [first, other], END).await, ["alike"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_another_address_and_format_and_no_times_equals_a_second_router_with_the_same_senders() {
+    let first = Export { senders: Senders::InTurn(300), ..Export::new(Sflow, 0..END) };
+    let copy = Export { format: Untimed, ..first.elsewhere() };
+    let other = Export { seed: 1, ..copy.clone() };
+    assert_eq!(assert_pair([first.clone(), copy], [first, other], END).await, ["alike"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_off_a_slow_path_with_fresh_numbers_equals_a_new_router_beside_one_that_stops() {
+    let old = Export::new(Ipfix, 0..12_000);
+    let new = Export { during: 12_000..END, ..old.elsewhere() };
+    let behind = Export { during: 2_000..14_000, clock: -2_000, ..old.clone() };
+    assert_pair([Export { delay: (0, 2_000), ..old }, new.clone()], [behind, new], END).await;
+}

@@ -1,0 +1,71 @@
+//! The pairs of feeds that an operator should look at, since their records leave doubt or belie a declaration.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use floodwall_alarm::Feed;
+use floodwall_model::routers::ExportKind;
+use floodwall_model::{Ground, Instant, Suspicion};
+use floodwall_wire::dual::Machine;
+
+use super::likeness::Likeness;
+use super::receivers::{PRESENCE, Receivers};
+
+/// The most that a replica reports.
+const MOST: usize = 256;
+
+impl Receivers {
+    /// Each pair once.
+    pub(super) fn suspicions(&self, now: Instant) -> Vec<Suspicion> {
+        let mut all = BTreeSet::new();
+        let mut add = |one: IpAddr, other: IpAddr, ground| {
+            all.insert(Suspicion { exporter: one.min(other), other: one.max(other), ground });
+        };
+        let peers = self.all.keys().flat_map(|feed| self.peers(*feed).map(|(other, _)| (*feed, other)));
+        let doubted = peers.filter(|(one, other)| one < other).map(|pair| (pair, self.doubt_of_peers(pair)));
+        let alike = self.links.alike().map(|pair| (pair, doubt_of_like(pair)));
+        for ((one, other), ground) in doubted.chain(alike) {
+            if let (Some(one), Some(other), Some(ground)) =
+                (self.sender(one, now), self.sender(other, now), ground)
+            {
+                add(one, other, ground);
+            }
+        }
+        let exporters = |is_sflow| -> BTreeSet<_> {
+            let feeds = self.all.iter().filter(|(feed, it)| {
+                !feed.is_declared()
+                    && (it.machine == Machine::Agent) == is_sflow
+                    && self.peers(**feed).all(|(_, peer)| (peer.machine == Machine::Agent) == is_sflow)
+            });
+            feeds.filter_map(|(feed, _)| self.sender(*feed, now)).collect()
+        };
+        exporters(true).intersection(&exporters(false)).for_each(|it| add(*it, *it, Ground::TwoSamplers));
+        all.into_iter().take(MOST).collect()
+    }
+
+    /// The exporter of a feed that is sending, and has been for long enough to be judged.
+    fn sender(&self, feed: Feed, now: Instant) -> Option<IpAddr> {
+        let receiver = self.all.get(&feed)?;
+        let [first, last] = receiver.clued_at?;
+        receiver.exporter.filter(|_| last - first >= PRESENCE && now - last < PRESENCE)
+    }
+
+    fn doubt_of_peers(&self, (one, other): (Feed, Feed)) -> Option<Ground> {
+        let (own, peer) = (&self.all[&one], &self.all[&other]);
+        match self.likeness(one, other) {
+            Likeness::Copies => self.belie_declaration(one, other).then_some(Ground::CopiesDiffer),
+            Likeness::Unknown => (own.stands_by || peer.stands_by).then_some(Ground::Undecided),
+            Likeness::Different | Likeness::SeemDifferent => {
+                (own.is_one_machine_with(peer).is_none() && own.is_far_from(peer)).then_some(Ground::FarApart)
+            }
+        }
+    }
+}
+
+fn doubt_of_like((one, other): (Feed, Feed)) -> Option<Ground> {
+    match one.declared_with(other) {
+        Some(ExportKind::Parts) => Some(Ground::PartsMatch),
+        _ if one.is_presumed_copy_of(other) || (one.is_declared() && other.is_declared()) => None,
+        _ => Some(Ground::Alike),
+    }
+}
