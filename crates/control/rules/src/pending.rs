@@ -275,7 +275,11 @@ impl Pending {
         self.has_unannounced = false;
         let (version, plan) = (ledger.version(), context.plan.version);
         let mut message = Provisional { version, plan, arrived_at: now, ..Provisional::default() };
-        for target in self.unsent_in_turn(most, context.plan) {
+        // A rule stays unconfirmed when its flood leaves the queue.
+        let unqueued = self.unconfirmed.iter().filter(|target| !self.unsent.contains_key(target)).take(most);
+        let turns =
+            Vec::from_iter(self.unsent_in_turn(most, context.plan).into_iter().chain(unqueued.copied()));
+        for target in turns {
             if message.filters.len() >= most {
                 break;
             }
