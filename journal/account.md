@@ -26,6 +26,24 @@ counter that covers too much. Edges that count by cell did not exist for the fir
 The sieges caught seven of the scripts' bugs in the old code. They did not clearly catch a pulse spread over routers, or
 inner traffic that restarts a subnet's count, so those two scripts remain.
 
+## What 600 more sieges found
+
+Twenty-one failed, and none by an early end. Fourteen were the check's own faults.
+
+| sieges | what was wrong | remedy |
+| --- | --- | --- |
+| 3 | A replica that got a subnet's rule before it had proved the flood took the rule for a cover, and gave it the carriers of a host's flood inside. Their faults then held it. | A flood that keeps its own rule passes no carriers on. |
+| 3 | An inner row's exported traffic explained the drops of a rule around it only if one shard had both. Otherwise the rule stayed for 30 minutes. | Every shard reports its own rows' traffic inside each wide rule, and the account adds the shards up. |
+| 1 | A router whose usual traffic began in the second after a flood became a carrier, since that second had yet to be read. | What is attributed to that second waits for its reading. |
+| 12 | The check judged a subnet's rule by the rows from before a reload. | It takes each second's plan. |
+| 2 | The check bounded a rate by two whole seconds, and a span across them can hold more. | It measures the spans. |
+
+Reading that code showed two more faults. A rule that became a cover with no change of its classes did not take the carriers of the rules that
+it replaced, which could end it early. And a record called a second flooded on a posted counter that held only an inner row's usual traffic.
+
+Half of the sieges now also have a row that changes hands before, during or after its flood. Each owner must have one record, with only its own
+seconds and drops. Every record's first and last flooded second must have been over a limit.
+
 ## Where the export's figures come from
 
 | option | why not |
@@ -80,7 +98,6 @@ second. The machine was heavily loaded, and each figure is from one run.
 | 1,000 | 400 | 90 ms | 0.4 ms | 35 MB |
 | 3,000 | 400 | 413 ms | 1.1 ms | 95 MB |
 | 3,000 | 2,000 | 2.2 s | 1.1 ms | 328 MB |
-BIGROW
 
 Shares took 37 and 188 ms for the first two on a quiet machine, all of it under the lock that a new block needs. The account
 has its own task. It cannot keep up with the third row, which needs reports to be summed on the way. It then sheds reports,

@@ -33,7 +33,8 @@ the detection, plus the larger of the two sums after it.
 ## What the counters cannot say
 
 - A rule matches NTP and SYN, under limits of 50 kpps for the host and 20 kpps for SYNs. Its edges export no drops, and post 40 kpps
-  for the whole target. That is a SYN flood at twice its limit, or NTP under the host's. The duration reads "5 to 60 s".
+  for the whole target. That is a SYN flood at twice its limit, or NTP under the host's. The duration reads "5 to 60 s". The counter's bytes would
+  settle it if each vector kept its size, but NTP packets can be as small as SYNs, so that would be a guess.
 - Behind a rate limit, each of two edges passes up to 75 kpps. The routers export 150 kpps, and one drops 50. If it exports its drops, 150 kpps were
   sent, and otherwise 200. Each router's own seconds could settle that, but the account keeps only their sum. The load, the peak and the volume give both ends.
 

@@ -312,10 +312,10 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | 33001948, 44000093 | [Floods passed an edge with an empty disk.](bugs/empty-edge-without-a-leader.md) | [mended](vetoes.md) |
 | 33023514 | [One protocol of a mixed flood passed.](bugs/slow-rise-is-never-added.md) | `known_issue_a_protocol_whose_rise` |
 | 33005612 | [A dismissed filter came back.](bugs/dismissed-filter-comes-back.md) | [mended](vetoes.md) |
-| 33023278 | [A rule ended late.](bugs/inherited-stall-holds-a-rule.md) | `known_issue_a_stall_before_a_collectors_restart` |
+| 33023278 | [A rule ended late.](bugs/inherited-stall-holds-a-rule.md) | mended |
 | 33021048, 33021235, 44000338, S5002138 | [A window was partial for true time.](bugs/doubt-about-time-marks-its-neighbours.md) | `known_issue_a_moments_doubt` |
 | 33000603 | [A thin sFlow stream was called stalled.](bugs/thin-sflow-taken-for-a-stall.md) | `known_issue_windows_after_a_stream_thins` |
-| 33021226 | [A window was open again.](bugs/settled-window-opens-again.md) | `known_issue_a_window_that_has_settled` |
+| 33021226 | [A window was open again.](bugs/settled-window-opens-again.md) | mended |
 
 ### Allowances that were taken back
 

@@ -18,6 +18,8 @@ pub struct Readings {
     /// What the readings lack. It is named once for all, or it would be most of the message.
     pub missing: Vec<Missing>,
     pub readings: Vec<Reading>,
+    /// By wide rule, the traffic to this shard's rows inside it that its filter hits. A counter for the whole target has that too.
+    pub inner_rows: Vec<(IpNet, ByClass)>,
 }
 
 /// One attack's target in one second.
@@ -49,8 +51,6 @@ pub struct Export {
     pub lacking: Option<f32>,
     /// The hosts and subnets inside it that are nearest to their limits, by which a cover is judged.
     pub busiest: Vec<(Level, ByClass)>,
-    /// What went to the same customer's rows inside it. Its filter hits them, and its limits do not apply to them.
-    pub inner_rows: ByClass,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -80,6 +80,8 @@ pub(crate) struct Book {
     ended: Option<u16>,
     /// The outermost rows inside it that its filter hits, in order.
     pub(crate) inner_rows: Box<[IpNet]>,
+    /// What those rows can get together in a second, with no flood on any.
+    pub(crate) inner_allowance: Volume,
     /// The edges that have dropped some of it out of sight, or may have.
     pub(crate) dropping: FixedBitSet,
     /// Those that have had its filter, and were heard, while the flood was going on.
@@ -100,9 +102,8 @@ pub(crate) struct Book {
 impl Book {
     /// Returns false if it has just had the same reading, as it does from two of three replicas.
     pub(crate) fn read(&mut self, epoch: Epoch, export: Export) -> bool {
-        let Export { own, more, inner_attacks, judged, hit, lacking, busiest, inner_rows } = &export;
-        let fields =
-            (epoch, own, more, inner_attacks, judged, hit, lacking.map(f32::to_bits), busiest, inner_rows);
+        let Export { own, more, inner_attacks, judged, hit, lacking, busiest } = &export;
+        let fields = (epoch, own, more, inner_attacks, judged, hit, lacking.map(f32::to_bits), busiest);
         let digest = foldhash::quality::FixedState::default().hash_one(fields);
         if std::mem::replace(&mut self.digests[epoch.rem_euclid(4) as usize], digest) == digest {
             return false;
@@ -145,6 +146,14 @@ impl Book {
         self.periods.push(Period { version, noted_in: now, ..Period::default() });
     }
 
+    /// Makes it stand for the flood of a rule that it replaces.
+    pub(crate) fn inherit(&mut self, dropping: &FixedBitSet, carriers: Option<Box<Carriers>>) {
+        self.dropping.union_with(dropping);
+        if let Some((own, theirs)) = self.carriers.as_mut().zip(carriers) {
+            own.join(*theirs);
+        }
+    }
+
     pub(crate) fn is_ruled(&self) -> bool {
         self.is_ruled
     }
@@ -174,6 +183,7 @@ impl Book {
             stopped: periods.fold(first.stopped, |all, period| all | period.stopped),
             rate_limit: first.rate_limit.filter(|_| is_steady),
             edges: edges.count(),
+            inner_allowance: self.inner_allowance,
             is_closed: is_steady && roll.open_edge(&first).is_none(),
             is_reported: roll.silent.is_clear() || !may_have_dropped,
         }

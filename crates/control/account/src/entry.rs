@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use floodwall_model::{Bounds, ClassSet, Epoch, Volume};
+use floodwall_model::{Bounds, ByClass, ClassSet, Epoch, ShardId, Volume};
 use floodwall_wire::drops::Counter;
 use floodwall_wire::reading::Export;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub(crate) struct Entry {
     /// All replicas' readings together.
     pub(crate) export: Option<Box<Export>>,
     pub(crate) counted: SmallVec<[Counted; 1]>,
+    /// What each shard has seen going to its rows inside the target.
+    pub(crate) inner_rows: Vec<(ShardId, ByClass)>,
     /// An edge that could not count.
     pub(crate) uncounted: Option<u32>,
 }
@@ -64,6 +66,13 @@ impl Entry {
         }
     }
 
+    pub(crate) fn read_inner_rows(&mut self, shard: ShardId, traffic: ByClass) {
+        match self.inner_rows.iter_mut().find(|(known, _)| *known == shard) {
+            Some((_, old)) => old.raise(&traffic),
+            None => self.inner_rows.push((shard, traffic)),
+        }
+    }
+
     /// Traffic that any replica has seen is a fact, and each one's bound on the rest holds by itself. So readings can come in
     /// any order, and any number of times.
     pub(crate) fn read(&mut self, new: Export) {
@@ -82,11 +91,9 @@ impl Entry {
         }
         old.judged.raise(&new.judged);
         old.hit.raise(&new.hit);
-        old.inner_rows.raise(&new.inner_rows);
         old.lacking = old.lacking.into_iter().chain(new.lacking).reduce(f32::min);
         for member in new.busiest {
-            let is_within = |(level, traffic): &(_, floodwall_model::ByClass),
-                             (other, bound): &(_, floodwall_model::ByClass)| {
+            let is_within = |(level, traffic): &(_, ByClass), (other, bound): &(_, ByClass)| {
                 level == other && traffic.iter().all(|(class, volume)| volume.within(bound.sum(class.into())))
             };
             if !old.busiest.iter().any(|known| is_within(&member, known)) {

@@ -33,9 +33,14 @@ impl Account {
 
     /// Returns who carried the floods of which the replica knows less.
     pub fn handle_readings(&mut self, shard: ShardId, readings: Readings) -> Vec<(IpNet, Carriers)> {
-        let Readings { epoch, is_all_heard, missing, readings } = readings;
+        let Readings { epoch, is_all_heard, missing, readings, inner_rows } = readings;
         if !self.is_kept(epoch) {
             return Vec::new();
+        }
+        for (target, traffic) in inner_rows {
+            let entries = &mut self.revise(target, epoch).entries;
+            entries.open(epoch).read_inner_rows(shard, traffic);
+            entries.pack_before(epoch);
         }
         let [heard, read] = self.shards.entry(shard).or_default();
         read.insert(epoch..epoch + 1);

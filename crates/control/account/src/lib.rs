@@ -61,6 +61,8 @@ pub struct Wide {
     pub except: Vec<IpNet>,
     /// The outermost rows inside it that its filter hits, in order.
     pub inner_rows: Vec<IpNet>,
+    /// The sum of their limits.
+    pub inner_limit: Limit,
     /// Drops of this much hold it by themselves.
     pub limit: Limit,
 }
@@ -150,8 +152,16 @@ impl Account {
         }
         if let Some(mut wide) = wide {
             book.inner_rows = std::mem::take(&mut wide.inner_rows).into();
+            book.inner_allowance = Volume { packets: wide.inner_limit.pps, bytes: wide.inner_limit.bps / 8 };
             self.wide.insert(target, wide);
         }
+    }
+
+    /// A rule is about to end because a cover replaces it, and its carriers become the cover's.
+    pub fn handle_replacement(&mut self, target: IpNet, cover: IpNet) {
+        let Some(book) = self.books.get(&target) else { return };
+        let (dropping, carriers) = (book.dropping.clone(), book.carriers.clone());
+        self.books.get_mut(&cover).into_iter().for_each(|cover| cover.inherit(&dropping, carriers.clone()));
     }
 
     /// A target's rule is not in this version of the rule set.

@@ -23,6 +23,8 @@ pub struct Second {
     /// The bits a second that each edge let through of that.
     pub(crate) rate_limit: Option<u64>,
     pub(crate) edges: usize,
+    /// As much of a counter for the whole target may be the usual traffic of the rows inside it.
+    pub(crate) inner_allowance: Volume,
     /// The second was not open.
     pub(crate) is_closed: bool,
     /// Every edge that may have had a filter has reported.
@@ -90,9 +92,17 @@ impl Second {
     pub fn load(&self, limits: &[ClassLimit]) -> Option<Load> {
         let each = limits.iter().map(|&limit| {
             let Bounds { least, most } = self.offered(limit.classes);
+            let least = least.less(self.inner_allowance).larger(self.in_own_row(limit.classes));
             Load { least: limit.limit.load(least), most: most.map(|most| limit.limit.load(most)), limit }
         });
         each.reduce(|worst, next| if next.least > worst.least { next } else { worst })
+    }
+
+    /// The least that was sent at the addresses which the target's limits are for.
+    fn in_own_row(&self, classes: ClassSet) -> Volume {
+        let nothing = ByClass::default();
+        let own = self.entry.export.as_ref().map_or(&nothing, |export| &export.own);
+        self.least(own, classes, |it| it.place == Place::OwnRow)
     }
 
     fn is_counted(&self) -> bool {
@@ -161,7 +171,7 @@ impl Second {
     }
 
     fn inner_rows_in(&self, counted: &Counted) -> Volume {
-        let export = self.entry.export.as_ref().filter(|_| counted.place == Place::Anywhere);
-        export.map_or(Volume::ZERO, |export| export.inner_rows.sum(counted.classes))
+        let shards = self.entry.inner_rows.iter().filter(|_| counted.place == Place::Anywhere);
+        shards.map(|(_, traffic)| traffic.sum(counted.classes)).sum()
     }
 }

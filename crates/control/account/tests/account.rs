@@ -3,7 +3,7 @@
 use floodwall_account::{Account, Answer, Ceiling, Terms, Verdict, Wide};
 use floodwall_model::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
-use floodwall_wire::reading::{Export, Reading, Readings};
+use floodwall_wire::reading::{CarrierNews, Carriers, Export, Reading, Readings};
 use ipnet::IpNet;
 use proptest::prelude::*;
 
@@ -38,8 +38,8 @@ fn account(edges: usize) -> Account {
     };
     let mut account = Account::default();
     account.handle_time(NOW, &plan);
-    let wide =
-        Wide { except: Vec::new(), inner_rows: vec![net(SERVER)], limit: Limit { pps: 1000, ..Limit::NONE } };
+    let [inner_limit, limit] = [2000, 1000].map(|pps| Limit { pps, ..Limit::NONE });
+    let wide = Wide { except: Vec::new(), inner_rows: vec![net(SERVER)], inner_limit, limit };
     for (target, protocol, wide) in [(HOST, Protocol::Udp, None), (SUBNET, Protocol::Tcp, Some(wide))] {
         let (stopped, action, step) = (protocol.classes(), Action::Drop, Mitigation::Filter);
         account.handle_rule(
@@ -69,8 +69,12 @@ fn drops(epoch: Epoch, filters: Vec<Dropped>) -> Drops {
 fn judge((target, pps): (&str, u64), filters: Vec<Dropped>, in_inner_rows: u64) -> Verdict {
     let mut account = account(1);
     account.handle_drops(&edge(0), &drops(5, filters));
-    let inner_rows = ByClass::from_iter([(Class::Tcp, packets(in_inner_rows))]);
-    let export = Export { more: Some(Volume::ZERO), lacking: Some(0.0), inner_rows, ..Export::default() };
+    // Two shards have half of that each, and every replica of them says so.
+    for shard in [0, 1, 1, 0] {
+        let inner_rows = vec![(net(target), ByClass::from_iter([(Class::Tcp, packets(in_inner_rows / 2))]))];
+        account.handle_readings(shard, Readings { epoch: 5, inner_rows, ..Readings::default() });
+    }
+    let export = Export { more: Some(Volume::ZERO), lacking: Some(0.0), ..Export::default() };
     let readings = vec![Reading { target: net(target), export, ..Reading::default() }];
     account.handle_readings(0, Readings { epoch: 5, readings, ..Readings::default() });
     let on = ClassLimit { classes: ClassSet::ALL, limit: Limit { pps, ..Limit::NONE } };
@@ -151,4 +155,28 @@ fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
         [judge(Some(HOST), 150), judge(None, 150)],
         [Verdict::Flood, Verdict::UnderWider(net(SUBNET))]
     );
+}
+
+#[test]
+fn drops_that_may_be_an_inner_rows_usual_traffic_are_no_sure_load() {
+    let on = ClassLimit { classes: ClassSet::ALL, limit: Limit { pps: 1000, ..Limit::NONE } };
+    for (cell, count, least) in [(None, 1500, 0.0), (None, 3500, 1.5), (Some(SUBNET), 1500, 1.5)] {
+        let mut account = account(1);
+        let line = line(SUBNET, scope(Protocol::Tcp, cell), count, count);
+        account.handle_drops(&edge(0), &drops(5, vec![line]));
+        assert_eq!(account.second(net(SUBNET), 5).load(&[on]).unwrap().least, least, "{count} in {cell:?}");
+    }
+}
+
+#[test]
+fn a_rule_that_becomes_a_cover_takes_the_carriers_of_the_rules_that_it_replaces() {
+    let mut account = account(1);
+    let readings = [(HOST, 7), (SUBNET, 9)].map(|(target, router)| {
+        let carriers = CarrierNews::Known(Carriers { exporters: vec![router], ..Carriers::default() }.into());
+        Reading { target: net(target), carriers, ..Reading::default() }
+    });
+    account.handle_readings(0, Readings { epoch: 5, readings: readings.into(), ..Readings::default() });
+    account.handle_replacement(net(HOST), net(SUBNET));
+    account.handle_end(net(HOST), HOST, 2);
+    assert_eq!(account.carriers(net(SUBNET)).unwrap().exporters, [7, 9]);
 }

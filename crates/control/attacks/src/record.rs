@@ -47,7 +47,10 @@ impl Head {
         let first = first.min(self.began_at.epoch() + 1).max(self.counts_from);
         let last = self.last_known().epoch() - UNREAD_SECONDS;
         // A flood may have gone on after an operator ended its rule.
-        let is_over = |(_, flood_end): (Epoch, Epoch)| self.ended_at.is_none() || flood_end <= last;
+        let is_over = |(_, flood_end): (Epoch, Epoch)| {
+            let is_seen_to_stop = |end: Epoch| flood_end < end - 2 && !self.lacks_any(first..end);
+            flood_end <= last || self.ended_at.map(Time::epoch).is_none_or(is_seen_to_stop)
+        };
         !self.lacks_any(first..last.max(first + 2) + 1) && self.totals.flood.is_none_or(is_over)
     }
 

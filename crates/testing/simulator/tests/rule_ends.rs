@@ -12,6 +12,23 @@ fn every_end_and_every_record_of_the_first_sieges_agrees_with_the_true_traffic()
     let batch =
         run_many(FIRST_SIEGE..FIRST_SIEGE + 48, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty() && batch.counters["ends under faults"] > 100, "{batch}");
+    assert!(batch.counters["records: changes of hands"] > 10, "{batch}");
+}
+
+/// One replica gets the subnet's rule before it has proved that flood itself.
+#[test]
+fn a_subnets_rule_does_not_wait_for_the_carriers_of_a_host_that_keeps_its_own() {
+    [111, 122, 185].into_iter().for_each(|siege| assert_holds(FIRST_SIEGE + siege));
+}
+
+#[test]
+fn a_router_whose_traffic_begins_just_after_a_flood_is_no_carrier() {
+    assert_holds(FIRST_SIEGE + 491);
+}
+
+#[test]
+fn the_exported_traffic_of_an_inner_row_on_another_shard_holds_no_rule() {
+    assert_holds(FIRST_SIEGE + 242);
 }
 
 #[test]

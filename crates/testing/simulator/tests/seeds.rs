@@ -70,12 +70,7 @@ fn the_seeds_that_show_known_issues_break_no_other_promise() {
     let issues = BTreeMap::from([
         (33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled")),
         (33_021_048, ("an undisturbed window is complete", "true time is uncertain")),
-        (33_021_226, ("within 4 s", ": Open [")),
         (33_021_235, ("an undisturbed window is complete", "true time is uncertain")),
-        (
-            33_023_278,
-            ("within 65 quiet seconds", "for 10.0.2.65/32, flooded from 81.376 to 82.376, went at Some"),
-        ),
         (33_023_514, ("P1: a", "10.0.0.1/32 was due")),
         (44_000_338, ("an undisturbed window is complete", "true time is uncertain")),
         (1_005_002_138, ("an undisturbed window is complete", "true time is uncertain")),

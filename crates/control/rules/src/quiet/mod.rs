@@ -11,7 +11,7 @@ mod held;
 mod steps;
 mod terms;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_account::{Account, Answer, DUE_SECONDS, Reader, Verdict};
 use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, ShardId, Time};
@@ -88,10 +88,14 @@ impl Counts {
                     .chain(self.rules.keys().chain(self.alerts.keys()).copied())
                     .collect(),
             };
+        let is_cover = |target: &IpNet| ledger.rule(*target).is_some_and(|rule| rule.origin == Origin::Cover);
+        let covers = BTreeSet::from_iter(touched.iter().copied().filter(is_cover));
         for target in touched {
             let rule = ledger.rule(target);
             if self.rules.get(&target).is_some_and(|count| rule.is_none_or(|rule| *rule.id() != count.id)) {
                 let version = ledger.past(target).map_or(ledger.version(), |past| past.generation);
+                let mut wider = std::iter::successors(target.supernet(), IpNet::supernet);
+                wider.find(|it| covers.contains(it)).inspect(|it| account.handle_replacement(target, *it));
                 self.rules
                     .remove(&target)
                     .into_iter()
@@ -201,6 +205,6 @@ fn tell(account: &mut Account, rule: &Rule, count: &mut Count, Context { ledger,
     };
     let wide = terms::wide(rule, plan);
     count.told = (plan.version, rule.installed_at.is_some());
-    count.surely_flooded = wide.as_ref().map(|_| terms::with_inner_rows(rule, plan));
+    count.surely_flooded = wide.as_ref().map(|wide| terms::with_inner_rows(rule, wide, plan));
     account.handle_rule(rule.target(), answer, wide);
 }

@@ -2,6 +2,7 @@
 
 use floodwall_account::{Ceiling, Terms, Wide};
 use floodwall_model::{ClassLimit, ClassSet, Level, Limit, Plan, Row};
+use ipnet::IpNet;
 
 use crate::ledger::Notes;
 use crate::{Origin, Rule, policy};
@@ -21,19 +22,25 @@ pub(super) fn wide(rule: &Rule, plan: &Plan) -> Option<Wide> {
         let mut inner_rows = policy::outermost(inner.chain(except.iter().copied()));
         inner_rows.retain(|row| except.binary_search(row).is_err());
         let limit = overall_limit(rule, plan).filter(|_| rule.is_automatic()).unwrap_or(Limit::NONE);
-        Wide { except: except.clone(), inner_rows, limit }
+        let inner_limit = inner_limit(&inner_rows, plan);
+        Wide { except: except.clone(), inner_rows, inner_limit, limit }
     })
 }
 
 /// Drops that reach this are a flood on a target or on one of the rows inside it, wherever they were going.
-pub(super) fn with_inner_rows(rule: &Rule, plan: &Plan) -> Limit {
-    let (target, customers) = (rule.target(), &plan.customers);
-    let inner = customers.inside(target).filter(|row| row.prefix != target).map(|row| row.limit(row.prefix));
-    let own = customers.row_around(target).map_or(Limit::NONE, |row| row.limit(target));
-    inner.fold(own, |sum, it| Limit {
-        pps: sum.pps.saturating_add(it.pps),
-        bps: sum.bps.saturating_add(it.bps),
-    })
+pub(super) fn with_inner_rows(rule: &Rule, wide: &Wide, plan: &Plan) -> Limit {
+    let own = plan.customers.row_around(rule.target()).map_or(Limit::NONE, |row| row.limit(rule.target()));
+    sum(own, wide.inner_limit)
+}
+
+/// The sum of the limits of some rows, and of the rows inside those.
+fn inner_limit(outermost: &[IpNet], plan: &Plan) -> Limit {
+    let rows = outermost.iter().flat_map(|prefix| plan.customers.inside(*prefix));
+    rows.map(|row| row.limit(row.prefix)).fold(Limit { pps: 0, bps: 0 }, sum)
+}
+
+fn sum(one: Limit, other: Limit) -> Limit {
+    Limit { pps: one.pps.saturating_add(other.pps), bps: one.bps.saturating_add(other.bps) }
 }
 
 /// The limit on all of a rule's traffic, or the tightest that any of a cover's floods crossed.

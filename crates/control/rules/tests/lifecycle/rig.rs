@@ -489,8 +489,10 @@ impl Rig {
                 ..Reading::default()
             });
             let (is_all_heard, readings) = (missing_part < 1.0, readings.collect());
-            self.account()
-                .handle_readings(0, Readings { epoch, is_all_heard, missing: vec![lacking], readings });
+            self.account().handle_readings(
+                0,
+                Readings { epoch, is_all_heard, missing: vec![lacking], readings, inner_rows: Vec::new() },
+            );
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) struct Flood {
     told_in: Option<Epoch>,
     /// The packets that each sender brought in a second before the flood, in order.
     usual: Vec<(Sender, u64)>,
+    /// What collectors have attributed to the second after the flood's last. They are carriers if that is flooded too.
+    next: Vec<(Epoch, Vec<(Sender, u64)>)>,
     /// The seconds whose last reading left the whole flood in doubt.
     pub(super) doubted: RangeSet<Epoch>,
     /// What collectors have attributed to seconds whose alarms were lost.
@@ -97,6 +99,9 @@ impl Flood {
             self.note_absences(epoch, absences);
             (epoch - Epoch::from(is_onset)..=epoch)
                 .for_each(|second| self.note_carriers(&brought(second..second + 1)));
+        }
+        for (_, attributed) in Vec::from_iter(self.next.extract_if(.., |(second, _)| *second <= epoch)) {
+            self.note_carriers(if is_flooded { &attributed } else { &[] });
         }
         // A flow cache's records of the flood come at any time, and their source is soon forgotten.
         if let Some((known, onset)) = self.carriers.as_ref().zip(self.onset)
@@ -154,15 +159,19 @@ impl Flood {
         counted_part: impl Fn(IpAddr) -> f64,
         sources: &Sources,
     ) {
-        // Nobody knows yet whether a second was flooded if it has not been read, or its records have only now come.
-        let may_be_flooded = epoch <= self.known().1 + 1 || epoch < sources.epoch - DUE_SECONDS;
-        if may_be_flooded && self.onset.is_none_or(|onset| onset <= epoch) {
+        // Nobody knows whether a second was flooded if its records have only now come.
+        let may_be_flooded = epoch <= self.known().1 || epoch < sources.epoch - DUE_SECONDS;
+        let is_next = epoch == self.known().1 + 1;
+        if (may_be_flooded || is_next) && self.onset.is_none_or(|onset| onset <= epoch) {
             let mark = collector_mark(sources.streams.name(collector));
             let each = detail
                 .exporters
                 .iter()
                 .map(|(address, volume)| ((mark, Some(exporter_mark(*address))), volume.packets));
-            self.note_carriers(&Vec::from_iter(each));
+            match Vec::from_iter(each) {
+                each if may_be_flooded => self.note_carriers(&each),
+                each => self.next.push((epoch, each)),
+            }
         }
         if sources.detector.has_heard(collector, epoch) != Some(true) {
             let counted =

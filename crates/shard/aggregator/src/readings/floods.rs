@@ -129,10 +129,11 @@ impl Floods {
         now: Epoch,
     ) {
         self.take_in_proofs(detector, now);
-        for (target, matched) in
-            changes.iter().filter_map(|(target, matched)| Some((*target, (*matched)?.as_matched())))
-        {
-            self.rules.insert(target, matched);
+        let put = changes.iter().filter_map(|(target, matched)| Some((*target, (*matched)?.as_matched())));
+        let ended = changes.iter().filter(|(_, matched)| matched.is_none()).map(|(target, _)| target);
+        ended.clone().for_each(|target| _ = self.rules.remove(target));
+        self.rules.extend(put.clone());
+        for (target, matched) in put {
             self.networks.extend((!is_host(target)).then_some((target, ())));
             let is_wide = !is_host(target) && target != subnet_of(target.addr());
             self.wide_rules.extend(is_wide.then_some(target));
@@ -141,12 +142,14 @@ impl Floods {
                 continue;
             }
             // A cover stands for the floods of the rules that it replaces, which the edges may have hidden for long. Other
-            // shards know those on their own pieces of it, and nobody knows those that were too many to read.
+            // shards know those on their own pieces of it, and nobody knows those that were too many to read. A flood that
+            // keeps its rule is no part of it.
             let is_cover = !self.by_target.contains_key(&target)
                 && !plan.is_spread(target)
                 && self.unruled.len() < MOST_UNRULED;
-            let inner =
-                inside(&self.by_target, target).take_while(|_| is_cover).filter(|(_, it)| it.until.is_none());
+            let inner = inside(&self.by_target, target)
+                .take_while(|_| is_cover)
+                .filter(|(inner, flood)| flood.until.is_none() && !self.rules.contains_key(inner));
             // One that has only just been proved passes its carriers on when it is read.
             let carriers =
                 |flood: &Flood| flood.carriers.clone().or(flood.proved_in.map(|_| Default::default()));
@@ -158,8 +161,7 @@ impl Floods {
                 inherited.for_each(|theirs| flood.inherit(theirs));
             }
         }
-        for (target, _) in changes.iter().filter(|(_, matched)| matched.is_none()) {
-            self.rules.remove(target);
+        for target in ended {
             self.wide_rules.remove(target);
             self.by_target.entry(*target).and_modify(|flood| _ = flood.until.get_or_insert(now + 1));
         }
@@ -219,6 +221,12 @@ impl Floods {
             self.by_target.get(target).is_some_and(|it| now - it.known().1 >= NEARLY_A_HOLD)
         };
         self.wide_rules.iter().filter(is_due).filter_map(|target| detector.flood_is_back(*target)).collect()
+    }
+
+    /// The targets of the whole cluster whose filters may have hit a narrower row lately.
+    pub(super) fn over_rows(&self, plan: &Plan) -> impl Iterator<Item = IpNet> {
+        let has_row = |target: &IpNet| plan.customers.inside(*target).any(|row| row.prefix != *target);
+        self.networks.keys().copied().filter(|target| !self.unruled.contains(target)).filter(has_row)
     }
 
     /// Tells the cover around a flood without a rule of its own who has carried that.

@@ -173,6 +173,9 @@ impl Readings {
             if let Some(last) = targets.last().filter(|_| rest.next().is_some()) {
                 self.turns.push_front((epoch, Excluded(*last)));
             }
+            if after == Unbounded && !sources.is_behind {
+                read.evidence.extend(sheet::inner_rows(epoch, &self.floods, sources));
+            }
             self.read_second(epoch, &targets, windows, sources, read);
         }
     }

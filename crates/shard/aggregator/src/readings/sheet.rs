@@ -82,7 +82,7 @@ impl<'a> Sheet<'a> {
     fn read(&self, target: IpNet, cells: &Cells, flood: &mut Flood) -> Entry {
         let Self { epoch, window, sources, .. } = *self;
         let seen = sources.detector.reading(target, epoch);
-        let Traffic { own, judged, inner_rows } = Traffic::of((target, epoch), &seen, cells, sources);
+        let Traffic { own, judged } = Traffic::of((target, epoch), &seen, cells, sources);
         let is_flooded = flood.handle_second((target, epoch), seen.load, &self.absences, sources);
 
         let absences = || self.absences.iter().enumerate();
@@ -112,7 +112,6 @@ impl<'a> Sheet<'a> {
             judged: ByClass::from_iter(judged.into_iter().chain(unheard)),
             lacking: lacking.filter(|_| is_watched),
             busiest: seen.busiest.into_iter().map(|(level, it)| (level, it.into_iter().collect())).collect(),
-            inner_rows,
         };
         let (detail, carriers) = (flood.details.take(epoch), flood.poll_news(sources.epoch));
         let reading = Reading { target, export, missing: Vec::new(), detail, carriers };
@@ -137,7 +136,13 @@ impl<'a> Sheet<'a> {
             .map(|place| absences[place].lack.describe(sources.streams, sources.shard))
             .collect();
         let is_all_heard = !absences.iter().any(Absence::is_whole);
-        read.evidence.push(Evidence::Readings(Readings { epoch, is_all_heard, missing, readings }));
+        read.evidence.push(Evidence::Readings(Readings {
+            epoch,
+            is_all_heard,
+            missing,
+            readings,
+            inner_rows: Vec::new(),
+        }));
         if !to_mend.is_empty() {
             let is_complete = window.status == Status::Complete;
             read.mendings.push(Mending { epoch, plan: plan.clone(), is_complete, targets: to_mend });
@@ -145,11 +150,23 @@ impl<'a> Sheet<'a> {
     }
 }
 
+/// What this shard's rows got inside the wide rules, whichever shard reads those. `None` if they got nothing.
+pub(super) fn inner_rows(epoch: Epoch, floods: &Floods, sources: &Sources) -> Option<Evidence> {
+    let plan = sources.plans.at(epoch);
+    let each = floods.over_rows(plan).filter_map(|target| {
+        let except = floodwall_policy::permit(plan, target).ok()?.except;
+        let traffic =
+            sources.detector.inner_rows(target, epoch, &except, |row| plan.shard_of(row) == sources.shard);
+        (traffic != ByClass::default()).then_some((target, traffic))
+    });
+    let inner_rows = Some(Vec::from_iter(each)).filter(|all| !all.is_empty())?;
+    Some(Evidence::Readings(Readings { epoch, inner_rows, ..Readings::default() }))
+}
+
 /// The fields of an [`Export`] that have these names.
 struct Traffic {
     own: ByClass,
     judged: Vec<(Class, Volume)>,
-    inner_rows: ByClass,
 }
 
 impl Traffic {
@@ -157,21 +174,17 @@ impl Traffic {
         (target, epoch): (IpNet, Epoch),
         seen: &Seen,
         cells: &Cells,
-        &Sources { detector, plans, .. }: &Sources,
+        &Sources { detector, .. }: &Sources,
     ) -> Self {
         if target.prefix_len() == target.max_prefix_len() {
             let own =
                 seen.in_second.iter().copied().filter(|(class, _)| cells.classes_at(target).contains(*class));
-            return Self { own: own.collect(), judged: seen.classes.clone(), inner_rows: ByClass::default() };
+            return Self { own: own.collect(), judged: seen.classes.clone() };
         }
-        let (with_unruled, permit) =
-            (detector.with_unruled(target, epoch), floodwall_policy::permit(plans.at(epoch), target));
+        let with_unruled = detector.with_unruled(target, epoch);
         Self {
             own: detector.traffic(target, epoch, |part| cells.classes_at(part)),
             judged: if with_unruled.is_empty() { seen.classes.clone() } else { with_unruled },
-            inner_rows: permit
-                .map(|permit| detector.inner_rows(target, epoch, &permit.except))
-                .unwrap_or_default(),
         }
     }
 }

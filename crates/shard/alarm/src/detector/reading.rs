@@ -121,12 +121,18 @@ impl Detector {
         if is_subnets { subnet } else { host }
     }
 
-    /// A second's traffic to the rows inside a target, less these ranges and what narrower rules match.
-    pub fn inner_rows(&self, target: IpNet, epoch: Epoch, except: &[IpNet]) -> ByClass {
+    /// A second's traffic to some of the rows inside a target, less these ranges and what narrower rules match.
+    pub fn inner_rows(
+        &self,
+        target: IpNet,
+        epoch: Epoch,
+        except: &[IpNet],
+        is_meant: impl Fn(&Row) -> bool,
+    ) -> ByClass {
         let spared = except.iter().map(|range| (*range, ClassSet::ALL));
         let aside: Aside = self.tree.ruled_or_spared(target).chain(spared).collect();
         let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
-        for row in self.plan.customers.inside(target).filter(|row| row.prefix != target) {
+        for row in self.plan.customers.inside(target).filter(|row| row.prefix != target && is_meant(row)) {
             let case = (row.prefix, row, Test::Chosen);
             self.tree.all_but(&aside, case, second.start, |it| recent.push(&it.share), |_, it| past.push(it));
         }

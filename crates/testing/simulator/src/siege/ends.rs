@@ -76,9 +76,10 @@ impl Case<'_> {
 
     /// Whether the target's limits apply to it.
     fn is_judged(&self, it: &Passage) -> bool {
-        let (target, customers) = (self.rule.target(), &self.siege.script.plan.customers);
+        let target = self.rule.target();
         target.contains(&it.host)
-            && customers.row_around(it.host.into()).is_some_and(|row| row.prefix == self.row.prefix)
+            && self.siege.plans.at(it.epoch).customers.owner(it.host)
+                == self.siege.plans.at(it.epoch).customers.covering(target)
             && it.dropped_by.is_none_or(|filter| filter.contains(&target))
     }
 

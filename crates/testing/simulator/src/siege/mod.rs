@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use floodwall_controller::{Actor, Base, Deed, Files, Route};
 use floodwall_fakes::World;
-use floodwall_model::{Role, RuleId, Time};
+use floodwall_model::{Plans, Role, RuleId, Time};
 use floodwall_rules::{Block, Command, Rule};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -25,6 +25,7 @@ use self::routers::{Routers, Truth};
 use self::script::{Order, Script, Trouble};
 use crate::Outcome;
 use crate::cluster::Cluster;
+use crate::record::seconds;
 
 /// The seeds from this one on are sieges.
 pub const FIRST_SIEGE: u64 = 4_000_000_000;
@@ -34,6 +35,8 @@ const STEP_MS: i64 = 20;
 pub(crate) struct Siege {
     pub(crate) script: Script,
     pub(crate) truth: Truth,
+    /// The script's plan and the one that it reloads, each from its first second.
+    pub(crate) plans: Plans,
     /// Every rule and alert, as it last stood.
     pub(crate) rules: BTreeMap<RuleId, Arc<Rule>>,
     pub(crate) records: Vec<floodwall_attacks::Record>,
@@ -52,6 +55,16 @@ pub(crate) fn run(seed: u64) -> Outcome {
 async fn play(script: Script, seed: u64) -> Siege {
     let world = World::new(seed, script.plan.members.clone());
     tracing::info!("{:?}, {:?}", script.edges, script.troubles);
+    for it in script.streams.iter().filter(|it| it.pps > 0.0) {
+        let (hosts, times) = (it.hosts[0]..=it.hosts[it.hosts.len() - 1], &it.times);
+        let times = seconds(times.start)..seconds(times.end);
+        tracing::info!(
+            "{} pps of {} to {hosts:?} through {:?} in {times:?}",
+            it.pps as u64,
+            it.class,
+            it.routers
+        );
+    }
     let (mut cluster, mut routers) = (Cluster::new(world.clone(), &script.plan), Routers::new(&script));
     cluster.keeps_records = true;
     let mut rules = BTreeMap::new();
@@ -67,7 +80,13 @@ async fn play(script: Script, seed: u64) -> Siege {
         }
         sleep(Duration::from_millis(STEP_MS as u64)).await;
     }
-    Siege { script, truth: routers.truth, rules, records: records::read(&cluster).await }
+    for rule in rules.values() {
+        let life = (seconds(rule.detected_at), rule.ending.as_ref().map(|ending| seconds(ending.at)));
+        tracing::info!("{} on {} for {:?} in {life:?}", rule.id(), rule.target(), rule.filter.classes);
+    }
+    let plans = cluster.leader().and_then(|leader| cluster.api(&leader)?.controller.plans());
+    let plans = plans.expect("every trouble is over");
+    Siege { script, truth: routers.truth, plans, rules, records: records::read(&cluster).await }
 }
 
 fn impose(script: &Script, cluster: &mut Cluster, now: Time) {

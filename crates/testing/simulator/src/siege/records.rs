@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use floodwall_attacks::{Record, Search, Steps};
-use floodwall_model::{Epoch, Role, subnet_of};
+use floodwall_model::{ClassLimit, ClassSet, Epoch, Role, Volume, subnet_of};
 use floodwall_rules::{EndedBy, Rule};
+use ipnet::IpNet;
 
 use super::Siege;
 use super::routers::{LOT, Passage};
@@ -28,19 +29,25 @@ pub(super) async fn read(cluster: &Cluster) -> Vec<Record> {
     records
 }
 
+fn slack(packets: u64) -> u64 {
+    (NEXT_DOOR * packets as f64) as u64 + 4 * LOT.packets
+}
+
 /// The least and the most packets that a second may be said to hold.
 fn about(siege: &Siege, epoch: Epoch, is_meant: impl Fn(&Passage) -> bool) -> (u64, u64) {
     let [before, own, after] = [-1, 0, 1].map(|offset| siege.truth.sum(epoch + offset, &is_meant).packets);
-    let slack = |packets: u64| (NEXT_DOOR * packets as f64) as u64 + 4 * LOT.packets;
     (own.saturating_sub(slack(before.max(own).max(after))), own + slack(before.max(own).max(after)))
 }
 
 pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
     for rule in siege.rules.values() {
-        let record = siege.records.iter().find(|record| record.head.id == *rule.id());
-        outcome.require("records: each rule and alert has one", record.is_some(), || rule.id().to_string());
-        if let Some(record) = record {
+        let is_of_rule = |record: &&Record| record.head.id.split('.').next() == Some(&**rule.id());
+        let mut records = Vec::from_iter(siege.records.iter().filter(is_of_rule));
+        records.sort_by_key(|record| record.head.id.clone());
+        check_owners(siege, rule, &records, outcome);
+        for record in records {
             check_seconds(siege, rule, record, outcome);
+            check_duration(siege, rule, record, outcome);
             check_totals(siege, rule, record, outcome);
         }
     }
@@ -63,11 +70,68 @@ fn second(epoch: Epoch) -> Epoch {
     epoch - floodwall_fakes::World::START.epoch()
 }
 
+fn owner(siege: &Siege, target: IpNet, epoch: Epoch) -> &str {
+    &siege.plans.at(epoch).customers.row_around(target).expect("every scene is in a row").customer
+}
+
+/// A rule has a record for each customer who had its target, from the second that proved its flood to its end.
+fn check_owners(siege: &Siege, rule: &Rule, records: &[&Record], outcome: &mut Outcome) {
+    let proved_at = rule.evidence.as_ref().map(|proof| proof.span_end.plus_ms(-1));
+    let first = proved_at.map_or(rule.detected_at, |at| at.min(rule.detected_at));
+    let last = rule.ending.as_ref().map_or(siege.script.end, |ending| ending.at);
+    let mut owners = Vec::from_iter([first, last].map(|at| owner(siege, rule.target(), at.epoch())));
+    owners.dedup();
+    let recorded = Vec::from_iter(records.iter().map(|record| &*record.head.customer));
+    outcome.require("records: each rule and alert has one for each owner", recorded == owners, || {
+        format!("{} on {}: {recorded:?}, and truly {owners:?}", rule.id(), rule.target())
+    });
+    if owners.len() > 1 {
+        outcome.count("records: changes of hands");
+    }
+    for Record { head, curve, .. } in records {
+        let foreign = curve.0.keys().find(|epoch| owner(siege, head.target, **epoch) != head.customer);
+        outcome.require("records: none has another owner's second", foreign.is_none(), || {
+            format!("{} on {} has second {:?}", head.id, head.target, foreign.copied().map(second))
+        });
+    }
+}
+
+/// No second is said to be flooded unless its row's traffic was near a limit, and a whole record leaves out none that was
+/// plainly over one.
+fn check_duration(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record, outcome: &mut Outcome) {
+    let load = |epoch: Epoch, amount: &dyn Fn(&dyn Fn(&Passage) -> bool) -> Volume| {
+        let customers = &siege.plans.at(epoch).customers;
+        let row = customers.row_around(head.target).expect("every scene is in a row");
+        let by_class = row.limits.by_class.iter().copied().filter(|_| head.target.prefix_len() == 32);
+        let limits = by_class.chain([ClassLimit { classes: ClassSet::ALL, limit: row.limit(head.target) }]);
+        let is_judged = |it: &Passage| {
+            head.target.contains(&it.host) && customers.owner(it.host) == customers.covering(head.target)
+        };
+        limits
+            .map(|on| on.limit.load(amount(&|it| is_judged(it) && on.classes.contains(it.class))))
+            .fold(0.0, f64::max)
+    };
+    let Some((first, last)) = head.totals.flood else { return };
+    for epoch in [first, last] {
+        let most = load(epoch, &|is_meant| siege.truth.busiest_span(epoch, is_meant));
+        outcome.require("records: a flood's first and last second were over a limit", most > 0.85, || {
+            format!("{} on {} in second {}: truly {most:.2} times", head.id, head.target, second(epoch))
+        });
+    }
+    let longest = head.totals.flood_seconds_at_most().map_or(last, |seconds| first + seconds as Epoch);
+    let is_its_own = |it: &Passage| it.is_counted && it.dropped_by == Some(head.target) && !rule.is_alert();
+    let missed = curve.0.keys().filter(|epoch| **epoch > longest + 1 && head.is_complete()).find(|epoch| {
+        load(**epoch, &|is_meant| siege.truth.sum(**epoch, |it| is_meant(it) && is_its_own(it))) > 1.15
+    });
+    outcome.require("records: a whole one lasts as long as its flood was dropped", missed.is_none(), || {
+        format!("{} on {} leaves out second {:?}", head.id, head.target, missed.copied().map(second))
+    });
+}
+
 fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record, outcome: &mut Outcome) {
-    let (target, customers) = (head.target, &siege.script.plan.customers);
+    let target = head.target;
     let may_be_own = |it: &Passage| {
-        target.contains(&it.host)
-            && customers.row_around(it.host.into()).is_some_and(|row| row.customer == head.customer)
+        target.contains(&it.host) && owner(siege, it.host.into(), it.epoch) == owner(siege, target, it.epoch)
     };
     let rivals = Vec::from_iter(siege.rules.values().filter(|other| other.id() != rule.id()));
     let is_own = |it: &Passage| {
@@ -75,6 +139,7 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
             other.target().contains(&it.host)
                 && (target.contains(&other.target()) || other.filter.stopped().contains(it.class))
         };
+        let customers = &siege.plans.at(it.epoch).customers;
         target.contains(&it.host)
             && customers.owner(it.host) == customers.covering(target)
             && !rivals.iter().any(|other| has_claim(other))
@@ -82,7 +147,8 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
     for (&epoch, recorded) in &curve.0 {
         // A rate of drops is that of the busiest span which ends in its second.
         let spanning = |is_meant: &dyn Fn(&Passage) -> bool| {
-            about(siege, epoch, is_meant).1.max(about(siege, epoch - 1, is_meant).1)
+            let most = siege.truth.busiest_span(epoch, is_meant).packets;
+            about(siege, epoch, is_meant).1.max(most + slack(most))
         };
         let is_counted = |it: &Passage| it.is_counted && it.dropped_by == Some(target) && !rule.is_alert();
         let figures = [
@@ -128,6 +194,17 @@ fn check_totals(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record,
         through(last - if head.ended_at.is_some() { 0 } else { 6 }),
         through(last + 1),
     );
+    // The drops at a change of hands may land next door.
+    let is_handed_over = head.ended_at != rule.ending.as_ref().map(|ending| ending.at);
+    let at_change = |epoch: Epoch| slack(siege.truth.busiest_span(epoch, is_counted).packets);
+    let (least, most) = match (is_handed_over, head.id != *rule.id()) {
+        (true, _) => (least.saturating_sub(at_change(last + 1)), through(last) + at_change(last + 1)),
+        (_, true) => {
+            let slack = at_change(head.began_at.epoch());
+            (least.saturating_sub(slack), most + slack)
+        }
+        _ => (least, most),
+    };
     outcome.require(
         "records: the drops are never too many, and whole or marked",
         dropped <= most && (dropped >= least || !head.is_complete()),

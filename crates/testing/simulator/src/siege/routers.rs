@@ -18,6 +18,7 @@ const RECORDS_A_DATAGRAM: usize = 30;
 /// What became of some packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Passage {
+    pub(crate) epoch: Epoch,
     pub(crate) host: IpAddr,
     pub(crate) class: Class,
     pub(crate) router: usize,
@@ -30,16 +31,32 @@ pub(crate) struct Passage {
 
 /// The traffic that really reached each edge in each second.
 #[derive(Default)]
-pub(crate) struct Truth(BTreeMap<Epoch, BTreeMap<Passage, Volume>>);
+pub(crate) struct Truth(BTreeMap<Epoch, BTreeMap<Passage, Lots>>);
+
+/// The millisecond of its second in which each came.
+type Lots = Vec<u16>;
 
 impl Truth {
+    /// The most in any one-second span that ends in a second.
+    pub(crate) fn busiest_span(&self, epoch: Epoch, is_meant: impl Fn(&Passage) -> bool) -> Volume {
+        let both = self.0.range(epoch - 1..=epoch).flat_map(|(_, second)| second);
+        let times = both
+            .filter(|(it, _)| is_meant(it))
+            .flat_map(|(it, lots)| lots.iter().map(move |ms| 1000 * (it.epoch - epoch) + i64::from(*ms)));
+        let mut times = Vec::from_iter(times);
+        times.sort_unstable();
+        let before = |end: i64| times.partition_point(|ms| *ms < end);
+        let most = (1..=1000).step_by(10).map(|end| before(end) - before(end - 1000)).max();
+        LOT.times(most.unwrap_or(0) as f64)
+    }
+
     pub(crate) fn sum(&self, epoch: Epoch, is_meant: impl Fn(&Passage) -> bool) -> Volume {
         self.0
             .get(&epoch)
             .into_iter()
             .flatten()
             .filter(|(it, _)| is_meant(it))
-            .map(|(_, volume)| *volume)
+            .map(|(_, lots)| LOT.times(lots.len() as f64))
             .sum()
     }
 }
@@ -81,8 +98,10 @@ impl Routers {
                 let is_counted = dropped_by.is_some()
                     && !matches!(kind, EdgeKind::Exports | EdgeKind::Hides)
                     && enforcers[router].is_some();
-                let passage = Passage { host, class, router, dropped_by, is_exported, is_counted };
-                *self.truth.0.entry(now.epoch()).or_default().entry(passage).or_default() += LOT;
+                let passage =
+                    Passage { epoch: now.epoch(), host, class, router, dropped_by, is_exported, is_counted };
+                let lots = self.truth.0.entry(now.epoch()).or_default().entry(passage).or_default();
+                lots.push((now.0 % 1000) as u16);
                 self.routers[router].passages.push(passage);
             }
         }

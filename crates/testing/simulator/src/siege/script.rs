@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use floodwall_fakes::{World, member};
 use floodwall_model::{
-    Action, Class, ClassLimit, ClassSet, Limit, Limits, NodeName, Plan, Policy, Protocol, Role, Row, Time,
+    Action, Class, ClassLimit, ClassSet, Limit, Limits, Member, NodeName, Plan, Policy, Protocol, Role, Row,
+    Time,
 };
 use ipnet::IpNet;
 use rand::Rng;
@@ -112,6 +113,10 @@ struct Stage<'a> {
     scene: u8,
 }
 
+/// The reload gives this customer's rows to [`BUYER`].
+const SELLER: &str = "seller";
+const BUYER: &str = "buyer";
+
 const END: f64 = 175.0;
 /// The first floods are over by this second, and troubles come after it.
 const LULL: f64 = 26.0;
@@ -208,9 +213,22 @@ impl Stage<'_> {
         let back = self.flood(0..64, Class::Udp, HOST_PPS, 14.0) + self.rng.random_range(59.5..62.5);
         self.send(0..64, Class::Udp, 4.0 * HOST_PPS, back..back + 6.0);
     }
+
+    /// A row changes hands in about second 33, before, during or after its flood.
+    fn sold_row(&mut self) {
+        let mut own = row(SELLER, self.prefix(0, 24), [HOST_PPS, 1e8, 1e8]);
+        own.alert_only = self.rng.random_bool(0.2);
+        self.rows.push(own);
+        let start = pick(self.rng, &[14.0, 14.0, 30.0]) + self.rng.random_range(0.0..4.0);
+        let (end, times) = (self.rng.random_range(start + 3.0..40.0), self.rng.random_range(2.2..4.0));
+        self.send(2..3, Class::Udp, times * HOST_PPS, start..end);
+        if self.rng.random_bool(0.5) {
+            self.pulse(2, Class::Udp);
+        }
+    }
 }
 
-fn troubles(rng: &mut StdRng, plan: &Plan) -> Vec<(Range<Time>, Trouble)> {
+fn troubles(rng: &mut StdRng, members: &[Member]) -> Vec<(Range<Time>, Trouble)> {
     let mut troubles = Vec::new();
     for _ in 0..pick(rng, &[0, 1, 1, 1, 2]) {
         let (start, router) = (rng.random_range(36.0..50.0), rng.random_range(0..ROUTERS));
@@ -224,7 +242,8 @@ fn troubles(rng: &mut StdRng, plan: &Plan) -> Vec<(Range<Time>, Trouble)> {
             6 => vec![Trouble::SilentRouter(router)],
             _ => {
                 troubles.push((at(LULL + 4.0)..at(END), Trouble::SilentRouter(router)));
-                plan.with_role(Role::Aggregator).map(|replica| Trouble::Down(replica.name.clone())).collect()
+                let replicas = members.iter().filter(|member| member.role == Role::Aggregator);
+                replicas.map(|replica| Trouble::Down(replica.name.clone())).collect()
             }
         };
         troubles.extend(drawn.into_iter().map(|trouble| (times.clone(), trouble)));
@@ -260,11 +279,19 @@ impl Script {
             ];
             pick(stage.rng, &scenes)(&mut stage);
         }
-        let Stage { rng, mut rows, dissolved, streams, mut orders, .. } = stage;
-        let shards = pick(rng, &[1, 1, 2]);
+        let shards = pick(stage.rng, &[1, 1, 2]);
         let named = |(role, count)| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
         let roles = [(Role::Controller, 3), (Role::Collector, COLLECTORS), (Role::Enforcer, ROUTERS)];
-        let members = roles.into_iter().flat_map(named).chain((0..shards).flat_map(replicas)).collect();
+        let members = Vec::from_iter(roles.into_iter().flat_map(named).chain((0..shards).flat_map(replicas)));
+        let troubles = troubles(stage.rng, &members);
+        if stage.rng.random_bool(0.08) {
+            edges[stage.rng.random_range(0..ROUTERS)] = Hides;
+        }
+        if stage.rng.random_bool(0.5) {
+            stage.scene = SCENES;
+            stage.sold_row();
+        }
+        let Stage { mut rows, dissolved, streams, mut orders, .. } = stage;
         let plan = Plan {
             version: 0,
             from: 0,
@@ -273,16 +300,13 @@ impl Script {
             members,
             policy: Policy::default(),
         };
-        if !dissolved.is_empty() {
+        if !dissolved.is_empty() || rows.iter().any(|row| row.customer == SELLER) {
             rows.retain(|row| !dissolved.contains(&row.prefix));
+            rows.iter_mut().filter(|row| row.customer == SELLER).for_each(|row| row.customer = BUYER.into());
             orders.push((
                 at(LULL + 1.0),
                 Order::Reload(Box::new(Plan { customers: rows.into(), ..plan.clone() })),
             ));
-        }
-        let troubles = troubles(rng, &plan);
-        if rng.random_bool(0.08) {
-            edges[rng.random_range(0..ROUTERS)] = Hides;
         }
         Self { troubles, plan, edges, streams, orders, end: at(END) }
     }
