@@ -20,6 +20,9 @@ which touched "most slices".
 What neither source settles is listed as `cannot tell`, with its reason, and is counted as no block. That is left only for a
 stricter limit, or for the time before the plan in force.
 
+On a large network, a subnet's light hosts share one counter, and its sum was tried as one host's peak. So 256 hosts of 2 kpps could preview
+as a block at 200 kpps. That doubt is at most a thousandth of all traffic, and a host that is over its limit by less is now `cannot tell` too.
+
 ## An attack that recurs, and an evening peak
 
 These two cannot be told apart. In one, a host gets 1 Mpps of plain UDP from a booter for ten minutes on three evenings. In the other, it
@@ -27,6 +30,7 @@ gets the same packets from its game's players. The peaks, the alerts and the rec
 the second needs three times the peak. Learning lets the flood through, and writing out a lower limit blocks the players.
 
 So neither is done. The row keeps its limits, a built-in one still only alerts, and the operator answers with `--own`. One case is
-still learned unasked: a row that has been over its limit in every slice in which it had traffic, and still is. It has no other
+still learned unasked: a row that has been over its limit in every slice, and still is. Idle slices did not count at first, so a long
+flood on an idle row was learned. It has no other
 traffic to learn from, and a busy cache looks like that in every first week. An attack that began before the cluster did, and
-outlasts the whole period, would be learned too.
+outlasts the whole period, would be learned too, so those rows are named.

@@ -136,7 +136,14 @@ impl History {
     /// Whether [`Self::sustained`] rests on alerts that may as well be attacks.
     pub(super) fn has_recurring_alerts(&self, slices: usize) -> bool {
         let slices = slices.saturating_sub(self.blocked_slices + self.unwatched_slices);
-        self.has_habit || (self.has_rested && 2 * self.alerted_slices > slices)
+        // A row has also rested while it was idle.
+        let has_rested = self.has_rested || self.alerted_slices < slices;
+        self.has_habit || (has_rested && 2 * self.alerted_slices > slices)
+    }
+
+    /// Whether it has been over a limit in every slice that counts.
+    pub(super) fn is_always_over(&self) -> bool {
+        !self.has_rested && self.alerted_slices > 0
     }
 
     pub(super) fn had_flood(&self) -> bool {

@@ -88,6 +88,7 @@ impl Period {
             }
             saved.slices.push(slice.start);
             let visit = move || {
+                reader.handle_total(peaks.iter().map(|peak| peak.prefix).sum());
                 let mut hosts = BTreeMap::<RowId, BySubject>::new();
                 for (row, peaks) in by_subject.rows.iter().filter(|_| !by_subject.is_lacking) {
                     reader
@@ -180,6 +181,8 @@ fn rows_with_exempt_traffic(Plan { customers, policy, .. }: &Plan) -> BTreeSet<R
 /// Takes in the saved peaks of each row, once for a slice.
 trait Reader: Send + 'static {
     fn customers(&self) -> &Customers;
+    /// Begins a slice, in no second of which all rows together had more than this.
+    fn handle_total(&mut self, _: Volume) {}
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
     /// Follows those with its busiest host in each set of classes, or in all together if no more was saved.
     fn handle_subjects(&mut self, _: RowId, _: &Range<Epoch>, _: Result<&BySubject, Volume>) {}

@@ -29,6 +29,7 @@ use crate::routes::{json, most};
 use crate::{Api, Error, schema};
 
 const MAY_BE_EXEMPT: &str = "it may be from trusted sources or to never-block addresses";
+const MAY_BE_NEIGHBOURS: &str = "the count of a light host may include its neighbours";
 const ALERT_ONLY: &str = "the row is alert-only";
 
 /// Files to try. One that is left out is as in the plan in force.
@@ -130,6 +131,11 @@ impl Finding {
     ) -> Self {
         let (customer, alert) = (row.customer.clone(), alert.map(String::from));
         Self { customer, target, level, peak, limit, alert, doubt: None, slices: 1, first: at, last: at }
+    }
+
+    /// Whether a host is over its limit only if the doubt in its count, a thousandth of all traffic, is its own.
+    fn rests_on_doubt(&self, total: Volume) -> bool {
+        self.level == Level::Host && self.limit.load(self.peak.less(total.times(0.001))) <= 1.0
     }
 
     fn under_policy(mut self, plan: &Plan) -> Self {

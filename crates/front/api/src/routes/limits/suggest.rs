@@ -278,7 +278,7 @@ impl Learner {
         most: usize,
     ) -> (Suggestions, RowEdits) {
         let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
-        let (idle, mut undecided) = (History::default(), BTreeSet::new());
+        let (idle, mut undecided, mut always_over) = (History::default(), BTreeSet::new(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
@@ -287,6 +287,8 @@ impl Learner {
             let is_undecided = history.has_recurring_alerts(saved.len()) && !is_vouched_for;
             let learned = learned.filter(|_| !is_undecided);
             undecided.extend(is_undecided.then_some(row.prefix));
+            let is_unasked = learned.is_some() && history.is_always_over() && !is_vouched_for;
+            always_over.extend(is_unasked.then_some(row.prefix));
             let sustained = learned.unwrap_or_default();
             let (customer, prefix) = (|| row.customer.clone(), row.prefix);
             let (mut cells, mut exceeds) = (Cells::new(), learned.is_none());
@@ -341,6 +343,9 @@ impl Learner {
         let unwatched = saved.iter().filter(|start| self.unwatched.contains(start)).count();
         let mut warnings = warnings(period, saved.len() - unwatched, unwatched);
         warnings.extend(not_raised_warning(&not_raised).into_iter().chain(habits_warning(&undecided)));
+        let why =
+            "an alert that fills the whole period is taken for its row's own traffic; make sure of that for";
+        warnings.extend(naming(why, &always_over));
         let suggestions = Suggestions {
             based_on: self.plan.version,
             from: saved[0],
@@ -479,6 +484,18 @@ mod tests {
             let period = Period { epochs: 0..end, slice_seconds: 60 };
             assert_eq!(is_learned(&period, std::slice::from_ref(&flood), &[]), expected, "{flood:?}");
         }
+    }
+
+    #[test]
+    fn a_lasting_flood_on_a_row_that_was_idle_before_it_is_not_learned() {
+        let period = Period { epochs: 0..600, slice_seconds: 60 };
+        let mut learner = learner("acme,10.0.0.0/16,200k", Policy::default());
+        learner.floods.insert(0, vec![(180..600, Flood::Lasting)]);
+        for slice in period.slices().skip(3) {
+            learner.handle_peaks(0, &slice, [Volume { packets: 1_000_000, bytes: 0 }; 3]);
+        }
+        let saved = Vec::from_iter(period.slices().map(|slice| slice.start));
+        assert!(learner.conclude(&period, &saved, TERMS, 9).0.proposals.is_empty());
     }
 
     #[test]

@@ -9,7 +9,7 @@ use floodwall_model::{BySubject, Class, ClassSet, Customers, Epoch, Level, RowId
 use ipnet::IpNet;
 
 use super::super::{Peaks, Period, Reader};
-use super::{Finding, MAY_BE_EXEMPT, Trial};
+use super::{Finding, MAY_BE_EXEMPT, MAY_BE_NEIGHBOURS, Trial};
 
 const MAY_BE_NARROWER: &str = "it may be the traffic of narrower targets that are blocked";
 const OF_ALL_PROTOCOLS: &str = "only the peak of all protocols together was saved";
@@ -21,13 +21,15 @@ type Kind = (RowId, Level, bool, bool);
 pub(super) struct Replay {
     trial: Arc<Trial>,
     unwatched: Unwatched,
+    /// That of the slice which is being read.
+    total: Volume,
     /// Each with the starts of its slices.
     found: BTreeMap<Kind, (Finding, BTreeSet<Epoch>)>,
 }
 
 impl Replay {
     pub(super) fn new(trial: Arc<Trial>, unwatched: Unwatched) -> Self {
-        Self { trial, unwatched, found: BTreeMap::new() }
+        Self { trial, unwatched, total: Volume::ZERO, found: BTreeMap::new() }
     }
 
     /// A doubt adds nothing to the same finding that is sure.
@@ -90,6 +92,7 @@ impl Replay {
             new = new.under_policy(&trial.plan);
         }
         let doubt = doubt.or(trial.with_exempt.contains(&id).then_some(MAY_BE_EXEMPT));
+        let doubt = doubt.or(new.rests_on_doubt(self.total).then_some(MAY_BE_NEIGHBOURS));
         let was_watched = || {
             (trial.in_force.version == 1 || trial.in_force.from <= slice.start)
                 && !self.unwatched.touches(slice)
@@ -103,6 +106,10 @@ impl Replay {
 impl Reader for Replay {
     fn customers(&self) -> &Customers {
         &self.trial.plan.customers
+    }
+
+    fn handle_total(&mut self, total: Volume) {
+        self.total = total;
     }
 
     fn handle_peaks(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Peaks) {
@@ -194,6 +201,20 @@ mod tests {
         let policy = Policy { trusted: vec!["192.0.2.9/32".parse().unwrap()], ..Policy::default() };
         for (in_force, expected) in [("100k,9M,", &[][..]), ("900k,9M,", &[(Level::Host, false)])] {
             let mut replay = replay("100k,9M,", in_force, &policy);
+            replay.handle_peaks(0, &(0..60), [packets(500_000); 3]);
+            assert_eq!(blocks(replay), expected);
+        }
+    }
+
+    #[test]
+    fn the_sum_of_a_subnets_light_hosts_is_no_hosts_block() {
+        for (in_force, total, expected) in [
+            ("900k,9M,", 1_000_000, &[(Level::Host, true)][..]),
+            ("900k,9M,", 9_000_000_000, &[(Level::Host, false)]),
+            ("100k,9M,", 9_000_000_000, &[]),
+        ] {
+            let mut replay = replay("100k,9M,", in_force, &Policy::default());
+            replay.handle_total(packets(total));
             replay.handle_peaks(0, &(0..60), [packets(500_000); 3]);
             assert_eq!(blocks(replay), expected);
         }

@@ -8,7 +8,7 @@ use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 
-use super::{Finding, MAY_BE_EXEMPT, Trial};
+use super::{Finding, MAY_BE_EXEMPT, MAY_BE_NEIGHBOURS, Trial};
 use crate::offload::offload;
 use crate::routes::network;
 use crate::traffic::{self, Breakdown, Report};
@@ -48,15 +48,16 @@ fn under_new_rows(rows: &[traffic::Row], plan: &Plan) -> Vec<traffic::Row> {
 /// The account's second of each target that has a rule or an alert.
 type Attacks = BTreeMap<IpNet, floodwall_account::Second>;
 
-/// Whether a finding from counts that may hold trusted sources stands. It is marked if nothing says.
-fn weigh(finding: &mut Finding, trial: &Trial, attacks: &Attacks) -> bool {
+/// Whether a finding from counts that may hold trusted sources or neighbours stands. It is marked if nothing says.
+fn weigh(finding: &mut Finding, may_be_neighbours: bool, trial: &Trial, attacks: &Attacks) -> bool {
     let Plan { customers, policy, .. } = &trial.plan;
     let is_trusting = policy.trusted.iter().any(|it| it.addr().is_ipv4() == finding.target.addr().is_ipv4());
     let sure = within(attacks, finding.target).map(|(_, second)| second.offered(ClassSet::ALL).least).sum();
-    if !is_trusting || finding.alert.is_some() || finding.limit.load(sure) > 1.0 {
+    let may_be_exempt = is_trusting && finding.alert.is_none();
+    if !(may_be_exempt || may_be_neighbours) || finding.limit.load(sure) > 1.0 {
         return true;
     }
-    finding.doubt = Some(MAY_BE_EXEMPT.into());
+    finding.doubt = Some(if may_be_exempt { MAY_BE_EXEMPT } else { MAY_BE_NEIGHBOURS }.into());
     let is_unread = within(attacks, finding.target).any(|(_, second)| !second.is_read());
     is_unread || !customers.row_around(finding.target).is_some_and(|row| trial.is_no_stricter(row))
 }
@@ -148,7 +149,9 @@ pub(super) async fn judge(
         let view = api.traffic.ask(traffic::Period::Window(epoch), &question).await;
         view.map(|view| Report::of_rows(view, api.traffic.now()))
     };
-    let Report { rows: hosts, missing, .. } = report_by(By::Host).await?;
+    let Report { rows: hosts, missing, total, .. } = report_by(By::Host).await?;
+    let exact =
+        BTreeSet::from_iter(hosts.iter().filter(|it| it.exact).filter_map(|it| network(&it.key).ok()));
     if !missing.is_empty() {
         warnings.push("the present second lacks some records, so more may be over a limit now".into());
     }
@@ -200,7 +203,10 @@ pub(super) async fn judge(
         Some(Finding { target: *subnet, ..finding }.under_policy(plan))
     }));
     found.extend(by_protocol);
-    found.retain_mut(|finding| weigh(finding, trial, &attacks));
+    found.retain_mut(|finding| {
+        let may_be_neighbours = !exact.contains(&finding.target) && finding.rests_on_doubt(total.volume());
+        weigh(finding, may_be_neighbours, trial, &attacks)
+    });
     Ok(found)
 }
 
