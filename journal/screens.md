@@ -20,6 +20,20 @@ is noisy in a large network, and the alternative is to guess.
 `top` showed the latest second, which is nearly always open and reads low. Marking it `≥` would have made the mark meaningless, so for people it now
 shows the newest settled second, as the page does.
 
+## Which second is the present
+
+The page showed the newest settled second, or any open one with 1.25 times its total. That one rule was wrong in three ways. A small customer's
+flood did not move the total, so behind 30 s caches it showed after it had ended. One of sixty open seconds of a thin customer was often over by
+chance, so the figures jumped to and fro. And without a shard's majority nothing settles, so an old figure stayed.
+
+| option | outcome |
+| --- | --- |
+| Always show a second that is two seconds old. | Behind flow caches every figure would be a lower bound near zero. |
+| Switch the whole table to an open second once any row has risen. | Every other row would collapse for as long as any flood goes on. |
+| Keep the settled second, and replace only the rows that have risen, each with its age. | Chosen. A rise must also be six standard deviations of the sampling. A second that lacks its shard's majority counts as settled, with `≥`. |
+
+A second with no count had two meanings, a fault and nothing to count, and the page took both for a fault. The answer now says which.
+
 ## The tests
 
 The 23 new browser tests each check the page, and where it applies the command line and the API. All 23 fail against 0.3.0. Some cover two or three

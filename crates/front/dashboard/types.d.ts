@@ -3,7 +3,8 @@
 type Volume = { packets: number; bytes: number };
 type Count = Volume & { records: number };
 type Share = Volume & { key: string };
-type Row = Count & { key: string; exact?: boolean };
+/** `epoch` is set on one that is from a later second than the rest of its table. */
+type Row = Count & { key: string; exact?: boolean; epoch?: number };
 type Rate = { pps: number | null; bps: number | null };
 type Status = "open" | "complete" | "partial";
 type Missing = { kind: string; name: string; reason: string };
@@ -19,6 +20,8 @@ type Point = {
   exact?: boolean;
   /** For a step of saved minutes, the seconds that its count is of. */
   seconds?: number;
+  /** Why there is no count, if no fault is the cause. */
+  uncounted?: string;
 };
 type Usage = {
   minutes: number;
@@ -91,6 +94,7 @@ type Rule = {
   ended_at: number | null;
   ended_because: string | null;
   live: null | {
+    attack_id: string;
     limit: Rate | null;
     seen: Volume | null;
     seen_complete: boolean;

@@ -26,6 +26,8 @@ pub struct NodeHealth {
     pub up: bool,
     /// When it last came up or went down.
     pub since: Time,
+    /// This controller has never seen it down, so it is up since its own start.
+    is_first_contact: bool,
     /// It is up, and its `/healthz` says that it serves.
     pub ready: bool,
     /// The version of the newest plan that it holds.
@@ -65,16 +67,18 @@ impl Roster {
     }
 
     fn handle_up(&self, name: &NodeName, since: Time) {
+        let mut nodes = self.0.lock().unwrap();
         let node = NodeHealth {
             up: true,
             since,
+            is_first_contact: !nodes.contains_key(name),
             ready: false,
             plan: None,
             seen: Seen::default(),
             clock_error_ms: 0,
             detail: "{}".into(),
         };
-        self.0.lock().unwrap().insert(name.clone(), node);
+        nodes.insert(name.clone(), node);
     }
 
     fn handle_health(&self, name: &str, health: Health) {
@@ -312,6 +316,12 @@ impl Downlink {
         }
         self.env.net.send(&from.name, &Message::FromController(FromController::Pong(pong)));
         self.note_wall_clock(&from.name, ping.wall);
+        let started_at = self.env.clock.now().plus_ms(-(ping.running / 1000));
+        self.roster.change(&from.name, |node| {
+            if node.is_first_contact && node.since.ms_since(started_at).unsigned_abs() > 1000 {
+                node.since = started_at;
+            }
+        });
     }
 
     fn note_wall_clock(&self, name: &str, wall_us: i64) {

@@ -30,6 +30,7 @@ pub(crate) struct Reporter {
     monitor: Monitor,
     /// The connected controllers, and how many hurried pings each is still due.
     controllers: BTreeMap<NodeName, u8>,
+    started: Instant,
     next_round: Instant,
     timer: Pin<Box<Sleep>>,
     health: Health,
@@ -47,6 +48,7 @@ impl Reporter {
             clock: env.clock.clone(),
             monitor: env.monitor.clone(),
             controllers: BTreeMap::new(),
+            started: env.clock.instant(),
             next_round: env.clock.instant(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             health: Health { ready: false, plan: None, seen: Seen::default(), detail: env.monitor.detail() },
@@ -123,7 +125,13 @@ impl Reporter {
     fn ping(&self) -> Message {
         let sent = self.clock.instant().0;
         let believed = sent.saturating_add(self.clock.offset_us());
-        let ping = Ping { sent, wall: self.clock.wall_us(), believed, synced: self.has_had_true_time };
+        let ping = Ping {
+            sent,
+            wall: self.clock.wall_us(),
+            believed,
+            synced: self.has_had_true_time,
+            running: sent - self.started.0,
+        };
         Message::ToController(ToController::Ping(ping))
     }
 }

@@ -61,6 +61,8 @@ pub struct Ping {
     pub believed: i64,
     /// It has that from controllers that knew it, and not from a guess or its own wall clock.
     pub synced: bool,
+    /// For how long its process has run.
+    pub running: i64,
 }
 
 /// Times are microseconds.

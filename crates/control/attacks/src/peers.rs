@@ -114,6 +114,11 @@ impl Attacks {
         Present::of(rule, plans.at(now), &self.controller.account(), now)
     }
 
+    /// The id of the record that a rule or an alert adds to now. It is another for each owner of its target.
+    pub fn record_of(&self, rule: &Rule) -> floodwall_model::RuleId {
+        self.recorder().going_on(rule).unwrap_or_else(|| rule.id().clone())
+    }
+
     /// An attack's busiest second, from this controller's record alone, so that no peer is waited for.
     pub async fn peak(&self, id: &str) -> Option<Volume> {
         let records = self.ask(self.controller.name(), Question::Get(id.into(), Steps::default())).await?;

@@ -160,6 +160,12 @@ impl Recorder {
         on_target.any(|open| open.attack.id == head.id && open.attack.began_at == head.began_at)
     }
 
+    /// The attack for which a rule or an alert stands now.
+    pub(crate) fn going_on(&self, rule: &Rule) -> Option<RuleId> {
+        let mut on_target = self.open.get(&rule.target())?.iter().map(|open| &open.attack);
+        on_target.find(|it| it.rule == *rule.id() && it.ended_at.is_none()).map(|it| it.id.clone())
+    }
+
     /// Takes some of the attacks that have begun, changed or ended. Returns whether it now has them all.
     pub(crate) fn follow(&mut self, ledger: &Ledger, now: Time) -> bool {
         let changed = Vec::from_iter(ledger.attacks().changed_after(self.serial).take(BATCH));

@@ -58,8 +58,10 @@ pub fn network_in(text: &str) -> Option<IpNet> {
 pub fn is_found_by(text: &str, customer: &str, target: IpNet) -> bool {
     text.is_empty()
         || customer.to_lowercase().contains(text)
-        || target.to_string().contains(text)
-        || network_in(text).is_some_and(|network| network.contains(&target) || target.contains(&network))
+        || match network_in(text) {
+            Some(network) => network.contains(&target) || target.contains(&network),
+            None => target.to_string().contains(text),
+        }
 }
 
 #[cfg(test)]
@@ -75,6 +77,6 @@ mod tests {
         for text in ["[2001:db8:100::7]", "[2001:db8:100::7]:443"] {
             assert!(finds(text, "2001:db8:100::/48"), "{text}");
         }
-        assert!(!finds("198.18.43.77", "198.18.42.0/24"));
+        assert!(!finds("198.18.43.77", "198.18.42.0/24") && !finds("198.18.0.1", "198.18.0.10/32"));
     }
 }

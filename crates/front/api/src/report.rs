@@ -97,7 +97,8 @@ fn response(record: &Record) -> String {
             format!("drop this traffic at each edge, and let the rest of it through: {matches}"),
         ),
     };
-    let outcome = match (rule.installed_at, record.edges.is_empty()) {
+    let outcome = match (rule.installed_at, record.attack.totals.dropped.unwrap_or_default() == Volume::ZERO)
+    {
         (Some(_), _) if rule.simulated == Some(Simulated::All) => format!("A rule was made to {meant}."),
         (Some(_), _) => done,
         (None, false) => format!("A rule was made to {meant}. Only some edges are known to have applied it."),
@@ -160,6 +161,9 @@ pub fn render(record: &Record, now: Time) -> String {
                         @match totals.flood_from.zip(totals.lasted("at least ")) {
                             Some((from, lasted)) => { (lasted) ", from " (moment(Time::start_of(from))) }
                             None => "no second was measured over the limit",
+                        }
+                        @if totals.flood_seconds_at_most.is_some() {
+                            br; "The edges counted traffic under different limits together, so the last second over one is not known."
                         }
                     }
                     dt { "Response" }

@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { si } from "../web/format.js";
+import { duration, si } from "../web/format.js";
 import { subnetOf } from "../web/scope.js";
-import { Palette, current, explain, rest, trend } from "../web/series.js";
+import { Palette, current, explain, rest, trend, withSurges } from "../web/series.js";
 
 /** @param {Record<string, number>} packets @param {Status} status @returns {Point} */
 function point(packets, status = "complete", total = 100) {
@@ -48,13 +48,60 @@ test("a newcomer takes the lightest key's colour, and the others keep theirs", (
   assert.deepEqual(colors("abcdeg"), before);
 });
 
-test("figures come from the newest settled second, unless an open one already holds clearly more", () => {
-  const [settled, empty, half, surge] = [point({}), ...[0, 55, 300].map((total) => point({}, "open", total))];
+/** Each second's packets by key, in samples of one packet. Only the first is settled. @param {Record<string, number>[]} all */
+function seconds(...all) {
+  const points = all.map((packets, epoch) => {
+    const rows = Object.entries(packets).map(([key, packets]) => ({
+      key,
+      packets,
+      bytes: 0,
+      records: packets,
+    }));
+    const total = rows.reduce((sum, row) => sum + row.packets, 0);
+    const count = { packets: total, bytes: 0, records: total };
+    return { ...point({}, epoch ? "open" : "complete"), epoch, rows, count };
+  });
+  return { from: 0, step: 1, points };
+}
+
+test("figures come from the newest settled second", () => {
+  const [settled, empty, half] = [point({}), ...[0, 55].map((total) => point({}, "open", total))];
   assert.equal(current(span(point({}), settled, half, empty)), settled);
   assert.equal(current(span(settled, half, empty, empty, empty, undefined)), settled);
-  assert.equal(current(span(settled, half, surge, empty)), surge);
   assert.equal(current(span(half, empty, undefined)), half);
   assert.equal(current(span(undefined)), undefined);
+});
+
+test("an open second that already holds clearly more replaces the settled one's total", () => {
+  const all = seconds({ a: 100 }, { a: 55 }, { a: 300 }, { a: 0 });
+  assert.equal(withSurges(all, all.points[0]).surge?.epoch, 2);
+});
+
+test("a row that has risen shows its newest full second, though the total waits for slow routers", () => {
+  const all = seconds({ big: 2000, usual: 20 }, { small: 2400, usual: 22 }, { small: 1800 }, { small: 300 });
+  const { surge, rows } = withSurges(all, all.points[0]);
+  const shown = rows.map(({ key, packets, epoch }) => [key, packets, epoch]);
+  assert.deepEqual(
+    [surge, shown],
+    [
+      undefined,
+      [
+        ["big", 2000, undefined],
+        ["small", 1800, 2],
+        ["usual", 20, undefined],
+      ],
+    ],
+  );
+});
+
+test("chance is no surge", () => {
+  const all = seconds({ a: 35 }, ...[50, 72, 41, 66, 78].map((a) => ({ a })));
+  assert.deepEqual(withSurges(all, all.points[0]), { surge: undefined, rows: all.points[0].rows });
+});
+
+test("a duration is rounded to its nearest unit", () => {
+  const shown = [1900, 119_600, 3_599_600, 7_190_000, 255_000_000].map(duration);
+  assert.deepEqual(shown, ["2 s", "2 min", "1 h 0 min", "2 h 0 min", "2 days 23 h"]);
 });
 
 test("a complete second does not claim the routers that have been given up", () => {

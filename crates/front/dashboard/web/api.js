@@ -41,6 +41,18 @@ export async function call(method, path, query = {}, body) {
   return (await send(path, query, { method, signal, body: body && JSON.stringify(body) })).json();
 }
 
+/** @param {string} candidate a token */
+export async function isAccepted(candidate) {
+  const request = {
+    headers: { authorization: `Bearer ${candidate}` },
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  };
+  return fetch("api/v1/whoami", request).then(
+    ({ ok }) => ok,
+    () => false,
+  );
+}
+
 /** @param {unknown} error */
 export function describe(error) {
   return error instanceof Refusal ? error.message : "the controller did not answer";

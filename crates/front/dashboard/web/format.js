@@ -49,12 +49,11 @@ export function percent(share) {
 
 /** @param {number} ms */
 export function duration(ms) {
-  const seconds = Math.floor(Math.abs(ms) / 1000);
-  const [minutes, hours] = [Math.floor(seconds / 60), Math.floor(seconds / 3600)];
+  const [seconds, minutes, hours] = [1000, 60_000, 3_600_000].map((unit) => Math.round(Math.abs(ms) / unit));
   if (seconds < 120) return `${seconds} s`;
-  if (minutes < 60) return `${minutes} min${seconds % 60 ? ` ${seconds % 60} s` : ""}`;
-  return hours < 48
-    ? `${hours} h ${minutes % 60} min`
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min${seconds % 60 ? ` ${seconds % 60} s` : ""}`;
+  return minutes < 48 * 60
+    ? `${Math.floor(minutes / 60)} h ${minutes % 60} min`
     : `${Math.floor(hours / 24)} days${hours % 24 ? ` ${hours % 24} h` : ""}`;
 }
 

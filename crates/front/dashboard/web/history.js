@@ -27,12 +27,12 @@ export async function minutes(subject, from, to, step) {
 export async function marks(scope, from, to) {
   /** @type {Attacks} */
   const { attacks, next } = await call("GET", "attacks", { ...scope, from, to, limit: MOST_MARKS });
-  const all = attacks.map(({ id, target: network, origin, detected_at, totals }) => {
+  const all = attacks.map(({ id, target: network, origin, detected_at, totals, answers }) => {
     const start = totals.flood_from ?? Math.floor(detected_at / 1000);
     return {
       from: start,
       to: start + (totals.flood_seconds ?? 1),
-      label: `${origin === "alert" ? "Flood, not blocked," : "Rule"} on ${target(network)}`,
+      label: `${origin !== "alert" ? "Rule" : answers.length > 0 ? "Flood, under a wider rule," : "Flood, not blocked,"} on ${target(network)}`,
       peak: totals.peak,
       href: link("attack", { id }),
     };

@@ -42,6 +42,8 @@ class Live {
   #watchedSince = 0;
   #heardAt = 0;
   #filledFrom = Infinity;
+  /** The newest second of the traffic that has no count though nothing is wrong. @type {Point | undefined} */
+  #uncounted;
   #clock = { server: Date.now(), steady: performance.now(), wall: Date.now() };
   #helloTookMs = 0;
   #stop = new AbortController();
@@ -72,6 +74,13 @@ class Live {
     return this.#filledFrom > this.now() / 1000 - KEPT_SECONDS + 5;
   }
 
+  /** Why the view's traffic is not counted now, if it is not. */
+  get uncounted() {
+    const newest = this.#uncounted;
+    const isCounted = [...this.seconds.traffic.keys()].some((epoch) => epoch >= (newest?.epoch ?? 0) - 2);
+    return isCounted ? undefined : newest?.uncounted;
+  }
+
   get isSilent() {
     return this.errors.has("stream") || performance.now() - this.#heardAt > SILENCE_MS;
   }
@@ -95,7 +104,7 @@ class Live {
 
   /** The time since the second ended that the figures of traffic describe. Late routers make it more than `ageMs`. */
   figureAgeMs() {
-    const point = current(this.span("traffic"));
+    const point = !this.uncounted && current(this.span("traffic"));
     return Math.max(this.ageMs(), point ? this.now() - 1000 * (point.epoch + 1) : 0);
   }
 
@@ -108,7 +117,7 @@ class Live {
       this.#wanted = JSON.stringify(parameters);
       this.#watchedSince = performance.now();
       [this.latest, this.refusal] = [{}, ""];
-      this.#filledFrom = Infinity;
+      [this.#filledFrom, this.#uncounted] = [Infinity, undefined];
       Object.values(this.seconds).forEach((points) => points.clear());
       for (const topic of topics) [this.#asOf, this.errors].forEach((known) => known.delete(topic));
     }
@@ -207,8 +216,9 @@ class Live {
   #handleSecond(topic, point) {
     const [points, end] = [this.seconds[topic], (point.epoch + 1) * 1000];
     if (topic === "traffic") this.#filledFrom = Math.min(this.#filledFrom, point.epoch);
-    if (point.status === null) return;
-    points.set(point.epoch, point);
+    if (point.status !== null) points.set(point.epoch, point);
+    else if (!point.uncounted) return;
+    else if (topic === "traffic" && point.epoch > (this.#uncounted?.epoch ?? 0)) this.#uncounted = point;
     for (const epoch of points.keys()) if (epoch < point.epoch - KEPT_SECONDS) points.delete(epoch);
     if (end > (this.#asOf.get(topic) ?? 0)) {
       this.#asOf.set(topic, end);

@@ -1,6 +1,6 @@
 // Signs in, opens the view that the address names, and redraws it when there is news.
 
-import { token } from "./api.js";
+import { isAccepted, token } from "./api.js";
 import { byId } from "./dom.js";
 import { live } from "./live.js";
 import { current, takeToken } from "./route.js";
@@ -30,10 +30,20 @@ let view;
 /** @type {string | null} */
 let openedWith = null;
 let [drawnAt, isDrawDue] = [0, false];
+let notice = "";
+
+/** All tabs share one token, so a link's replaces it only if it works. */
+async function follow() {
+  const [given, held] = [takeToken(), token.get()];
+  const isRefused = given && held && given !== held && !(await isAccepted(given));
+  if (given && !isRefused) token.set(given);
+  notice = isRefused
+    ? "The controller did not accept this link's token, so you are signed in as before."
+    : "";
+  open();
+}
 
 function open() {
-  const given = takeToken();
-  if (given) token.set(given);
   const { path, query } = current();
   if (token.get() !== openedWith) document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   openedWith = token.get();
@@ -55,7 +65,7 @@ function connect() {
 function draw() {
   [drawnAt, isDrawDue] = [performance.now(), false];
   if (!view) return;
-  drawFrame(view.title);
+  drawFrame(view.title, notice);
   view.element.hidden = !!live.refusal;
   view.draw();
 }
@@ -77,7 +87,7 @@ byId("sign-in").onsubmit = (event) => {
 byId("sign-out").onclick = () => signOut("");
 byId("block").onclick = () => askToBlock(current().query.within ?? "");
 addEventListener("unauthorized", () => view && signOut("The controller did not accept the token."));
-addEventListener("hashchange", open);
+addEventListener("hashchange", follow);
 // Another tab has signed in or out.
 addEventListener("storage", () => token.get() !== openedWith && open());
 document.addEventListener("visibilitychange", connect);
@@ -87,10 +97,10 @@ addEventListener("news", () => {
 });
 setInterval(() => {
   if (performance.now() - drawnAt > 1000) draw();
-  else if (view) drawFrame(view.title);
+  else if (view) drawFrame(view.title, notice);
 }, CHECK_MS);
 
 // Only charts are painted in the theme's colours, and settings hold what cannot be fetched again.
 startThemes(() => current().path === "settings" || open());
 startSearch();
-open();
+follow();

@@ -3,8 +3,10 @@
 export const PROTOCOLS = ["tcp", "udp", "icmp", "gre", "esp", "other"];
 export const COLORS = PROTOCOLS.map((_, index) => `var(--series-${index})`);
 export const REST_COLOR = "var(--series-rest)";
-/** An open second with this many times the traffic of the last settled one is news, and not chance. */
-const SURGE = 1.25;
+/** An open second is news if it has this many times the traffic of the settled one, and so many standard deviations more. */
+const [SURGE, DEVIATIONS] = [1.25, 6];
+/** @type {Count} */
+const NOTHING = { records: 0, packets: 0, bytes: 0 };
 
 /**
  * A run of seconds or minutes. `points[i]` starts at `from + i * step`, and is undefined in a gap.
@@ -25,17 +27,56 @@ export function span(points, from, to, step) {
 
 /**
  * The point that figures and tables describe. An open second is still filling, and may hold next to nothing, so it
- * is the newest settled one, however old. An open one is better only if it already holds clearly more.
+ * is the newest settled one, however old. While a shard lacks its majority none will settle, so it is the newest that
+ * has had time to fill.
  * @param {Span} span
  */
 export function current({ points }) {
   const known = points.filter((point) => point !== undefined);
-  const last = known.findLastIndex((point) => point.status !== "open");
-  const packets = (/** @type {Point} */ point) => point.count?.packets ?? 0;
-  const open = known.slice(last + 1);
-  const fullest = Math.max(0, ...open.map(packets));
-  if (last >= 0 && fullest <= SURGE * packets(known[last])) return known[last];
-  return open.findLast((point) => SURGE * packets(point) >= fullest);
+  /** @param {Point | undefined} point */
+  const isStranded = (point) =>
+    point?.status === "open" && point.missing.some(({ kind }) => kind === "shard");
+  const last = known.findLastIndex((point) => point.status !== "open" || isStranded(point));
+  if (last >= 0) return known[isStranded(known[last]) && isStranded(known[last - 1]) ? last - 1 : last];
+  const fullest = Math.max(0, ...known.map((point) => point.count?.packets ?? 0));
+  return known.findLast((point) => SURGE * (point.count?.packets ?? 0) >= fullest);
+}
+
+/**
+ * The latest of some seconds' counts that is more than chance makes of the usual one. The very last may be half filled.
+ * @template {Count & { epoch: number }} T @param {T[]} counts @param {Count} usual
+ */
+function surgeIn(counts, usual) {
+  const grain = (/** @type {Count} */ count) => (count.records ? count.packets / count.records : Infinity);
+  const risen = counts.filter((count) => {
+    const variance = (count.packets + usual.packets) * Math.min(grain(count), grain(usual));
+    return count.packets > Math.max(SURGE * usual.packets, usual.packets + DEVIATIONS * Math.sqrt(variance));
+  });
+  const [before, last] = [risen.at(-2), risen.at(-1)];
+  return last && before?.epoch === last.epoch - 1 && before.packets > SURGE * last.packets ? before : last;
+}
+
+/**
+ * A point's total and rows, each replaced by a later second's if that already holds clearly more. So a flood through a
+ * prompt router shows at once beside the figures that wait for the slow ones. What is replaced has its own `epoch`.
+ * @param {Span} span @param {Point} base @returns {{ surge?: Count & { epoch: number }, rows: Row[] }}
+ */
+export function withSurges({ points }, base) {
+  const later = points.filter((point) => point !== undefined).filter(({ epoch }) => epoch > base.epoch);
+  const [total, listed] = [base.count ?? NOTHING, base.rows ?? []];
+  const rows = new Map(listed.map((row) => [row.key, row]));
+  // A key that is not listed had no more than the lightest that is, nor than the listed ones leave.
+  const left = listed.reduce((sum, row) => sum - row.packets, total.packets);
+  const unlisted = { ...NOTHING, packets: Math.max(0, Math.min(left, ...listed.map((row) => row.packets))) };
+  const byKey = /** @type {Map<string, (Row & { epoch: number })[]>} */ (new Map());
+  for (const { epoch, rows } of later)
+    for (const row of rows ?? []) byKey.set(row.key, [...(byKey.get(row.key) ?? []), { ...row, epoch }]);
+  for (const [key, counts] of byKey) {
+    const surge = surgeIn(counts, rows.get(key) ?? unlisted);
+    if (surge) rows.set(key, surge);
+  }
+  const totals = later.map(({ count, epoch }) => ({ ...(count ?? NOTHING), epoch }));
+  return { surge: surgeIn(totals, total), rows: [...rows.values()].sort((a, b) => b.packets - a.packets) };
 }
 
 /**

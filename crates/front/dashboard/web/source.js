@@ -5,11 +5,14 @@ import { duration, target } from "./format.js";
 import { MOST_MARKS, marks, minuteOf, minutes, stepFor } from "./history.js";
 import { KEPT_SECONDS, live } from "./live.js";
 import { epochOf } from "./route.js";
-import { current, span } from "./series.js";
+import { current, span, withSurges } from "./series.js";
 
 /** @import { Scope } from "./scope.js" */
 /** @import { Span } from "./series.js" */
-/** The second or minute that the tables describe. @typedef {{ step: number, point?: Point, protocols: Row[], error?: string }} Moment */
+/**
+ * The second or minute that the tables describe. `surge` is a later second's total, if that is already clearly more.
+ * @typedef {{ step: number, point?: Point, surge?: Count & { epoch: number }, protocols: Row[], isPushed?: boolean, error?: string }} Moment
+ */
 
 const DAY = 86_400;
 export const RANGES = new Map([
@@ -145,11 +148,21 @@ export class Source {
   moment() {
     if (this.isLive && this.scope.isUnowned)
       return { step: 1, protocols: [], error: "It is no customer's, so its traffic is not counted." };
+    const isPresent = this.isLive && this.at === undefined;
+    if (isPresent && live.uncounted) return { step: 1, protocols: [], error: live.uncounted };
     const epoch =
       this.at ?? (this.isLive ? current(this.span())?.epoch : this.history()?.summary?.last_minute);
     if (epoch === undefined) return { step: 1, protocols: [], error: this.isLive ? "" : this.#whyNoMinute() };
     const pushed = live.seconds.traffic.get(epoch);
-    if (pushed) return { step: 1, point: pushed, protocols: protocolsOf(pushed) };
+    if (pushed) {
+      const moment = { step: 1, point: pushed, protocols: protocolsOf(pushed), isPushed: true };
+      if (!isPresent) return moment;
+      const { surge, rows } = withSurges(this.span(), pushed);
+      const byProtocol = live.seconds.protocols.get(epoch);
+      if (byProtocol?.rows === moment.protocols)
+        moment.protocols = withSurges(live.span("protocols"), byProtocol).rows;
+      return { ...moment, point: { ...pushed, rows }, surge };
+    }
     if (this.#fetched?.epoch !== epoch)
       this.#fetched = { epoch, answer: new Answer(() => this.#loadMoment(epoch), HISTORY_LIFE_MS) };
     return this.#fetched.answer.value ?? { step: 1, protocols: [], error: this.#fetched.answer.error };

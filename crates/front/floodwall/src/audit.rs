@@ -18,7 +18,7 @@ pub(crate) struct Args {
     /// Only this action, such as block, withdraw, pause or reload
     #[arg(long)]
     action: Option<String>,
-    /// Only entries whose subject or comment holds this text
+    /// Only entries that hold this text, overlap this address or network, or are on this customer's addresses
     #[arg(long, value_name = "TEXT")]
     search: Option<String>,
     /// Only from this time on: a Unix second, a time such as 2027-01-05T12:00Z, or how long ago

@@ -15,6 +15,8 @@ use crate::units::{self, scaled};
 
 /// How long windows are kept.
 const KEPT_SECONDS: i64 = 120;
+/// With prompt routers, a second settles within this many more.
+const PROMPT_SECONDS: i64 = 3;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -68,16 +70,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let client = args.cluster.connect()?;
     let first = fetch(&client, &args)?;
     if args.cluster.json {
-        return output::json(&first);
+        return output::json(&first[0]);
     }
     if args.once || args.at.is_some() || !stdout().is_terminal() {
-        return show(&first, &args);
+        return show_all(&first, &args);
     }
     let mut report = Ok(first);
     loop {
         print!("{CLEAR_SCREEN}");
         match report {
-            Ok(report) => show(&report, &args)?,
+            Ok(reports) => show_all(&reports, &args)?,
             Err(error) => output::line(format!("STALE: {error:#}"))?,
         }
         std::thread::sleep(Duration::from_secs(1));
@@ -85,12 +87,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
-fn fetch(client: &Client, args: &Args) -> Result<Report> {
+/// Behind late routers, a settled second is followed by what the prompt ones have exported of a recent one.
+fn fetch(client: &Client, args: &Args) -> Result<Vec<Report>> {
     let window =
         |epoch: String| client.get::<Report>(args.filters.route(format!("windows/{epoch}"), args.limit));
     let latest = window(args.at.map_or("latest".into(), |epoch| epoch.to_string()))?;
-    let is_for_people = args.at.is_none() && !args.cluster.json;
-    Ok(if is_for_people { settled(latest, |epoch| window(epoch.to_string()).ok()) } else { latest })
+    if args.at.is_some() || args.cluster.json {
+        return Ok(vec![latest]);
+    }
+    let recent = latest.epoch - 1;
+    let settled = settled(latest, |epoch| window(epoch.to_string()).ok());
+    let recent = (settled.epoch < recent - PROMPT_SECONDS).then(|| window(recent.to_string()).ok());
+    Ok([Some(settled), recent.flatten()].into_iter().flatten().collect())
 }
 
 /// An open second reads low, so this is the newest that has settled or is known to lack something, if any is kept.
@@ -106,8 +114,16 @@ fn settled(latest: Report, window: impl Fn(Epoch) -> Option<Report>) -> Report {
     settled.map_or(latest, |settled| Report { stale: false, ..settled })
 }
 
+fn show_all(reports: &[Report], args: &Args) -> Result<()> {
+    show(&reports[0], args)?;
+    reports[1..].iter().try_for_each(|recent| {
+        output::line("\nSome routers export late. The others have exported this of a newer second:")?;
+        show(recent, args)
+    })
+}
+
 /// An open second is still filling, so only a complete one's figures are more than lower bounds.
-fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &Args) -> Result<()> {
+fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, at, .. }: &Args) -> Result<()> {
     let is_complete = units::name(report.status) == "complete";
     output::line(format!(
         "{}  {}{}  {:.1} s old{}  total {}",
@@ -115,7 +131,7 @@ fn show(report: &Report, &Args { filters: Filters { ref by, .. }, limit, .. }: &
         units::name(report.status),
         if report.revised { ", revised" } else { "" },
         report.age_ms as f64 / 1000.0,
-        if report.stale { ", STALE" } else { "" },
+        if report.stale && at.is_none() { ", STALE" } else { "" },
         units::bounded(Some(report.total.volume()), is_complete, units::traffic),
     ))?;
     for missing in &report.missing {

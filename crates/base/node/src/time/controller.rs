@@ -247,7 +247,7 @@ mod tests {
         let mut true_time = ControllerTime::new("a".into(), Instant(0));
         true_time.set_controllers(["b", "c"].map(NodeName::from).into_iter());
         let mut offset_after = |sent_ms: i64, read_ms: i64| {
-            let ping = Ping { sent: 0, wall: 0, believed: sent_ms * 1000, synced: true };
+            let ping = Ping { sent: 0, wall: 0, believed: sent_ms * 1000, synced: true, running: 0 };
             true_time.handle_ping(&"node".into(), &ping, Instant(read_ms * 1000));
             true_time.offset(0, Instant(read_ms * 1000))
         };

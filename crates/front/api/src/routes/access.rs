@@ -3,11 +3,13 @@
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use floodwall_controller::{Actor, Deed};
-use floodwall_model::{Epoch, Privilege, Time};
+use floodwall_attacks::network_in;
+use floodwall_controller::{Actor, Deed, Entry};
+use floodwall_model::{Customers, Epoch, Privilege, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::rules::overlap;
 use super::{json, most};
 use crate::auth::{FOLDER_NAMES, NAMED_PREFIX};
 use crate::{Api, Error};
@@ -132,11 +134,12 @@ fn refuse_folder_name(name: &str) -> Result<(), Error> {
 
 #[derive(Deserialize, IntoParams)]
 pub(super) struct AuditQuery {
-    /// Only what the token with this name did.
+    /// Only what the token with this name did, in any letter case.
     by: Option<String>,
     /// Only this action, such as `block`, `withdraw`, `pause` or `reload`.
     action: Option<String>,
-    /// Only entries whose action, subject or comment holds this text, in any letter case.
+    /// Only entries whose action, subject or comment holds this text, in any letter case. An address or a network finds
+    /// those that overlap it, and a customer's name also finds those on the addresses that it has now.
     q: Option<String>,
     /// Only entries from this Unix second on.
     from: Option<Epoch>,
@@ -152,7 +155,7 @@ pub(super) struct AuditQuery {
 pub struct Audit {
     /// Each has `number`, `at`, `by`, `action`, `subject` and `comment`.
     #[schema(value_type = Vec<Object>)]
-    pub entries: Vec<std::sync::Arc<floodwall_controller::Entry>>,
+    pub entries: Vec<std::sync::Arc<Entry>>,
     /// More entries match than the limit let through.
     pub more: bool,
 }
@@ -165,20 +168,34 @@ pub(super) async fn audit(
 ) -> Result<Json<Audit>, Error> {
     api.controller.catch_up().await?;
     let all = api.controller.access(floodwall_controller::Access::log);
-    Ok(Json(crate::offload::offload(move || search(all, query)).await))
+    let plan = api.plan()?;
+    Ok(Json(crate::offload::offload(move || search(all, query, &plan.customers)).await))
+}
+
+/// Whether a text in lower case finds an entry.
+fn finds(text: &str, entry: &Entry, customers: &Customers) -> bool {
+    let words = [&entry.subject, &entry.comment].into_iter().flat_map(|it| it.split_whitespace());
+    let mut named = words.filter_map(|word| network_in(word.trim_matches(['(', ')', ',', '.', ';'])));
+    let holds = |it: &String| it.to_lowercase().contains(text);
+    match network_in(text) {
+        Some(wanted) => named.any(|network| overlap(network, wanted)),
+        None => {
+            [&entry.action, &entry.subject, &entry.comment].into_iter().any(holds)
+                || named.filter_map(|network| customers.row_around(network)).any(|row| holds(&row.customer))
+        }
+    }
 }
 
 fn search(
-    all: impl Iterator<Item = std::sync::Arc<floodwall_controller::Entry>>,
+    all: impl Iterator<Item = std::sync::Arc<Entry>>,
     query: AuditQuery,
+    customers: &Customers,
 ) -> Audit {
-    let text = query.q.unwrap_or_default().to_lowercase();
+    let text = query.q.unwrap_or_default().trim().to_lowercase();
     let mut found = all.filter(|entry| {
-        query.by.as_ref().is_none_or(|by| entry.by == *by)
-            && query.action.as_ref().is_none_or(|action| entry.action == *action)
-            && [&entry.action, &entry.subject, &entry.comment]
-                .iter()
-                .any(|it| it.to_lowercase().contains(&text))
+        query.by.as_ref().is_none_or(|by| entry.by.eq_ignore_ascii_case(by.trim()))
+            && query.action.as_ref().is_none_or(|action| entry.action.eq_ignore_ascii_case(action))
+            && finds(&text, entry, customers)
             && (query.from.unwrap_or(Epoch::MIN)..query.to.unwrap_or(Epoch::MAX)).contains(&entry.at.epoch())
             && query.before.is_none_or(|before| entry.number < before)
     });

@@ -203,6 +203,9 @@ pub(super) async fn search(
     if !(1..=MOST_ATTACKS).contains(&limit) {
         return Err(Error::Invalid(format!("`limit` is from 1 to {MOST_ATTACKS}; follow `next` for more")));
     }
+    if query.from.zip(query.to).is_some_and(|(from, to)| from > to) {
+        return Err(Error::Invalid("the period ends before it begins".into()));
+    }
     let cursor = |text: String| {
         let key = text.split_once('-').and_then(|(time, id)| Some((Time(time.parse().ok()?), id.into())));
         key.ok_or_else(|| Error::Invalid("`before` takes the `next` of an earlier answer".into()))

@@ -1,6 +1,6 @@
 //! Who owns what.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::net::IpAddr;
 
 use axum::Json;
@@ -22,6 +22,8 @@ use crate::{Api, Error};
 
 /// A search for more rows than this can take as much memory as a plan.
 const SHORT_LIST: usize = 1000;
+/// The rank of a row inside the network that is searched for.
+const NESTED: u8 = 200;
 
 /// A row of the customer file, with the defaults filled in.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -135,6 +137,18 @@ pub struct Prefixes {
     pub network: Option<IpNet>,
 }
 
+/// The network that the first octets or groups of an address stand for, such as `198.18.3`.
+fn network_begun(text: &str) -> Option<IpNet> {
+    let text = text.trim_end_matches(['.', ':']);
+    let whole = match (text.split('.').count(), text.split(':').count()) {
+        (2, 1) => format!("{text}.0.0/16"),
+        (3, 1) => format!("{text}.0/24"),
+        (1, groups @ 2..=7) => format!("{text}::/{}", 16 * groups),
+        _ => return None,
+    };
+    whole.parse().ok()
+}
+
 /// Searches the customer file. The best match comes first: the owner of an address, or the exact name.
 #[utoipa::path(get, path = "/customers", tag = "customers", params(SearchQuery),
     responses((status = OK, body = Prefixes)))]
@@ -148,22 +162,32 @@ pub(super) async fn search(
         let text = query.q.unwrap_or_default().trim().to_lowercase();
         let network = parse_network(&text).ok().or_else(|| floodwall_attacks::network_in(&text));
         let may_be_prefix = text.contains(['.', ':']);
-        // The best match has the lowest rank: the owner before wider and nested rows, a whole name before a part.
-        let rank = |row: &Row| match network {
-            Some(network) if row.prefix.contains(&network) => Some(128 - row.prefix.prefix_len()),
-            Some(network) => network.contains(&row.prefix).then_some(u8::MAX),
-            None => match row.customer.to_lowercase() {
-                name if name == text => Some(0),
-                name if name.starts_with(&text) => Some(1),
-                name if name.contains(&text) => Some(2),
-                _ => (may_be_prefix && row.prefix.to_string().starts_with(&text)).then_some(3),
-            },
+        let begun = network.or_else(|| network_begun(&text));
+        // The best match has the lowest rank: a whole name before a part, and the owner before wider and nested rows.
+        let by_name = |row: &Row| match row.customer.to_lowercase() {
+            name if name == text => Some(0),
+            name if name.starts_with(&text) => Some(1),
+            name => name.contains(&text).then_some(2),
         };
+        let by_address = |row: &Row| match begun {
+            Some(network) if row.prefix.contains(&network) => Some(131 - row.prefix.prefix_len()),
+            Some(network) if network.contains(&row.prefix) => Some(NESTED),
+            _ => (network.is_none() && may_be_prefix && row.prefix.to_string().starts_with(&text))
+                .then_some(u8::MAX),
+        };
+        let rank = |row: &Row| network.is_none().then(|| by_name(row)).flatten().or_else(|| by_address(row));
         let mut found: Vec<_> = (plan.customers.rows().iter())
             .filter(|row| query.customer.as_ref().is_none_or(|name| row.customer == *name))
             .filter_map(|row| Some((rank(row)?, row)))
             .collect();
         found.sort_by_key(|(rank, _)| *rank);
+        // A customer with many rows must not push the other names off the list.
+        let mut listed = HashSet::new();
+        let (firsts, rest): (Vec<_>, Vec<_>) =
+            found.iter().partition(|(rank, row)| *rank <= 2 && listed.insert(&row.customer));
+        let found = [firsts, rest].concat();
+        let is_by_address = found.first().is_some_and(|(rank, _): &(u8, &Row)| (3..=NESTED).contains(rank));
+        let network = network.or(begun.filter(|_| is_by_address));
         let (matching, most) = (found.len(), most(query.limit));
         // Each row is written as it is made, since it takes several times the memory of its text.
         let rows = found.iter().take(most).map(|(_, row)| to_raw_value(&Prefix::new(row, &plan)));

@@ -64,6 +64,7 @@ impl Moment {
             let is_limited = rule.filter.action != Action::Drop;
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
             Live {
+                attack_id: attacks.record_of(rule),
                 limit: view.limit.map(Rate::from),
                 seen: seen.map(|seen| seen.least),
                 seen_complete: seen.is_some_and(|seen| seen.most.is_some())

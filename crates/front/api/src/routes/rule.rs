@@ -123,6 +123,9 @@ impl From<Limit> for Rate {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Live {
+    /// The id of its record under `/attacks`. That is the rule's own until its target changes hands.
+    #[schema(value_type = String)]
+    pub attack_id: RuleId,
     /// The limit on all of the target's traffic.
     pub limit: Option<Rate>,
     /// The traffic seen in the latest second. Null if no replica has said.

@@ -37,16 +37,21 @@ pub struct Point {
     /// False if `count` is only an upper end, as a light address's is.
     pub exact: bool,
     pub rows: Option<Vec<Row>>,
+    /// Why there is no count, if the shards have answered and no fault is the cause.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncounted: Option<&'static str>,
 }
 
 impl Point {
-    fn gap(epoch: Epoch) -> Self {
-        Self { epoch, status: None, missing: Vec::new(), count: None, exact: false, rows: None }
+    fn gap(epoch: Epoch, uncounted: Option<&'static str>) -> Self {
+        Self { epoch, status: None, missing: Vec::new(), count: None, exact: false, rows: None, uncounted }
     }
 
     fn of(View { period, status, missing, answer, .. }: View) -> Self {
         if !answer.keeps_bound(&answer.covered) {
-            return Self::gap(period.epoch());
+            let why =
+                "This part of a subnet cannot be told from its neighbours. Ask for its hosts or its subnet.";
+            return Self::gap(period.epoch(), Some(why));
         }
         Self {
             epoch: period.epoch(),
@@ -55,6 +60,7 @@ impl Point {
             count: Some(answer.covered.upper),
             exact: answer.covered.is_exact(),
             rows: Some(answer.rows.into_iter().map(Row::from).collect()),
+            uncounted: None,
         }
     }
 }
@@ -64,13 +70,19 @@ impl Traffic {
     pub(crate) fn point(&self, scope: &Scope, epoch: Epoch, view: Option<View>) -> Point {
         let plans = self.reader.replicas.aggregators.0.plans_or_files();
         let customers = &plans.at(epoch).customers;
-        let was_counted = || match scope {
-            Scope::All => true,
-            Scope::Customer(name) => customers.has_customer(name),
-            Scope::Network(network) => customers.overlaps(*network),
+        let uncounted = || match scope {
+            Scope::All => None,
+            Scope::Customer(name) => (!customers.has_customer(name)).then_some("There is no such customer."),
+            Scope::Network(network) => (!customers.overlaps(*network))
+                .then_some("It is no customer's, so its traffic is not counted."),
         };
-        let view = view.filter(|view| view.answer.covered.upper != Count::ZERO || was_counted());
-        view.map_or(Point::gap(epoch), Point::of)
+        match view {
+            None => Point::gap(epoch, None),
+            Some(view) if view.answer.covered.upper == Count::ZERO && uncounted().is_some() => {
+                Point::gap(epoch, uncounted())
+            }
+            Some(view) => Point::of(view),
+        }
     }
 
     /// A point for each of `epochs`.

@@ -13,8 +13,8 @@ const MOST_BANNERS = 2;
 /** Figures that are older are not called live. It is under five seconds, by enough for a busy browser to say so. */
 const DELAYED_AFTER_MS = 4500;
 
-/** @param {string} title */
-export function drawFrame(title) {
+/** @param {string} title @param {string} notice */
+export function drawFrame(title, notice) {
   const [age, { pulse, isStale }] = [live.ageMs(), live];
   document.title = `${isStale ? "STALE · " : ""}${title} · floodwall`;
   document.body.classList.toggle("stale", isStale);
@@ -29,6 +29,7 @@ export function drawFrame(title) {
   patch(
     byId("banners"),
     isStale && staleBanner(age),
+    notice && h(".banner.warn", null, h("span", null, notice)),
     live.refusal &&
       h(".banner.bad", null, h("strong", null, "This link is wrong"), h("span", null, `${live.refusal}.`)),
     pulse && !live.isSilent && clusterBanners(pulse),
@@ -87,7 +88,7 @@ function staleBanner(age) {
     h(
       "span",
       null,
-      `${live.isSilent ? "This" : "Some of this"} page is ${duration(age)} old: ${why ?? "a shard is not hearing from any collector"}.`,
+      `${live.isSilent ? "This" : "Some of this"} page is ${duration(age)} old: ${why ?? "the controller has sent nothing newer"}.`,
     ),
     live.isSilent && others.map(moveTo),
   );

@@ -46,7 +46,7 @@ export function edgeCount({ live, state }) {
 
 /** @param {Rule} rule */
 export function ruleLink(rule) {
-  return h("a", { href: link("attack", { id: rule.id }) }, target(rule.target));
+  return h("a", { href: link("attack", { id: rule.live?.attack_id ?? rule.id }) }, target(rule.target));
 }
 
 /** @param {string} customer */

@@ -57,8 +57,8 @@ export function attackView({ id = "?", ...query }) {
 
   function draw() {
     const record = recorded.value;
-    // The record needs no leader, so an attack that has ended can be shown without one.
-    const rule = live.latest.rule ?? (record?.ended_at ? storyOf(record) : live.latest.rule);
+    const rule = storyFor(id, live.latest.rule, record);
+    const goesOn = !rule?.live && live.latest.rule?.live?.attack_id;
     figures.element.hidden = charts.element.hidden = body.hidden = !rule;
     if (!rule)
       return heading.draw(
@@ -70,9 +70,11 @@ export function attackView({ id = "?", ...query }) {
       );
     const isSettled = rule.ended_at !== null && live.now() - rule.ended_at > SETTLING_MS;
     recorded.lifeMs = isSettled ? 30_000 : 1000 * Math.min(record?.step ?? 1, 30);
-    view.title = `Attack on ${target(rule.target)}`;
+    const isAttack = rule.origin !== "operator" || rule.measured || record?.totals.flood_from;
+    view.title = `${isAttack ? "Attack on" : "Block of"} ${target(rule.target)}`;
     heading.draw(
       title(rule),
+      goesOn && h("a.button.warn", { href: link("attack", { id: goesOn }) }, "It goes on in another record"),
       failure && h("span.bad", null, failure),
       zoomed.from && h("a.button.warn", { href: changed({ from: null, to: null }) }, "Zoomed ✕"),
       h("button", { type: "button", onclick: saveReport }, "Report"),
@@ -95,16 +97,27 @@ export function attackView({ id = "?", ...query }) {
     title: "Attack",
     element: h(".page", null, heading.element, figures.element, charts.element, body),
     topics: ["rule"],
-    query: { id },
+    query: { id: id.split(".")[0] },
     draw,
     close: charts.close,
   };
   return view;
 }
 
-/** @param {AttackRecord} record @returns {Story} */
-function storyOf(record) {
-  return { ...record, span_end: null, edges: [], classes: [], would_still_drop: [] };
+/**
+ * A rule has a record for each owner of its target, and its own story is only that of the one which it adds to. The
+ * record needs no leader, so an attack that has ended can be shown without one.
+ * @param {string} id @param {Story | null | undefined} rule @param {AttackRecord | undefined} record
+ * @returns {Story | null | undefined}
+ */
+function storyFor(id, rule, record) {
+  const isOwn = rule?.live
+    ? rule.live.attack_id === id
+    : rule?.id === id && rule.ended_at === (record?.ended_at ?? rule.ended_at);
+  if (rule && isOwn) return record ? { ...rule, customer: record.customer } : rule;
+  if (!record?.ended_at) return rule && undefined;
+  const ended_because = record.ended_because ?? "its record ends here, and its rule went on in another";
+  return { ...record, ended_because, span_end: null, edges: [], classes: [], would_still_drop: [] };
 }
 
 /** @param {Rule} rule @param {AttackRecord | undefined} record @returns {import("../ui/chart.js").Picture} */
@@ -302,7 +315,10 @@ function edgesPanel({ edges, detected_at, origin, ended_at }, record) {
   );
   const installed = edges.filter((edge) => edge.state === "installed").length;
   const unknown = edges.filter((edge) => edge.state === "unreachable").length;
-  const none = origin === "alert" ? "An alert installs nothing." : "No edge reported a drop.";
+  const noLines = record?.totals.dropped?.packets
+    ? "This record has only the sum of the edges' drops."
+    : "No edge reported a drop.";
+  const none = origin === "alert" ? "An alert installs nothing." : noLines;
   return mainPanel(
     "Edges",
     edges.length > 0 && `${installed} of ${edges.length} have it${unknown ? `, ${unknown} unknown` : ""}`,

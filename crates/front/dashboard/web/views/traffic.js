@@ -90,7 +90,7 @@ export function trafficView(query) {
     );
     const note = source.history()?.note;
     figures.draw(headline(source, moment));
-    notice.draw(note ?? nestedNote(scope));
+    notice.draw(note ?? (source.isLive ? live.uncounted : undefined) ?? nestedNote(scope));
     charts.draw(
       { ...picture, limit: source.isOfScope() && !protocol ? scope.limit : null },
       legend,
@@ -198,18 +198,33 @@ function mayBeLow(source, { point }) {
 
 /** @param {Source} source @param {Moment} moment */
 function headline(source, moment) {
-  const [{ point, step }, history] = [moment, source.history()];
-  const count = point?.count;
+  const [{ point, step, surge }, history] = [moment, source.history()];
+  const count = surge ?? point?.count;
   const shown = (/** @type {Unit} */ unit) =>
-    bounded(rate(count, unit, step), mayBeLow(source, moment), point?.exact === false);
-  const status = point?.status === "open" ? "still growing" : point?.status;
-  const age = source.isLive && point && `, ${duration(live.now() - 1000 * (point.epoch + step))} ago`;
-  const when = point && `${period(point.epoch, step)}, ${status}${age || ""}`;
+    bounded(rate(count, unit, step), !!surge || mayBeLow(source, moment), point?.exact === false);
+  const [epoch, status] = [
+    (surge ?? point)?.epoch,
+    surge || point?.status === "open" ? "still growing" : point?.status,
+  ];
+  const when =
+    epoch !== undefined &&
+    `${period(epoch, step)}, ${status}${source.isLive ? `, ${ago(epoch + step)}` : ""}`;
   return [
     figure("Packets", shown("packets"), when),
     figure("Bits", shown("bytes"), count && `from ${si(count.records / step)} records a second`),
     source.isLive ? presentFigures() : usageFigures(source.isOfScope() ? history?.summary : null),
   ];
+}
+
+/** @param {number} epoch */
+function ago(epoch) {
+  return `${duration(live.now() - 1000 * epoch)} ago`;
+}
+
+/** Says when a row is from a later second than its table. @param {Row} row */
+function surgeMark({ epoch }) {
+  const title = "This is from a later second, which the slowest routers have yet to export.";
+  return epoch !== undefined && [" ", chip("warn", `risen ${ago(epoch + 1)}`, title)];
 }
 
 /** @param {Usage | null | undefined} usage */
@@ -271,8 +286,15 @@ function rowsPanel(source, by, moment, palette) {
     chip(TONES[point.status], point.status, meaning),
   ];
   /** @param {Row} row */
-  const name = ({ key }) =>
-    h("a", { href: drill(key, by), title: key }, isCharted && swatch(palette.color(key)), key);
+  const name = (row) => [
+    h(
+      "a",
+      { href: drill(row.key, by), title: row.key },
+      isCharted && swatch(palette.color(row.key)),
+      row.key,
+    ),
+    surgeMark(row),
+  ];
   const content = table(
     rows,
     [
@@ -293,9 +315,8 @@ function rowsPanel(source, by, moment, palette) {
     ],
     (row) => row.key,
   );
-  const isPushed = point && live.seconds.traffic.get(point.epoch) === point;
   const more =
-    rows.length === (isPushed ? PUSHED_ROWS : ROWS) &&
+    rows.length >= (moment.isPushed ? PUSHED_ROWS : ROWS) &&
     empty(
       `These are the ${rows.length} heaviest. Search for any other, or list all with floodwall ${step === 1 ? "top -n 0" : "export"}.`,
     );
@@ -318,16 +339,22 @@ function rowsPanel(source, by, moment, palette) {
   );
 }
 
-/** A share of a total that is only an upper end is unknown. @param {Row} row @param {number} total @param {boolean} isTotalExact */
-function share({ packets, exact }, total, isTotalExact) {
-  return isTotalExact ? bounded(percent(Math.min(packets / total, 1)), false, exact === false) : UNKNOWN;
+/** A share of a total that is only an upper end, or of another second, is unknown. @param {Row} row @param {number} total @param {boolean} isTotalExact */
+function share({ packets, exact, epoch }, total, isTotalExact) {
+  return isTotalExact && epoch === undefined
+    ? bounded(percent(Math.min(packets / total, 1)), false, exact === false)
+    : UNKNOWN;
 }
 
 /** @param {Source} source @param {Moment} moment @returns {import("../ui/parts.js").Column<Row>[]} */
 function rateColumns(source, moment) {
   /** @param {Unit} unit @returns {(row: Row) => string} */
   const cell = (unit) => (row) =>
-    bounded(rate(row, unit, moment.step), mayBeLow(source, moment), row.exact === false);
+    bounded(
+      rate(row, unit, moment.step),
+      row.epoch !== undefined || mayBeLow(source, moment),
+      row.exact === false,
+    );
   return [
     ["Packets", cell("packets"), "num"],
     ["Bits", cell("bytes"), "num"],
@@ -338,13 +365,17 @@ function rateColumns(source, moment) {
 function protocolsPanel(source, moment, chosen) {
   const { protocols } = moment;
   const total = protocols.reduce((sum, row) => sum + row.packets, 0) || 1;
+  const isOneSecond = protocols.every((row) => row.epoch === undefined);
   const isExact = protocols.every((row) => row.exact !== false);
   /** @param {Row} row */
-  const name = ({ key }) => h("a", { href: changed({ protocol: key === chosen ? null : key }) }, key);
+  const name = (row) => [
+    h("a", { href: changed({ protocol: row.key === chosen ? null : row.key }) }, row.key),
+    surgeMark(row),
+  ];
   const content = table(protocols, [
     ["Protocol", name, "fill"],
     ...rateColumns(source, moment),
-    ["Share", (row) => share(row, total, isExact), "num"],
+    ["Share", (row) => share(row, total, isExact && isOneSecond), "num"],
     ["", (row) => bar(row.packets / total), "meter"],
   ]);
   return protocols.length > 0 && h("section.panel", null, content);

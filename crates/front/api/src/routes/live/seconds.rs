@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use floodwall_model::Epoch;
+use floodwall_model::{Epoch, Time};
 use floodwall_sketch::Question;
 use floodwall_wire::query::Status;
 use tokio::time::{Instant, sleep};
@@ -59,11 +59,22 @@ impl Seconds {
                         }
                     }
                     self.follow_settling(newest - FOLLOWED, now.epoch()).await;
+                    if newest < now.epoch() - FOLLOWED {
+                        self.fail(
+                            now,
+                            Error::Unavailable("a shard is not hearing from any collector".into()),
+                        );
+                    }
                 }
-                Err(error) => self.feed.put(now.epoch() - 1, event(self.name, now, Err::<(), _>(error))),
+                Err(error) => self.fail(now, error),
             }
             next_tick(&self.api, now).await;
         }
+    }
+
+    /// Says why the second that has just ended has no point.
+    fn fail(&self, now: Time, error: Error) {
+        self.feed.put(now.epoch() - 1, event(self.name, now, Err::<(), _>(error)));
     }
 
     /// Looks at the open seconds after the newest settled one, up to `last`, until one is still open or `tick` is over.

@@ -87,21 +87,29 @@ export const auditTab = ({ by, q, before }) => {
     more && empty(h("a", { href: changed({ before: entries.at(-1).number }) }, "Earlier entries")),
   ];
 
+  /** @param {HTMLElement} controls */
+  const withEnter = (controls) =>
+    Object.assign(controls, {
+      onkeydown: (/** @type {KeyboardEvent} */ event) => void (event.key === "Enter" && search()),
+    });
+
   return () =>
     panel(
       "Audit log",
       null,
-      h(
-        ".controls",
-        null,
-        h("input", { name: "by", value: by, placeholder: "A token's name", "aria-label": "By" }),
-        h("input", {
-          name: "q",
-          value: q,
-          placeholder: "An address, a rule or other text",
-          "aria-label": "Text",
-        }),
-        button("Search", search),
+      withEnter(
+        h(
+          ".controls",
+          null,
+          h("input", { name: "by", value: by, placeholder: "A token's name", "aria-label": "By" }),
+          h("input", {
+            name: "q",
+            value: q,
+            placeholder: "An address, a customer or text",
+            "aria-label": "Text",
+          }),
+          button("Search", search),
+        ),
       ),
       when(audit, list),
     );

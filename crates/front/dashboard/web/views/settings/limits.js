@@ -37,7 +37,10 @@ export const limitsTab = () => {
   const proposal = new Job();
   /** @type {Job<any>} */
   const preview = new Job();
-  let outcome = "";
+  /** @type {Child} */
+  let outcome;
+  /** @param {string} why */
+  const refuse = (why) => (outcome = why && h("span.warn", null, why));
 
   /** @param {(from: number) => Promise<any>} make */
   async function propose(make) {
@@ -75,17 +78,22 @@ export const limitsTab = () => {
     picker.click();
   }
 
-  /** @param {{ customers: string, based_on?: number }} files */
-  async function askToApply({ customers, based_on }) {
+  /** @param {{ customers: string, based_on?: number, proposals?: any[] }} files */
+  async function askToApply({ customers, based_on, proposals }) {
     const trial = new Job();
     await trial.run(() =>
       callPatiently("POST", "reload", { dry_run: "true", limit: MOST_DIFFERENCES }, { customers, based_on }),
     );
-    outcome = trial.error;
+    refuse(trial.error);
     if (!trial.value) return;
     const { stale, removal, version: inForce, diff } = trial.value;
     if (stale && based_on !== undefined) {
-      outcome = `This file is based on plan ${based_on}, and would undo what has changed up to plan ${inForce}. Download that plan's file, and repeat your edits. To undo it all the same, delete the file's first line.`;
+      const undoes = `based on plan ${based_on}, and would undo what has changed up to plan ${inForce}`;
+      refuse(
+        proposals
+          ? `These limits are ${undoes}. Learn them again.`
+          : `This file is ${undoes}. Download that plan's file, and repeat your edits. To undo it all the same, delete the file's first line.`,
+      );
       return;
     }
     const content = [
