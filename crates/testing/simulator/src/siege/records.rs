@@ -15,6 +15,8 @@ use crate::cluster::Cluster;
 /// A sample within 50 ms of a second's end may land next door, and a step is 20 ms.
 const NEXT_DOOR: f64 = 0.07;
 
+type IsMeant<'a> = &'a dyn Fn(&Passage) -> bool;
+
 /// What the controllers answer together, with each whole curve.
 pub(super) async fn read(cluster: &Cluster) -> Vec<Record> {
     let names = cluster.names(|member| member.role == Role::Controller);
@@ -99,7 +101,7 @@ fn check_owners(siege: &Siege, rule: &Rule, records: &[&Record], outcome: &mut O
 /// No second is said to be flooded unless its row's traffic was near a limit, and a whole record leaves out none that was
 /// plainly over one.
 fn check_duration(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record, outcome: &mut Outcome) {
-    let load = |epoch: Epoch, amount: &dyn Fn(&dyn Fn(&Passage) -> bool) -> Volume| {
+    let load = |epoch: Epoch, amount: &dyn Fn(IsMeant) -> Volume| {
         let customers = &siege.plans.at(epoch).customers;
         let row = customers.row_around(head.target).expect("every scene is in a row");
         let by_class = row.limits.by_class.iter().copied().filter(|_| head.target.prefix_len() == 32);
@@ -146,7 +148,7 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
     };
     for (&epoch, recorded) in &curve.0 {
         // A rate of drops is that of the busiest span which ends in its second.
-        let spanning = |is_meant: &dyn Fn(&Passage) -> bool| {
+        let spanning = |is_meant: IsMeant| {
             let most = siege.truth.busiest_span(epoch, is_meant).packets;
             about(siege, epoch, is_meant).1.max(most + slack(most))
         };
