@@ -42,7 +42,9 @@ Reading that code showed two more faults. A rule that became a cover with no cha
 it replaced, which could end it early. And a record called a second flooded on a posted counter that held only an inner row's usual traffic.
 
 Half of the sieges now also have a row that changes hands before, during or after its flood. Each owner must have one record, with only its own
-seconds and drops. Every record's first and last flooded second must have been over a limit.
+seconds and drops. Every record's first and last flooded second must have been over a limit. That found two more. A controller
+that had just started placed a counter before it knew the rule, and so took an inner row's drops for a flood. And a record that ended with a
+change of hands up to 6 s after its flood was marked as a lower bound, though it had every second.
 
 ## Where the export's figures come from
 

@@ -111,7 +111,9 @@ impl Account {
             book.entries.pack_before(epoch);
         }
         for counter in &dropped.counters {
-            let place = book.place_of(counter.scope.cell);
+            // Until its rule is known here, as after a restart, nothing says which cells are inner rows.
+            let is_placed = |cell: &IpNet| book.began.is_some() || *cell == dropped.target;
+            let place = book.place_of(counter.scope.cell.filter(is_placed));
             book.entries.open(epoch).count(counter, place, is_exported);
         }
         for counter in &dropped.counters {

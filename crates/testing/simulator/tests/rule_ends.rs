@@ -27,6 +27,11 @@ fn a_router_whose_traffic_begins_just_after_a_flood_is_no_carrier() {
 }
 
 #[test]
+fn a_controller_that_has_just_started_takes_no_inner_rows_drops_for_a_flood() {
+    assert_holds(FIRST_SIEGE + 172);
+}
+
+#[test]
 fn the_exported_traffic_of_an_inner_row_on_another_shard_holds_no_rule() {
     assert_holds(FIRST_SIEGE + 242);
 }
