@@ -92,8 +92,12 @@ impl Dating {
 
     /// The end of each flow that one clock has stamped.
     #[inline(always)]
-    pub(crate) fn ends(self, kind: Kind, records: &[Record]) -> impl Iterator<Item = Ms> {
-        records.iter().filter_map(move |record| {
+    pub(crate) fn ends<'a>(
+        self,
+        kind: Kind,
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> impl Iterator<Item = Ms> {
+        records.into_iter().filter_map(move |record| {
             let (by, flow) = self.read(record.times);
             (by == Some(kind)).then_some(flow.to)
         })

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use floodwall_flow::{Datagram, FlowTimes, Header};
 
 use crate::boot::Boot;
-use crate::clock::{Arrival, Clock, STEADY, Scale, Slews, Stamp};
+use crate::clock::{Arrival, Clock, HEAVY, STEADY, Scale, Slews, Stamp};
 use crate::placer::{Dating, Kind, Placer, TOLERANCE};
 use crate::queue::Taken;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -39,8 +39,8 @@ impl KnownClock {
 
     fn observe(&mut self, datagram: &Datagram, dating: Dating, arrival: Arrival) {
         let records = if self.stamps { &datagram.records[..] } else { &[] };
-        let flows = dating.ends(self.kind, records);
-        self.clock.observe(self.reading(&datagram.header), flows, arrival);
+        self.clock.observe(self.reading(&datagram.header), dating.ends(self.kind, records), arrival);
+        self.clock.observe_heavy(dating.ends(self.kind, records.iter().filter(|flow| flow.packets >= HEAVY)));
     }
 }
 
@@ -112,10 +112,10 @@ impl Timeline {
         self.main.clock.prepare_for_jump(now);
     }
 
-    /// See [`Clock::is_starting`].
+    /// Whether its records must wait for a tick. See [`Clock::is_starting`] and [`Clock::is_pending`].
     #[inline]
-    pub(crate) fn is_starting(&self) -> bool {
-        self.has_stamps() && self.most(Clock::is_starting)
+    pub(crate) fn awaits_tick(&self) -> bool {
+        self.has_stamps() && self.most(|clock| clock.is_starting() || clock.is_pending())
     }
 
     /// See [`Clock::is_waiting`].

@@ -4,10 +4,10 @@
 //! is made up slowly. A large one is taken at once, and the time that is already filled is fenced off: what lands
 //! there is counted, but is no evidence. The fence need not know whether the clock stepped or a delay ended.
 
-use super::scale::Offset;
+use super::scale::{Offset, Stamp};
 use super::slews::Slews;
 use super::{EXACT, STEADY};
-use crate::span::{LONG_AGO, Ms, SECOND};
+use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// The offset moves by a millisecond in this many. With a steady router's own step of 99 ms, a second then holds under
 /// 1.11 seconds of traffic. A coarse estimate keeps improving for long, so it is followed more slowly still.
@@ -133,9 +133,11 @@ impl Placement {
 
     /// A steady clock has stepped ahead, and left stamps unused. Closing that gap at once keeps a burst in one piece.
     /// It is done only seldom, so that it is harmless if the stamps had no gap after all.
-    pub(super) fn close_gap(&mut self, gap: Ms, now: Ms) {
+    pub(super) fn close_gap(&mut self, gap: Ms, header: Stamp, advance: Ms, now: Ms) {
         if gap > 0 && now - self.closed_at > MEMORY && !self.fence.stands() {
+            let from = self.offset.moment_of(header) - advance;
             (self.offset, self.closed_at) = (self.offset + -gap, now);
+            self.slews.note_gap(Span { from: from - gap, to: self.offset.moment_of(header) }, gap);
         }
     }
 

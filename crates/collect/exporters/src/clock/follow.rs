@@ -19,7 +19,7 @@ impl Clock {
         self.placement.restart(self.estimate.offset - before, lag, now);
         self.front_stepped = None;
         self.disturbance.shake(now, lag, false);
-        self.spoil_around_jump(Span { from: now - SECOND / 2, to: self.followed_by(now) }, now, lag);
+        self.spoil_around_jump(self.around_step(0, now), now, lag);
     }
 
     /// Takes what a datagram says of the offset.
@@ -42,8 +42,16 @@ impl Clock {
         if self.estimate.late_since.is_some_and(is_placed) || self.front_stepped.is_some() {
             self.follow_hidden_step(arrival);
         }
+        // A coarse estimate falls by itself when a flow leaves sooner than any before.
+        let (late, risen) = (bounds.low - self.estimate.offset, self.estimate.offset - before);
+        let moved = late.max(risen).max(fall - self.coarseness());
+        if moved > STEADY {
+            self.note_trouble(moved + self.coarseness(), now);
+        }
         if (PATH..STEADY).contains(&fall) && !self.dial.whole_seconds && beat.pause <= self.usual_pause {
-            self.placement.close_gap((beat.advance - self.usual_pause).min(fall), now);
+            let unused =
+                if self.front.is_some() { fall } else { (beat.advance - self.usual_pause).min(fall) };
+            self.placement.close_gap(unused, self.dial.newest, beat.advance, now);
         }
         if self.estimate.is_draining() {
             self.steps.prolong(now);
@@ -142,7 +150,10 @@ impl Clock {
         let is_late = self.estimate.late_since.is_some();
         let wait = front.handle_time(now, is_heard);
         // The flows that left soonest have ceased, and the others come as they did.
-        let has_ceased = |wait: &Suspicion| is_heard && !is_late && 2 * wait.aged < wait.late - HARMLESS;
+        let is_rear_known = |wait: &Suspicion| front.order.trouble(now) == 0 || wait.late > SECOND + HARMLESS;
+        let has_ceased = |wait: &Suspicion| {
+            is_heard && !is_late && 2 * wait.aged < wait.late - HARMLESS && is_rear_known(wait)
+        };
         if wait.as_ref().is_some_and(has_ceased) {
             front.order.note_cache(now);
         } else if let Some(wait) = wait {
@@ -209,7 +220,7 @@ impl Clock {
             let sent = if is_undoing {
                 Span { from: now - self.grain() - SECOND, to: now }
             } else {
-                Span { from: now - (self.grain() - fall.size).max(SECOND / 2), to: self.followed_by(now) }
+                self.around_step(self.grain() - fall.size, now)
             };
             self.spoil_around_jump(sent, now, lag);
         } else if is_doubted {
@@ -219,9 +230,11 @@ impl Clock {
         }
     }
 
-    /// When a step that shows now has to have been followed.
-    fn followed_by(&self, now: Ms) -> Ms {
-        now - self.usual_pause - self.grain() + FOLLOWED_IN
+    /// The datagrams that a step which shows now has spoiled, until it has been followed. A fine header shows it at once.
+    /// Whole seconds can have hidden it for half a second, or for `unseen`.
+    fn around_step(&self, unseen: Ms, now: Ms) -> Span {
+        let unseen = if self.dial.whole_seconds { unseen.max(SECOND / 2) } else { EXACT };
+        Span { from: now - unseen, to: now - self.usual_pause - self.grain() + FOLLOWED_IN }
     }
 
     fn spoil_around_jump(&mut self, sent: Span, now: Ms, lag: Ms) {

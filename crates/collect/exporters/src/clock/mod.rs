@@ -25,6 +25,7 @@ mod fence;
 mod follow;
 mod front;
 mod order;
+mod pending;
 mod scale;
 mod slews;
 mod steps;
@@ -36,6 +37,8 @@ use self::estimate::Estimate;
 pub(crate) use self::fence::Fence;
 use self::fence::Placement;
 use self::front::{Ends, Front, MEMORY, SURE};
+pub(crate) use self::pending::HEAVY;
+use self::pending::Pending;
 pub(crate) use self::scale::{Offset, Stamp};
 pub(crate) use self::slews::Slews;
 use self::steps::{AFTERMATH, Steps};
@@ -120,6 +123,7 @@ pub(crate) struct Clock {
     first_heard: Ms,
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
+    pending: Option<Pending>,
     /// When the front stood still, and how late it has stayed. The next datagram follows that step.
     front_stepped: Option<(Ms, Ms)>,
     /// When flows with unbelievable ends began to come, and when they last did.
@@ -141,6 +145,7 @@ impl Clock {
             has_long_flows: false,
             first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
+            pending: None,
             front_stepped: None,
             unbelievable: Span::at(LONG_AGO),
         }
@@ -200,6 +205,22 @@ impl Clock {
     /// Whether records must wait for a new clock's first tick.
     pub(crate) fn is_starting(&self) -> bool {
         self.starting_until.is_some()
+    }
+
+    /// Whether records must wait for a sign that no step has shortened one of them.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.pending.is_some()
+    }
+
+    /// Takes the ends of the newest datagram's [`HEAVY`] flows. A tick that is not seen closely would settle nothing.
+    #[inline]
+    pub(crate) fn observe_heavy(&mut self, ends: impl Iterator<Item = Ms>) {
+        let is_blind = self.dial.whole_seconds && self.is_cache() && self.coarseness() <= HARMLESS;
+        if let Some(front) = self.front.as_ref().filter(|_| is_blind) {
+            let offsets = (self.estimate.offset, front.usual_distance());
+            let pending = Pending::of(self.dial.newest, ends, offsets, self.dial.newest_arrived);
+            self.pending = pending.or(self.pending.take());
+        }
     }
 
     /// Whether the front stands still as it does after a step back that whole seconds hide.
@@ -266,8 +287,12 @@ impl Clock {
         if !self.dial.whole_seconds || self.dial.tick_seen_within() <= STEADY {
             self.starting_until = None;
         }
+        let late =
+            |end: Stamp| Some((end, Offset::between(end, now) - self.front.as_ref()?.usual_distance()));
+        self.pending.take_if(|pending| pending.is_settled(header, latest_end.and_then(late)));
         let bounds = self.dial.bounds(latest_end);
         if runs_back {
+            self.note_trouble(SECOND, now);
             self.follow_header_back(bounds, arrival);
         } else if self.runs() {
             self.observe_bounds(bounds, beat, arrival);
@@ -288,7 +313,14 @@ impl Clock {
             // A backlog that takes longer than this to drain is too slow to hide anything.
             self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
             self.steps.doubt(now - pause, now, if self.dial.whole_seconds { AFTERMATH } else { 0 });
+            self.note_trouble(unusual, now);
         }
+    }
+
+    /// Only the front can show a coarse clock's steps, so a fault must not get its stream taken for a cache.
+    fn note_trouble(&mut self, length: Ms, now: Ms) {
+        let is_coarse = self.coarseness() > STEADY;
+        self.front.iter_mut().filter(|_| is_coarse).for_each(|front| front.order.note_trouble(length, now));
     }
 
     /// Returns the latest end of a datagram's flows. Its header is so `late`.
@@ -351,6 +383,7 @@ impl Clock {
         }
         self.judge_recession();
         self.starting_until.take_if(|until| now >= *until);
+        self.pending.take_if(|pending| now >= pending.until);
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());
         self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
         self.watch_front(now);

@@ -20,11 +20,18 @@ pub(crate) struct Slews {
     slight_since: Ms,
     /// When a quick slew last made it leap, and the sum of that slew's leaps.
     leap: (Ms, Ms),
+    /// The stamps among which a small step ahead has left a gap, and its length.
+    gap: (Span, Ms),
 }
 
 impl Slews {
-    pub(super) const NONE: Self =
-        Self { falls: VecDeque::new(), sum: 0, slight_since: LONG_AGO, leap: (LONG_AGO, 0) };
+    pub(super) const NONE: Self = Self {
+        falls: VecDeque::new(),
+        sum: 0,
+        slight_since: LONG_AGO,
+        leap: (LONG_AGO, 0),
+        gap: (Span::at(LONG_AGO), 0),
+    };
 
     pub(super) fn note(&mut self, fall: Ms, now: Ms) {
         if self.falls.back().is_none_or(|(last, _)| now - last >= GRAIN) {
@@ -43,11 +50,16 @@ impl Slews {
         }
     }
 
+    /// The offset has fallen by `gap` at once. Stamps from before `among` keep their old places.
+    pub(super) fn note_gap(&mut self, among: Span, gap: Ms) {
+        self.gap = (among, gap);
+    }
+
     /// Moves a flow that the present offset has placed.
     #[inline(always)]
     pub(crate) fn undo(&self, span: Span) -> Span {
         let (leapt_at, leap) = self.leap;
-        if span.from >= self.slight_since.max(leapt_at) {
+        if span.from >= self.slight_since.max(leapt_at).max(self.gap.0.to) {
             return span;
         }
         // A flow's start is kept off the end of its last record.
@@ -59,6 +71,8 @@ impl Slews {
 
     fn since(&self, moment: Ms) -> Ms {
         let next = self.falls.get(self.falls.partition_point(|(at, _)| *at <= moment));
-        next.map_or(0, |(_, before)| (self.sum - before - TOLERANCE).max(0))
+        let (Span { from, to }, gap) = self.gap;
+        let unclosed = gap * (to - moment).clamp(0, to - from) / (to - from).max(1);
+        unclosed + next.map_or(0, |(_, before)| (self.sum - before - TOLERANCE).max(0))
     }
 }

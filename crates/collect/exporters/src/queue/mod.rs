@@ -43,6 +43,8 @@ const HELD_OVER: (Ms, Ms) = (300, 500 + GRAIN);
 const RECURRING: u32 = 3;
 /// A clock that leaps by more than this has stepped, and hides no silence.
 const LONGEST_LEAP: Ms = 5 * SECOND;
+/// A shorter leap may hide one, if a delay ended meanwhile. But a step may cost only five seconds.
+const STEP_DOUBT: Ms = 4_500;
 /// A busy stream sends this many samples a millisecond, and never pauses for this long.
 const BUSY: (f32, Ms) = (0.03, 300);
 /// How long a busy stream that is silent when the collector starts is taken to have been so already.
@@ -102,6 +104,8 @@ pub(crate) struct Queue {
     last: Option<Heard>,
     /// The time that has passed for the agent. No correction of its clock moves this.
     now: Ms,
+    /// How late the last datagram was.
+    late: Ms,
     turn: Option<Turn>,
     sampled_at: Ms,
     /// The gaps before its last turns with samples, and the longest that has come twice among them.
@@ -113,6 +117,8 @@ pub(crate) struct Queue {
     sparsest: RecentMax,
     /// A datagram has come late since the last turn began.
     has_paused: bool,
+    /// Its clock has leapt ahead since then, with no pause in the arrivals.
+    has_leapt: bool,
     /// When a turn last came a little late.
     faltered_at: Ms,
     /// What is left of the silences that were longer than it may hold a sample.
@@ -130,6 +136,7 @@ impl Queue {
         Self {
             last: None,
             now: 0,
+            late: 0,
             turn: None,
             sampled_at: LONG_AGO,
             gaps: [0; 8],
@@ -139,6 +146,7 @@ impl Queue {
             usual_pause: Usual::new(0),
             sparsest: RecentMax::new(30 * SECOND, now),
             has_paused: false,
+            has_leapt: false,
             faltered_at: LONG_AGO,
             overdue: 0.0,
             stall: None,
@@ -262,7 +270,7 @@ impl Queue {
         let (stamped, waited) = (heard.reading - last.reading, (heard.arrived - last.arrived).max(0));
         // Across a step only the arrivals tell the time, and they may have gained as much as they were delayed.
         let has_stepped = !(0..waited + LONGEST_LEAP).contains(&stamped);
-        let passed = if has_stepped { waited + (last.arrived - last.sent).max(0) } else { stamped };
+        let passed = if has_stepped { waited + self.late } else { stamped };
         self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
         if heard.is_still_late && waited - passed > LULL && self.misses(waited - passed) {
             let length = waited - passed + self.unseen.as_ref().map_or(0, |earlier| earlier.length);
@@ -274,6 +282,10 @@ impl Queue {
         let pause = passed - lost.min(passed - self.usual_gap).max(0);
         let were_due = self.pace().max(self.numbers.get()) * (pause - self.usual_gap) as f32 > MISSED;
         self.has_paused |= were_due && self.is_late(pause, self.usual_pause.get());
+        self.has_leapt =
+            passed > waited + LULL && !self.is_late(waited, self.usual_pause.get()) && self.late <= STEADY;
+        // A header from before a step ahead seems late by the whole step.
+        self.late = (heard.arrived - heard.sent).clamp(0, self.late + waited + STEADY);
         self.overdue =
             match were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT {
                 true => self.overdue + pause as f32,
@@ -314,7 +326,9 @@ impl Queue {
         let has_paused = std::mem::take(&mut self.has_paused);
         if has_paused || is_late {
             let (pace, usual_gap) = (self.pace(), self.usual_gap);
+            let is_step = self.has_leapt && self.stall.is_none();
             let stall = self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, usual_gap));
+            stall.ends_by = if is_step { self.now + STEP_DOUBT } else { Ms::MAX };
             stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
         } else if let Some(stall) = &mut self.stall {
             stall.silences = 0;
@@ -364,11 +378,13 @@ impl Queue {
         let ran = if is_longer && self.misses(gap - self.usual_gap) { self.usual_gap } else { gap };
         let pace = self.stall.as_ref().filter(|_| self.overdue > 0.0).map_or(pace, Stall::densest);
         let filled = if pace * ran as f32 - turn.samples > if self.overdue > 0.0 { 1.0 } else { MISSED } {
-            turn.samples / pace
+            (turn.samples / pace) as Ms
         } else {
-            ran as f32
+            ran
         };
-        let behind = (turn.lag - (CATCH_UP * filled).round() as Ms).max(0);
+        // Quick turns must not gain by rounding.
+        let gained = turn.ended / 4 - (turn.ended - filled).div_euclid(4);
+        let behind = (turn.lag - filled - gained).max(0);
         let Some(stall) = &mut self.stall else {
             self.samples.observe(if gap > 0 { turn.samples } else { 0.0 }, gap);
             return behind;

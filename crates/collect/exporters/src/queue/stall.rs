@@ -1,7 +1,8 @@
 //! An agent that may have a backlog, from a turn that was late or thin until it shows that nothing is left.
 //!
-//! An agent that is behind sends as fast as it can. So it has caught up once it has kept to its usual pace for a second,
-//! or once it has made up what it owed and sends far more slowly than it has just shown that it can.
+//! An agent that is behind sends as fast as it can. So it has caught up once it has made up what it owed, and sends far
+//! more slowly than it has just shown that it can. If it never makes up, either its traffic paused or it is starved. Only
+//! one that keeps its old pace for as long as it was silent is believed.
 
 use super::{CATCH_UP, HOLD, QUICK, Turn};
 use crate::clock::{EXACT, STEADY};
@@ -12,6 +13,12 @@ use crate::usual::Rate;
 const USUAL: (f32, f32) = (1.1, 1.3);
 /// An agent that has slowed to this part of its pace since a silence is no longer draining its queue.
 const SLOWED: f32 = 0.6;
+/// Under this part of its usual pace, an agent that was silent may be starved.
+const THIN: f32 = 0.75;
+/// A drain is faster than usual if this part of its samples is.
+const SLOW_DRAIN: f32 = 0.85;
+/// The longest for which an agent must keep its pace. Its windows wait meanwhile.
+const LONGEST_CALM: Ms = 3 * SECOND;
 /// So many samples beyond the usual pace are a backlog. Chance seldom gives them.
 const SURPLUS: f32 = 15.0;
 /// About the samples of a full datagram.
@@ -33,6 +40,16 @@ impl Tally {
     fn add(&mut self, samples: f32, time: Ms) {
         *self = Self { turns: self.turns + 1, samples: self.samples + samples, time: self.time + time };
     }
+
+    /// The samples that its time holds at a pace.
+    fn at(self, pace: f32) -> f32 {
+        pace * self.time as f32
+    }
+
+    /// Its samples, less what chance may have added.
+    fn fewest(self) -> f32 {
+        self.samples - 2.0 * self.samples.sqrt()
+    }
 }
 
 pub(super) struct Stall {
@@ -47,6 +64,8 @@ pub(super) struct Stall {
     /// The turns since the last silence, and the last of them, which have been no faster than `calm_pace`.
     resumed: Tally,
     calm: Tally,
+    /// The last of those, which have yet to fill a second.
+    latest: Tally,
     calm_pace: f32,
     calm_since: Ms,
     /// The last turns, none of which filled a datagram.
@@ -55,7 +74,8 @@ pub(super) struct Stall {
     room: Span,
     /// How many of its last turns have each followed a silence.
     pub(super) silences: u32,
-    is_long: bool,
+    /// By how much its long silences have together exceeded the usual gap.
+    silent: Ms,
     /// What it has lately sent beyond its pace, and when. If that was never much, the traffic may only have paused.
     surplus: (f32, Ms),
     backlog_at: Option<Ms>,
@@ -63,6 +83,12 @@ pub(super) struct Stall {
     speed: Rate,
     fastest: f32,
     late_until: Ms,
+    /// It has been faster than usual ever since the last silence.
+    is_draining: bool,
+    /// A whole second has been thinner or faster than usual.
+    has_wavered: bool,
+    /// It is over by then, on the agent's clock, whatever the samples show.
+    pub(super) ends_by: Ms,
 }
 
 impl Stall {
@@ -79,41 +105,49 @@ impl Stall {
             short: 0.0,
             resumed: Tally::default(),
             calm: Tally::default(),
+            latest: Tally::default(),
             calm_pace: pace,
             calm_since: began,
             idle: Tally::default(),
             room: Span::at(began),
             silences: 0,
-            is_long: false,
+            silent: 0,
             surplus: (0.0, began),
             backlog_at: None,
             speed,
             fastest: 0.0,
             late_until: LONG_AGO,
+            is_draining: false,
+            has_wavered: false,
+            ends_by: Ms::MAX,
         }
     }
 
     /// A silence `is_total` if not even counters came, for longer than a sample may be held.
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
         self.idle = if is_total { Tally::default() } else { self.idle };
-        self.silences += 1;
+        (self.silences, self.is_draining) = (self.silences + 1, true);
         (self.resumed, self.room) = (Tally::default(), silence);
         let length = silence.to - silence.from;
         // The gaps of a stream that has become thin are as long as this by chance.
         if length > QUICK || 4.0 * self.calm.samples > self.pace * self.calm.time as f32 {
-            (self.calm, self.calm_since) = (Tally::default(), silence.to);
+            self.unsettle(silence.to);
         }
         self.calm_pace = self.pace;
-        self.is_long |= length > self.usual_gap + LONG;
+        // Traffic that swings can hide the backlog of a missed turn.
+        if self.usual_gap > STEADY && length > HOLD + LONG {
+            self.backlog_at = Some(silence.to);
+        }
+        self.silent += Some(length - self.usual_gap).filter(|excess| *excess > LONG).unwrap_or(0);
     }
 
     pub(super) fn silent_since(&self) -> Option<Ms> {
-        self.is_long.then_some(self.began)
+        (self.silent > 0).then_some(self.began)
     }
 
     /// The time whose samples a backlog has put elsewhere, and whether that may be far away.
     pub(super) fn misplaced(&self) -> Option<(Span, bool)> {
-        let is_far = self.is_long || self.usual_gap > LONG;
+        let is_far = self.silent > 0 || self.usual_gap > LONG;
         let from = self.began + if is_far { 0 } else { self.usual_gap + TOLERATED };
         let backlog_at = self.backlog_at?;
         let to = self.late_until.min(if self.owed() > QUICK {
@@ -128,7 +162,10 @@ impl Stall {
     pub(super) fn place(&mut self, samples: f32, sent: Ms, lag: Ms) -> Ms {
         let pace = self.pace * if self.owed() > 0 { USUAL.0 } else { USUAL.1 };
         let earlier = (self.surplus.0 - pace * (sent - self.surplus.1).max(0) as f32).max(0.0);
-        let is_backlog = earlier + samples > self.pace * (self.usual_gap * 5 / 4 + EXACT) as f32 + SURPLUS;
+        // A thin stream's whole backlog may be fewer samples than chance gives.
+        let half = if self.silent > 0 { self.pace * self.silent as f32 / 2.0 } else { SURPLUS };
+        let usual = self.pace * (self.usual_gap * 5 / 4 + EXACT) as f32;
+        let is_backlog = earlier + samples > usual + half.clamp(SURPLUS / 3.0, SURPLUS);
         self.surplus = (earlier + if is_backlog { 0.0 } else { samples }, sent);
         if lag > self.usual_gap + EXACT {
             self.late_until = sent;
@@ -137,7 +174,7 @@ impl Stall {
             return sent;
         }
         self.backlog_at = Some(sent);
-        if !self.is_long || self.room.from >= self.room.to {
+        if self.silent == 0 || self.room.from >= self.room.to {
             return sent;
         }
         self.room.from = (self.room.from + (samples / self.pace).ceil() as Ms).min(self.room.to);
@@ -155,7 +192,8 @@ impl Stall {
     /// rises seldom looks so.
     pub(super) fn has_relapsed(&mut self, turn: &Turn) -> bool {
         let before = std::mem::replace(&mut self.last_gap, turn.gap);
-        before > self.usual_gap + LONG
+        self.usual_gap <= QUICK
+            && (turn.gap..before - LONG).contains(&self.usual_gap)
             && turn.lag > before + QUICK
             && turn.samples > CATCH_UP * self.pace * turn.gap as f32
     }
@@ -175,46 +213,96 @@ impl Stall {
     pub(super) fn observe(&mut self, turn: &Turn, next_gap: Ms, sent: Ms, was_silent: bool) -> bool {
         let due = self.pace * turn.gap as f32;
         (self.due, self.short) = (self.due + due, (self.short + due - turn.samples).max(0.0));
-        self.idle.add(turn.samples, if self.idle.turns > 0 { turn.gap } else { 0 });
-        if turn.samples > DATAGRAM {
-            self.idle = Tally::default();
-        } else if self.idle.time >= HOLD.max(Ms::from(self.idle.turns) * STEADY) {
-            self.calm = self.idle;
+        if self.is_idle(turn) || turn.ended > self.ends_by {
             return true;
         }
         // The first turn after a silence took as long to send as the next one.
         let ran =
             if self.resumed.turns > 0 { turn.gap } else { turn.gap.min(turn.ended - turn.began + next_gap) };
-        self.resumed.add(turn.samples, ran);
         self.speed.observe(turn.samples, turn.gap);
         self.fastest = self.fastest.max(self.speed.get());
-        self.calm.add(turn.samples, ran);
-        let (Tally { turns, samples, time }, is_made_up) = (self.calm, self.owed() <= STEADY);
-        let usual = self.calm_pace * time as f32;
-        if samples > USUAL.0 * usual {
-            let drain = self.resumed.samples / self.resumed.time.max(1) as f32;
-            // An agent with slow turns sends in bursts anyway, which say little of its top speed.
-            self.calm_pace =
-                self.pace.max(if is_made_up && self.usual_gap <= STEADY { SLOWED * drain } else { 0.0 });
-            (self.calm, self.calm_since) = (Tally::default(), self.calm_since.max(sent));
+        for tally in [&mut self.resumed, &mut self.calm, &mut self.latest] {
+            tally.add(turn.samples, ran);
+        }
+        if self.calm.samples > USUAL.0 * self.calm.at(self.calm_pace) {
+            self.hurry(turn, sent);
             return false;
         }
-        let has_lasted = if self.calm_pace > 2.0 * self.pace {
-            time >= (self.resumed.time - time).clamp(STEADY, SECOND)
-        } else {
-            turns >= 2
-                && time + STEADY >= if self.backlog_at.is_some() && !is_made_up { 2 * SECOND } else { SECOND }
-        };
-        let is_thin = 4.0 * samples < 3.0 * self.pace * time as f32;
-        let came_at_once = is_made_up && self.resumed.time - time <= HOLD;
-        let may_be_throttled = was_silent && (is_thin || (!came_at_once && time > Ms::from(turns) * STEADY));
-        let is_racing = turn.samples - 2.0 * turn.samples.sqrt() > USUAL.1 * self.calm_pace * ran as f32;
-        if !has_lasted || is_racing || samples + 2.0 * samples.sqrt() > USUAL.1 * usual {
+        self.is_draining &= self.calm.time < LONG;
+        let is_sure = Tally { turns: 1, samples: turn.samples, time: ran }.fewest()
+            <= USUAL.1 * self.calm_pace * ran as f32
+            && self.calm.samples + 2.0 * self.calm.samples.sqrt() <= USUAL.1 * self.calm.at(self.calm_pace);
+        let has_kept_pace = self.judge_second(sent, was_silent);
+        is_sure && (has_kept_pace || self.has_slowed(was_silent))
+    }
+
+    /// Whether it has sent so seldom for a second that it cannot have had more to send.
+    fn is_idle(&mut self, turn: &Turn) -> bool {
+        let is_first = self.idle.turns == 0;
+        self.idle.add(turn.samples, if is_first { 0 } else { turn.gap });
+        self.idle.turns -= u32::from(turn.samples == 0.0 && !is_first);
+        if turn.samples > DATAGRAM {
+            self.idle = Tally::default();
+        }
+        let is_idle = self.idle.time >= HOLD.max(Ms::from(self.idle.turns) * STEADY);
+        self.calm = if is_idle { self.idle } else { self.calm };
+        is_idle
+    }
+
+    /// Takes a turn that has made it faster than an agent which has caught up.
+    fn hurry(&mut self, turn: &Turn, sent: Ms) {
+        let Tally { samples, time, .. } = self.resumed;
+        // An agent with slow turns sends in bursts anyway, which say little of its top speed.
+        let has_shown_speed = self.is_made_up() && self.usual_gap <= STEADY;
+        self.calm_pace =
+            self.pace.max(if has_shown_speed { SLOWED * samples / time.max(1) as f32 } else { 0.0 });
+        // A slow drain is never much at a time, but it adds up.
+        let repays = self.resumed.fewest().min(SLOW_DRAIN * samples) > self.resumed.at(self.pace);
+        let is_behind = turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32;
+        if self.is_draining && repays && is_behind {
+            self.backlog_at = self.backlog_at.max(Some(sent));
+        }
+        self.unsettle(sent);
+    }
+
+    fn is_made_up(&self) -> bool {
+        self.owed() <= STEADY
+    }
+
+    fn has_slowed(&self, was_silent: bool) -> bool {
+        let Tally { samples, time, .. } = self.calm;
+        self.calm_pace > 2.0 * self.pace
+            && time >= (self.resumed.time - time).clamp(STEADY, SECOND)
+            && !(was_silent && samples < THIN * self.calm.at(self.pace))
+    }
+
+    /// Returns whether a second has ended by which it has kept its pace for long enough. Each is judged by itself, or a
+    /// thin one and a fast one would pass for two usual ones.
+    fn judge_second(&mut self, sent: Ms, was_silent: bool) -> bool {
+        if self.latest.turns < 2 || self.latest.time + STEADY < SECOND {
             return false;
         }
-        // Its windows wait no longer for a backlog that does not show. Their precision says that there may be one.
-        (self.began, self.is_long, self.backlog_at) = (sent, false, None);
-        !may_be_throttled
+        let (second, Tally { turns, samples, time }) = (std::mem::take(&mut self.latest), self.calm);
+        let is_thin = second.samples + second.samples.sqrt() < THIN * second.at(self.pace);
+        if second.fewest() > USUAL.0 * second.at(self.calm_pace) || (was_silent && is_thin) {
+            self.has_wavered = true;
+            self.unsettle(sent);
+            return false;
+        }
+        let is_prompt = time <= Ms::from(turns) * STEADY;
+        if self.is_made_up() {
+            return !was_silent || is_prompt || self.resumed.time - time <= HOLD;
+        }
+        let has_drained = self.backlog_at > Some(self.room.to + QUICK);
+        let is_as_before = USUAL.0 * (samples + 2.0 * samples.sqrt()) >= self.calm.at(self.pace);
+        let was_paused = is_prompt && is_as_before && !self.has_wavered && !has_drained;
+        let least = if self.backlog_at.is_some() { 2 * SECOND } else { 0 };
+        (!was_silent || was_paused) && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
+    }
+
+    fn unsettle(&mut self, sent: Ms) {
+        (self.calm, self.latest) = Default::default();
+        self.calm_since = self.calm_since.max(sent);
     }
 
     /// The pace at which it has caught up. A short calm says too little to replace the old one.

@@ -56,7 +56,7 @@ impl Stream {
     fn is_unsure(&self, next: Option<&Datagram>) -> bool {
         let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
         self.reordering_until.is_some()
-            || self.timeline.is_starting()
+            || self.timeline.awaits_tick()
             || (self.timeline.is_waiting() && !self.ceiling.has_room(held.map(|held| packets(&held.records))))
     }
 

@@ -20,10 +20,9 @@ const EXACT: i64 = 50;
 /// A step that passes for a delay may be taken for one for this long after the faults that it meets. No length suits both.
 const TAKEN_FOR_A_DELAY: i64 = 25_000;
 /// The mixes among the first 400 whose windows are partial for longer than their disturbances.
-const PARTIAL_FOR_LONGER: [i64; 50] = [
-    2, 19, 21, 35, 37, 39, 64, 80, 89, 98, 123, 126, 127, 132, 137, 138, 157, 162, 172, 184, 187, 188, 190,
-    201, 207, 218, 238, 245, 250, 251, 259, 260, 264, 276, 277, 280, 291, 293, 296, 302, 303, 306, 319, 334,
-    340, 363, 367, 373, 378, 386,
+const PARTIAL_FOR_LONGER: [i64; 36] = [
+    2, 21, 37, 39, 64, 80, 89, 123, 127, 132, 137, 138, 157, 162, 172, 184, 187, 188, 201, 207, 218, 250,
+    260, 276, 277, 280, 291, 296, 302, 303, 319, 334, 340, 367, 373, 386,
 ];
 /// A window waits at least this much longer than its exporter's lag.
 const SLACK: i64 = 1_000 + STEADY;
@@ -238,7 +237,7 @@ fn a_window_that_no_disturbance_overlaps_is_complete() {
 }
 
 #[test]
-#[should_panic(expected = "50 failed")]
+#[should_panic(expected = "36 failed")]
 fn known_issue_windows_around_a_disturbance_are_complete() {
     for_each_seed(PARTIAL_FOR_LONGER.into_iter(), |dice| check_complete_outside(dice, disturbed));
 }

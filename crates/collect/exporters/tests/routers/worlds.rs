@@ -22,7 +22,7 @@ const TROUBLES: [Trouble; 7] = [
     Trouble::Starve,
 ];
 /// The seeds among the first 200 that still break a promise. Their agents are starved.
-const FAILING: [i64; 3] = [68, 89, 173];
+const FAILING: [i64; 2] = [89, 173];
 const WINDOWS: Range<i64> = 7..37;
 
 /// What can go wrong in a trial. Not all of it breaks a promise in every world.
@@ -161,7 +161,7 @@ fn every_kind_of_exporter_keeps_the_promises_in_any_trouble() {
 }
 
 #[test]
-#[should_panic(expected = "3 failed")]
+#[should_panic(expected = "2 failed")]
 fn known_issue_a_starved_agent_blocks_nobody_and_its_complete_windows_are_right() {
     for_each_seed(FAILING.into_iter(), check_in_any_trouble);
 }
