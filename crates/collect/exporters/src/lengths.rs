@@ -6,10 +6,11 @@
 //!
 //! A record that does not give its length is taken to have lasted as long as it can have: until its datagram, for the
 //! active timeout, or since its flow was last exported. If nothing bounds it, it keeps its [`Record::lacks`].
+//! A stream that exports one flow many times a second has no timeout to wait for, so its like records are brief too.
 
 use std::hash::BuildHasher;
 
-use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Record, StreamId};
+use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Given, Record, StreamId};
 use foldhash::quality::FixedState;
 
 use crate::span::{Ms, SECOND};
@@ -20,8 +21,10 @@ const REMEMBERED: (Ms, Ms) = (350, 900);
 const FEW_PACKETS: u64 = 4;
 /// No cache is known to hold a flow for longer. An uptime of zero that lies further back was never set.
 const LONGEST_TIMEOUT: Ms = 1_800 * SECOND;
-/// Records with the same addresses and ports that come sooner than this are of different flows.
+/// No cache sends a flow again sooner than this. Records with no ports that do so are of different flows.
 const SHORTEST_TIMEOUT: Ms = SECOND / 2;
+/// A record is taken to be as brief as those that recur so soon, if it has up to this many times their packets.
+const ALIKE: u64 = 4;
 /// A cache that is scanned every second, and counts in whole seconds, can find a flow this long after its timeout.
 const LATEST_SCAN: Ms = 3 * SECOND;
 /// 1 MiB in all.
@@ -53,18 +56,19 @@ pub(crate) struct FlowEnds {
 
 impl FlowEnds {
     /// Corrects the times of the records that are to be counted now. Returns how many end before they start. `sent_unix_ms`
-    /// is when the datagram left, by the router's time of day.
+    /// is when the datagram left, by the router's time of day. `brief` is the most packets that the stream has been seen
+    /// to send of one flow without waiting for a timeout.
     #[inline]
     pub(crate) fn correct(
         &mut self,
         datagram: &mut Datagram,
-        timeout: Option<Ms>,
+        (timeout, brief): (Option<Ms>, &mut u64),
         sent_unix_ms: impl Fn() -> Option<i64>,
         now: Ms,
     ) -> usize {
         for place in 0..datagram.records.len() {
             if lacks_a_time(&datagram.records[place]) {
-                self.complete(datagram, place, timeout, sent_unix_ms(), now);
+                self.complete(datagram, place, (timeout, brief), sent_unix_ms(), now);
             }
             let record = &datagram.records[place];
             let (start, length) = match record.times {
@@ -90,7 +94,7 @@ impl FlowEnds {
         &mut self,
         datagram: &mut Datagram,
         place: usize,
-        timeout: Option<Ms>,
+        (timeout, brief): (Option<Ms>, &mut u64),
         sent: Option<i64>,
         now: Ms,
     ) {
@@ -120,7 +124,7 @@ impl FlowEnds {
         let length = has_no_length
             .then_some(0)
             .or(timeout)
-            .or_else(|| self.since_last_export(&header.stream, record, now));
+            .or_else(|| self.since_last_export(&header.stream, record, brief, now));
         record.lacks = length.is_none().then_some(FlowEnd::Start);
         if record.times == FlowTimes::Unknown {
             record.times = FlowTimes::Lasting { ms: 0 };
@@ -129,11 +133,29 @@ impl FlowEnds {
     }
 
     /// A cache has one entry for a flow, so a record began after the last one left.
-    fn since_last_export(&mut self, stream: &StreamId, record: &Record, now: Ms) -> Option<Ms> {
+    fn since_last_export(
+        &mut self,
+        stream: &StreamId,
+        record: &Record,
+        brief: &mut u64,
+        now: Ms,
+    ) -> Option<Ms> {
         self.buckets.resize(BUCKETS, Bucket::default());
-        let flow = flow(stream, record, i64::MIN);
-        let since = self.buckets[flow as usize % BUCKETS].note(flow, record.packets, now, now);
-        since.filter(|since| *since >= SHORTEST_TIMEOUT).map(|since| since.min(LONGEST_TIMEOUT))
+        let mut since = |scale: i64, time: Ms| {
+            let flow = flow(stream, record, scale);
+            self.buckets[flow as usize % BUCKETS].note(flow, record.packets, time, now)
+        };
+        // A backlog brings arrivals together, and a step back brings ends together.
+        let (waited, stamped) =
+            (since(i64::MIN, now), end_of(record).and_then(|end| since(i64::MIN + 1, end)));
+        let may_be_brief = stamped.is_some() && record.given.has(Given::PORTS);
+        let since = waited.max(stamped).filter(|since| *since >= SHORTEST_TIMEOUT || may_be_brief);
+        if since.is_some_and(|since| since < SHORTEST_TIMEOUT) {
+            *brief = record.packets.max(*brief);
+        }
+        let is_brief = record.packets <= brief.saturating_mul(ALIKE);
+        let recent = since.filter(|since| !is_brief || *since <= LATEST_SCAN);
+        recent.map(|since| since.min(LONGEST_TIMEOUT)).or(is_brief.then_some(0))
     }
 
     fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) -> usize {
@@ -173,6 +195,14 @@ fn lacks_a_time(record: &Record) -> bool {
             FlowTimes::Unix { start_ms: 0, .. } | FlowTimes::Unknown => true,
             _ => false,
         }
+}
+
+fn end_of(record: &Record) -> Option<Ms> {
+    match record.times {
+        FlowTimes::Uptime { end_ms, .. } => Some(end_ms.into()),
+        FlowTimes::Unix { end_ms, .. } => Some(end_ms),
+        FlowTimes::Unknown | FlowTimes::Lasting { .. } | FlowTimes::AtExport => None,
+    }
 }
 
 /// Moves a flow's start.

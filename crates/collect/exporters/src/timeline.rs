@@ -112,10 +112,16 @@ impl Timeline {
         self.main.clock.prepare_for_jump(now);
     }
 
-    /// Whether its records must wait for a tick. See [`Clock::is_starting`] and [`Clock::is_pending`].
+    /// See [`Clock::is_starting`].
     #[inline]
-    pub(crate) fn awaits_tick(&self) -> bool {
-        self.has_stamps() && self.most(|clock| clock.is_starting() || clock.is_pending())
+    pub(crate) fn is_starting(&self) -> bool {
+        self.has_stamps() && self.most(Clock::is_starting)
+    }
+
+    /// See [`Clock::pending_since`].
+    #[inline]
+    pub(crate) fn pending_since(&self) -> Option<Ms> {
+        self.most(|clock| clock.pending_since().map(Reverse)).map(|Reverse(since)| since)
     }
 
     /// See [`Clock::is_waiting`].

@@ -207,19 +207,21 @@ impl Clock {
         self.starting_until.is_some()
     }
 
-    /// Whether records must wait for a sign that no step has shortened one of them.
-    pub(crate) fn is_pending(&self) -> bool {
-        self.pending.is_some()
+    /// From which arrival on records must wait for a sign that no step has shortened one of them.
+    pub(crate) fn pending_since(&self) -> Option<Ms> {
+        self.pending.as_ref().map(|pending| pending.since)
     }
 
-    /// Takes the ends of the newest datagram's [`HEAVY`] flows. A tick that is not seen closely would settle nothing.
+    /// Takes the ends of the newest datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a tick
+    /// that is not seen closely would settle nothing.
     #[inline]
     pub(crate) fn observe_heavy(&mut self, ends: impl Iterator<Item = Ms>) {
-        let is_blind = self.dial.whole_seconds && self.is_cache() && self.coarseness() <= HARMLESS;
-        if let Some(front) = self.front.as_ref().filter(|_| is_blind) {
-            let offsets = (self.estimate.offset, front.usual_distance());
-            let pending = Pending::of(self.dial.newest, ends, offsets, self.dial.newest_arrived);
-            self.pending = pending.or(self.pending.take());
+        let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin();
+        let needs_tick = self.dial.whole_seconds && self.coarseness() <= HARMLESS;
+        let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
+        let offsets = (self.estimate.offset, front.usual_distance());
+        if let Some(pending) = Pending::of(self.dial.newest, ends, offsets, self.dial.newest_arrived) {
+            self.pending = Some(pending.after(self.pending.as_ref()));
         }
     }
 

@@ -13,6 +13,8 @@ use crate::span::{Ms, SECOND};
 pub(crate) const HEAVY: u64 = 20;
 
 pub(super) struct Pending {
+    /// When the first such record arrived.
+    pub(super) since: Ms,
     header: Stamp,
     /// No flow that was stamped before such a step has so late an end.
     fresh: Stamp,
@@ -31,10 +33,16 @@ impl Pending {
         let (ticked_at, fresh) = (offset.moment_of(header), Stamp(now - usual.moment_of(Stamp(0))));
         let may_be_shortened = |end: Ms| end > -SECOND && fresh - (header + end) > HARMLESS;
         (now - ticked_at > HARMLESS && ends.any(may_be_shortened)).then_some(Self {
+            since: now,
             header,
             fresh,
             until: ticked_at + SECOND + 2 * HARMLESS,
         })
+    }
+
+    /// Goes on waiting for an earlier record too.
+    pub(super) fn after(self, earlier: Option<&Self>) -> Self {
+        Self { since: earlier.map_or(self.since, |earlier| earlier.since), ..self }
     }
 
     /// Whether a later datagram shows that the clock has kept its time. Its latest flow comes with its lateness.

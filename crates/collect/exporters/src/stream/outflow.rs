@@ -30,7 +30,9 @@ impl Stream {
     where
         F: FnMut(&Flows<'_>),
     {
-        let must_wait = self.is_unsure(Some(datagram)) || self.timeline.awaits_burst();
+        let must_wait = self.is_unsure(Some(datagram))
+            || self.timeline.awaits_burst()
+            || self.timeline.pending_since().is_some();
         if must_wait && *cx.outlet.held_records >= MAX_HELD_RECORDS && !self.waiting.is_empty() {
             // Holding afresh would copy every record, only to let it go again as soon.
             self.unheld_until = arrived + SECOND;
@@ -56,7 +58,7 @@ impl Stream {
     fn is_unsure(&self, next: Option<&Datagram>) -> bool {
         let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
         self.reordering_until.is_some()
-            || self.timeline.awaits_tick()
+            || self.timeline.is_starting()
             || (self.timeline.is_waiting() && !self.ceiling.has_room(held.map(|held| packets(&held.records))))
     }
 
@@ -64,8 +66,8 @@ impl Stream {
         self.timeline.handle_time(now);
         self.reordering_until.take_if(|until| now >= *until);
         self.note_step(now, cx.counters);
-        let until = if self.is_unsure(None) { now - LONGEST_HOLD } else { Ms::MAX };
-        self.release_until(until, cx);
+        let pending = self.timeline.pending_since().map_or(Ms::MAX, |since| since - 1);
+        self.release_until(if self.is_unsure(None) { now - LONGEST_HOLD } else { pending }, cx);
     }
 
     pub(crate) fn release<F: FnMut(&Flows<'_>)>(&mut self, cx: &mut Context<'_, '_, F>) {

@@ -142,6 +142,38 @@ fn a_flow_with_one_time_or_none_is_no_burst_and_its_flood_is_blocked_by_its_seco
 }
 
 #[test]
+fn a_flow_that_leaves_many_times_a_second_with_only_its_end_is_believed_and_a_long_one_beside_it_is_not() {
+    let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+    rig.router().head.has_ports = true;
+    let play = |rig: &mut Rig, from: i64, packets: u64| {
+        rig.counted.clear();
+        for end in (from..from + 2_000).step_by(20) {
+            stamps::export(rig.run_to(end), (0, START + end), packets, |_| ());
+        }
+        blocked_at(evidence(rig.run_to(from + 8_000)), 200.0).map(|at| at - from)
+    };
+    assert!(play(&mut rig, 10_000, 8).is_some_and(|took| took < 600));
+    assert_eq!(play(&mut rig, 20_000, 3), None);
+    assert!(play(&mut rig, 60_000, 8).is_some_and(|took| took < 600));
+    rig.assert_undisturbed(12..64);
+
+    rig.counted.clear();
+    stamps::export(rig.run_to(80_000), (0, START + 80_000), 1_500, |_| ());
+    assert_eq!(crossed_at(evidence(rig.run_to(82_000)), 200.0), None);
+}
+
+#[test]
+fn records_with_only_an_end_that_a_queue_brings_together_are_no_burst() {
+    let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+    rig.router().head.has_ports = true;
+    for end in (10_000..30_000).step_by(1_000) {
+        let sent = if (15_000..18_000).contains(&end) { 17_980 + end / 1_000 } else { end };
+        stamps::export(rig.run_to(sent), (0, START + end), 150, |_| ());
+    }
+    assert_eq!(crossed_at(evidence(rig.run_to(31_000)), 200.0), None);
+}
+
+#[test]
 fn single_packets_whose_start_was_never_set_count_at_their_ends_and_are_blocked() {
     for format in FLOW_FORMATS {
         let mut rig = among_others(format, None);

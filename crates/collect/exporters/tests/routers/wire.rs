@@ -25,6 +25,8 @@ pub(crate) struct Head {
     pub(crate) packets: Option<u64>,
     /// v9 and IPFIX: the bytes in each packet, if not 100.
     pub(crate) size: Option<u64>,
+    /// v9 and IPFIX: its records have ports.
+    pub(crate) has_ports: bool,
     /// v5: the protocol, if not UDP, the type of service, and whether the ports are left zero.
     pub(crate) protocol: Option<u64>,
     pub(crate) tos: u64,
@@ -100,7 +102,12 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
     let mut sets = Bytes::default();
     if head.template {
         let fields = [8, 4, 12, 4, 4, 1, 2, 4, 1, 4, start, time, end, time, 10, 2, 61, 1, 34, 4];
-        sets.set(if ipfix { 2 } else { 0 }, Bytes::default().each(2, &[256, 10]).each(2, &fields));
+        let ports: &[u64] = if head.has_ports { &[7, 2, 11, 2] } else { &[] };
+        let count = (fields.len() + ports.len()) as u64 / 2;
+        sets.set(
+            if ipfix { 2 } else { 0 },
+            Bytes::default().each(2, &[256, count]).each(2, &fields).each(2, ports),
+        );
     }
     if let Some((rate, active_s)) = head.options {
         let template =
@@ -127,6 +134,7 @@ fn templated(ipfix: bool, head: &Head, items: &[Item]) -> Bytes {
         ]);
         data.each(time as usize, &[item.start as u64, item.end as u64]);
         data.put(&[(item.input.into(), 2), (item.egress.into(), 1), (head.rate.into(), 4)]);
+        data.each(2, if head.has_ports { &[4000, 80] } else { &[] });
     }
     if !items.is_empty() {
         sets.set(256, &data);
