@@ -217,7 +217,7 @@ impl Clock {
     #[inline]
     pub(crate) fn observe_heavy(&mut self, ends: impl Iterator<Item = Ms>) {
         let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin();
-        let needs_tick = self.dial.whole_seconds && self.coarseness() <= HARMLESS;
+        let needs_tick = self.dial.whole_seconds && self.coarseness() <= SECOND / 2;
         let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
         let offsets = (self.estimate.offset, front.usual_distance());
         if let Some(pending) = Pending::of(self.dial.newest, ends, offsets, self.dial.newest_arrived) {
@@ -385,7 +385,7 @@ impl Clock {
         }
         self.judge_recession();
         self.starting_until.take_if(|until| now >= *until);
-        self.pending.take_if(|pending| now >= pending.until);
+        self.pending.take_if(|pending| now >= pending.until + self.usual_pause.min(SECOND / 2));
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());
         self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
         self.watch_front(now);
