@@ -40,7 +40,8 @@ impl KnownClock {
     fn observe(&mut self, datagram: &Datagram, dating: Dating, arrival: Arrival) {
         let records = if self.stamps { &datagram.records[..] } else { &[] };
         self.clock.observe(self.reading(&datagram.header), dating.ends(self.kind, records), arrival);
-        self.clock.observe_heavy(dating.ends(self.kind, records.iter().filter(|flow| flow.packets >= HEAVY)));
+        let heavy = records.iter().filter(|flow| flow.packets >= HEAVY);
+        self.clock.observe_heavy(self.reading(&datagram.header), dating.ends(self.kind, heavy), arrival);
     }
 }
 

@@ -212,16 +212,29 @@ impl Clock {
         self.pending.as_ref().map(|pending| pending.since)
     }
 
-    /// Takes the ends of the newest datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a tick
-    /// that is not seen closely would settle nothing.
+    /// Takes the ends of a datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a tick that is
+    /// not seen closely would settle nothing.
     #[inline]
-    pub(crate) fn observe_heavy(&mut self, ends: impl Iterator<Item = Ms>) {
+    pub(crate) fn observe_heavy(&mut self, header: Stamp, ends: impl Iterator<Item = Ms>, arrival: Arrival) {
         let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin();
-        let needs_tick = self.dial.whole_seconds && self.coarseness() <= SECOND / 2;
+        let needs_tick =
+            self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && arrival.order != Order::Late;
         let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
         let offsets = (self.estimate.offset, front.usual_distance());
-        if let Some(pending) = Pending::of(self.dial.newest, ends, offsets, self.dial.newest_arrived) {
+        if let Some(pending) = Pending::of(header, ends, offsets, arrival.at) {
             self.pending = Some(pending.after(self.pending.as_ref()));
+        }
+        let late = arrival.at - self.estimate.offset.moment_of(header) - self.grain();
+        if late > HARMLESS && !self.steps.is_explained(late) {
+            self.refuse_pending(arrival.at);
+        }
+    }
+
+    /// The clock has most likely stepped, so the records that waited for its tick are no evidence.
+    fn refuse_pending(&mut self, now: Ms) {
+        if self.pending.take().is_some() {
+            self.placement.raise(now, 0);
+            self.steps.spoil(Span { from: now - 2 * SECOND, to: now });
         }
     }
 
@@ -249,6 +262,7 @@ impl Clock {
     /// A jump hides whether the front would have returned.
     pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
         self.disturbance.extend(now, now);
+        self.refuse_pending(now);
     }
 
     /// No delay makes the headers run back while the sequence runs on.

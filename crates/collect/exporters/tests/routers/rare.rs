@@ -56,6 +56,8 @@ replay! {
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20825: check_cache_that_steps(20_825);
+    a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20156: check_cache_that_steps(20_156);
+    known_issue_three_quarters_is_not_blocked_24006092: check_three_quarters(24_006_092) => "blocked at";
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23006001: check_three_quarters(23_006_001);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23009829: check_three_quarters(23_009_829);
