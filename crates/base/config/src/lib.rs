@@ -33,6 +33,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 mod unsent_keys;
+pub mod words;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Limit, Volume};
+use crate::{Action, Fingerprint, Limit, Volume};
 
 /// What a rule does about its flood.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +88,12 @@ impl Escalation {
     pub fn for_action(self, action: Action) -> Self {
         let is_void = self.blackhole == Threshold::Always && action != Action::Drop;
         if is_void { Self { blackhole: Threshold::Never, ..self } } else { self }
+    }
+
+    /// A filter cannot save a service from a flood that imitates it. So that is diverted at any size, if any flood is.
+    pub fn for_flood(self, fingerprint: Option<&Fingerprint>) -> Self {
+        let is_due = self.divert != Threshold::Never && fingerprint.is_some_and(|it| !it.is_separable);
+        if is_due { Self { divert: Threshold::Always, ..self } } else { self }
     }
 
     /// Less the steps that no edge can carry out.

@@ -49,7 +49,7 @@ pub use ranges::Ranges;
 pub use recounts::Recount;
 pub use removal::LargeRemoval;
 pub use rows_print::RowsPrint;
-pub use rule::{Action, Crossing, Filter, Manual, RuleId};
+pub use rule::{Action, Crossing, Filter, Manual, ManualMatch, RuleId};
 pub use seniority::{Grant, Seniority};
 pub use shape::{Blend, Fragment, Headers, Portion, Shape};
 pub use sieve::Sieve;

@@ -68,9 +68,18 @@ impl Crossing {
 /// The part of a filter that operators asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Manual {
-    pub matches: Vec<Match>,
-    /// The rule takes at least this step, whether or not its row accepts it.
+    pub matches: Vec<ManualMatch>,
+    /// An admin has ordered this step, so edges take it whether or not the row accepts it.
     pub step: Mitigation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ManualMatch {
+    pub selector: Selector,
+    /// With none, it is treated like a flood's match: it takes the filter's action, and gives way to a diversion.
+    pub action: Option<Action>,
+    /// The version of the rule set before which it has no turn at a full edge.
+    pub since: u64,
 }
 
 /// What edges install for a rule.
@@ -100,26 +109,68 @@ impl Filter {
         (self.classes, self.fingerprint) = (matching.classes, matching.fingerprint);
     }
 
-    pub fn manual_matches(&self) -> &[Match] {
+    /// Has it match more for its floods, or match them otherwise. What operators stop whole is not taken for a flood's.
+    pub fn widen(&mut self, more: &Matching) {
+        let strict = self.manual_matches().filter(|it| self.is_answer(it)).map(|it| it.selector);
+        let classes = more.classes.without(Selector::whole_classes(strict));
+        self.set_matching(self.matching().join(&Matching::new(classes, more.fingerprint.clone())));
+    }
+
+    /// What a flood's [`Matching`] is compared with, to see whether it asks for anything new.
+    pub fn answer(&self) -> Matching {
+        Matching { classes: self.answered(), fingerprint: self.fingerprint.clone() }
+    }
+
+    pub fn ordered(&self) -> &[ManualMatch] {
         self.manual.as_ref().map_or(&[], |manual| &manual.matches)
     }
 
-    /// The matches for its floods, less those that an operator's leave nothing to do.
-    pub fn automatic_matches(&self) -> impl Iterator<Item = Match> {
-        let selectors = crate::fingerprint::selectors(self.classes, self.fingerprint.as_deref());
-        let matches = selectors.map(|selector| Match { selector, action: self.action });
-        matches.filter(|it| !self.manual_matches().iter().any(|manual| manual.holds(*it)))
+    pub fn manual_matches(&self) -> impl Iterator<Item = Match> {
+        self.ordered()
+            .iter()
+            .map(|it| Match { selector: it.selector, action: it.action.unwrap_or(self.action) })
     }
 
     /// The whole filter, part by part.
     pub fn matches(&self) -> impl Iterator<Item = Match> {
-        self.manual_matches().iter().copied().chain(self.automatic_matches())
+        self.matches_with(crate::fingerprint::selectors(self.classes, self.fingerprint.as_deref()))
+    }
+
+    /// What it comes to at an edge that has no room for its fingerprint.
+    pub fn coarse_matches(&self) -> impl Iterator<Item = Match> {
+        self.matches_with(Selector::for_classes(self.classes))
+    }
+
+    /// The operators' matches, and those for its floods that these leave something to do.
+    pub fn matches_with(&self, automatic: impl Iterator<Item = Selector>) -> impl Iterator<Item = Match> {
+        let automatic = automatic.map(|selector| Match { selector, action: self.action });
+        self.manual_matches().chain(automatic.filter(|it| !self.manual_matches().any(|own| own.holds(*it))))
+    }
+
+    /// The matches that describe it. Under a blackhole, that is all traffic.
+    pub fn shown_matches(&self) -> Vec<Match> {
+        let all =
+            Selector::for_classes(ClassSet::ALL).map(|selector| Match { selector, action: Action::Drop });
+        if self.step() == Mitigation::Blackhole { all.collect() } else { self.matches().collect() }
+    }
+
+    /// The strictest of its matches' actions, and the most lenient.
+    pub fn actions(&self) -> [Action; 2] {
+        let all = || self.shown_matches().into_iter().map(|it| it.action);
+        let ends = match self.manual {
+            Some(_) => [all().min_by_key(|it| it.allowed_bps()), all().max_by_key(|it| it.allowed_bps())],
+            None => [None; 2],
+        };
+        ends.map(|action| action.unwrap_or(self.action))
+    }
+
+    fn is_answer(&self, it: &Match) -> bool {
+        it.action.allowed_bps() <= self.action.allowed_bps()
     }
 
     /// The selectors that answer a flood. An operator's rate limit that lets more through than the row's action does not.
     pub fn answering(&self) -> impl Iterator<Item = Selector> {
-        let strict = self.matches().filter(|it| it.action.allowed_bps() <= self.action.allowed_bps());
-        strict.map(|it| it.selector)
+        self.matches().filter(|it| self.is_answer(it)).map(|it| it.selector)
     }
 
     /// The classes of which those hit every packet.

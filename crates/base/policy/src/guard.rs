@@ -63,7 +63,9 @@ impl Guard {
         let except = outermost(
             spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
         );
-        let is_accepted = terms(row).escalation.threshold(filter.mitigation) != Threshold::Never
+        let is_forced = filter.manual.as_ref().is_some_and(|manual| manual.step == filter.mitigation);
+        let is_accepted = (is_forced
+            || terms(row).escalation.threshold(filter.mitigation) != Threshold::Never)
             && !(filter.mitigation == Mitigation::Divert && self.diverted(target, &except).is_empty());
         let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
         let is_changed = except != filter.except || mitigation != filter.mitigation;
@@ -205,7 +207,7 @@ mod tests {
             let plan = Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy };
             let (classes, action, mitigation) = (ClassSet::ALL, Action::Drop, Mitigation::Blackhole);
             let asked = Filter { rule_id: "r".into(), target, classes, except: Vec::new(), action, mitigation, seniority: Default::default(), fingerprint: None, manual: None };
-            let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes, None, Abilities::ALL));
+            let allowed = crate::permit(&plan, target).map(|it| it.filter("r".into(), classes.into(), Abilities::ALL));
             prop_assert_eq!(Guard::new(&plan).correct(&asked).map(|it| it.unwrap_or(asked)), allowed);
         }
     }

@@ -5,7 +5,7 @@ mod guard;
 pub mod seniority;
 
 use floodwall_model::{
-    Abilities, Action, ClassSet, Escalation, Filter, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
+    Abilities, Action, Escalation, Filter, Matching, Plan, Policy, Row, RuleId, Threshold, Time, Volume,
 };
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -41,25 +41,20 @@ pub struct Permit<'a> {
 
 impl Permit<'_> {
     /// The filter that a new rule starts with.
-    pub fn filter(
-        &self,
-        rule_id: RuleId,
-        classes: ClassSet,
-        action: Option<Action>,
-        abilities: Abilities,
-    ) -> Filter {
-        let action = action.unwrap_or(self.row.action);
-        let first = self.row.escalation.for_action(action).within(abilities).step_for(Volume::ZERO);
+    pub fn filter(&self, rule_id: RuleId, matching: Matching, abilities: Abilities) -> Filter {
+        let Row { action, escalation, by_protocol, .. } = *self.row;
+        let fingerprint = matching.fingerprint.filter(|_| !by_protocol);
+        let steps = escalation.for_action(action).for_flood(fingerprint.as_deref()).within(abilities);
         Filter {
             rule_id,
             target: self.target,
-            classes: classes.as_matched(),
+            classes: matching.classes.as_matched(),
+            fingerprint,
+            manual: None,
             except: self.except.clone(),
             action,
-            mitigation: first,
+            mitigation: steps.step_for(Volume::ZERO),
             seniority: Default::default(),
-            fingerprint: None,
-            manual: None,
         }
     }
 }

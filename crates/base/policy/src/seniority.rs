@@ -4,7 +4,7 @@
 //! touches. Every change here keeps one thing true: no old grant comes to stand for more routes than it did. So whatever
 //! a change adds goes to the back of the queue, and displaces nothing.
 
-use floodwall_model::{ClassSet, Filter, Grant};
+use floodwall_model::{Class, ClassSet, Filter, Grant};
 use ipnet::IpNet;
 
 use crate::remainder;
@@ -12,18 +12,24 @@ use crate::remainder;
 /// Gives a filter the seniority of the one that it replaces. What it adds dates from `version`.
 pub fn succeed(new: &mut Filter, old: &Filter, version: u64) {
     new.seniority = old.seniority.clone();
-    if new.except != old.except || new.matches().ne(old.matches()) {
+    if new.except != old.except || new.coarse_matches().ne(old.coarse_matches()) {
         new.seniority.changed = version;
     }
     if new.except != old.except {
         new.seniority.offcuts = offcuts(new, old, version);
     }
-    if old.classes == ClassSet::ALL && new.classes != ClassSet::ALL {
+    if claimed(old) == ClassSet::ALL && claimed(new) != ClassSet::ALL {
         // All protocols took one route.
-        let first = new.classes.iter().take(1).collect();
+        let first = claimed(new).iter().take(1).collect();
         new.seniority.grants.iter_mut().for_each(|grant| grant.classes = first);
     }
     begin(new, [], version, false);
+}
+
+/// The classes for which a filter needs routes. An operator's diversion needs a turn though it matches nothing.
+fn claimed(filter: &Filter) -> ClassSet {
+    let all = filter.ordered().iter().fold(filter.classes, |all, it| all | it.selector.classes());
+    if all.is_empty() && filter.manual.is_some() { Class::Other.into() } else { all }
 }
 
 /// A piece that is cut up leaves its turn to the widest of its parts. Pieces that join leave theirs to the whole.
@@ -50,13 +56,14 @@ fn offcuts(new: &Filter, old: &Filter, version: u64) -> Vec<(IpNet, u64)> {
 /// A flood that has become large keeps its turn, and gets another for the last tenth of the budget.
 pub fn begin(filter: &mut Filter, floods: impl IntoIterator<Item = IpNet>, version: u64, is_large: bool) {
     let is_large = is_large || filter.seniority.is_large();
+    let classes = claimed(filter);
     let granted = filter.seniority.grants.iter().fold(ClassSet::NONE, |all, grant| all | grant.classes);
-    if filter.seniority.changed == 0 || !filter.classes.without(granted).is_empty() {
+    if filter.seniority.changed == 0 || !classes.without(granted).is_empty() {
         filter.seniority.changed = version;
     }
     for range in floods.into_iter().chain([filter.target]) {
         let range = piece_around(range, filter);
-        filter.seniority.grant(Grant { version, range, classes: filter.classes, is_large });
+        filter.seniority.grant(Grant { version, range, classes, is_large });
     }
 }
 

@@ -28,6 +28,8 @@ pub struct EdgeReport {
     pub free_routes: Option<u32>,
     /// What is in effect of the filters that it lacks, where anything is, sorted by target.
     pub parts: Vec<Part>,
+    /// The targets whose fingerprints it has no room for, in order. It matches whole protocols and signatures there.
+    pub coarse: Vec<IpNet>,
     /// It asks for [`Advice`](crate::rules::Advice).
     pub wants_advice: bool,
     /// A provisional filter has waited for its commit for longer than that should take.

@@ -69,7 +69,7 @@ pub enum Message {
     Awaited(Vec<gap::Awaited>),
 
     /// The leader has sent the edges provisional filters that match this much, so the followers need not.
-    FiltersSent(Vec<(ipnet::IpNet, floodwall_model::ClassSet)>),
+    FiltersSent(Vec<(ipnet::IpNet, floodwall_model::Matching)>),
     /// Another message's length, and that message compressed. The transport unpacks it.
     Packed(usize, bytes::Bytes),
     Advice(rules::Advice),

@@ -45,7 +45,7 @@ pub struct Export {
     /// The traffic that the target's limits apply to, in the busiest span that ends in the second, so that a pulse across two
     /// seconds shows whole.
     pub judged: ByClass,
-    /// The least of `judged` that the selectors of the target's own rule hit, in classes that they do not hit whole.
+    /// The least of `own` that the selectors of the target's own rule hit, in classes that they do not hit whole.
     pub hit: ByClass,
     /// The part of the flood that missing records could have carried. `None` if they stand for all of it.
     pub lacking: Option<f32>,

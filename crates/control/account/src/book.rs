@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use floodwall_model::{Action, ClassSet, Epoch, Missing, Mitigation, Volume};
+use floodwall_model::{Epoch, Missing, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Dropped, Total};
 use floodwall_wire::reading::{Carriers, Export};
@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::changes::Changed;
 use crate::edges::{Edges, Roll, SLACK};
 use crate::entry::{Entries, Place};
-use crate::{Reader, Second};
+use crate::{Effect, Reader, Second};
 
 /// What a target's rule does from one version of the rule set on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,10 +25,7 @@ pub struct Answer {
     pub began: Epoch,
     /// From this second on, any edge may have had its filter without this controller's knowledge.
     pub anywhere_from: Option<Epoch>,
-    /// What its filter takes from the target. A lifted one takes nothing.
-    pub stopped: ClassSet,
-    pub action: Action,
-    pub step: Mitigation,
+    pub effect: Effect,
 }
 
 /// The versions of the rule set, up to the next period's, in which a target's filter did the same.
@@ -37,9 +34,7 @@ pub(crate) struct Period {
     pub(crate) version: u64,
     /// When this controller learned of it.
     noted_in: Epoch,
-    pub(crate) stopped: ClassSet,
-    pub(crate) rate_limit: Option<u64>,
-    pub(crate) step: Mitigation,
+    pub(crate) effect: Effect,
 }
 
 /// What one edge has dropped for one rule.
@@ -119,19 +114,18 @@ impl Book {
 
     /// Returns whether that is news.
     pub(crate) fn follow(&mut self, answer: Answer, now: Epoch) -> bool {
-        let Answer { version, began, anywhere_from, stopped, action, step } = answer;
-        let rate_limit = if let Action::RateLimit { bps } = action { Some(bps) } else { None };
-        let was = self.period();
+        let Answer { version, began, anywhere_from, effect } = answer;
+        let was = self.period().effect;
         (self.is_ruled, self.anywhere_from) = (true, anywhere_from);
         (self.began, self.first_began) =
             (Some(began), Some(self.first_began.map_or(began, |first| first.min(began))));
-        if !stopped.without(was.stopped).is_empty() || (step == Mitigation::Divert && was.step != step) {
+        if effect.hides_more_than(was) {
             self.shown.clear();
             self.widened_in = version;
         }
-        let is_news = (was.stopped, was.rate_limit, was.step) != (stopped, rate_limit, step);
+        let is_news = was != effect;
         if is_news {
-            self.periods.push(Period { version, noted_in: now, stopped, rate_limit, step });
+            self.periods.push(Period { version, noted_in: now, effect });
         }
         is_news
     }
@@ -180,11 +174,12 @@ impl Book {
             self.first_began.is_some_and(|began| began <= epoch) || !entry.counted.is_empty();
         Second {
             entry,
-            stopped: periods.fold(first.stopped, |all, period| all | period.stopped),
-            rate_limit: first.rate_limit.filter(|_| is_steady),
+            stopped: periods.clone().fold(first.effect.stopped, |all, it| all | it.effect.stopped),
+            whole: periods.fold(first.effect.whole, |all, it| all | it.effect.whole),
+            rate_limit: first.effect.rate_limit.filter(|_| is_steady && !first.effect.is_mixed),
             edges: edges.count(),
             inner_allowance: self.inner_allowance,
-            is_closed: is_steady && roll.open_edge(&first).is_none(),
+            is_closed: is_steady && !first.effect.is_mixed && roll.open_edge(&first).is_none(),
             is_reported: roll.silent.is_clear() || !may_have_dropped,
         }
     }

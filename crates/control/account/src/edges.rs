@@ -65,11 +65,12 @@ impl Roll {
 
     /// An edge at which a filter's traffic could be exported and not counted.
     pub(crate) fn open_edge(&self, period: &Period) -> Option<usize> {
-        let lets_some_through = period.rate_limit.is_some() || period.step == Mitigation::Divert;
+        let lets_some_through =
+            period.effect.rate_limit.is_some() || period.effect.step == Mitigation::Divert;
         let behind = self.versions.map(|(oldest, _)| oldest).filter(|(version, _)| *version < period.version);
         (self.passes_any)
             .or(self.has_many_routers.filter(|_| lets_some_through))
-            .or(self.cannot_blackhole.filter(|_| period.step == Mitigation::Blackhole))
+            .or(self.cannot_blackhole.filter(|_| period.effect.step == Mitigation::Blackhole))
             .or(behind.map(|(_, edge)| edge))
             .or(self.silent.minimum())
     }

@@ -11,6 +11,7 @@ mod book;
 pub mod cells;
 mod changes;
 mod edges;
+mod effect;
 mod entry;
 mod intake;
 mod second;
@@ -33,6 +34,7 @@ use crate::book::Book;
 pub use crate::book::{Answer, AtEdge};
 use crate::changes::Changed;
 use crate::edges::Edges;
+pub use crate::effect::Effect;
 pub use crate::second::{Load, Second};
 pub use crate::verdict::{Ceiling, Terms, Verdict};
 

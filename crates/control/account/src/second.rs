@@ -7,6 +7,8 @@
 //! matched ≤ max(seen, drops + passed)
 //! ```
 //!
+//! A fingerprint spares part of a class. That part is added to the matched traffic, as if it were of another class.
+//!
 //! A second is *open* if matched traffic could be exported somewhere and not counted. The larger of the two is then only a
 //! lower bound, and the upper one is their sum, less the drops that are known to be exported.
 
@@ -18,8 +20,9 @@ use crate::entry::{Counted, Entry, Place};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Second {
     pub(crate) entry: Entry,
-    /// What the filter took from the target.
+    /// The classes of which the filter took some from the target, and those of which it hit every packet.
     pub(crate) stopped: ClassSet,
+    pub(crate) whole: ClassSet,
     /// The bits a second that each edge let through of that.
     pub(crate) rate_limit: Option<u64>,
     pub(crate) edges: usize,
@@ -150,19 +153,32 @@ impl Second {
 
     /// The most that it was, going by what has been reported. `beside` is the part of the drops that is other traffic.
     pub(crate) fn most(&self, seen: &ByClass, classes: ClassSet, beside: Volume) -> Volume {
-        let (matched, counters) = (seen.sum(classes & self.stopped), self.counters_of(classes));
+        let (matched, counters) = (self.matched(seen, classes), self.counters_of(classes));
         let all: Volume = counters.clone().map(|it| it.rate).sum();
         let unexported = all.less(counters.map(|it| it.exported).sum());
         let uncounted = matched.less(self.counted_of(matched));
-        seen.sum(classes.without(self.stopped))
-            + matched.larger(all.larger(unexported + uncounted).less(beside))
+        seen.sum(classes).less(matched) + matched.larger(all.larger(unexported + uncounted).less(beside))
+    }
+
+    /// The least of some traffic that the filter hit. What it hit in part of a class is told by the replicas, or by edges
+    /// that export their drops.
+    fn matched(&self, seen: &ByClass, classes: ClassSet) -> Volume {
+        let (whole, in_part) = (seen.sum(classes & self.whole), classes & self.in_part());
+        let told = self.entry.export.as_ref().map_or(Volume::ZERO, |export| export.hit.sum(in_part));
+        let within = self.counters_of(in_part).filter(|it| it.classes.without(in_part).is_empty());
+        whole + told.larger(within.map(|it| it.exported).sum()).zip(seen.sum(in_part), u64::min)
+    }
+
+    /// The classes of which the filter hit some packets and spared others.
+    pub(crate) fn in_part(&self) -> ClassSet {
+        self.stopped.without(self.whole)
     }
 
     /// What the export shows to be in the same counters as some of the attack's traffic, and is no part of that.
     pub(crate) fn shown_beside(&self, part: &ByClass, classes: ClassSet) -> Volume {
         let Some(export) = &self.entry.export else { return Volume::ZERO };
         let counters = self.counters_of(classes);
-        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes) & self.stopped;
+        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes) & self.whole;
         let inner_rows = counters.clone().map(|it| self.inner_rows_in(it)).fold(Volume::ZERO, Volume::larger);
         let others = export.own.sum(covered).less(part.sum(covered & classes)) + inner_rows;
         // Where all drops are exported, the export alone says what they were.

@@ -54,6 +54,8 @@ pub enum Verdict {
     Neighbours,
     /// The traffic is over a limit if the drops were of the classes that the limit is for.
     OtherClass,
+    /// The traffic is over a limit if the filter, which spares part of a class, dropped none of what was seen.
+    InPart,
     /// No replica has read the second.
     Unread,
     /// Missing records could hide the flood.
@@ -117,7 +119,8 @@ impl Case<'_> {
             || reaches(own.map(|it| it.rate).sum::<Volume>() + self.under_wider(second)[0], limit)
     }
 
-    fn most(&self, second: &Second, export: &Export) -> Volume {
+    /// Wider rules hit all of the `covered` classes.
+    fn most(&self, second: &Second, export: &Export, covered: ClassSet) -> Volume {
         let classes = self.ceiling.on.classes;
         let part = if self.is_member { self.seen } else { &export.own };
         let mut beside = second.shown_beside(part, classes);
@@ -125,8 +128,9 @@ impl Case<'_> {
             beside += second.shown_beside(&export.own, classes).times(SAMPLING_MARGIN - 1.0);
         }
         let wider = second.entry.counted.iter().filter(|it| it.place == Place::UnderWider);
-        let shown = second
-            .counted_of(self.seen.sum(wider.fold(ClassSet::NONE, |all, it| all | it.classes) & classes));
+        let shown = second.counted_of(
+            self.seen.sum(wider.fold(ClassSet::NONE, |all, it| all | it.classes) & classes & covered),
+        );
         second.most(self.seen, classes, beside) + self.under_wider(second)[1].less(shown)
     }
 }
@@ -147,8 +151,14 @@ impl Account {
         cases.retain(|case| {
             case.ceiling.on.limit != Limit::NONE && !(case.ceiling.on.classes & terms.flooded).is_empty()
         });
-        let is_over =
-            |case: &Case<'_>, more| reaches(case.most(&second, export) + more, case.ceiling.on.limit);
+        let is_under_wider = second.entry.counted.iter().any(|it| it.place == Place::UnderWider);
+        let wider = around(&self.wide, target).take_while(|_| is_under_wider);
+        let in_part =
+            wider.filter_map(|(wider, _)| Some(self.books.get(&wider)?.second(epoch, &self.edges).in_part()));
+        let covered = in_part.fold(ClassSet::ALL, ClassSet::without);
+        let is_over = |case: &Case<'_>, more| {
+            reaches(case.most(&second, export, covered) + more, case.ceiling.on.limit)
+        };
         if let Some(case) = cases.iter().find(|case| is_over(case, Volume::ZERO)) {
             return self.why_over(case, &second, book, epoch);
         }
@@ -157,7 +167,7 @@ impl Account {
             for case in &cases {
                 let mut hidden = Volume::ZERO;
                 for (wider, more) in
-                    self.hidden_by_wider(target, epoch, case.ceiling.on.classes.without(second.stopped))
+                    self.hidden_by_wider(target, epoch, case.ceiling.on.classes.without(second.whole))
                 {
                     hidden += more;
                     if is_over(case, hidden) {
@@ -190,6 +200,8 @@ impl Account {
             Verdict::Neighbours
         } else if counters.any(|it| !it.classes.without(classes).is_empty()) {
             Verdict::OtherClass
+        } else if second.counters_of(classes & second.in_part()).next().is_some() {
+            Verdict::InPart
         } else {
             let roll = self.edges.roll(epoch);
             let open = book.periods_in(roll).find_map(|period| roll.open_edge(&period));
@@ -210,7 +222,7 @@ impl Account {
             let counters = second.counters_of(classes).filter(|it| it.place == Place::Anywhere);
             let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
             let unexported: Volume = counters.map(|it| it.rate.less(it.exported)).sum();
-            let hidden = unexported.less(second.counted_of(second.seen(covered).least));
+            let hidden = unexported.less(second.counted_of(second.seen(covered & second.whole).least));
             (!reaches(unexported, wide.limit)).then_some((wider, hidden))
         })
     }

@@ -1,6 +1,6 @@
 //! The account, fed as a controller feeds it.
 
-use floodwall_account::{Account, Answer, Ceiling, Terms, Verdict, Wide};
+use floodwall_account::{Account, Answer, Ceiling, Effect, Terms, Verdict, Wide};
 use floodwall_model::*;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::reading::{CarrierNews, Carriers, Export, Reading, Readings};
@@ -44,7 +44,12 @@ fn account(edges: usize) -> Account {
         let (stopped, action, step) = (protocol.classes(), Action::Drop, Mitigation::Filter);
         account.handle_rule(
             net(target),
-            Answer { version: 1, began: 0, anywhere_from: None, stopped, action, step },
+            Answer {
+                version: 1,
+                began: 0,
+                anywhere_from: None,
+                effect: Effect::coarse(stopped, action, step),
+            },
             wide,
         );
     }

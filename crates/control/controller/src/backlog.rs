@@ -134,7 +134,10 @@ impl Backlog {
 
 /// Floods that get past their rules come before those that only hold one, and the newest first.
 fn urgency(crossing: &Crossing) -> impl Ord + use<> {
-    (!crossing.classes.without(crossing.matched).is_empty(), crossing.detected_at)
+    (
+        !crossing.classes.without(crossing.matched).is_empty() || crossing.fingerprint.is_some(),
+        crossing.detected_at,
+    )
 }
 
 #[cfg(test)]

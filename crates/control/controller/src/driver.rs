@@ -480,7 +480,7 @@ impl Driver {
             self.missed.apply_vetoes(&mut provisional);
             let net = &self.downlink.env.net;
             let sent: Vec<_> =
-                provisional.filters.iter().map(|it| (it.filter.target, it.filter.classes)).collect();
+                provisional.filters.iter().map(|it| (it.filter.target, it.filter.answer())).collect();
             self.metrics.provisional_filters.inc_by(sent.len() as u64);
             net.broadcast_role(Role::Enforcer, &Message::Provisional(provisional));
             if self.leadership.is_some() {

@@ -29,6 +29,13 @@ struct Tally {
     held_in: Epoch,
 }
 
+impl Tally {
+    /// In its coarse form too, which an edge may fall back on.
+    fn may_stop(&self) -> ClassSet {
+        self.filter.stopped() | self.filter.classes
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Counters {
     /// By the filter's target and its rule's mark.
@@ -73,7 +80,7 @@ impl Counters {
         let installed = Instant(instant.0 - held.map_or(0, |(_, at)| now.ms_since(at)) * 1000);
         tally.meters[place].1.add(dropped, installed, instant);
         (tally.total.volume, tally.stopped) =
-            (tally.total.volume + dropped, tally.stopped | tally.filter.stopped());
+            (tally.total.volume + dropped, tally.stopped | tally.may_stop());
         true
     }
 
@@ -104,7 +111,8 @@ impl Counters {
     ) -> Vec<Dropped> {
         let mut lines = BTreeMap::<_, Dropped>::new();
         self.tallies.retain(|_, tally| {
-            let stopped = std::mem::replace(&mut tally.stopped, tally.filter.stopped());
+            let may_stop = tally.may_stop();
+            let stopped = std::mem::replace(&mut tally.stopped, may_stop);
             let mut counters = (tally.meters.iter_mut())
                 .filter_map(|(scope, meter)| {
                     meter.take(Scope { classes: scope.classes & stopped, ..*scope }, now)

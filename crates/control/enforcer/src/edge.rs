@@ -76,6 +76,11 @@ trait Edge {
     /// The filters that are not wholly in effect, by the last reading.
     fn lacks(&self, filters: &Filters, terms: Terms<'_>) -> BTreeMap<IpNet, Lack>;
 
+    /// The whole protocols and signatures that it matches in place of a target's fingerprint, if it does.
+    fn coarse(&self, _target: IpNet) -> Option<ClassSet> {
+        None
+    }
+
     /// How many routes the filters call for, and how many they may take, if the edge counts routes.
     fn routes(&self) -> Option<(usize, usize)> {
         None
@@ -129,12 +134,16 @@ impl<'a> Terms<'a> {
     }
 }
 
-/// A filter's matches, less those that can hit no packet which it may touch.
-fn matches_of(filter: &Filter, trusted: &[IpNet]) -> impl Iterator<Item = Match> {
-    let is_possible = |src: IpNet| {
-        src.addr().is_ipv4() == filter.target.addr().is_ipv4() && !trusted.iter().any(|it| it.contains(&src))
+/// A target's matches, less those that can hit no packet which it may touch.
+fn possible(
+    matches: impl Iterator<Item = Match>,
+    target: IpNet,
+    trusted: &[IpNet],
+) -> impl Iterator<Item = Match> {
+    let is_possible = move |src: IpNet| {
+        src.addr().is_ipv4() == target.addr().is_ipv4() && !trusted.iter().any(|it| it.contains(&src))
     };
-    filter.matches().filter(move |it| !it.selector.is_empty() && it.selector.src.is_none_or(is_possible))
+    matches.filter(move |it| !it.selector.is_empty() && it.selector.src.is_none_or(is_possible))
 }
 
 /// A back end's ties to the rest of the enforcer.
@@ -168,7 +177,7 @@ pub(crate) struct Keeper {
 /// Whether a kind of edge does anything for a filter.
 pub(crate) fn holds(settings: &Settings, filter: &Filter) -> bool {
     match settings {
-        _ if filter.classes.is_empty() => false,
+        _ if filter.touched().is_empty() => step_at(settings, filter) != Mitigation::Filter,
         Settings::Bgp(bgp) => bgp.flowspec.is_some() || step_at(settings, filter) != Mitigation::Filter,
         Settings::Simulated { .. } | Settings::Nftables {} => true,
     }
@@ -185,7 +194,16 @@ pub(crate) fn effect(settings: &Settings, filter: &Arc<Filter>) -> Arc<Filter> {
         return filter.clone();
     }
     let taken = Filter { mitigation: step_at(settings, filter), ..Filter::clone(filter) };
-    Arc::new(Filter { classes: taken.stopped(), ..taken })
+    Arc::new(match taken.mitigation {
+        Mitigation::Blackhole => Filter { classes: ClassSet::ALL, fingerprint: None, manual: None, ..taken },
+        _ => taken,
+    })
+}
+
+/// A filter as an edge has it.
+fn form_at(edge: &impl Edge, filter: &Arc<Filter>) -> Arc<Filter> {
+    let coarse = |classes| Arc::new(Filter { classes, fingerprint: None, ..Filter::clone(filter) });
+    edge.coarse(filter.target).map_or_else(|| filter.clone(), coarse)
 }
 
 impl Keeper {
@@ -335,13 +353,17 @@ impl Keeper {
         let changed = filters.keys().copied().chain(gone.into_iter().filter(|_| terms.prune)).collect();
         self.changed.clear();
         installed.handle_installed(filters, changed, version, now);
-        let carried =
-            |it: &Arc<Filter>| lacks.get(&it.target).map_or(Some(it), |lack| lack.carried.as_ref()).cloned();
+        let carried = |it: &Arc<Filter>| {
+            lacks.get(&it.target).map_or_else(|| Some(form_at(edge, it)), |lack| lack.carried.clone())
+        };
+        installed.coarse = filters.keys().copied().filter(|it| edge.coarse(*it).is_some()).collect();
         installed.handle_carried(carried, now);
 
         let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";
-        lacks.extend(self.beyond.keys().map(|target| (*target, Lack { why: why.into(), carried: None })));
-        let part = |it: &Filter| Part { target: it.target, classes: it.classes, except: it.except.clone() };
+        // An operator's diversion asks nothing of an edge that cannot divert.
+        let unmet = self.beyond.values().filter(|filter| !filter.touched().is_empty());
+        lacks.extend(unmet.map(|filter| (filter.target, Lack { why: why.into(), carried: None })));
+        let part = |it: &Filter| Part { target: it.target, classes: it.touched(), except: it.except.clone() };
         let short = edge.routes().filter(|(needed, allowed)| needed > allowed);
         installed.handle_shortfall(lacks.first_key_value().map(|(first, Lack { why, .. })| Shortfall {
             targets: lacks.keys().copied().collect(),
@@ -363,7 +385,7 @@ impl Keeper {
         for (target, filter) in std::mem::take(&mut order.changes) {
             let old = self.filters.remove(&target);
             self.beyond.remove(&target);
-            match filter.filter(|filter| !filter.classes.is_empty()) {
+            match filter.filter(|filter| !filter.is_empty()) {
                 Some(mut filter) if holds(&self.settings, &filter) => {
                     if counts_routes {
                         self.queue(&mut filter, old.as_deref());

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use floodwall_model::{Action, Class, Filter, Mitigation, Protocol, RuleId, Time, Volume};
+use floodwall_model::{Action, Class, Filter, JsonMatch, Mitigation, Protocol, RuleId, Time, Volume};
 use floodwall_node::Clock;
 use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
@@ -128,7 +128,9 @@ struct FilterBody<'a> {
     protocols: Vec<Protocol>,
     /// A protocol that has signatures here is matched only by them.
     signatures: Vec<Class>,
+    matches: Vec<JsonMatch>,
     except: &'a [IpNet],
+    /// The strictest of its matches'.
     action: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     rate_limit_bps: Option<u64>,
@@ -139,7 +141,7 @@ struct FilterBody<'a> {
 async fn filters(State(handle): State<Handle>) -> Response {
     let filters = handle.filters();
     let bodies = filters.iter().map(|InstalledFilter { filter, installed_at, dropped }| {
-        let (action, rate_limit_bps) = match filter.action {
+        let (action, rate_limit_bps) = match filter.actions()[0] {
             Action::Drop => ("drop", None),
             Action::RateLimit { bps } => ("rate_limit", Some(bps)),
         };
@@ -147,8 +149,9 @@ async fn filters(State(handle): State<Handle>) -> Response {
             rule_id: &filter.rule_id,
             target: filter.target,
             mitigation: filter.mitigation,
-            protocols: filter.classes.protocols().collect(),
-            signatures: filter.classes.signatures().collect(),
+            protocols: filter.touched().protocols().collect(),
+            signatures: filter.touched().signatures().collect(),
+            matches: filter.matches().map(JsonMatch::from).collect(),
             except: &filter.except,
             action,
             rate_limit_bps,

@@ -61,6 +61,8 @@ pub(crate) struct Installed {
     pub(crate) has_answered: bool,
     /// How many more routes ordinary floods may take, if the edge counts routes.
     pub(crate) free_routes: Option<u32>,
+    /// As in [`EdgeReport`].
+    pub(crate) coarse: Vec<IpNet>,
     pub(crate) counters: Counters,
     /// A simulated edge plays one that can neither count nor export its drops.
     pub(crate) plays_blind: bool,
@@ -174,6 +176,7 @@ impl Installed {
             installed,
             lacks,
             free_routes: self.free_routes,
+            coarse: self.coarse.clone(),
             drops,
             room_for,
             parts: self

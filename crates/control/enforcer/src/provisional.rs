@@ -1,6 +1,6 @@
 //! The filters that controllers have sent ahead of their commit.
 //!
-//! A provisional filter takes the log out of the time to block. It only ever adds to what the edge holds, and no timer
+//! A provisional filter takes the log out of the time to block. It only adds to what the edge holds, or replaces a fingerprint, and no timer
 //! ends it, since a slow commit must not let a flood back in. It goes when the committed set matches as much, when its
 //! rule ends, or when a [veto](floodwall_wire::veto) voids its proof. If a leader has committed all that it knew of and the
 //! filter is still waiting, it is an orphan: the edge then presents its warrants, from which the controllers can adopt it.
@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwall_model::{ClassSet, Filter, Instant, Time};
+use floodwall_model::{Filter, Instant, Matching, Time};
 use floodwall_wire::edge::Orphan;
 use floodwall_wire::rules::ProvisionalFilter;
 use floodwall_wire::veto::Veto;
@@ -33,7 +33,7 @@ pub(crate) struct Awaiting {
     pub(crate) since: Instant,
     pub(crate) is_large: bool,
     /// Each with what it is the proof for.
-    warrants: Vec<(ClassSet, Bytes)>,
+    warrants: Vec<(Matching, Bytes)>,
     /// When its newest proof arrived.
     arrived_at: Time,
     is_orphan: bool,
@@ -45,7 +45,7 @@ impl Awaiting {
         judged: u64,
         now: Instant,
     ) -> Self {
-        let warrants = warrant.map(|warrant| (filter.classes, warrant)).into_iter().collect();
+        let warrants = warrant.map(|warrant| (filter.matching(), warrant)).into_iter().collect();
         Self { filter, judged, since: now, is_large, warrants, arrived_at, is_orphan: false }
     }
 
@@ -56,7 +56,7 @@ impl Awaiting {
     /// Whether the filter that is committed in `version` leaves it nothing to add. One that was judged later and has
     /// another id is for the rule that will follow.
     pub(crate) fn is_met_by(&self, committed: &Filter, version: u64) -> bool {
-        self.filter.classes.without(committed.classes).is_empty()
+        committed.answer().holds(&self.filter.matching())
             && (self.filter.rule_id == committed.rule_id || self.judged <= version)
     }
 }
@@ -89,14 +89,12 @@ impl Provisionals {
     /// Adds a filter, or what it matches to the one that the target has. `committed` is the target's committed filter.
     pub(crate) fn insert(&mut self, mut new: Awaiting, committed: Option<&Filter>) {
         if let Some(old) = self.by_target.remove(&new.filter.target) {
-            if new.filter.classes.without(old.filter.classes).is_empty() {
+            if old.filter.matching().holds(&new.filter.matching()) {
                 (new.since, new.is_orphan) = (old.since, old.is_orphan);
             }
-            let restated = new.warrants.first().map_or(ClassSet::NONE, |(classes, _)| *classes);
-            new.warrants.extend(
-                old.warrants.into_iter().filter(|(classes, _)| !classes.without(restated).is_empty()),
-            );
-            new.filter.classes = new.filter.classes | old.filter.classes;
+            let restated = new.warrants.first().map_or(Matching::NONE, |(proved, _)| proved.clone());
+            new.warrants.extend(old.warrants.into_iter().filter(|(proved, _)| !restated.holds(proved)));
+            new.filter.set_matching(old.filter.matching().join(&new.filter.matching()));
             (new.judged, new.is_large) = (new.judged.max(old.judged), new.is_large || old.is_large);
             new.arrived_at = new.arrived_at.max(old.arrived_at);
             if committed.is_none() {

@@ -1,6 +1,6 @@
 //! What the edge should hold: the committed rule set and the provisional filters, checked against the plan.
 //!
-//! A target's filter matches all that its committed and its provisional filter match. Each message costs only as much as
+//! A target's filter is its committed one, [joined](floodwall_model::Matching::join) by its provisional one. Each message costs only as much as
 //! it changes.
 
 use std::cmp::Reverse;
@@ -40,12 +40,12 @@ pub(crate) struct Budget {
 
 /// Whether a wider filter stops these classes of traffic to a target inside it.
 fn covers(wider: &Filter, target: IpNet, classes: ClassSet) -> bool {
-    classes.without(wider.classes).is_empty() && !wider.except.iter().any(|spared| spared.contains(&target))
+    classes.without(wider.whole()).is_empty() && !wider.except.iter().any(|spared| spared.contains(&target))
 }
 
 fn narrowest_cover(filter: &Filter, among: &ByTarget<Arc<Filter>>) -> Option<IpNet> {
     std::iter::successors(filter.target.supernet(), IpNet::supernet)
-        .find(|net| among.get(net).is_some_and(|cover| covers(cover, filter.target, filter.classes)))
+        .find(|net| among.get(net).is_some_and(|cover| covers(cover, filter.target, filter.touched())))
 }
 
 /// How what an edge should hold has changed since the last order.
@@ -326,10 +326,8 @@ impl Wanted {
         if has_place
             && !committed.zip(self.version).is_some_and(|(filter, version)| new.is_met_by(filter, version))
         {
-            let is_held = self
-                .filters
-                .get(&target)
-                .is_some_and(|held| new.filter.classes.without(held.classes).is_empty());
+            let is_held =
+                self.filters.get(&target).is_some_and(|held| held.answer().holds(&new.filter.matching()));
             self.provisional.insert(new, committed);
             if !is_held {
                 self.refresh(target);
@@ -381,10 +379,11 @@ impl Wanted {
         let (committed, awaiting) = (self.committed.get(&target), self.provisional.by_target.get(&target));
         let wanted = match (committed, awaiting.map(|awaiting| &awaiting.filter)) {
             _ if self.is_retired => None,
-            (Some(committed), Some(ahead)) => Some(Arc::new(Filter {
-                classes: committed.classes | ahead.classes,
-                ..Filter::clone(committed)
-            })),
+            (Some(committed), Some(ahead)) => {
+                let mut both = Filter::clone(committed);
+                both.widen(&ahead.matching());
+                Some(Arc::new(both))
+            }
             (committed, ahead) => committed.cloned().or(ahead.cloned().map(Arc::new)),
         };
         self.changed |= self.refused.remove(&target).is_some();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use floodwall_model::Selector;
 use floodwall_rules::{Event, Ledger, Rule};
 use ipnet::IpNet;
 
@@ -58,9 +59,15 @@ impl Bans {
         self.takes_cidr || is_host(target)
     }
 
-    /// A ban would hide a flood as well as any edge's filter, so it is lifted with that. It cannot spare part of a prefix.
+    /// A ban would hide a flood as well as any edge's filter, so it is lifted with that. It cannot spare part of a prefix, and
+    /// would undo an operator's order for only part of a protocol, or for a diversion.
     pub(crate) fn bans(&self, rule: &Rule) -> bool {
-        self.takes(rule.target()) && !rule.is_alert() && !rule.is_lifted() && rule.filter.except.is_empty()
+        let is_whole = || !Selector::whole_classes(rule.filter.matches().map(|it| it.selector)).is_empty();
+        (!rule.filter.classes.is_empty() || is_whole())
+            && self.takes(rule.target())
+            && !rule.is_alert()
+            && !rule.is_lifted()
+            && rule.filter.except.is_empty()
     }
 
     /// The cover that replaced a target's rule. If the history has forgotten that rule, any cover around it may have.

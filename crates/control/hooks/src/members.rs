@@ -60,7 +60,8 @@ impl Members {
 
 /// The rule that a flood would have had.
 fn rule_for(evidence: &Crossing, cover: &Rule) -> Arc<Rule> {
-    let filter = Filter { target: evidence.target, except: Vec::new(), ..cover.filter.clone() };
+    let filter =
+        Filter { target: evidence.target, except: Vec::new(), fingerprint: None, ..cover.filter.clone() };
     let rule = Rule::new(filter, cover.customer.clone(), Origin::Automatic, evidence.detected_at);
     Arc::new(Rule { evidence: Some(evidence.clone()), first_version: cover.first_version, ..rule })
 }

@@ -1,6 +1,7 @@
 //! An event in words, as Slack and PagerDuty take it.
 
 use floodwall_config::rate::traffic;
+use floodwall_config::words;
 use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, Volume};
 use floodwall_rules::{Event, EventKind, Origin, Rule, Subject};
 use serde_json::{Value, json};
@@ -95,7 +96,7 @@ fn link(rule: &Rule, dashboard: &str) -> String {
 /// For example `Blocked: 198.18.0.7/32 (acme), peak 412 kpps, 3.30 Gbps`.
 fn headline(event: &Event, reach: Reach) -> String {
     let rule = &event.rule;
-    let state = match (rule.filter.step(), rule.filter.action) {
+    let state = match (rule.filter.step(), rule.filter.actions()[0]) {
         _ if event.kind == EventKind::End => "Ended",
         _ if rule.dropped_by().is_some() => "Flood under a wider rule",
         _ if rule.is_alert() => "Flood not blocked",
@@ -135,14 +136,23 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
         },
         (_, Mitigation::Blackhole) => "blackhole: all traffic to the target is dropped".into(),
         (_, Mitigation::Divert) => "diverted to the scrubbing centre".into(),
-        (_, Mitigation::Filter) => format!("filter on {}", names(rule.filter.classes)),
+        (_, Mitigation::Filter) if rule.filter.is_coarse() => {
+            format!("filter on {}", names(rule.filter.classes))
+        }
+        (_, Mitigation::Filter) => format!("filter on {}", words::matches(&rule.filter.shown_matches())),
     };
+    let collateral = rule.filter.fingerprint.as_ref().filter(|_| !rule.is_alert()).and_then(|it| {
+        let share = it.collateral_share().map(|share| format!("{:.1}% of the usual traffic", 100.0 * share));
+        let warning = (!it.is_separable).then(|| "the flood imitates the service".to_owned());
+        share.into_iter().chain(warning).reduce(|share, warning| format!("{share}; {warning}"))
+    });
     let operator = if let Origin::Operator { by, .. } = &rule.origin { Some(by.clone()) } else { None };
     let facts = [
         ("Customer", Some(rule.customer.clone()).filter(|name| !name.is_empty())),
         ("Peak so far", peak(rule)),
-        ("Flood", rule.evidence.as_ref().map(|_| names(rule.filter.classes))),
+        ("Flood", rule.evidence.as_ref().map(|it| names(rule.filter.classes | it.classes.as_matched()))),
         ("Mitigation", Some(effect)),
+        ("Collateral", collateral),
         ("Operator", operator),
         ("Latest step", rule.timeline.last().map(|step| step.change.to_string())),
     ];

@@ -87,5 +87,5 @@ fn kind_of(rule: &Rule) -> &'static str {
 
 /// The protocols that a rule's filter matches, in whole or in part.
 pub(crate) fn protocols(rule: &Rule) -> Vec<&'static str> {
-    rule.filter.classes.protocols().map(floodwall_model::Protocol::name).collect()
+    rule.filter.touched().protocols().map(floodwall_model::Protocol::name).collect()
 }

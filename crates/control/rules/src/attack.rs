@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{Action, ClassSet, Epoch, Mitigation, Plans, RuleId, Time};
+use floodwall_model::{Action, ClassSet, Epoch, Match, Mitigation, Plans, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -47,14 +47,27 @@ pub struct Answer {
     pub rule: RuleId,
     pub target: IpNet,
     pub classes: ClassSet,
+    /// The most lenient.
     pub action: Action,
+    /// Empty if `classes` and `action` say all.
+    pub matches: Vec<Match>,
     pub step: Mitigation,
 }
 
 impl Answer {
     fn by(Rule { filter, .. }: &Rule, from: Time) -> Self {
-        let (rule, target, action) = (filter.rule_id.clone(), filter.target, filter.action);
-        Self { from, until: None, rule, target, classes: filter.stopped(), action, step: filter.step() }
+        let (rule, target, action) = (filter.rule_id.clone(), filter.target, filter.actions()[1]);
+        let matches = if filter.is_coarse() { Vec::new() } else { filter.shown_matches() };
+        Self {
+            from,
+            until: None,
+            rule,
+            target,
+            classes: filter.stopped(),
+            action,
+            matches,
+            step: filter.step(),
+        }
     }
 
     pub fn is_rate_limit(&self) -> bool {

@@ -55,7 +55,7 @@ impl<'a> Claim<'a> {
     fn classes(self) -> ClassSet {
         match self {
             Self::Rule(rule) => rule.filter.classes,
-            Self::Flood(flood) => flood.classes,
+            Self::Flood(flood) => flood.matching.classes,
         }
     }
 
@@ -100,7 +100,7 @@ pub(crate) fn start(flood: &Flood, Context { ledger, plan, now, .. }: Context<'_
     let permit = policy::permit(plan, flood.target()).ok()?;
     let mut floods = Floods::default();
     flood.join(&mut floods, ledger);
-    let mut decision = Decision::start(ledger, &permit, flood.classes, &flood.evidence, floods, now);
+    let mut decision = Decision::start(ledger, &permit, flood.matching.clone(), &flood.evidence, floods, now);
     if let Decision::Start { filter, .. } = &mut decision {
         filter.rule_id = flood.id(ledger);
     }
@@ -127,7 +127,7 @@ pub(crate) fn allot(
     groups.sort_by_cached_key(|group| Reverse(group.rank()));
 
     let widened = widenings.iter().filter_map(|decision| match decision {
-        Decision::Widen { target, classes, .. } => Some((*target, *classes)),
+        Decision::Widen { target, matching, .. } => Some((*target, matching.classes)),
         _ => None,
     });
     let (widened, mut allotment) = (widened.collect(), Allotment::default());
@@ -298,7 +298,7 @@ impl Group<'_> {
         for claim in &self.claims {
             match claim {
                 Claim::Flood(flood) => {
-                    classes = classes | flood.classes;
+                    classes = classes | flood.matching.classes;
                     flood.join(&mut floods, context.ledger);
                 }
                 Claim::Rule(rule) => {

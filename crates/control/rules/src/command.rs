@@ -1,15 +1,16 @@
 //! The transitions that the controllers' log holds.
 
 use floodwall_model::{
-    Abilities, Action, ClassLimit, ClassSet, Crossing, Filter, Mitigation, RuleId, Time, Volume,
+    Abilities, Action, ClassLimit, ClassSet, Crossing, Filter, Matching, Mitigation, RuleId, Time, Volume,
 };
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use crate::ledger::MOST_ORDERS;
 use crate::policy::Forbidden;
-use crate::{HookNews, Progress, SealKey, Unblocked};
+use crate::{HookNews, Measure, Progress, SealKey, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,7 @@ pub enum Command {
     Describe(Vec<(IpNet, Detail)>),
     /// Ends rules and alerts that have been quiet for their hold, each named by its target, id and version.
     Quiet(Vec<(IpNet, RuleId, u64)>),
-    /// As `Block`, but another operator's rule on the target gives way to it, whatever that stopped.
+    /// As `Block`, but what operators have asked for on the target gives way to it, whatever that stopped.
     Replace(Block),
     Withdraw(Withdrawal),
     /// Lets a suppressed target be blocked again.
@@ -33,7 +34,7 @@ pub enum Command {
     Pause(bool),
     /// How far the leader's hooks have got.
     Delivered(Progress),
-    /// Starts an operator's rule, or takes over the target's rule without letting anything more through.
+    /// Starts an operator's rule, or takes over the target's rule and adds to it.
     Block(Block),
     /// These rules were committed at these times, well after they were proposed.
     Acknowledged(Vec<(IpNet, RuleId, Time)>),
@@ -55,8 +56,10 @@ pub enum Command {
     SealWith(SealKey),
     /// As `Escalate`, to milder steps, which no pause holds.
     StepDown(Vec<StepTo>),
-    /// Has these operators' rules match only this much again, since the floods that widened them are over.
-    Narrow(Vec<(IpNet, RuleId, u64, ClassSet)>),
+    /// Has these operators' rules match only what was ordered, since their floods are over.
+    Narrow(Vec<(IpNet, RuleId, u64)>),
+    /// Ends the orders whose time is up.
+    Expire,
     /// Ends these alerts, whose floods rules have come to block.
     Answered(Vec<(IpNet, RuleId)>),
     /// Has the ledger notice that targets have changed hands, as it does before any command.
@@ -95,8 +98,8 @@ pub struct Decisions {
 pub enum Decision {
     /// Puts a new rule in force. `evidence` is kept for the record.
     Start { filter: Filter, customer: String, evidence: Crossing, hold_seconds: u32, floods: Floods },
-    /// Has a rule match more, or puts its lifted filter back.
-    Widen { target: IpNet, id: RuleId, classes: ClassSet, floods: Floods },
+    /// Has a rule match more or otherwise, or puts its lifted filter back.
+    Widen { target: IpNet, id: RuleId, matching: Matching, floods: Floods },
     /// Raises an alert, or changes its reason.
     Alert { customer: String, evidence: Crossing, why: Unblocked },
     /// Notes a flood that a cover has just taken on, and that never had a rule of its own.
@@ -115,15 +118,25 @@ pub struct Floods {
     pub alerts: Vec<IpNet>,
 }
 
-/// An operator's own rule.
+/// An operator's orders for one target.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub target: IpNet,
-    pub classes: ClassSet,
-    /// `None` follows the customer's row.
-    pub action: Option<Action>,
+    pub measures: Vec<Measure>,
+    /// `None` is until they are withdrawn.
+    pub lasts_seconds: Option<u32>,
+    /// As in [`Withdrawal`].
+    pub revision: Option<u64>,
     pub by: String,
     pub comment: String,
+}
+
+impl Block {
+    /// Of whole protocols and signatures, for good. With no action, it follows the customer's row.
+    pub fn new(target: IpNet, classes: ClassSet, action: Option<Action>, by: &str) -> Self {
+        let measures = Measure::for_classes(classes, action).collect();
+        Self { target, measures, lasts_seconds: None, revision: None, by: by.into(), comment: String::new() }
+    }
 }
 
 /// An operator's early end to a rule.
@@ -132,6 +145,8 @@ pub struct Withdrawal {
     pub id: RuleId,
     /// For how long floods on the target raise only an alert.
     pub suppress_seconds: u32,
+    /// The [revision](crate::Rule::revision) that the operator was looking at, if they say.
+    pub revision: Option<u64>,
     pub by: String,
     pub comment: String,
 }
@@ -155,8 +170,18 @@ pub enum Refusal {
     #[error("{0} is not suppressed")]
     NotSuppressed(IpNet),
     #[error(
-        "{target} has rule {id} by {by}, which stops traffic that this one would let through; \
-         match at least as much, or ask to replace it"
+        "{target} has rule {id} by {by}, which already stops all of this, and more or for longer; \
+         to let traffic through, ask to replace it"
     )]
     WouldUnblock { target: IpNet, id: RuleId, by: String },
+    #[error("{by} has changed rule {id} since you looked at it; look at it again")]
+    Revised { id: RuleId, by: String },
+    #[error("a rule takes at most {MOST_ORDERS} of operators' matches")]
+    TooManyMatches,
+    #[error("a match's source is not of the same address family as {0}")]
+    OtherFamily(IpNet),
+    #[error("the customer's row does not accept `{0}`, so only an admin's token can order it")]
+    NoConsent(Mitigation),
+    #[error("no edge is set up for `{0}`")]
+    NoEdgeCan(Mitigation),
 }

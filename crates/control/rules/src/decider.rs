@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwall_model::{ClassSet, Crossing, Epoch, Instant, NodeName, Plan, Plans, RuleId, Time, Volume};
+use floodwall_model::{Crossing, Epoch, Instant, Matching, NodeName, Plan, Plans, RuleId, Time, Volume};
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
 use crate::edges::Edges;
-use crate::flood::{self, Flood};
+use crate::flood::{self, Flood, holds_only};
 use crate::installations::Installations;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
@@ -236,7 +236,7 @@ impl Decider {
     }
 
     /// The leader has sent the edges provisional filters that match this much.
-    pub fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, ClassSet)>, now: Instant) {
+    pub fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, Matching)>, now: Instant) {
         self.pending.handle_sent_by_leader(filters, now);
     }
 
@@ -263,6 +263,16 @@ impl Decider {
                 .into_iter()
                 .for_each(|rule| self.watch(rule, context).handle_proof(proved_in));
         }
+        crossing
+            .fingerprint
+            .take_if(|_| context.plan.customers.row_around(target).is_some_and(|it| it.by_protocol));
+        // A fingerprint may come with no traffic, for what a filter spares or only seems to leak. It proves nothing.
+        if holds_only(&crossing) && crossing.fingerprint.is_some() {
+            self.pending.handle_refit(Flood::new(crossing.clone(), rules_version, context.instant), context);
+            if crossing.traffic.is_empty() {
+                return;
+            }
+        }
         self.alert_ends.handle_flood(target, proved_in);
         let alert = ledger.alert(target);
         // Aggregators date a flood from its first proof, and a rule that had to wait has times of its own.
@@ -287,12 +297,12 @@ impl Decider {
             }
             let watch = self.watch(rule, context);
             watch.handle_proof(proved_in);
-            if holds_only || crossing.classes.without(rule.matched()).is_empty() {
+            if holds_only || rule.matched().holds(&crossing.matching()) {
                 watch.last_crossing = Some(crossing);
                 return;
             }
         }
-        let matched = rule.map(|rule| rule.matched()).unwrap_or_default();
+        let matched = rule.map(|rule| rule.matched().classes).unwrap_or_default();
         self.pending.handle_flood(Flood::new(crossing, rules_version, context.instant), matched, context);
     }
 
@@ -372,10 +382,4 @@ impl Decider {
             }
         }
     }
-}
-
-/// Whether a crossing only says that traffic which a rule matches is over the limit again. That has passed no test of
-/// chance, so it may hold a rule and never start one.
-fn holds_only(crossing: &Crossing) -> bool {
-    crossing.classes.without(crossing.matched.as_matched()).is_empty()
 }

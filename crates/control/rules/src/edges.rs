@@ -31,6 +31,7 @@ pub(crate) struct Edge {
     pub(crate) trouble: Option<String>,
     room_for: Option<u32>,
     pub(crate) parts: Vec<floodwall_wire::edge::Part>,
+    pub(crate) coarse: Vec<IpNet>,
     free_routes: Option<u32>,
     pub(crate) abilities: Option<Abilities>,
     has_overdue_filters: bool,
@@ -42,6 +43,7 @@ impl Edge {
         self.follow_lacks(&report.lacks, context);
         self.trouble.clone_from(&report.trouble);
         self.parts.clone_from(&report.parts);
+        self.coarse.clone_from(&report.coarse);
         (self.room_for, self.free_routes) = (report.room_for, report.free_routes);
         self.abilities = Some(report.abilities);
         self.has_overdue_filters = report.has_overdue_filters;

@@ -5,9 +5,9 @@
 //! [quiet second](crate::quiet). Nothing here is on the way to a rule's first filter.
 
 use floodwall_account::{Account, DUE_SECONDS, Terms};
-use floodwall_model::{Abilities, Action, Epoch, Escalation, Mitigation, Row, Threshold, Volume};
+use floodwall_model::{Abilities, Epoch, Escalation, Filter, Mitigation, Row, Threshold, Volume};
 
-use crate::{Context, Origin, Rule};
+use crate::{Context, Measure, Order, Origin, Rule, order};
 
 /// A flood must be over a size for this many seconds in a row. A backlog or a late report swells only one or two.
 const UP_SECONDS: usize = 3;
@@ -16,14 +16,30 @@ const RECENT_SECONDS: Epoch = 10;
 /// It must be under the size for this many seconds in a row, and by a fifth, or routes would flap.
 const DOWN_SECONDS: Epoch = 30;
 
-/// The steps that a rule of this origin may take in a row.
-pub(crate) fn steps(row: &Row, origin: &Origin, abilities: Abilities) -> Escalation {
-    let mut steps = row.escalation.for_action(origin.action().unwrap_or(row.action)).within(abilities);
+/// The steps that a rule may take in a row. Only a flood, or an order that follows the row, takes the row's.
+pub(crate) fn steps(
+    row: &Row,
+    filter: &Filter,
+    origin: &Origin,
+    orders: &[Order],
+    abilities: Abilities,
+) -> Escalation {
+    let follows_row = !filter.classes.is_empty()
+        || orders.iter().any(|order| matches!(order.measure, Measure::Match { action: None, .. }));
+    let mut steps = match follows_row {
+        true => row.escalation.for_action(row.action).for_flood(filter.fingerprint.as_deref()),
+        false => Escalation::NONE,
+    };
     // A cover's size adds up several floods and the innocent addresses between them.
     if *origin == Origin::Cover && steps.blackhole.size().is_some() {
         steps.blackhole = Threshold::Never;
     }
-    if matches!(origin.action(), Some(Action::RateLimit { .. })) { Escalation::NONE } else { steps }
+    match order::step(orders) {
+        Mitigation::Filter => {}
+        Mitigation::Divert => steps.divert = Threshold::Always,
+        Mitigation::Blackhole => steps.blackhole = Threshold::Always,
+    }
+    steps.within(abilities)
 }
 
 /// The step nearest to `step` that is allowed: no stronger, unless every rule starts stronger.
@@ -46,7 +62,7 @@ pub(crate) fn due_step(
     let (target, step, now, customers) =
         (rule.target(), rule.filter.step(), context.now.epoch(), &context.plan.customers);
     let row = customers.row(customers.covering(target).filter(|_| !rule.is_lifted())?);
-    let steps = steps(row, &rule.origin, context.ledger.abilities());
+    let steps = steps(row, &rule.filter, &rule.origin, &rule.orders, context.ledger.abilities());
     if nearest(steps, step) != step {
         return Some((nearest(steps, step), Volume::ZERO));
     }

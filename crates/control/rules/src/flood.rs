@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use floodwall_model::{ClassLimit, ClassSet, Crossing, Epoch, Filter, Instant, RuleId, Time, Volume};
+use floodwall_model::{
+    ClassLimit, ClassSet, Crossing, Epoch, Filter, Instant, Matching, RuleId, Time, Volume,
+};
 use floodwall_wire::rules::ProvisionalFilter;
 use ipnet::IpNet;
 
@@ -25,8 +27,8 @@ pub(crate) struct Flood {
     /// The version of the rule set that the replica had for that proof.
     pub(crate) rules_version: u64,
     /// What its rule must match.
-    pub(crate) classes: ClassSet,
-    /// A later crossing has added to `classes`.
+    pub(crate) matching: Matching,
+    /// A later crossing has added to its classes.
     has_grown: bool,
     crossed: Vec<ClassLimit>,
     /// When the newest record behind any of its crossings arrived.
@@ -49,7 +51,7 @@ impl Flood {
     pub(crate) fn new(evidence: Crossing, rules_version: u64, now: Instant) -> Self {
         Self {
             rules_version,
-            classes: evidence.classes.as_matched(),
+            matching: evidence.matching(),
             has_grown: false,
             crossed: vec![evidence.limit],
             arrived_at: evidence.arrived_at,
@@ -65,10 +67,10 @@ impl Flood {
 
     /// A flood whose filter an edge already has.
     pub(crate) fn adopted(warrant: Warrant, Context { now, instant, .. }: Context<'_>) -> Self {
-        let Warrant { evidence, classes, id, crossed, load, arrived_at, seen_at, judged, .. } = warrant;
+        let Warrant { evidence, matching, id, crossed, load, arrived_at, seen_at, judged, .. } = warrant;
         let unseen_ms = now.ms_since(seen_at).clamp(0, PROVISIONAL_FOR.as_millis() as i64);
         Self {
-            classes,
+            matching,
             crossed,
             load,
             arrived_at,
@@ -83,7 +85,7 @@ impl Flood {
     pub(crate) fn behind(rule: &Rule, context: Context<'_>) -> Option<Self> {
         let evidence = rule.evidence.clone().filter(|_| rule.origin == Origin::Automatic)?;
         Some(Self {
-            classes: rule.filter.classes,
+            matching: rule.filter.matching(),
             provisional_id: Some(rule.id().clone()),
             ..Self::new(evidence, context.ledger.version(), context.instant)
         })
@@ -99,7 +101,7 @@ impl Flood {
         let warrant = Warrant {
             target: filter.target,
             evidence: self.evidence.clone(),
-            classes: filter.classes,
+            matching: filter.matching(),
             id: self.provisional_id.clone(),
             crossed: self.crossed.clone(),
             load: self.load,
@@ -132,11 +134,13 @@ impl Flood {
     }
 
     /// Takes in a later crossing. `matched` is what the target's rule matches. Returns whether the flood's filter has
-    /// to be wider, or now deserves a place that it did not.
+    /// to change, or now deserves a place that it did not.
     pub(crate) fn merge(&mut self, later: &Self, matched: ClassSet) -> bool {
-        let (was_large, grows) = (self.is_large(), later.gets_past(self.classes | matched));
+        let known = Matching { classes: self.matching.classes | matched, ..self.matching.clone() };
+        let (was_large, grows) = (self.is_large(), later.gets_past(&known));
         if grows {
-            (self.classes, self.has_grown) = (self.classes | later.classes, true);
+            self.has_grown |= !later.matching.classes.without(known.classes).is_empty();
+            self.matching = self.matching.join(&later.matching);
             add_crossed(&mut self.crossed, &later.crossed);
         }
         self.arrived_at = self.arrived_at.max(later.arrived_at);
@@ -165,19 +169,21 @@ impl Flood {
             || (self.provisional_since.is_some() && context.instant - self.seen_at < PROVISIONAL_FOR)
     }
 
-    /// Whether a filter that matches only `matched` is too narrow for it.
+    /// Whether a filter that matches only `matched` is too narrow for it, or has a fingerprint that its own replaces.
     ///
     /// Replicas can name different classes for one flood, so a difference alone widens nothing. The evidence must
     /// show that what the filter leaves is over the limit. What an edge already has is never taken back.
-    pub(crate) fn gets_past(&self, matched: ClassSet) -> bool {
-        let assumed = self.evidence.matched.as_matched();
-        let is_proved_against = matched.without(assumed).is_empty() && self.classes != assumed;
-        !self.classes.without(matched).is_empty()
-            && (matched.is_empty()
-                || is_proved_against
-                || load(&self.evidence, matched) > 1.0
-                || self.has_grown
-                || self.provisional_since.is_some())
+    pub(crate) fn gets_past(&self, filter: &Matching) -> bool {
+        let (classes, matched, assumed) =
+            (self.matching.classes, filter.classes, self.evidence.matched.as_matched());
+        let is_proved_against = matched.without(assumed).is_empty() && classes != assumed;
+        self.matching.replaces(filter)
+            || (!classes.without(matched).is_empty()
+                && (matched.is_empty()
+                    || is_proved_against
+                    || load(&self.evidence, matched) > 1.0
+                    || self.has_grown
+                    || self.provisional_since.is_some()))
     }
 
     /// The id of the rule that it would start. Forgetting old rules changes the next id of every other target, and
@@ -204,4 +210,10 @@ fn load(crossing: &Crossing, matched: ClassSet) -> f64 {
 /// Whether a crossing shows a flood for which the last tenth of the budget is kept.
 pub(crate) fn is_large(crossing: &Crossing) -> bool {
     load(crossing, ClassSet::NONE) >= LARGE
+}
+
+/// Whether a crossing names no class beyond those of its target's rule. It may hold that rule or replace its fingerprint,
+/// but need not have passed the test of chance, and so never starts one.
+pub(crate) fn holds_only(crossing: &Crossing) -> bool {
+    crossing.classes.without(crossing.matched.as_matched()).is_empty()
 }

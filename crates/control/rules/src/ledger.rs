@@ -18,11 +18,12 @@ pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
 pub use hooks::{HookNews, Hooks, Strays, Subject, Told};
 pub(crate) use notes::Notes;
+pub(crate) use operator::MOST_ORDERS;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Filter, Lineage, NodeName, Plan, Role, RuleId, Time, Volume};
+use floodwall_model::{Abilities, Filter, Lineage, Matching, NodeName, Plan, Role, RuleId, Time, Volume};
 use floodwall_wire::delta::Detail;
 use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
@@ -98,10 +99,11 @@ impl Ledger {
             Command::Enlarge(rules) => self.enlarge(rules, at),
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
-            Command::Narrow(rules) => self.narrow(rules, at),
+            Command::Narrow(rules) => self.narrow(rules, at, plan),
+            Command::Expire => self.expire_orders(at, plan),
             Command::Answered(alerts) => self.answered(alerts, at),
-            Command::Block(block) => return self.block(block, at, plan).map(Some),
-            Command::Replace(block) => return self.replace(block, at, plan).map(Some),
+            Command::Block(block) => return self.block(block, false, at, plan).map(Some),
+            Command::Replace(block) => return self.block(block, true, at, plan).map(Some),
             Command::Withdraw(withdrawal) => return self.withdraw(withdrawal, at).map(Some),
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
             Command::Pause(paused) => self.pause(*paused),
@@ -127,7 +129,9 @@ impl Ledger {
         if enforcers().ne(&self.enforcers) {
             (self.enforcers, self.installed_version) = (enforcers().cloned().collect(), 0);
         }
-        for rule in self.rules.clone().into_values() {
+        for target in Vec::from_iter(self.rules.keys().copied()) {
+            self.drop_spent_orders(target, at, plan);
+            let Some(rule) = self.rule(target).cloned() else { continue };
             let is_operators = matches!(rule.origin, Origin::Operator { .. });
             let permit =
                 policy::permit(plan, rule.target()).map_err(Unblocked::Forbidden).and_then(|permit| {
@@ -136,7 +140,8 @@ impl Ledger {
                 });
             match permit {
                 Ok(permit) => {
-                    let filter = self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin);
+                    let filter =
+                        self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin, &rule.orders);
                     if filter != rule.filter || permit.row.customer != rule.customer {
                         self.change(rule.target(), at, Change::Replanned, |rule| {
                             rule.filter = filter;
@@ -384,5 +389,9 @@ impl Ledger {
 }
 
 fn at_edges(rule: &Rule) -> Filter {
-    Filter { classes: rule.matched(), ..rule.filter.clone() }
+    let mut filter = rule.filter.clone();
+    if rule.is_lifted() {
+        filter.set_matching(Matching::NONE);
+    }
+    filter
 }

@@ -128,7 +128,7 @@ impl Decider {
             flood.seen_at = context.instant;
         }
         if judge(&flood, context).blocks() && !is_crowded_out(&flood, context) {
-            let matched = ledger.answering(target).map(|rule| rule.matched());
+            let matched = ledger.answering(target).map(|rule| rule.matched().classes);
             self.pending.handle_flood(flood, matched.unwrap_or_default(), context);
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use floodwall_model::{ClassSet, Filter, Instant, Plan};
+use floodwall_model::{ClassSet, Instant, Matching, Plan};
 use floodwall_wire::rules::{Provisional, ProvisionalFilter};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -66,7 +66,7 @@ pub(crate) struct Pending {
     /// Floods from replicas that know of a later rule set, in which the rule that answers them here may have ended.
     doubted: BTreeMap<IpNet, Flood>,
     /// What the leader has lately said that it sent, and when.
-    sent_by_leader: BTreeMap<IpNet, (ClassSet, Instant)>,
+    sent_by_leader: BTreeMap<IpNet, (Matching, Instant)>,
     /// The rules whose filters the edges may lack.
     unconfirmed: BTreeSet<IpNet>,
     /// A flood has been given a rule without having had its provisional filter sent.
@@ -129,6 +129,24 @@ impl Pending {
         }
     }
 
+    /// Takes a new fingerprint for a target's rule, or for a flood that waits for one.
+    pub(crate) fn handle_refit(&mut self, new: Flood, context: Context<'_>) {
+        let target = new.target();
+        match context.ledger.rule(target).map(|rule| rule.matched()) {
+            Some(matched) if new.matching.replaces(&matched) => {
+                self.handle_flood(new, matched.classes, context)
+            }
+            None if self.will_block(target, context) && !new.evidence.built_in => {
+                let known = self.floods.get_mut(&target).expect("it will block");
+                if new.matching.replaces(&known.matching) {
+                    (known.matching, self.has_news) = (known.matching.join(&new.matching), true);
+                    self.queue(target, context.instant);
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// A site that has just been cut off sees too little of each host, and may prove a flood on their subnet. So only a
     /// host's filter goes on an assent from before its proof.
     fn queue(&mut self, target: IpNet, since: Instant) {
@@ -156,17 +174,24 @@ impl Pending {
         self.unassented.back().map(|(_, since)| *since)
     }
 
-    pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, ClassSet)>, now: Instant) {
-        for (target, classes) in filters {
-            self.sent_by_leader.insert(target, (classes, now));
+    pub(crate) fn handle_sent_by_leader(&mut self, filters: Vec<(IpNet, Matching)>, now: Instant) {
+        for (target, matching) in filters {
+            self.sent_by_leader.insert(target, (matching, now));
             self.compare_with_leader(target);
         }
     }
 
     fn compare_with_leader(&mut self, target: IpNet) {
-        if let Some((unsent, flood)) = self.unsent.get_mut(&target).zip(self.floods.get(&target)) {
-            unsent.is_sent_by_leader =
-                self.sent_by_leader.get(&target).is_some_and(|(classes, _)| !flood.gets_past(*classes));
+        if let Some((unsent, flood)) = self.unsent.get_mut(&target).zip(self.floods.get_mut(&target)) {
+            let sent =
+                self.sent_by_leader.get(&target).map(|(sent, _)| sent).filter(|it| !flood.gets_past(it));
+            unsent.is_sent_by_leader = sent.is_some();
+            // Should this controller have to commit the flood, the edges then keep the fingerprint that they have.
+            if let Some(sent) =
+                sent.filter(|sent| sent.fingerprint.is_some() && flood.matching.fingerprint.is_some())
+            {
+                flood.matching = sent.clone();
+            }
         }
     }
 
@@ -297,7 +322,9 @@ impl Pending {
             let filter = match verdict {
                 Verdict::Nothing | Verdict::Alert(_) => continue,
                 Verdict::Widen(rule) => {
-                    Filter { classes: rule.filter.classes | flood.classes, ..rule.filter.clone() }
+                    let mut filter = rule.filter.clone();
+                    filter.widen(&flood.matching);
+                    filter
                 }
                 Verdict::Start(permit) => {
                     // Of the many floods that wait for a place, each controller would choose another.
@@ -309,8 +336,7 @@ impl Pending {
                     let id = flood.id(ledger);
                     permit.filter(
                         flood.provisional_id.insert(id).clone(),
-                        flood.classes,
-                        None,
+                        flood.matching.clone(),
                         context.ledger.abilities(),
                     )
                 }
@@ -402,7 +428,7 @@ fn restated(rule: &Rule, context: Context<'_>) -> ProvisionalFilter {
 
 fn as_if_unruled(flood: &Flood, context: Context<'_>) -> Option<ProvisionalFilter> {
     let Verdict::Start(permit) = judge_beside(flood, None, context) else { return None };
-    let filter = permit.filter(flood.id(context.ledger), flood.classes, None, context.ledger.abilities());
+    let filter = permit.filter(flood.id(context.ledger), flood.matching.clone(), context.ledger.abilities());
     Some(flood.provisional(filter, false, context))
 }
 
@@ -427,14 +453,14 @@ fn sort<'a>(
             Verdict::Start(_) => starts.push(flood),
             Verdict::Alert(why) => alerts.push((flood, why)),
             Verdict::Widen(rule) => {
-                let (_, classes, floods) =
-                    widened.entry(rule.target()).or_insert((rule, ClassSet::NONE, Floods::default()));
-                *classes = *classes | flood.classes;
+                let (_, matching, floods) =
+                    widened.entry(rule.target()).or_insert((rule, Matching::NONE, Floods::default()));
+                *matching = matching.join(&flood.matching);
                 flood.join(floods, context.ledger);
             }
         }
     }
     let widenings =
-        widened.into_values().map(|(rule, classes, floods)| Decision::widen(rule, classes, floods));
+        widened.into_values().map(|(rule, matching, floods)| Decision::widen(rule, matching, floods));
     (widenings.collect(), starts, alerts)
 }

@@ -26,6 +26,7 @@ impl Decider {
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands
                 .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
+            commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));
         }
         if recounted || !self.calling.is_empty() {
             commands.extend(self.poll_counted(context));

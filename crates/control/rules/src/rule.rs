@@ -2,12 +2,16 @@
 
 use std::fmt;
 
-use floodwall_model::{Action, ClassLimit, ClassSet, Crossing, Filter, Mitigation, RuleId, Time, Volume};
+use floodwall_model::{
+    ClassLimit, ClassSet, Crossing, Filter, Matching, Mitigation, RuleId, Selector, Time, Volume,
+};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Forbidden;
+use crate::{Measure, Order};
 
 /// A timeline keeps its first step and the latest ones, this many in all.
 const TIMELINE_STEPS: usize = 32;
@@ -19,6 +23,10 @@ pub struct Rule {
     /// Empty for an alert outside customer space.
     pub customer: String,
     pub origin: Origin,
+    /// What operators have asked for, and has not run out.
+    pub orders: Vec<Order>,
+    /// The version of the rule set in which an operator last gave it orders, or zero.
+    pub revision: u64,
     /// The crossing that started it. An operator's rule has none.
     pub evidence: Option<Crossing>,
     /// The limits that its flood has crossed.
@@ -72,6 +80,8 @@ impl Rule {
             filter,
             customer,
             origin,
+            orders: Vec::new(),
+            revision: 0,
             evidence: None,
             crossed: Vec::new(),
             detail: Detail::default(),
@@ -136,9 +146,9 @@ impl Rule {
         self.lifting.is_lifted
     }
 
-    /// What the edges drop for it now.
-    pub fn matched(&self) -> ClassSet {
-        if self.is_lifted() { ClassSet::NONE } else { self.filter.classes }
+    /// The floods that the edges answer for it now.
+    pub fn matched(&self) -> Matching {
+        if self.is_lifted() { Matching::NONE } else { self.filter.answer() }
     }
 
     /// The second of traffic that proved the flood.
@@ -193,20 +203,12 @@ pub enum Origin {
     Automatic,
     /// The budget was short, so this rule stands for several floods on neighbouring targets.
     Cover,
+    /// It has orders, the last of them from this operator.
     Operator {
         by: String,
         comment: String,
-        /// `None` follows the customer's row.
-        action: Option<Action>,
     },
     Alert(Unblocked),
-}
-
-impl Origin {
-    /// The action that an operator chose in place of the row's.
-    pub(crate) fn action(&self) -> Option<Action> {
-        if let Self::Operator { action, .. } = self { *action } else { None }
-    }
 }
 
 /// Why a flood is not blocked.
@@ -280,6 +282,10 @@ pub enum Change {
     },
     /// An alert's flood is now dropped by the rule on this wider target.
     DroppedBy(IpNet),
+    /// Its flood is now matched by these.
+    Refitted(Vec<Selector>),
+    /// These orders have run out, or its row no longer accepts them.
+    Expired(Vec<Measure>),
 }
 
 impl fmt::Display for Change {
@@ -289,8 +295,16 @@ impl fmt::Display for Change {
             Self::Acknowledged => f.write_str("acknowledged"),
             Self::Installed => f.write_str("installed at every edge"),
             Self::Widened { added } => write!(f, "widened to {}", names(*added)),
+            Self::Refitted(selectors) => write!(f, "now matches {}", selectors.iter().format("; ")),
+            Self::Expired(measures) => {
+                let each = measures.iter().map(|measure| match measure {
+                    Measure::Match { selector, .. } => selector.to_string(),
+                    Measure::Step { step, .. } => step.to_string(),
+                });
+                write!(f, "an operator's order ended: {}", each.format("; "))
+            }
             Self::Narrowed { removed } => {
-                write!(f, "no longer matches {}, which a flood had added", names(*removed))
+                write!(f, "its flood is over, so {} is matched only as operators asked", names(*removed))
             }
             Self::TakenOver { by } => write!(f, "taken over by {by}"),
             Self::Replanned => f.write_str("adjusted to a new configuration"),
@@ -335,6 +349,8 @@ pub enum EndedBy {
     Plan(Unblocked),
     /// This rule took its place: a cover for a rule, or any rule for an alert.
     Replaced(RuleId),
+    /// Its last order has run out, or its row no longer accepts that.
+    Expired,
 }
 
 impl fmt::Display for EndedBy {
@@ -344,6 +360,7 @@ impl fmt::Display for EndedBy {
             Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
+            Self::Expired => f.write_str("its operator's order ended"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),
         }
     }

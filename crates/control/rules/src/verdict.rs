@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Plan, Plans, Sieve, Time};
+use floodwall_model::{ClassSet, Crossing, Matching, Plan, Plans, Sieve, Time};
 use ipnet::IpNet;
 
-use crate::flood::Flood;
+use crate::flood::{Flood, holds_only};
 use crate::pending::has_room;
 use crate::policy::{self, Permit};
 use crate::{Context, Decision, Floods, Ledger, Origin, Rule, Unblocked};
@@ -45,7 +45,7 @@ pub(crate) fn judge_beside<'a>(
         || is_outdated(flood, proved_under, context.plans)
         || has_missed_a_rule(flood, context)
         || ledger.is_void(target, flood.arrived_at, now)
-        || rule.is_some_and(|rule| !flood.gets_past(rule.matched()))
+        || rule.map_or(holds_only(&flood.evidence), |rule| !flood.gets_past(&rule.matched()))
     {
         return Verdict::Nothing;
     }
@@ -64,7 +64,8 @@ pub(crate) fn judge_beside<'a>(
             }
         },
     };
-    if ledger.has_alert(target, why) && !ledger.outgrows_answer(&flood.evidence) {
+    let is_no_flood = flood.load <= 1.0 && holds_only(&flood.evidence);
+    if is_no_flood || (ledger.has_alert(target, why) && !ledger.outgrows_answer(&flood.evidence)) {
         Verdict::Nothing
     } else {
         Verdict::Alert(why)
@@ -75,7 +76,7 @@ pub(crate) fn judge_beside<'a>(
 /// takes a place in the budget, and a wider cover that the edges already have is not taken back.
 fn is_better_apart(flood: &Flood, rule: &Rule, context: Context<'_>) -> bool {
     rule.target() != flood.target()
-        && !flood.classes.without(rule.filter.classes).is_empty()
+        && !flood.matching.classes.without(rule.filter.classes).is_empty()
         && has_room(flood, 0, context)
         && (flood.provisional_since.is_none() || flood.provisional_id.is_some())
 }
@@ -135,13 +136,13 @@ impl Decision {
     pub(crate) fn start(
         ledger: &Ledger,
         permit: &Permit<'_>,
-        classes: ClassSet,
+        matching: Matching,
         evidence: &Crossing,
         floods: Floods,
         now: Time,
     ) -> Self {
         Self::Start {
-            filter: permit.filter(ledger.next_id(permit.target), classes, None, ledger.abilities()),
+            filter: permit.filter(ledger.next_id(permit.target), matching, ledger.abilities()),
             customer: permit.row.customer.clone(),
             evidence: evidence.clone(),
             hold_seconds: ledger.next_hold(permit.target, now),
@@ -149,8 +150,8 @@ impl Decision {
         }
     }
 
-    pub(crate) fn widen(rule: &Rule, classes: ClassSet, floods: Floods) -> Self {
-        Self::Widen { target: rule.target(), id: rule.id().clone(), classes, floods }
+    pub(crate) fn widen(rule: &Rule, matching: Matching, floods: Floods) -> Self {
+        Self::Widen { target: rule.target(), id: rule.id().clone(), matching, floods }
     }
 
     /// Starts a cover, or makes one of the rule that already has its target.
@@ -163,8 +164,8 @@ impl Decision {
         now: Time,
     ) -> Self {
         match ledger.rule(permit.target) {
-            Some(rule) => Self::widen(rule, classes, floods),
-            None => Self::start(ledger, permit, classes, evidence, floods, now),
+            Some(rule) => Self::widen(rule, classes.into(), floods),
+            None => Self::start(ledger, permit, classes.into(), evidence, floods, now),
         }
     }
 

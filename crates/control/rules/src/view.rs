@@ -61,6 +61,9 @@ pub struct EdgeView {
     pub state: EdgeState,
     /// The edge is known to be simulated now.
     pub simulated: bool,
+    /// It is short of routes, and matches whole protocols and signatures in place of the rule's fingerprint.
+    #[serde(default)]
+    pub coarse: bool,
     pub installed_at: Option<Time>,
     /// Why the edge does not hold what it should.
     pub trouble: Option<String>,
@@ -156,6 +159,7 @@ impl Decider {
                 installed_at: installed_at.map(|at| rule.installed_at.map_or(at, |last| at.min(last))),
                 trouble: edge.trouble.clone(),
                 simulated: edge.abilities.is_some_and(|it| it.kinds.simulated),
+                coarse: rule.ending.is_none() && edge.coarse.binary_search(&rule.target()).is_ok(),
                 dropped: None,
                 peak: None,
             }

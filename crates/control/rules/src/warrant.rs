@@ -9,7 +9,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use floodwall_model::{ClassLimit, ClassSet, Crossing, RuleId, Time};
+use floodwall_model::{ClassLimit, Crossing, Matching, RuleId, Time};
 use ipnet::IpNet;
 use ring::hmac;
 use serde::de::DeserializeOwned;
@@ -54,7 +54,7 @@ pub(crate) struct Warrant {
     pub(crate) target: IpNet,
     pub(crate) evidence: Crossing,
     /// What its filter matches.
-    pub(crate) classes: ClassSet,
+    pub(crate) matching: Matching,
     /// The id of its filter, if that is for a new rule.
     pub(crate) id: Option<RuleId>,
     pub(crate) crossed: Vec<ClassLimit>,
@@ -87,7 +87,8 @@ impl Warrant {
             None => ledger.past(target).is_some_and(|past| past.generation > self.judged),
         };
         is_vetoed
-            || (ledger.rule(target))
-                .is_some_and(|rule| rule.version > self.judged && (rule.is_lifted() || !rule.is_automatic()))
+            || (ledger.rule(target)).is_some_and(|rule| {
+                rule.version > self.judged && (rule.is_lifted() || rule.revision > self.judged)
+            })
     }
 }

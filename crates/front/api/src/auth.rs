@@ -128,7 +128,9 @@ pub(crate) async fn authorize(
 fn needed(method: &Method, route: &str) -> Privilege {
     match (method, route) {
         (_, "/tokens") => Privilege::Admin,
-        (&Method::GET | &Method::HEAD, _) | (_, "/windows/{epoch}/counts" | "/preview") => Privilege::Viewer,
+        (&Method::GET | &Method::HEAD, _) | (_, "/windows/{epoch}/counts" | "/preview" | "/rules/review") => {
+            Privilege::Viewer
+        }
         (_, "/rules" | "/rules/{id}" | "/pause" | "/suppressions") => Privilege::Responder,
         _ => Privilege::Admin,
     }

@@ -106,6 +106,16 @@ fn response(record: &Record) -> String {
             "A rule was made to {meant}. It was never confirmed at every edge, and none reported a drop."
         ),
     };
+    let outcome = match (rule.separable, rule.collateral) {
+        _ if rule.mitigation != Mitigation::Filter => outcome,
+        (Some(false), _) => {
+            format!("{outcome} The flood imitated the service, so no filter could stop it and spare that.")
+        }
+        (_, Some(share)) => {
+            format!("{outcome} The filter matched about {:.1}% of the usual traffic.", 100.0 * share)
+        }
+        _ => outcome,
+    };
     let simulation = match rule.simulated {
         Some(Simulated::All) => " Every edge was simulated, so none dropped any traffic.",
         Some(Simulated::Some) => {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwall_model::{Abilities, Crossing, EdgeKinds, Filter, Lineage, Time};
-use floodwall_rules::{Event, Ledger, Rule};
+use floodwall_model::{Abilities, Action, ClassSet, Crossing, EdgeKinds, Filter, Lineage, Time};
+use floodwall_rules::{Event, Ledger, Measure, Order, Origin, Rule};
 use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use serde::Serialize;
@@ -12,10 +12,13 @@ use serde::Serialize;
 use crate::frozen;
 use crate::unchanged::same;
 
-pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
+pub(crate) fn ledger(old: &frozen::Ledger, plan: Option<&frozen::Plan>) -> Ledger {
     // The routes that a rule with holes now takes beyond its widest piece's must displace no other rule.
     let in_force = |frozen: &frozen::Rule| {
-        let mut rule = rule(frozen);
+        let target = frozen.filter.target;
+        let own = old.tail.notes.get(&target).and_then(|notes| notes.own).map(|own| same(&own));
+        let by_row = plan.and_then(|plan| plan.customers.row_around(target)).map(|row| same(&row.action));
+        let mut rule = rule_with(frozen, own, by_row);
         let whole = Filter { except: Vec::new(), ..rule.filter.clone() };
         floodwall_rules::policy::seniority::succeed(&mut rule.filter, &whole, old.version + 1);
         rule
@@ -57,6 +60,7 @@ pub(crate) fn ledger(old: &frozen::Ledger) -> Ledger {
             seal_key: old.tail.seal_key,
             notes: BTreeMap::from_iter(old.tail.notes.iter().map(|(target, old)| (target, notes(old)))),
             hooks: crate::hooks::hooks(old),
+            expiries: Vec::<()>::new(),
         },
     }
 }
@@ -93,7 +97,7 @@ fn notes(old: &frozen::Notes) -> impl Serialize {
     };
     fields! {
         replaced: old.replaced,
-        own: old.own,
+        was_cover: false,
         covered: old.covered.as_deref().map(crossings),
     }
 }
@@ -103,13 +107,33 @@ pub(crate) fn event(old: &frozen::Event) -> Event {
 }
 
 pub(crate) fn rule(old: &frozen::Rule) -> Rule {
+    rule_with(old, None, None)
+}
+
+/// `own` is what its operator asked for, if floods have added to that. `by_row` is its row's action.
+fn rule_with(old: &frozen::Rule, own: Option<ClassSet>, by_row: Option<Action>) -> Rule {
+    let (mut filter, mut orders) = (filter(&old.filter), Vec::new());
+    let origin = match &old.origin {
+        frozen::Origin::Operator { by, comment, action } => {
+            let (own, action) = (own.unwrap_or(filter.classes), same::<Option<Action>>(action));
+            let order = |measure| Order { measure, by: by.clone(), since: old.first_version, until: None };
+            orders.extend(Measure::for_classes(own, action).map(order));
+            filter.classes = filter.classes.without(own).as_matched();
+            filter.manual = Order::at_edges(&orders).map(Arc::new);
+            // A flood no longer shares an operator's rate limit.
+            filter.action = action.and(by_row).unwrap_or(filter.action);
+            Origin::Operator { by: by.clone(), comment: comment.clone() }
+        }
+        other => same(other),
+    };
     // Releases did not record when a rule was widened, so all of it dates from its start.
-    let mut filter = filter(&old.filter);
     floodwall_rules::policy::seniority::begin(&mut filter, [], old.first_version, old.hold_seconds.is_none());
     Rule {
         filter,
         customer: old.customer.clone(),
-        origin: same(&old.origin),
+        origin,
+        revision: if orders.is_empty() { 0 } else { old.version },
+        orders,
         evidence: old.evidence.as_ref().map(crossing),
         crossed: same(&old.crossed),
         detail: same(&old.detail),

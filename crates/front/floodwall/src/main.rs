@@ -1,5 +1,6 @@
 //! The `floodwall` program. Each subcommand has a module of its own.
 
+mod add_rule;
 mod attacks;
 mod audit;
 mod bench;

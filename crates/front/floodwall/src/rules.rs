@@ -1,18 +1,15 @@
 //! `floodwall rules`: lists, adds and withdraws rules.
 
-use std::num::NonZeroU64;
-
 use anyhow::{Result, bail};
-use floodwall_api::routes::review::Review;
 use floodwall_api::routes::rule::{Live, Rule, Share, Simulated, Stage, Story};
-use floodwall_api::routes::rules::{Alerts, History, NewRule, Pause, Rules, Suppression};
+use floodwall_api::routes::rules::{Alerts, History, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
-use floodwall_config::rate::{self, Unit};
-use floodwall_model::{Class, Mitigation, Protocol, Volume};
+use floodwall_model::{Mitigation, Volume};
 use ipnet::IpNet;
 use jiff::SignedDuration;
 use ureq::http::Method;
 
+use crate::add_rule::{self, Add};
 use crate::client::{Client, Cluster, Route};
 use crate::output::{self, Exit, Table, or_dash, print, section};
 use crate::units::{self, moment};
@@ -48,7 +45,7 @@ enum Action {
         /// Its id, or the target of a rule in force
         rule: String,
     },
-    /// Block a target until you withdraw the rule
+    /// Block a target or some of its traffic, for a time or until you withdraw the rule
     Add(Add),
     /// End a rule now, and keep its target from being blocked again for a while
     Withdraw {
@@ -72,31 +69,6 @@ enum Action {
     Resume,
 }
 
-#[derive(clap::Args)]
-struct Add {
-    /// An address or a network
-    #[arg(value_parser = parse_network)]
-    target: IpNet,
-    /// Match these protocols whole: tcp, udp, icmp, gre, esp, other [default: everything]
-    #[arg(long = "protocol", value_name = "LIST", value_delimiter = ',', value_parser = units::parse_name::<Protocol>)]
-    protocols: Option<Vec<Protocol>>,
-    /// Match these parts of protocols: syn, fragment, dns, ntp, memcached, ssdp and so on
-    #[arg(long = "signature", value_name = "LIST", value_delimiter = ',', value_parser = units::parse_name::<Class>)]
-    signatures: Option<Vec<Class>>,
-    /// Let this many bits a second through at each edge, such as 100M
-    #[arg(long, value_name = "RATE", value_parser = |text: &str| rate::parse(text, Unit::Bits, '.'))]
-    rate_limit: Option<u64>,
-    /// Take the place of another operator's rule for the target, even if that unblocks some traffic
-    #[arg(long)]
-    replace: bool,
-    /// Only say whose the target is, what the rule would spare, and whether it would be refused
-    #[arg(long)]
-    dry_run: bool,
-    /// Why, for the history
-    #[arg(long)]
-    comment: Option<String>,
-}
-
 pub(crate) fn run(args: Args) -> Result<()> {
     let (client, json) = (args.cluster.connect()?, args.cluster.json);
     let user = std::env::var("USER").ok();
@@ -111,22 +83,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             })
         }
         Action::Show { rule } => print(json, client.get(route_of(&client, &rule)?)?, story),
-        Action::Add(Add { target, dry_run: true, .. }) => {
-            print(json, client.get(Route::new("rules/review").with("target", target))?, review)
-        }
-        Action::Add(Add { target, protocols, signatures, rate_limit, replace, comment, .. }) => {
-            let rate_limit_bps = rate_limit.and_then(NonZeroU64::new);
-            let new = NewRule {
-                target: target.to_string(),
-                protocols,
-                signatures,
-                rate_limit_bps,
-                by: user,
-                comment,
-                replace,
-            };
-            print(json, client.send(Method::POST, Route::new("rules"), &new)?, |rule: Rule| table(&[rule]))
-        }
+        Action::Add(add) => add_rule::run(add, &client, user, json),
         Action::Withdraw { rule, suppress, comment } => {
             let route = route_of(&client, &rule)?.maybe("by", user).maybe("comment", comment);
             let route = route.maybe("suppress_seconds", suppress.map(|time| time.as_secs()));
@@ -221,7 +178,13 @@ fn note(rule: &Rule) -> String {
     });
     let first = rule.ended_because.clone().or(rule.reason.clone()).or(outlook);
     let suppression = rule.suppressed_until.map(|until| format!("suppressed until {}", moment(until)));
-    first.iter().chain(&suppression).chain(&rule.still_dropped).cloned().collect::<Vec<_>>().join("; ")
+    let expiry =
+        rule.expires_at.filter(|_| rule.ended_at.is_none()).map(|at| format!("until {}", moment(at)));
+    let hits = rule.collateral.filter(|_| rule.state != Stage::Alert);
+    let hits = hits.map(|share| format!("hits {:.1}% of the usual traffic", 100.0 * share));
+    let mimic = (rule.separable == Some(false)).then(|| "the flood imitates the service".into());
+    let notes = [first, expiry, hits, mimic, suppression].into_iter().flatten();
+    notes.chain(rule.still_dropped.clone()).collect::<Vec<_>>().join("; ")
 }
 
 /// Such as `3.2× syn`, `1.5 to 2.5× host` or `≥ 1.5× host`.
@@ -236,22 +199,7 @@ fn present_load(live: &Live) -> Option<String> {
     }
 }
 
-fn review(Review { target, owner, mitigation, except, existing }: Review) -> Result<()> {
-    output::line(format!("{target} belongs to {} by {}, and can be blocked.", owner.customer, owner.prefix))?;
-    match mitigation {
-        Mitigation::Filter => {}
-        Mitigation::Divert => output::line("The block would divert its traffic to a scrubbing centre.")?,
-        Mitigation::Blackhole => {
-            output::line("The block would be a blackhole, which drops all of its traffic.")?
-        }
-    }
-    spares(&except)?;
-    existing.map_or(Ok(()), |rule| {
-        output::line(format!("The block would take over rule {}, which matches {}.", rule.id, rule.matches()))
-    })
-}
-
-fn spares(except: &[IpNet]) -> Result<()> {
+pub(crate) fn spares(except: &[IpNet]) -> Result<()> {
     let ranges: Vec<_> = except.iter().map(IpNet::to_string).collect();
     if ranges.is_empty() { Ok(()) } else { output::line(format!("Spares {}.", ranges.join(", "))) }
 }
@@ -270,6 +218,11 @@ fn story(story: Story) -> Result<()> {
     }
     story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;
+    let orders = rule.orders.iter().map(|order| {
+        let limit = order.rate_limit_bps.map(|bps| units::scaled(bps as f64, "bps"));
+        vec![order.what.clone(), or_dash(limit), order.by.clone(), or_dash(order.expires_at.map(moment))]
+    });
+    section(&["ORDER", "RATE LIMIT", "BY", "UNTIL"], orders)?;
     let steps = story.timeline.iter().map(|step| {
         vec![moment(step.at), format!("{:+} ms", step.at.ms_since(rule.detected_at)), step.what.clone()]
     });
@@ -277,6 +230,8 @@ fn story(story: Story) -> Result<()> {
     let edges = story.edges.iter().map(|edge| {
         let dropped = or_dash(edge.dropped.map(|dropped| units::scaled(dropped.packets as f64, "packets")));
         let state = units::name(edge.state) + if edge.simulated { " (simulated)" } else { "" };
+        let state =
+            state + if edge.coarse { " (whole protocols and signatures, for lack of routes)" } else { "" };
         vec![edge.name.to_string(), state, dropped, or_dash(edge.trouble.as_ref())]
     });
     section(&["EDGE", "STATE", "DROPPED", "TROUBLE"], edges)?;

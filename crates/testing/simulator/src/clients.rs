@@ -120,15 +120,20 @@ impl Clients {
         let blocked = cluster.log.lock().blocks.last().map(|call| call.answer.id().clone());
         if let Some(id) = blocked.filter(|_| self.rng.random()) {
             cluster.log.lock().withdrawals_asked.entry(id.clone()).or_insert(cluster.world.now());
-            let withdrawal =
-                Command::Withdraw(Withdrawal { id: id.clone(), suppress_seconds: 10, by, comment });
+            let withdrawal = Command::Withdraw(Withdrawal {
+                id: id.clone(),
+                suppress_seconds: 10,
+                revision: None,
+                by,
+                comment,
+            });
             self.ask(
                 cluster,
                 |record| &mut record.withdrawals,
                 |api| async move { api.controller.command(withdrawal).await.ok().map(|_| id) },
             );
         } else if let Some(target) = self.spare_targets.pop() {
-            let block = Command::Block(Block { target, classes: ClassSet::ALL, action: None, by, comment });
+            let block = Command::Block(Block::new(target, ClassSet::ALL, None, "operator"));
             self.ask(
                 cluster,
                 |record| &mut record.blocks,

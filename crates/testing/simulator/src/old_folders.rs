@@ -115,17 +115,15 @@ async fn write() -> Folders {
     let block = |target: &str| {
         let (target, by, comment) = (target.parse().unwrap(), by.clone(), comment.clone());
         controller.command(Command::Block(Block {
-            target,
-            classes: ClassSet::ALL,
-            action: None,
-            by,
             comment,
+            by,
+            ..Block::new(target, ClassSet::ALL, None, "")
         }))
     };
     block(IN_FORCE[1]).await.unwrap();
     let id = block("10.0.9.0/24").await.unwrap().unwrap().id().clone();
     controller
-        .command(Command::Withdraw(Withdrawal { id, suppress_seconds: 3600, by, comment }))
+        .command(Command::Withdraw(Withdrawal { id, suppress_seconds: 3600, revision: None, by, comment }))
         .await
         .unwrap();
     for _ in 0..500 {

@@ -9,8 +9,7 @@ use tokio::time::sleep;
 use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host, plan};
 
 fn block(last: u8) -> Command {
-    let (by, comment) = Default::default();
-    Command::Block(Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment })
+    Command::Block(Block::new(host(last), ClassSet::ALL, None, "operator"))
 }
 
 async fn with_400_edges() -> Cluster {
@@ -73,7 +72,7 @@ async fn deposed_leader_neither_lists_nor_brings_back_a_withdrawn_rule() {
         cluster.world.cut(other, deposed);
     }
     let (id, by, comment) = (cluster.filters()[&host(7)].clone(), String::new(), String::new());
-    let withdrawal = Command::Withdraw(Withdrawal { id, suppress_seconds: 300, by, comment });
+    let withdrawal = Command::Withdraw(Withdrawal { id, suppress_seconds: 300, revision: None, by, comment });
     cluster.controllers[first].command(withdrawal).await.unwrap();
     cluster.flood(host(7));
     assert_eq!(cluster.controllers[deposed].command(block(8)).await, Err(Unavailable::NoLeader.into()));

@@ -49,10 +49,10 @@ async fn floods_are_blocked_by_the_missed_plans_except_where_a_missed_withdrawal
     for restarts in [false, true] {
         let cluster = after_missing(restarts, async |leader| {
             let (by, comment) = Default::default();
-            let block = Block { target: host(3), classes: ClassSet::ALL, action: None, by, comment };
+            let block = Block::new(host(3), ClassSet::ALL, None, "operator");
             let id = leader.command(Command::Block(block)).await.unwrap().unwrap().id().clone();
             let (by, comment) = Default::default();
-            let withdrawal = Withdrawal { id, suppress_seconds: 600, by, comment };
+            let withdrawal = Withdrawal { id, suppress_seconds: 600, revision: None, by, comment };
             leader.command(Command::Withdraw(withdrawal)).await.unwrap();
             sleep(Duration::from_secs(1)).await;
             force(leader, plan("bolt")).await;
@@ -132,7 +132,13 @@ async fn a_flood_on_a_target_whose_rules_end_was_missed_is_blocked_under_its_fin
         assert!(is_blocked(&cluster, 1).await);
         let (id, [leader, ..]) = (cluster.filters()[&host(1)].clone(), cluster.roles());
         let (by, comment) = Default::default();
-        let withdrawal = Command::Withdraw(Withdrawal { id: id.clone(), suppress_seconds: 0, by, comment });
+        let withdrawal = Command::Withdraw(Withdrawal {
+            id: id.clone(),
+            suppress_seconds: 0,
+            revision: None,
+            by,
+            comment,
+        });
         miss(&mut cluster, restarts, async |leader| drop(leader.command(withdrawal).await.unwrap())).await;
         assert_eq!(cluster.filters(), [].into());
         assert!(is_blocked(&cluster, 1).await, "restarts: {restarts}");

@@ -11,14 +11,14 @@ use tokio::time::sleep;
 use crate::harness::{CONTROLLERS, Cluster, EDGE, REPLICAS, host, plan};
 
 async fn block(cluster: &Cluster, last: u8) -> floodwall_model::RuleId {
-    let (by, comment) = Default::default();
-    let block = Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment };
+    let block = Block::new(host(last), ClassSet::ALL, None, "operator");
     cluster.controllers["c0"].command(Command::Block(block)).await.unwrap().unwrap().id().clone()
 }
 
 async fn block_and_withdraw(cluster: &Cluster, last: u8) {
     let (by, comment) = Default::default();
-    let withdrawal = Withdrawal { id: block(cluster, last).await, suppress_seconds: 0, by, comment };
+    let withdrawal =
+        Withdrawal { id: block(cluster, last).await, suppress_seconds: 0, revision: None, by, comment };
     cluster.controllers["c0"].command(Command::Withdraw(withdrawal)).await.unwrap();
 }
 

@@ -110,8 +110,7 @@ async fn the_budget_cannot_fall_below_the_operators_rules() {
     };
     let controller = cluster.controllers["c0"].clone();
     for last in 1..=3 {
-        let (by, comment) = Default::default();
-        let block = Block { target: host(last), classes: ClassSet::ALL, action: None, by, comment };
+        let block = Block::new(host(last), ClassSet::ALL, None, "operator");
         controller.command(Command::Block(block)).await.unwrap();
     }
     assert_eq!(force(&controller, with_budget(2)).await, Err(Rejection::BudgetTooLow(3).into()));

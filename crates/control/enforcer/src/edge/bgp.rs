@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_config::edge::Bgp;
-use floodwall_model::{ClassSet, Filter, Mitigation};
+use floodwall_model::{ClassSet, Filter, Manual, ManualMatch, Match, Mitigation, Selector};
 use floodwall_policy::{outermost, remainder};
 use ipnet::IpNet;
 use tokio::time::Instant;
@@ -33,7 +33,7 @@ use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
 use self::room::Fitted;
 use self::routes::{Job, Route, Routes};
-use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms};
+use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms, form_at};
 use crate::wanted::Filters;
 
 /// How long a sparing route outlasts its block when a filter is waiting for its place.
@@ -129,34 +129,53 @@ impl Speaker {
                 .flatten()
         };
         let stopped = |job: &Job| {
-            if let Job::Filter(classes) = job { *classes & filter.classes } else { ClassSet::NONE }
+            if let Job::Filter(classes) = job { *classes & filter.touched() } else { ClassSet::NONE }
         };
 
-        let in_step = || steps.iter().copied().flat_map(at).filter(|(job, _)| !matches!(job, Job::Filter(_)));
+        let in_step =
+            || steps.iter().copied().flat_map(at).filter(|(job, ..)| !matches!(job, Job::Filter(_)));
         let mut in_filter = pieces.iter().flat_map(|piece| at((FLOWSPEC, *piece)));
-        let (_, first) = match steps.is_empty() {
-            true => in_filter.find(|(job, _)| *job == Job::Spare || !stopped(job).is_empty())?,
+        let (.., first) = match steps.is_empty() {
+            true => in_filter.find(|(job, ..)| *job == Job::Spare || !stopped(job).is_empty())?,
             false => in_step().next()?,
         };
         let why = first.why.clone();
-        if !steps.is_empty() && in_step().all(|(job, gap)| *job == Job::Spare || gap.reaches_some) {
+        if !steps.is_empty() && in_step().all(|(job, _, gap)| *job == Job::Spare || gap.reaches_some) {
             return Some(Lack { why, carried: Some(filter.clone()) });
         }
         // A filter whose diversion or blackhole does not get through may still be filtering, by some of its routes.
-        let left = |piece: &IpNet| {
-            let lost = at((FLOWSPEC, *piece)).filter(|(_, gap)| !gap.reaches_some);
-            lost.fold(filter.classes, |left, (job, _)| left.without(stopped(job)))
+        let is_left = |it: &Match, piece: &IpNet| {
+            !at((FLOWSPEC, *piece)).filter(|(.., gap)| !gap.reaches_some).any(|(job, selector, _)| {
+                match selector {
+                    Some(selector) => *selector == it.selector,
+                    None => it.selector.classes().without(stopped(job)).is_empty(),
+                }
+            })
         };
-        let classes = pieces.iter().map(left).fold(ClassSet::NONE, |all, more| all | more);
-        let open = pieces.iter().filter(|piece| left(piece).is_empty());
+        let left: Vec<_> =
+            filter.matches().filter(|it| pieces.iter().any(|piece| is_left(it, piece))).collect();
+        let open = pieces.iter().filter(|piece| !left.iter().any(|it| is_left(it, piece)));
         let (except, mitigation) = (outermost(open.chain(&filter.except).copied()), Mitigation::Filter);
-        let carried = Filter { classes, except, mitigation, ..Filter::clone(filter) };
-        Some(Lack { why, carried: (!classes.is_empty()).then(|| Arc::new(carried)) })
+        let carried = Filter { except, mitigation, ..with_only(filter, &left) };
+        Some(Lack { why, carried: (!left.is_empty()).then(|| Arc::new(carried)) })
     }
 }
 
+/// A filter that has these of its matches and no others.
+fn with_only(filter: &Filter, left: &[Match]) -> Filter {
+    let classes = left.iter().fold(ClassSet::NONE, |all, it| all | it.selector.classes());
+    let by_class = Filter { classes, fingerprint: None, manual: None, ..filter.clone() };
+    if by_class.matches().eq(left.iter().copied()) {
+        return by_class;
+    }
+    let each = left.iter().map(|it| ManualMatch { selector: it.selector, action: Some(it.action), since: 0 });
+    let manual = Some(Arc::new(Manual { matches: each.collect(), ..Manual::default() }));
+    Filter { classes: ClassSet::NONE, manual, ..by_class }
+}
+
 /// What does not reach every router, by its SAFI and destination, and first by its filter's target if it is one filter's alone.
-type Gaps = BTreeMap<(Option<IpNet>, u8, IpNet), Vec<(Job, Hindrance)>>;
+/// It then also names its selector.
+type Gaps = BTreeMap<(Option<IpNet>, u8, IpNet), Vec<(Job, Option<Selector>, Hindrance)>>;
 
 impl Edge for Speaker {
     /// BGP carries no counters.
@@ -235,19 +254,26 @@ impl Edge for Speaker {
             if let Some(gap) =
                 self.unsent.contains(key).then(spent).or_else(|| self.delivery.hindrance(key, route))
             {
-                gaps.entry((None, key.safi, route.destination)).or_default().push((route.job, gap));
+                gaps.entry((None, key.safi, route.destination)).or_default().push((route.job, None, gap));
             }
         }
         for (target, piece, part) in &self.fitted.waiting {
             let job = if part.redirects { Job::Step } else { Job::Filter(part.classes()) };
-            gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push((job, spent()));
+            gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push((job, part.selector, spent()));
         }
         for (target, piece, part) in &self.fitted.hidden {
-            let gap = (Job::Filter(part.classes()), Hindrance { reaches_some: true, ..spent() });
+            let gap =
+                (Job::Filter(part.classes()), part.selector, Hindrance { reaches_some: true, ..spent() });
             gaps.entry((Some(*target), FLOWSPEC, *piece)).or_default().push(gap);
         }
         let in_doubt = filters.iter().filter(|_| !gaps.is_empty());
-        in_doubt.filter_map(|(target, filter)| Some((*target, self.lack(filter, &gaps, terms)?))).collect()
+        in_doubt
+            .filter_map(|(target, filter)| Some((*target, self.lack(&form_at(self, filter), &gaps, terms)?)))
+            .collect()
+    }
+
+    fn coarse(&self, target: IpNet) -> Option<ClassSet> {
+        self.fitted.coarse.get(&target).copied()
     }
 
     fn routes(&self) -> Option<(usize, usize)> {

@@ -24,7 +24,7 @@ use tokio::process::Command;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::chains::{Chain, MOST_CELLS, chain_name, scope_of, target_of};
-use super::{Counted, Edge, EdgeError, Lack, Terms, matches_of};
+use super::{Counted, Edge, EdgeError, Lack, Terms, possible};
 use crate::wanted::Filters;
 
 const TABLE: &str = "inet floodwall";
@@ -97,7 +97,8 @@ impl Edge for Nftables {
                 before.last().is_some_and(|spared| spared.contains(cell))
             };
             let cells: Vec<_> = cells.filter(|cell| !is_spared(cell)).take(MOST_CELLS + 1).collect();
-            let source = (filter.except.clone(), matches_of(filter, terms.trusted).collect(), cells);
+            let source =
+                (filter.except.clone(), possible(filter.matches(), target, terms.trusted).collect(), cells);
             let (name, source) = (chain_name(target), &*self.sources.entry(target).or_insert(source));
             let chain = old.remove(&name).filter(|_| sources.get(&target) == Some(source));
             (name, chain.unwrap_or_else(|| Chain::filter(target, &source.0, source.1.clone(), &source.2)))

@@ -57,14 +57,7 @@ impl Rig {
     }
 
     fn block(&mut self, target: &str) {
-        let (by, comment) = Default::default();
-        self.apply(Command::Block(Block {
-            target: target.parse().unwrap(),
-            classes: ClassSet::ALL,
-            action: None,
-            by,
-            comment,
-        }));
+        self.apply(Command::Block(Block::new(target.parse().unwrap(), ClassSet::ALL, None, "operator")));
     }
 
     fn evidence(&self, target: &str) -> Crossing {
@@ -111,7 +104,7 @@ impl Rig {
     fn withdraw(&mut self, target: &str) {
         let (id, (by, comment)) =
             (self.ledger.rule(target.parse().unwrap()).unwrap().id().clone(), Default::default());
-        self.apply(Command::Withdraw(Withdrawal { id, suppress_seconds: 0, by, comment }));
+        self.apply(Command::Withdraw(Withdrawal { id, suppress_seconds: 0, revision: None, by, comment }));
     }
 
     fn spare(&mut self, ranges: &[&str]) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwall_model::{Action, Crossing, Epoch, Plans, RuleId, Time};
+use floodwall_model::{Action, Crossing, Epoch, Filter, Plans, RuleId, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -232,7 +232,9 @@ impl Ledger {
 
     /// The target of the rule that drops all of an alert's flood.
     pub(super) fn dropping(&self, alert: &Rule) -> Option<IpNet> {
-        self.rule_over(alert).filter(|rule| rule.filter.action == Action::Drop).map(|rule| rule.target())
+        self.rule_over(alert)
+            .filter(|rule| rule.filter.actions()[1] == Action::Drop)
+            .map(|rule| rule.target())
     }
 
     /// The narrowest rule that matches all of an alert's flood.
@@ -240,10 +242,15 @@ impl Ledger {
         let target = alert.target();
         std::iter::successors(Some(target), IpNet::supernet).filter_map(|net| self.rule(net)).find(|rule| {
             !rule.is_lifted()
-                && alert.filter.classes.without(rule.filter.stopped()).is_empty()
+                && matches_all_of(&rule.filter, &alert.filter)
                 && !rule.filter.except.iter().any(|it| it.contains(&target) || target.contains(it))
         })
     }
+}
+
+fn matches_all_of(filter: &Filter, alert: &Filter) -> bool {
+    let own = filter.shown_matches();
+    alert.matches().all(|flood| own.iter().any(|it| it.selector.holds(flood.selector)))
 }
 
 #[cfg(test)]

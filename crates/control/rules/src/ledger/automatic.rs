@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, Filter, Mitigation, Plan, RuleId, Time};
+use floodwall_model::{Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, RuleId, Time};
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -33,7 +33,7 @@ impl Ledger {
         for decision in standing {
             let takes_place = matches!(decision, Decision::Start { floods, .. } if floods.rules.is_empty());
             if !takes_place || self.rules.len() < plan.policy.budget as usize {
-                self.carry_out(decision, at);
+                self.carry_out(decision, at, plan);
             }
         }
         if *settles {
@@ -50,8 +50,7 @@ impl Ledger {
                 policy::permit(plan, filter.target).is_ok_and(|permit| {
                     alert_only(plan, &permit).is_none()
                         && permit.row.customer == *customer
-                        && permit.filter(filter.rule_id.clone(), filter.classes, None, self.abilities)
-                            == *filter
+                        && permit.filter(filter.rule_id.clone(), filter.matching(), self.abilities) == *filter
                 })
             }
             Decision::Widen { target, .. } => obstacle(plan, *target).is_none(),
@@ -76,15 +75,15 @@ impl Ledger {
             Decision::Start { filter, floods, .. } if floods.is_cover => may_cover(&filter.target, floods),
             Decision::Start { filter, .. } => is_unchanged(&filter.target),
             Decision::Widen { target, floods, .. } if floods.is_cover => may_cover(target, floods),
-            Decision::Widen { target, id, classes, .. } => self.rule(*target).is_some_and(|rule| {
-                rule.id() == id && (rule.is_lifted() || !classes.without(rule.matched()).is_empty())
-            }),
+            Decision::Widen { target, id, matching, .. } => self
+                .rule(*target)
+                .is_some_and(|rule| rule.id() == id && (rule.is_lifted() || !rule.matched().holds(matching))),
             Decision::Alert { evidence, .. } => is_unchanged(&evidence.target),
             Decision::Covered(_) => true,
         }
     }
 
-    pub(super) fn carry_out(&mut self, decision: &Decision, at: Time) {
+    pub(super) fn carry_out(&mut self, decision: &Decision, at: Time, plan: &Plan) {
         match decision {
             Decision::Start { filter, customer, evidence, hold_seconds, floods } => {
                 let origin = if floods.is_cover { Origin::Cover } else { Origin::Automatic };
@@ -94,8 +93,8 @@ impl Ledger {
                 self.start(rule);
                 self.take_on(floods, filter.target, &filter.rule_id, at);
             }
-            Decision::Widen { target, id, classes, floods } => {
-                self.widen(*target, *classes, floods, at);
+            Decision::Widen { target, id, matching, floods } => {
+                self.widen(*target, matching, floods, at, plan);
                 self.take_on(floods, *target, id, at);
             }
             Decision::Alert { customer, evidence, why } => self.raise(customer, evidence, *why, at),
@@ -127,29 +126,36 @@ impl Ledger {
             if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
                 && let Ok(permit) = policy::permit(plan, *target)
             {
-                let filter = self.filter_at(Mitigation::Filter, &permit, &rule.filter, &rule.origin);
+                let mut filter =
+                    self.filter_at(Mitigation::Filter, &permit, &rule.filter, &rule.origin, &rule.orders);
+                // Replicas see a lifted filter as one that matches nothing, and count their fingerprints from the start.
+                filter.fingerprint =
+                    filter.fingerprint.map(|it| Fingerprint { generation: 0, ..(*it).clone() }.into());
                 self.change(*target, at, change.clone(), |rule| rule.filter = filter);
             }
         }
     }
 
-    fn widen(&mut self, target: IpNet, classes: ClassSet, floods: &Floods, at: Time) {
-        let Some(rule) = self.rule(target) else { return };
-        let added = classes.as_matched().without(rule.filter.classes);
-        let own = matches!(rule.origin, Origin::Operator { .. }).then_some(rule.filter.classes);
-        let change =
-            if added.is_empty() && !floods.is_cover { Change::Restored } else { Change::Widened { added } };
+    fn widen(&mut self, target: IpNet, matching: &Matching, floods: &Floods, at: Time, plan: &Plan) {
+        let Some(before) = self.rule(target).map(|rule| &rule.filter) else { return };
+        let mut filter = before.clone();
+        filter.widen(matching);
+        if floods.is_cover || plan.customers.row_around(target).is_some_and(|row| row.by_protocol) {
+            filter.fingerprint = None;
+        }
+        let added = filter.classes.without(before.classes);
+        let change = match &filter.fingerprint {
+            Some(new) if filter.fingerprint != before.fingerprint => Change::Refitted(new.selectors.clone()),
+            _ if added.is_empty() && !floods.is_cover => Change::Restored,
+            _ => Change::Widened { added },
+        };
         self.change(target, at, change, |rule| {
-            rule.filter.classes = rule.filter.classes | added;
+            rule.filter = filter;
             add_crossed(&mut rule.crossed, &floods.crossed);
             if floods.is_cover {
                 rule.origin = Origin::Cover;
             }
         });
-        if !added.is_empty() {
-            let notes = self.notes_mut(target);
-            notes.own = notes.own.or(own);
-        }
     }
 
     /// Ends the rules and alerts for which rule `id` now stands. Edges see that and the rule's own change as one.
@@ -176,29 +182,30 @@ impl Ledger {
 
     /// The rule that has come to match an alert's flood.
     pub(crate) fn blocking(&self, alert: &Rule) -> Option<&Arc<Rule>> {
-        self.answering(alert.target()).filter(|rule| alert.filter.classes.without(rule.matched()).is_empty())
+        self.answering(alert.target()).filter(|rule| rule.matched().holds(&alert.filter.matching()))
     }
 
     fn raise(&mut self, customer: &str, evidence: &Crossing, why: Unblocked, at: Time) {
         if let Some(known) = self.alert(evidence.target) {
-            let classes = known.filter.classes | evidence.classes.as_matched();
-            if known.origin != Origin::Alert(why) || known.filter.classes != classes {
-                let mut alert = Rule::clone(known);
-                (alert.origin, alert.filter.classes) = (Origin::Alert(why), classes);
+            let mut alert = Rule::clone(known);
+            alert.filter.widen(&evidence.matching());
+            if known.origin != Origin::Alert(why) || known.filter.classes != alert.filter.classes {
+                alert.origin = Origin::Alert(why);
                 self.put_alert(alert, EventKind::Change, at);
             }
             return;
         }
         self.alerts_raised += 1;
+        let Matching { classes, fingerprint } = evidence.matching();
         let filter = Filter {
             rule_id: format!("a{}", self.alerts_raised).into(),
             target: evidence.target,
-            classes: evidence.classes.as_matched(),
+            classes,
             except: Vec::new(),
             action: Default::default(),
             mitigation: Default::default(),
             seniority: Default::default(),
-            fingerprint: None,
+            fingerprint,
             manual: None,
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use floodwall_model::{Abilities, Action, Filter, Mitigation, Plan, Time};
 
 use crate::policy::{self, Permit};
-use crate::{Change, Ledger, Origin, Rule, StepTo, escalation};
+use crate::{Change, Ledger, Order, Origin, Rule, StepTo, escalation};
 
 impl Ledger {
     pub(super) fn set_abilities(&mut self, abilities: Abilities, at: Time) {
@@ -26,7 +26,7 @@ impl Ledger {
             let is_meant = |rule: &&Rule| rule.id() == id && rule.version == *version && !rule.is_lifted();
             let Some(rule) = self.rule(*target).map(|rule| &**rule).filter(is_meant) else { continue };
             let Ok(permit) = policy::permit(plan, *target) else { continue };
-            let filter = self.filter_at(*step, &permit, &rule.filter, &rule.origin);
+            let filter = self.filter_at(*step, &permit, &rule.filter, &rule.origin, &rule.orders);
             if filter != rule.filter {
                 self.change(*target, at, Change::Stepped { to: filter.step(), size: *size }, |rule| {
                     (rule.filter, rule.peak) = (filter, rule.peak.zip(*size, u64::max));
@@ -35,18 +35,20 @@ impl Ledger {
         }
     }
 
-    /// A rule's filter under `permit`, at the allowed step that is nearest to `step`.
+    /// A rule's filter under `permit` and these orders, at the allowed step that is nearest to `step`.
     pub(super) fn filter_at(
         &self,
         step: Mitigation,
         permit: &Permit<'_>,
         filter: &Filter,
         origin: &Origin,
+        orders: &[Order],
     ) -> Filter {
-        let mitigation = escalation::nearest(escalation::steps(permit.row, origin, self.abilities), step);
         let seniority = filter.seniority.clone();
-        let filter = permit.filter(filter.rule_id.clone(), filter.classes, origin.action(), self.abilities);
+        let filter = permit.filter(filter.rule_id.clone(), filter.matching(), self.abilities);
+        let steps = escalation::steps(permit.row, &filter, origin, orders, self.abilities);
+        let mitigation = escalation::nearest(steps, step);
         let action = if mitigation == Mitigation::Blackhole { Action::Drop } else { filter.action };
-        Filter { mitigation, action, seniority, ..filter }
+        Filter { manual: Order::at_edges(orders).map(Arc::new), mitigation, action, seniority, ..filter }
     }
 }

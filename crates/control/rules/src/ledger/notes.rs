@@ -1,13 +1,13 @@
 //! What the ledger keeps beside a rule in force, because a controller that forgot it could end the rule wrongly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Crossing, RuleId, Time, Volume};
+use floodwall_model::{Crossing, Filter, Matching, Plan, RuleId, Time, Volume};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey};
+use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey, policy};
 
 /// How many of a cover's floods are kept.
 const COVERED: usize = 256;
@@ -16,8 +16,8 @@ const COVERED: usize = 256;
 pub(crate) struct Notes {
     /// Of the rules that a cover has replaced: when the first was detected, and the highest of their peaks.
     pub(crate) replaced: Option<(Time, Volume)>,
-    /// What its operator asked for, while floods have it match more.
-    pub(crate) own: Option<ClassSet>,
+    /// An operator has taken it over as a cover, which it is again when the orders run out.
+    pub(crate) was_cover: bool,
     /// The floods that a cover took on before they had rules. Ledgers are often copied, and share this.
     covered: Option<Arc<BTreeMap<IpNet, Crossing>>>,
 }
@@ -47,11 +47,13 @@ pub(super) struct Tail {
     pub(super) seal_key: Option<SealKey>,
     pub(super) notes: BTreeMap<IpNet, Notes>,
     pub(super) hooks: Hooks,
+    /// When some target's orders run out, unless they have gone by then.
+    pub(super) expiries: BTreeSet<(Time, IpNet)>,
 }
 
 impl Ledger {
     pub(crate) fn notes(&self, target: IpNet) -> &Notes {
-        static NONE: Notes = Notes { replaced: None, own: None, covered: None };
+        static NONE: Notes = Notes { replaced: None, was_cover: false, covered: None };
         self.tail.notes.get(&target).unwrap_or(&NONE)
     }
 
@@ -83,13 +85,16 @@ impl Ledger {
         heir.replaced = Some((first_at.min(at), highest.zip(peak, u64::max)));
     }
 
-    pub(super) fn narrow(&mut self, rules: &[(IpNet, RuleId, u64, ClassSet)], at: Time) {
-        for (target, id, version, own) in rules {
+    pub(super) fn narrow(&mut self, rules: &[(IpNet, RuleId, u64)], at: Time, plan: &Plan) {
+        for (target, id, version) in rules {
             if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
+                && let Ok(permit) = policy::permit(plan, *target)
             {
-                let removed = rule.filter.classes.without(*own);
-                self.change(*target, at, Change::Narrowed { removed }, |rule| rule.filter.classes = *own);
-                self.notes_mut(*target).own = None;
+                let (removed, Matching { classes, fingerprint }) = (rule.filter.classes, Matching::NONE);
+                let ordered = Filter { classes, fingerprint, ..rule.filter.clone() };
+                let filter =
+                    self.filter_at(rule.filter.step(), &permit, &ordered, &rule.origin, &rule.orders);
+                self.change(*target, at, Change::Narrowed { removed }, |rule| rule.filter = filter);
             }
         }
     }

@@ -160,12 +160,12 @@ impl Count {
     }
 
     pub(super) fn note(&mut self, epoch: Epoch, verdict: Verdict, now: Epoch) {
-        use Verdict::{Flood, Neighbours, OtherClass, Quiet, Together, Uncounted, UnderWider};
+        use Verdict::{Flood, InPart, Neighbours, OtherClass, Quiet, Together, Uncounted, UnderWider};
         if epoch <= self.floor {
             return;
         }
-        let is_over = matches!(verdict, Together(_) | UnderWider(_) | Neighbours | OtherClass);
-        let is_signless = matches!(verdict, Quiet | Uncounted(_) | Neighbours | OtherClass);
+        let is_over = matches!(verdict, Together(_) | UnderWider(_) | Neighbours | OtherClass | InPart);
+        let is_signless = matches!(verdict, Quiet | Uncounted(_) | Neighbours | OtherClass | InPart);
         set(&mut self.over, epoch, is_over);
         set(&mut self.quiet, epoch, verdict == Quiet);
         set(&mut self.signless, epoch, is_signless);
@@ -201,8 +201,10 @@ impl Count {
             self.lifted_in = rule.is_lifted().then_some(now);
             self.start_over(now);
         }
-        let hold =
-            rule.hold_seconds.or(context.ledger.notes(target).own.map(|_| HOLD_SECONDS)).unwrap_or(u32::MAX);
+        let hold = rule
+            .hold_seconds
+            .or((!rule.filter.classes.is_empty()).then_some(HOLD_SECONDS))
+            .unwrap_or(u32::MAX);
         let long_hold = self.long_hold(hold, rule);
         let (quiet, signless) =
             (run(&self.quiet, self.last_over(), hold, now), run(&self.signless, self.floor, long_hold, now));
@@ -248,6 +250,7 @@ impl Count {
             Verdict::UnderWider(wider) => Held::UnderWider(wider),
             Verdict::Neighbours => Held::Neighbours { seconds_left },
             Verdict::OtherClass => Held::OtherClass { seconds_left },
+            Verdict::InPart => Held::InPart { seconds_left },
             Verdict::Unread => Held::NoReading,
             Verdict::Missing => Held::Missing(account.missing(target)),
             Verdict::SilentEdges(edges) => Held::SilentEdges(edges),

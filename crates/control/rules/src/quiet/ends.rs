@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{ClassSet, Epoch, RuleId, Volume};
+use floodwall_model::{Epoch, RuleId, Volume};
 use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 
@@ -78,6 +78,7 @@ impl Decider {
         let mut held = standing.held.clone().unwrap_or(Held::Flood);
         if let Held::Uncounted { seconds_left, .. }
         | Held::Neighbours { seconds_left }
+        | Held::InPart { seconds_left }
         | Held::OtherClass { seconds_left } = &mut held
         {
             *seconds_left = standing.seconds_to_look(proved_in);
@@ -117,7 +118,7 @@ fn named(rule: &Rule) -> Named {
 struct Lists {
     details: Vec<(IpNet, Detail)>,
     peaks: Vec<(IpNet, RuleId, Volume)>,
-    narrow: Vec<(IpNet, RuleId, u64, ClassSet)>,
+    narrow: Vec<Named>,
     up: Vec<StepTo>,
     down: Vec<StepTo>,
     quiet: Vec<Named>,
@@ -156,8 +157,8 @@ impl Lists {
             standing.seconds_to_look(proved_in) == 0 && standing.quiet.is_empty() && !ledger.is_paused();
         if rule.hold_seconds.is_none() {
             // Where an automatic rule would be lifted to look, an operator's is narrowed. A flood that goes on widens it again.
-            let own = ledger.notes(target).own.filter(|_| is_quiet || may_look);
-            self.narrow.extend(own.map(|own| (target, id, version, own)));
+            let is_due = !rule.filter.classes.is_empty() && (is_quiet || may_look);
+            self.narrow.extend(is_due.then_some((target, id, version)));
         } else if is_quiet {
             self.quiet.push((target, id, version));
         } else if rule.is_lifted() {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Held {
-    /// An operator's rule does not expire.
+    /// An operator's rule does not end on quiet.
     Operator,
     /// The traffic seen and dropped is over a limit.
     Flood,
@@ -29,6 +29,8 @@ pub enum Held {
     Together(Option<NodeName>),
     /// The drops are over the limit of one class of traffic, but may be of others.
     OtherClass { seconds_left: u32 },
+    /// What is seen and what is dropped are over the limit together, and its matches may hit both.
+    InPart { seconds_left: u32 },
     /// Its traffic is over the limit if what this wider rule drops was going to it.
     UnderWider(IpNet),
 }
@@ -36,7 +38,7 @@ pub enum Held {
 impl fmt::Display for Held {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Operator => f.write_str("an operator's rule does not expire"),
+            Self::Operator => f.write_str("an operator's rule does not end on quiet"),
             Self::Flood => f.write_str("the flood goes on"),
             Self::Missing(missing) if missing.is_empty() => {
                 f.write_str("records that are yet to come could hide the flood")
@@ -66,6 +68,11 @@ impl fmt::Display for Held {
             Self::OtherClass { seconds_left } => write!(
                 f,
                 "the drops could hide a flood over the limit for one kind of traffic; lifted to look in {} min",
+                seconds_left.div_ceil(60)
+            ),
+            Self::InPart { seconds_left } => write!(
+                f,
+                "what its matches drop and what they spare may be over the limit together; lifted to look in {} min",
                 seconds_left.div_ceil(60)
             ),
             Self::Uncounted { edge, seconds_left } => write!(

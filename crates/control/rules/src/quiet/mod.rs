@@ -13,8 +13,8 @@ mod terms;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_account::{Account, Answer, DUE_SECONDS, Reader, Verdict};
-use floodwall_model::{ClassSet, Epoch, Instant, NodeName, Plan, ShardId, Time};
+use floodwall_account::{Account, Answer, DUE_SECONDS, Effect, Reader, Verdict};
+use floodwall_model::{Epoch, Instant, NodeName, Plan, ShardId, Time};
 use floodwall_wire::reading::Carriers;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -199,9 +199,7 @@ fn tell(account: &mut Account, rule: &Rule, count: &mut Count, Context { ledger,
         } else {
             rule.installed_at.map(Time::epoch)
         },
-        stopped: if rule.is_lifted() { ClassSet::NONE } else { rule.filter.stopped() },
-        action: rule.filter.action,
-        step: rule.filter.step(),
+        effect: if rule.is_lifted() { Effect::default() } else { Effect::of(&rule.filter) },
     };
     let wide = terms::wide(rule, plan);
     count.told = (plan.version, rule.installed_at.is_some());

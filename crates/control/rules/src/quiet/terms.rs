@@ -7,11 +7,13 @@ use ipnet::IpNet;
 use crate::ledger::Notes;
 use crate::{Origin, Rule, policy};
 
-/// What an operator's rule matches for good is no part of a flood that has widened it.
+/// What an operator's rule stops whole is no part of a flood that has widened it.
 pub(super) fn terms(rule: &Rule, notes: &Notes, plan: &Plan) -> Terms {
-    let (mut ceilings, own) = (ceilings(rule, plan), notes.own.unwrap_or_default());
-    ceilings.iter_mut().for_each(|it| it.on.classes = it.on.classes.without(own));
-    Terms { ceilings, flooded: rule.filter.classes, peak: notes.peak(rule) }
+    let (mut ceilings, own) = (ceilings(rule, plan), rule.filter.answered().without(rule.filter.classes));
+    if !rule.filter.classes.is_empty() {
+        ceilings.iter_mut().for_each(|it| it.on.classes = it.on.classes.without(own));
+    }
+    Terms { ceilings, flooded: rule.filter.classes | rule.filter.touched(), peak: notes.peak(rule) }
 }
 
 /// `None` for a host's rule.

@@ -197,8 +197,7 @@ fn a_pause_holds_a_step_up_and_no_step_down() {
 #[test]
 fn what_a_flood_added_to_an_operators_rule_goes_after_sixty_quiet_seconds() {
     let icmp = Protocol::Icmp.classes();
-    let own =
-        Block { target: net(VICTIM), classes: icmp, action: None, by: "ann".into(), comment: String::new() };
+    let own = Block::new(net(VICTIM), icmp, None, "ann");
     for is_flood_first in [false, true] {
         let mut rig = if is_flood_first { Rig::flooded() } else { Rig::new() };
         rig.apply(Command::Block(own.clone())).unwrap();
@@ -208,9 +207,9 @@ fn what_a_flood_added_to_an_operators_rule_goes_after_sixty_quiet_seconds() {
         rig.restart();
         let only_icmp = second(Class::Icmp, 5 * LIMIT, [5 * LIMIT, 0]);
         rig.pass(60, &only_icmp);
-        assert_eq!(rig.rule(VICTIM).filter.classes, icmp | ClassSet::from(Class::Udp).as_matched());
+        assert_eq!(rig.rule(VICTIM).filter.touched(), icmp | ClassSet::from(Class::Udp).as_matched());
         rig.pass(5, &only_icmp);
-        assert_eq!(rig.rule(VICTIM).filter.classes, icmp);
+        assert_eq!(rig.rule(VICTIM).filter.touched(), icmp);
         assert_eq!(rig.lasts(&Second::quiet()), None);
     }
 }
@@ -233,8 +232,8 @@ fn a_flood_that_a_cover_has_come_to_block_is_no_longer_an_alert() {
 #[test]
 fn a_flood_stays_in_an_operators_rule_whatever_the_hosts_usual_traffic_of_the_rules_own_protocol() {
     let mut rig = Rig::flooded();
-    let (classes, (by, comment)) = (Protocol::Tcp.classes(), Default::default());
-    rig.apply(Command::Block(Block { target: net(VICTIM), classes, action: None, by, comment })).unwrap();
+    let classes = Protocol::Tcp.classes();
+    rig.apply(Command::Block(Block::new(net(VICTIM), classes, None, "operator"))).unwrap();
     rig.pass(100, &Second::quiet().dropped([Some(LIMIT * 3 / 2), Some(0)]));
     assert!(rig.rule(VICTIM).filter.classes.contains(Class::Udp));
 }

@@ -1,6 +1,6 @@
 //! Operators' own rules and withdrawals.
 
-use floodwall_model::{Action, Class, ClassSet, Protocol};
+use floodwall_model::{Action, Class, ClassSet, Escalation, Mitigation, Protocol, Row, Threshold};
 use floodwall_rules::policy::Forbidden;
 use floodwall_rules::*;
 
@@ -12,7 +12,7 @@ fn an_operator_takes_over_a_rule_which_keeps_its_id_and_no_longer_expires() {
     let automatic = rig.rule(VICTIM);
     let overtaken = Command::Quiet(vec![(automatic.target(), automatic.id().clone(), automatic.version)]);
     let own = rig.apply(block(VICTIM)).unwrap().unwrap();
-    assert_eq!((own.id(), own.filter.classes), (automatic.id(), ClassSet::ALL));
+    assert_eq!((own.id(), own.filter.whole()), (automatic.id(), ClassSet::ALL));
     rig.apply(overtaken).unwrap();
     assert_eq!(rig.lasts(&Second::quiet()), None);
     assert_eq!(rig.views()[0].held, Some(Held::Operator));
@@ -76,24 +76,122 @@ fn alert_only_ends_automatic_rules_and_leaves_operators() {
 
 #[test]
 fn a_second_operators_rule_may_add_to_the_first_and_narrows_it_only_as_a_replacement() {
-    let by_bob = |classes: ClassSet, action| Block {
-        target: net(VICTIM),
-        classes,
-        action,
-        by: "bob".into(),
-        comment: String::new(),
-    };
-    let (udp, icmp) = (Protocol::Udp.classes(), Protocol::Icmp.classes());
     let mut rig = Rig::new();
     let first =
-        rig.apply(Command::Block(Block { by: "alice".into(), ..by_bob(udp, None) })).unwrap().unwrap();
+        rig.apply(Command::Block(Block { by: "alice".into(), ..order("udp", None) })).unwrap().unwrap();
     let refusal = Refusal::WouldUnblock { target: net(VICTIM), id: first.id().clone(), by: "alice".into() };
-    for weaker in [by_bob(icmp, None), by_bob(ClassSet::ALL, Some(Action::RateLimit { bps: 1 }))] {
+    let brief = Block { lasts_seconds: Some(60), ..order("udp", None) };
+    for weaker in [order("udp src-port 53", None), order("udp", Some(8000)), brief] {
         assert_eq!(rig.apply(Command::Block(weaker)), Err(refusal.clone()));
         assert_eq!(rig.rule(VICTIM), first);
     }
-    rig.apply(Command::Block(by_bob(udp | icmp, None))).unwrap();
-    assert_eq!(rig.rule(VICTIM).filter.classes, udp | icmp);
-    rig.apply(Command::Replace(by_bob(icmp, None))).unwrap();
-    assert_eq!((rig.rule(VICTIM).id(), rig.rule(VICTIM).filter.classes), (first.id(), icmp));
+    rig.apply(Command::Block(order("icmp", None))).unwrap();
+    rig.apply(Command::Block(order("tcp flags rst", Some(8000)))).unwrap();
+    assert_eq!(rig.matches(VICTIM), ["udp", "icmp", "tcp flags rst over 8000"]);
+    rig.apply(Command::Replace(order("icmp", None))).unwrap();
+    assert_eq!((rig.rule(VICTIM).id(), rig.matches(VICTIM)), (first.id(), vec!["icmp".to_owned()]));
+}
+
+/// One match for the victim, which drops or has a rate limit.
+fn order(text: &str, bps: Option<u64>) -> Block {
+    let action = Some(bps.map_or(Action::Drop, |bps| Action::RateLimit { bps }));
+    let measures = vec![Measure::Match { selector: text.parse().unwrap(), action }];
+    Block { measures, ..Block::new(net(VICTIM), ClassSet::NONE, None, "bob") }
+}
+
+fn for_seconds(seconds: u32, block: Block) -> Command {
+    Command::Block(Block { lasts_seconds: Some(seconds), ..block })
+}
+
+#[test]
+fn an_operators_rate_limit_shields_no_flood_of_another_protocol_or_of_its_own() {
+    for protocol in [Protocol::Tcp, Protocol::Udp] {
+        let mut rig = Rig::new();
+        rig.apply(Command::Block(order(protocol.name(), Some(10_000_000_000)))).unwrap();
+        assert_eq!(rig.rule(VICTIM).filter.answered(), ClassSet::NONE);
+        rig.flood(VICTIM, Class::Ntp);
+        assert_eq!(rig.matches(VICTIM), [format!("{protocol} over 10000000000"), "udp src-port 123".into()]);
+    }
+}
+
+#[test]
+fn a_withdrawal_or_a_replacement_is_refused_if_another_operator_has_acted_since_it_was_looked_at() {
+    let mut rig = Rig::flooded();
+    let seen = rig.rule(VICTIM);
+    let withdrawal = |rule: &Rule| {
+        let (id, revision, (by, comment)) = (rule.id().clone(), Some(rule.revision), Default::default());
+        Command::Withdraw(Withdrawal { id, suppress_seconds: 0, revision, by, comment })
+    };
+    let newer = rig.apply(Command::Block(order("tcp", None))).unwrap().unwrap();
+    let replacement = Command::Replace(Block { revision: Some(seen.revision), ..order("gre", None) });
+    for stale in [withdrawal(&seen), replacement] {
+        assert_eq!(rig.apply(stale), Err(Refusal::Revised { id: seen.id().clone(), by: "bob".into() }));
+    }
+    rig.flood(VICTIM, Class::Icmp);
+    rig.apply(withdrawal(&newer)).unwrap();
+}
+
+#[test]
+fn each_order_ends_at_its_own_time_even_under_a_new_leader() {
+    let mut rig = Rig::new();
+    rig.apply(for_seconds(20, order("udp length 90", None))).unwrap();
+    rig.apply(for_seconds(10, order("udp", None))).unwrap();
+    rig.pass(9, &Second::quiet());
+    rig.restart();
+    assert_eq!(rig.matches(VICTIM), ["udp length 90", "udp"]);
+    rig.pass(2, &Second::quiet());
+    assert_eq!(rig.matches(VICTIM), ["udp length 90"]);
+    assert_eq!(rig.lasts(&Second::quiet()), Some(9));
+    assert_eq!(rig.ledger.history().next().unwrap().ending.as_ref().unwrap().by, EndedBy::Expired);
+}
+
+#[test]
+fn a_flood_outlasts_an_order_that_stopped_it_too_and_its_rule_then_ends_on_quiet() {
+    let mut rig = Rig::flooded();
+    let automatic = rig.rule(VICTIM);
+    rig.apply(for_seconds(100, Block::new(net(VICTIM), ClassSet::ALL, None, "bob"))).unwrap();
+    rig.pass(101, &Second::quiet().dropped([Some(2 * LIMIT), Some(0)]));
+    let after = rig.rule(VICTIM);
+    assert_eq!((after.id(), &after.origin), (automatic.id(), &Origin::Automatic));
+    assert_eq!(rig.matches(VICTIM), ["udp"]);
+    assert!((60..=65).contains(&rig.lasts(&Second::quiet()).unwrap()));
+}
+
+#[test]
+fn a_step_needs_the_rows_consent_or_an_admin_and_lasts_no_longer_than_that() {
+    let step =
+        |step, is_forced| Block { measures: vec![Measure::Step { step, is_forced }], ..order("udp", None) };
+    let mut rig = Rig::flooded();
+    let refusal = Refusal::NoConsent(Mitigation::Blackhole);
+    assert_eq!(rig.apply(Command::Block(step(Mitigation::Blackhole, false))), Err(refusal));
+    let forced = rig.apply(for_seconds(5, step(Mitigation::Blackhole, true))).unwrap().unwrap();
+    assert_eq!(policy::Guard::new(&rig.plan).correct(&forced.filter), Ok(None));
+    rig.pass(4, &Second::quiet());
+    assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Blackhole);
+    rig.pass(2, &Second::quiet());
+    assert_eq!(
+        (rig.rule(VICTIM).filter.step(), rig.matches(VICTIM)),
+        (Mitigation::Filter, vec!["udp".into()])
+    );
+
+    let mut rig = Rig::new();
+    let escalation = Escalation { divert: Threshold::Above(limit(100 * LIMIT)), ..Escalation::NONE };
+    rig.replan(|plan| plan.customers = vec![Row { escalation, ..row("acme", "10.0.0.0/16") }].into());
+    rig.apply(Command::Block(step(Mitigation::Divert, false))).unwrap();
+    rig.pass(100, &Second::quiet());
+    assert_eq!((rig.rule(VICTIM).filter.step(), rig.matches(VICTIM)), (Mitigation::Divert, Vec::new()));
+    rig.replan(|plan| plan.customers = rows().into());
+    assert_eq!(rig.targets(), [""; 0]);
+}
+
+#[test]
+fn a_match_with_its_own_action_is_no_blackhole_in_a_row_that_blackholes_every_flood() {
+    let mut rig = Rig::new();
+    let escalation = Escalation::BLACKHOLE;
+    rig.replan(|plan| plan.customers = vec![Row { escalation, ..row("acme", "10.0.0.0/16") }].into());
+    rig.apply(Command::Block(order("udp src-port 53", None))).unwrap();
+    assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Filter);
+    rig.flood(VICTIM, Class::Icmp);
+    rig.pass(2, &Second::quiet());
+    assert_eq!(rig.rule(VICTIM).filter.step(), Mitigation::Blackhole);
 }

@@ -171,15 +171,7 @@ fn a_widening_that_only_an_edge_remembers_is_committed_unless_an_operator_has_re
         let (orphan, udp) = (rig.orphan(), Protocol::Udp.classes());
         rig.restart();
         if is_restated {
-            let (by, comment) = Default::default();
-            rig.apply(Command::Replace(Block {
-                target: net(VICTIM),
-                classes: udp,
-                action: None,
-                by,
-                comment,
-            }))
-            .unwrap();
+            rig.apply(Command::Replace(Block::new(net(VICTIM), udp, None, "operator"))).unwrap();
         }
         rig.stall(100_000);
         assert_eq!(is_dismissed(&mut rig, &orphan, 0), is_restated);

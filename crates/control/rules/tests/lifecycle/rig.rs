@@ -52,14 +52,21 @@ pub(crate) fn rows() -> Vec<Row> {
     ]
 }
 
+pub(crate) fn texts(filter: &Filter) -> Vec<String> {
+    let text = |Match { selector, action }| match action {
+        Action::Drop => selector.to_string(),
+        Action::RateLimit { bps } => format!("{selector} over {bps}"),
+    };
+    filter.matches().map(text).collect()
+}
+
 pub(crate) fn block(target: &str) -> Command {
-    let (by, comment) = ("operator".into(), String::new());
-    Command::Block(Block { target: net(target), classes: ClassSet::ALL, action: None, by, comment })
+    Command::Block(Block::new(net(target), ClassSet::ALL, None, "operator"))
 }
 
 pub(crate) fn withdraw(rule: &Rule, suppress_seconds: u32) -> Command {
     let (by, comment) = ("operator".into(), String::new());
-    Command::Withdraw(Withdrawal { id: rule.id().clone(), suppress_seconds, by, comment })
+    Command::Withdraw(Withdrawal { id: rule.id().clone(), suppress_seconds, revision: None, by, comment })
 }
 
 /// What replicas and edges say about every ruled target in a second. `None` is silence.
@@ -82,6 +89,8 @@ pub(crate) struct Second {
     pub(crate) counted_as: Option<Class>,
     /// What is seen is spread evenly over this many hosts of one subnet.
     pub(crate) hosts: u64,
+    /// What the replicas say that the rule's selectors hit.
+    pub(crate) hit: Vec<(Class, Volume)>,
     /// What is seen together with the floods inside the target that have no rule.
     pub(crate) with_unruled: Vec<(Class, Volume)>,
     /// A target that has another second of its own.
@@ -114,6 +123,7 @@ impl Second {
             counting: Default::default(),
             counted_as: None,
             hosts: 1,
+            hit: Vec::new(),
             with_unruled: Vec::new(),
             apart: None,
         }
@@ -236,7 +246,7 @@ impl Rig {
 
     /// Fresh proof of a flood at twice a host's limit, from a replica that knows the rules.
     pub(crate) fn crossing(&self, target: &str, class: Class) -> Crossing {
-        let matched = self.ledger.rule(net(target)).map_or(ClassSet::NONE, |rule| rule.matched());
+        let matched = self.ledger.rule(net(target)).map_or(ClassSet::NONE, |rule| rule.matched().classes);
         Crossing {
             target: net(target),
             level: Level::Host,
@@ -392,6 +402,16 @@ impl Rig {
         self.ledger.rule(net(target)).unwrap_or_else(|| panic!("no rule on {target}")).clone()
     }
 
+    /// A rule's matches as text.
+    pub(crate) fn matches(&self, target: &str) -> Vec<String> {
+        texts(&self.rule(target).filter)
+    }
+
+    /// Another controller, which leads, says what it has sent to the edges.
+    pub(crate) fn hear_leader(&mut self, sent: &Filter) {
+        self.decider.handle_sent_by_leader(vec![(sent.target, sent.answer())], self.instant);
+    }
+
     pub(crate) fn targets(&self) -> Vec<String> {
         self.ledger.filters().map(|filter| filter.target.to_string()).collect()
     }
@@ -477,6 +497,7 @@ impl Rig {
                     own: part(&filter, 1),
                     more: (missing_part == 0.0).then_some(Volume::ZERO),
                     judged: part(&filter, 1).iter().chain(second.with_unruled.clone()).collect(),
+                    hit: second.hit.iter().copied().collect(),
                     lacking: (missing_part < 1.0).then_some(missing_part),
                     busiest: vec![
                         (Level::Host, part(&filter, second.hosts)),
@@ -539,7 +560,7 @@ impl Rig {
             if count.is_none() {
                 continue;
             }
-            let held = || self.ledger.filters().filter(|filter| !filter.classes.is_empty());
+            let held = || self.ledger.filters().filter(|filter| !filter.is_empty());
             let filters = held().filter_map(|filter| {
                 let count = second.of(filter.target).edges[index].filter(|count| *count > 0)?;
                 let volume = self.totals.entry((index, filter.rule_id.clone())).or_default();

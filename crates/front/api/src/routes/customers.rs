@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::cluster::sparsest_rate;
 use super::most;
-use super::rule::{Rate, rate_limit};
+use super::rule::Rate;
 use crate::advice::{SlowLimit, slow_limits};
 use crate::offload::offload;
 use crate::{Api, Error};
@@ -38,6 +38,9 @@ pub struct Prefix {
     /// Set if its rules limit the rate, and do not drop everything.
     pub rate_limit_bps: Option<u64>,
     pub alert_only: bool,
+    /// `matches`, or `protocol` if its automatic rules match only whole protocols and signatures.
+    #[serde(default)]
+    pub filter: String,
     /// The customer accepts a diversion to a scrubbing centre.
     pub divert: bool,
     /// The size that a flood must exceed for that. Null if every rule is diverted, or none.
@@ -71,7 +74,8 @@ impl Prefix {
             prefix: row.prefix,
             limits: limits.collect(),
             built_in: built_in_limits(&row.limits),
-            rate_limit_bps: rate_limit(row.action),
+            rate_limit_bps: row.action.rate_limit_bps(),
+            filter: if row.by_protocol { "protocol" } else { "matches" }.into(),
             alert_only: row.alert_only || plan.policy.alert_only,
             divert: row.escalation.divert != Threshold::Never,
             divert_above: row.escalation.divert.size().map(Rate::from),

@@ -8,6 +8,7 @@ pub mod explain;
 pub mod history;
 pub mod limits;
 pub(crate) mod live;
+pub mod new_rule;
 pub mod plans;
 mod present;
 pub mod problems;
@@ -52,7 +53,7 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(traffic::peaks))
         .routes(routes!(rules::list, rules::block))
         .routes(routes!(rules::history))
-        .routes(routes!(review::review))
+        .routes(routes!(review::review, review::try_out))
         .routes(routes!(rules::show, rules::withdraw))
         .routes(routes!(rules::alerts))
         .routes(routes!(rules::pause))

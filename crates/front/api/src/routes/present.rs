@@ -61,7 +61,7 @@ impl Moment {
         };
         let live = rule.ending.is_none().then(|| {
             let Present { seen, dropping, offered, load } = attacks.present(rule);
-            let is_limited = rule.filter.action != Action::Drop;
+            let is_limited = rule.filter.actions()[1] != Action::Drop;
             let had_it = self.unreachable.iter().filter(|(_, version)| *version >= Some(rule.version));
             Live {
                 attack_id: attacks.record_of(rule),

@@ -1,16 +1,19 @@
 //! What an operator's block would do, before it is made.
 
-use axum::Json;
+use axum::body::Bytes;
 use axum::extract::{Query, State};
-use floodwall_model::{Mitigation, Volume};
-use floodwall_rules::{Context, Refusal, policy};
+use axum::{Extension, Json};
+use floodwall_config::words;
+use floodwall_model::{ClassSet, Mitigation, Privilege};
+use floodwall_rules::{Block, Context, Refusal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::customers::Prefix;
-use super::network;
+use super::new_rule::NewRule;
 use super::rule::Rule;
+use super::{json, network};
 use crate::{Api, Error};
 
 #[derive(Deserialize, IntoParams)]
@@ -29,6 +32,8 @@ pub struct Review {
     /// How the rule would begin, given what the row accepts and the edges can do: `filter`, `divert` or `blackhole`.
     #[schema(value_type = String)]
     pub mitigation: Mitigation,
+    /// All that the rule would then match, in one line.
+    pub matches_text: String,
     /// The ranges inside the target that the rule would spare: other customers' and never-block ones.
     #[schema(value_type = Vec<String>)]
     pub except: Vec<IpNet>,
@@ -42,22 +47,33 @@ pub(super) async fn review(
     State(api): State<Api>,
     Query(query): Query<ReviewQuery>,
 ) -> Result<Json<Review>, Error> {
-    let target = network(&query.target)?;
-    let (existing, rules, abilities) = api
-        .controller
-        .read(|_, Context { ledger, .. }| {
-            (ledger.rule(target).cloned(), ledger.rules().len(), ledger.abilities())
+    let block = Block::new(network(&query.target)?, ClassSet::ALL, None, "");
+    Ok(Json(outcome(&api, block, true).await?))
+}
+
+/// The same for a whole request to `POST /rules`, which is refused here if it would be there. It changes nothing.
+#[utoipa::path(post, path = "/rules/review", tag = "rules", request_body = NewRule,
+    responses((status = OK, body = Review)))]
+pub(super) async fn try_out(
+    State(api): State<Api>,
+    Extension(privilege): Extension<Privilege>,
+    body: Bytes,
+) -> Result<Json<Review>, Error> {
+    let new: NewRule = json(&body)?;
+    Ok(Json(outcome(&api, new.block(privilege)?, new.replace).await?))
+}
+
+async fn outcome(api: &Api, block: Block, replaces: bool) -> Result<Review, Error> {
+    let review = api.controller.read(|_, Context { ledger, plan, now, .. }| {
+        let (permit, filter, _) = ledger.review(&block, replaces, now, plan)?;
+        Ok::<_, Refusal>(Review {
+            target: permit.target,
+            owner: Prefix::new(permit.row, plan),
+            mitigation: filter.step(),
+            matches_text: words::matches(&filter.shown_matches()),
+            existing: ledger.rule(permit.target).map(|rule| Rule::recorded(rule)),
+            except: permit.except,
         })
-        .await?;
-    let plans = api.controller.plans().ok_or_else(Error::catching_up)?;
-    let (plan, refuse) = (plans.newest(), |why: Refusal| Error::Refused(why.to_string()));
-    let permit = policy::permit(plan, target).map_err(|why| refuse(Refusal::Forbidden(target, why)))?;
-    if existing.is_none() && rules >= plan.policy.budget as usize {
-        return Err(refuse(Refusal::Budget(plan.policy.budget)));
-    }
-    // A rule that is taken over keeps the step that its flood has brought it to.
-    let first = permit.row.escalation.for_action(permit.row.action).within(abilities).step_for(Volume::ZERO);
-    let mitigation = existing.as_ref().map_or(first, |rule| rule.filter.step());
-    let (owner, existing) = (Prefix::new(permit.row, plan), existing.map(|rule| Rule::recorded(&rule)));
-    Ok(Json(Review { target, owner, mitigation, except: permit.except, existing }))
+    });
+    review.await?.map_err(|why| Error::Refused(why.to_string()))
 }

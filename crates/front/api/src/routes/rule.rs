@@ -1,10 +1,11 @@
 //! A rule as JSON.
 
+use floodwall_config::words;
 use floodwall_model::{
-    Action, Bounds, Class, ClassLimit, ClassSet, Epoch, Level, Limit, Mitigation, Protocol, RuleId, Time,
-    Volume,
+    Action, Bounds, Class, ClassLimit, ClassSet, Epoch, JsonMatch, Level, Limit, Match, Mitigation, Protocol,
+    RuleId, Selector, Time, Volume,
 };
-use floodwall_rules::{Attack, Change, EdgeView, EndedBy, Origin, Unblocked};
+use floodwall_rules::{Attack, Change, EdgeView, EndedBy, Measure, Origin, Unblocked};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,10 +30,31 @@ pub struct Rule {
     /// Where it matches only part of a protocol, which part: `syn`, `fragment`, `dns`, `ntp` and so on.
     #[schema(value_type = Vec<String>)]
     pub signatures: Vec<Class>,
+    /// The whole filter. A packet is hit if it meets every field of any match: `protocol`, `src`, `src_port`, `dst_port`,
+    /// `length`, `tcp_flags` and `fragment`. A match drops, unless it has `rate_limit_bps`.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub matches: Vec<JsonMatch>,
+    /// The same in one line.
+    #[serde(default)]
+    pub matches_text: String,
+    /// The share of the target's usual traffic that its automatic matches hit, from 0 to 1. Null if that is not known.
+    pub collateral: Option<f64>,
+    /// False if its flood imitates the service, so that no match can stop the one and spare the other. Null if not known.
+    pub separable: Option<bool>,
+    /// What operators have asked for. Any other match is its flood's.
+    #[serde(default)]
+    pub orders: Vec<Order>,
+    /// When the last of its orders runs out. Null if it has none, or one that does not.
+    #[schema(value_type = Option<i64>)]
+    pub expires_at: Option<Time>,
+    /// It changes whenever an operator gives the rule orders. A withdrawal or a replacement may name the one that it means.
+    #[serde(default)]
+    pub revision: u64,
     /// The ranges inside the target that it spares.
     #[schema(value_type = Vec<String>)]
     pub except: Vec<IpNet>,
-    /// Set if each edge lets this much through. Otherwise all is dropped.
+    /// Set if no match drops: the least that each edge lets through of any.
     pub rate_limit_bps: Option<u64>,
     pub state: Stage,
     /// `all` or `some` of the edges that it has had were simulated, and dropped nothing. Null if none is known to be.
@@ -78,6 +100,29 @@ pub struct Rule {
     pub still_dropped: Vec<String>,
     /// How it fares now. Null once it has ended.
     pub live: Option<Live>,
+}
+
+/// One thing that an operator has asked of a rule.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Order {
+    /// A match as the command line takes it, or else `divert` or `blackhole`.
+    pub what: String,
+    pub rate_limit_bps: Option<u64>,
+    pub by: String,
+    #[schema(value_type = Option<i64>)]
+    pub expires_at: Option<Time>,
+}
+
+impl Order {
+    fn new(order: &floodwall_rules::Order, by_row: Action) -> Self {
+        let (what, rate_limit_bps) = match order.measure {
+            Measure::Match { selector, action } => {
+                (selector.to_string(), action.unwrap_or(by_row).rate_limit_bps())
+            }
+            Measure::Step { step, .. } => (step.to_string(), None),
+        };
+        Self { what, rate_limit_bps, by: order.by.clone(), expires_at: order.until }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -184,6 +229,9 @@ impl Rule {
             (None, ..) => Stage::Pending,
         };
         let evidence = rule.evidence.as_ref();
+        let (matches, fingerprint) = (rule.filter.shown_matches(), rule.filter.fingerprint.as_ref());
+        let ends: Option<Vec<_>> = rule.orders.iter().map(|order| order.until).collect();
+        let collateral = fingerprint.and_then(|it| it.collateral_share());
         Self {
             id: rule.id().clone(),
             target: rule.target(),
@@ -192,7 +240,17 @@ impl Rule {
             protocols: rule.filter.stopped().protocols().collect(),
             signatures: rule.filter.stopped().signatures().collect(),
             except: rule.filter.except.clone(),
-            rate_limit_bps: rate_limit(rule.filter.action),
+            matches_text: words::matches(&matches),
+            matches: matches.into_iter().map(JsonMatch::from).collect(),
+            collateral: collateral
+                .map(|share| if rule.filter.step() == Mitigation::Blackhole { 1.0 } else { share }),
+            separable: fingerprint.map(|it| it.is_separable),
+            orders: rule.orders.iter().map(|order| Order::new(order, rule.filter.action)).collect(),
+            expires_at: ends.and_then(|ends| ends.into_iter().max()),
+            revision: rule.revision,
+            rate_limit_bps: rule.filter.actions()[0]
+                .rate_limit_bps()
+                .filter(|_| !rule.filter.touched().is_empty()),
             state,
             simulated: (rule.edge_kinds.simulated).then_some(if rule.edge_kinds.real {
                 Simulated::Some
@@ -225,21 +283,19 @@ impl Rule {
 
     /// What it matches, such as `tcp,ntp` or `all over 100 Mbps`.
     pub fn matches(&self) -> String {
+        if !self.matches_text.is_empty() {
+            return self.matches_text.clone();
+        }
+        // A converted record has only its protocols and signatures.
         let is_whole = |protocol: &&Protocol| self.signatures.iter().all(|one| one.protocol() != **protocol);
         let signatures = self.signatures.iter().copied().collect();
         let classes = self.protocols.iter().filter(is_whole).fold(signatures, |all, it| all | it.classes());
-        in_words(classes, self.rate_limit_bps)
+        in_words(classes, self.rate_limit_bps.map_or(Action::Drop, |bps| Action::RateLimit { bps }))
     }
 }
 
-fn in_words(classes: ClassSet, rate_limit_bps: Option<u64>) -> String {
-    let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
-    let names = Vec::from_iter(whole.chain(classes.signatures().map(|class| class.to_string())));
-    let what = if classes == ClassSet::ALL { "all".into() } else { names.join(",") };
-    match rate_limit_bps {
-        Some(bps) => format!("{what} over {}", floodwall_config::rate::scaled(bps as f64, "bps")),
-        None => what,
-    }
+fn in_words(classes: ClassSet, action: Action) -> String {
+    words::matches(&Vec::from_iter(Selector::for_classes(classes).map(|selector| Match { selector, action })))
 }
 
 /// The lower end of some bounds, unless nothing is known.
@@ -264,13 +320,6 @@ pub(super) fn measured_load(rule: &floodwall_rules::Rule) -> Option<f64> {
     rule.evidence
         .as_ref()
         .map(|crossing| crossing.limit.limit.load(limited(crossing.limit, &crossing.traffic)))
-}
-
-pub(super) fn rate_limit(action: Action) -> Option<u64> {
-    match action {
-        Action::Drop => None,
-        Action::RateLimit { bps } => Some(bps),
-    }
 }
 
 /// A rule with its whole story. The record of attacks keeps this JSON, so a new field must have a default.
@@ -343,7 +392,11 @@ pub fn tell(rule: &floodwall_rules::Rule, attack: &Attack) -> String {
         rule_id: it.rule.clone(),
         target: it.target,
         mitigation: it.step,
-        stopped: in_words(it.classes, rate_limit(it.action)),
+        stopped: if it.matches.is_empty() {
+            in_words(it.classes, it.action)
+        } else {
+            words::matches(&it.matches)
+        },
     });
     let story = Story { answers: answers.collect(), ..Story::recorded(rule) };
     serde_json::to_string(&story).expect("a story has a JSON form")
@@ -376,7 +429,11 @@ impl Story {
                     mitigation: if let Change::Stepped { to, .. } = step.change { Some(to) } else { None },
                     changes_filter: matches!(
                         step.change,
-                        Change::Widened { .. } | Change::Narrowed { .. } | Change::Replanned
+                        Change::Widened { .. }
+                            | Change::Refitted(_)
+                            | Change::Expired(_)
+                            | Change::Narrowed { .. }
+                            | Change::Replanned
                     ),
                 })
                 .collect(),

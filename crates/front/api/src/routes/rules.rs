@@ -1,18 +1,18 @@
 //! Listing, adding and withdrawing rules. A read holds every change acknowledged before it, on any controller.
 
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_controller::{Actor, Deed};
-use floodwall_model::{Action, Class, ClassSet, Protocol, Time};
+use floodwall_model::{Privilege, Time};
 use floodwall_rules::{Block, Command, RuleView, Withdrawal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::new_rule::{self, NewRule};
 use super::present::Moment;
 use super::rule::{Rule, Story};
 use super::{attacks, json, most, network};
@@ -227,55 +227,18 @@ pub(super) async fn show(State(api): State<Api>, Path(id): Path<String>) -> Resu
     Ok(Json(story))
 }
 
-/// With neither `protocols` nor `signatures`, it matches everything.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct NewRule {
-    /// An address or a network inside one row of the customer file.
-    pub target: String,
-    /// Protocols to match whole.
-    #[schema(value_type = Option<Vec<String>>)]
-    pub protocols: Option<Vec<Protocol>>,
-    /// Parts of protocols to match, such as `syn` or `ntp`.
-    #[schema(value_type = Option<Vec<String>>)]
-    pub signatures: Option<Vec<Class>>,
-    /// Let this much through at each edge. By default the row's action applies.
-    #[schema(value_type = Option<u64>)]
-    pub rate_limit_bps: Option<NonZeroU64>,
-    /// On whose behalf. The token's own name is always recorded too.
-    pub by: Option<String>,
-    #[serde(alias = "reason")]
-    pub comment: Option<String>,
-    /// Take the place of another operator's rule even if that unblocks some traffic.
-    #[serde(default)]
-    pub replace: bool,
-}
-
-/// Blocks a target until an operator withdraws the rule. It takes over an automatic rule on the same target.
+/// Gives a target's rule an operator's matches, or starts one with them. Those that it has stay, and so do its flood's.
 #[utoipa::path(post, path = "/rules", tag = "rules", request_body = NewRule, responses((status = OK, body = Rule)))]
 pub(super) async fn block(
     State(api): State<Api>,
     Extension(actor): Extension<Actor>,
+    Extension(privilege): Extension<Privilege>,
     body: Bytes,
 ) -> Result<Json<Rule>, Error> {
     let new: NewRule = json(&body)?;
-    let classes = match (new.protocols, new.signatures) {
-        (None, None) => ClassSet::ALL,
-        (protocols, signatures) => {
-            let whole = protocols.into_iter().flatten().map(Protocol::plain);
-            whole.chain(signatures.into_iter().flatten()).collect::<ClassSet>().as_matched()
-        }
-    };
-    let action = new.rate_limit_bps.map(|bps| Action::RateLimit { bps: bps.get() });
-    let (by, comment) = remarks(&actor, new.by, new.comment)?;
-    let whole = Protocol::ALL.into_iter().filter(|protocol| classes.contains(protocol.plain()));
-    let matched =
-        whole.map(|it| serde_json::json!(it)).chain(classes.signatures().map(|it| serde_json::json!(it)));
-    let matched =
-        matched.map(|name| name.as_str().unwrap_or_default().to_owned()).collect::<Vec<_>>().join(", ");
-    let rate = new.rate_limit_bps.map_or(String::new(), |bps| format!(" over {bps} bit/s"));
-    let deed = deed(&actor, "block", matched + &rate, &by, &comment);
-    let block = Block { target: network(&new.target)?, classes, action, by, comment };
+    let (by, comment) = remarks(&actor, new.by.clone(), new.comment.clone())?;
+    let block = Block { by, comment, ..new.block(privilege)? };
+    let deed = deed(&actor, "block", new_rule::in_words(&block), &block.by, &block.comment);
     command(&api, deed, if new.replace { Command::Replace(block) } else { Command::Block(block) }).await
 }
 
@@ -284,6 +247,8 @@ pub(super) async fn block(
 pub(super) struct WithdrawalQuery {
     /// For how long floods on the target then raise only an alert: 300 by default.
     suppress_seconds: Option<u32>,
+    /// The rule's `revision` as it was seen. If an operator has changed the rule since, the withdrawal is refused.
+    revision: Option<u64>,
     /// On whose behalf. The token's own name is always recorded too.
     by: Option<String>,
     comment: Option<String>,
@@ -301,7 +266,7 @@ pub(super) async fn withdraw(
     let suppress_seconds = query.suppress_seconds.unwrap_or(Withdrawal::DEFAULT_SUPPRESS_SECONDS);
     let (by, comment) = remarks(&actor, query.by, query.comment)?;
     let deed = deed(&actor, "withdraw", format!("suppressed for {suppress_seconds} s"), &by, &comment);
-    let withdrawal = Withdrawal { id: id.into(), suppress_seconds, by, comment };
+    let withdrawal = Withdrawal { id: id.into(), suppress_seconds, revision: query.revision, by, comment };
     command(&api, deed, Command::Withdraw(withdrawal)).await
 }
 

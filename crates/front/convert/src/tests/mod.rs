@@ -65,7 +65,7 @@ fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then()
     ) = decode(include_bytes!("ledger-0.3.0.postcard")).unwrap();
     let mut replayed = frozen::Ledger::from(first);
     log.iter().for_each(|(at, command)| drop(replayed.apply(command, *at, &plan)));
-    let [replayed, last] = [replayed, last.into()].map(|old| ledger::ledger(&old));
+    let [replayed, last] = [replayed, last.into()].map(|old| ledger::ledger(&old, Some(&plan)));
     let json = |ledger| serde_json::to_value(ledger).unwrap();
     assert_alike(&json(&replayed), &json(&last), &["notes", "barrier"], "the ledger");
 
@@ -83,7 +83,7 @@ fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then()
 fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
     let (ledgers, filters): ([frozen::Ledger; 2], Vec<frozen::Filter>) =
         decode(include_bytes!("ledger-0.4.0.postcard")).unwrap();
-    let [keyless, keyed] = ledgers.each_ref().map(ledger::ledger);
+    let [keyless, keyed] = ledgers.each_ref().map(|old| ledger::ledger(old, None));
     assert_eq!(keyless, Default::default());
     assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
     assert!(keyed.rules().all(|rule| rule.filter.seniority.grants[0].version == rule.first_version));

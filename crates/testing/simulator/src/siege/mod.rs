@@ -104,8 +104,7 @@ fn give(order: Order, cluster: &mut Cluster) {
     cluster.request(&leader, |api| async move {
         match order {
             Order::Block(target, classes) => {
-                let block =
-                    Block { target, classes, action: None, by: "operator".into(), comment: String::new() };
+                let block = Block::new(target, classes, None, "operator");
                 drop(api.controller.command(Command::Block(block)).await);
             }
             Order::Reload(plan) => {

@@ -10,19 +10,23 @@
 //! Two kinds of claim only use what is left over, and give it back to any other. One is a redirect, whose filter still
 //! stops the flood. The other is whatever a single commit asks for beyond a tenth of the budget, so that one prefix with
 //! many holes cannot shut every later flood out. Its widest pieces come first.
+//!
+//! Claims are for a filter's coarse form, so no fingerprint ever makes a flood wait, and none loses its turn by changing.
+//! Once they are settled, fingerprints take the place of their filters' claims, oldest first. One that needs more routes
+//! than those gets them only from what is left over, and leaves enough for any to be replaced, new before old.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_config::edge::Flowspec;
-use floodwall_model::{Class, Filter, Grant, Mitigation};
+use floodwall_model::{Class, ClassSet, Filter, Grant, Match, Mitigation, Selector};
 use floodwall_policy::remainder;
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::flows::{Flow, Part, flows};
 use super::nlri;
-use crate::edge::{Terms, matches_of};
-use crate::wanted::Filters;
+use crate::edge::{Terms, possible};
+use crate::wanted::{Budget, Filters};
 
 /// A commit may keep this many routes even of a small budget.
 const LEAST_SHARE: usize = 32;
@@ -34,6 +38,8 @@ pub(super) struct Fitted {
     pub(super) waiting: Vec<(IpNet, IpNet, Part)>,
     /// The same for each claim that has no room to be repeated inside some rate limit.
     pub(super) hidden: Vec<(IpNet, IpNet, Part)>,
+    /// The classes that are matched in place of the fingerprints which have no room.
+    pub(super) coarse: BTreeMap<IpNet, ClassSet>,
     /// The routes that the filters call for, and how many they may take. A filter that would not fit by itself is left
     /// out, since no cover can make room for it.
     pub(super) needed: usize,
@@ -78,7 +84,8 @@ pub(super) fn fit(
 ) -> Fitted {
     let (mut spare, firm): (Vec<_>, Vec<_>) =
         claims(filters, terms, flowspec).into_iter().partition(|claim| claim.part.redirects);
-    let mut table = Table { terms, flowspec, withheld, stacks: BTreeMap::new(), lenient: BTreeSet::new() };
+    let (stacks, lenient, refined) = Default::default();
+    let mut table = Table { filters, terms, flowspec, withheld, stacks, lenient, refined };
     // By ordinary claims, and by large ones.
     let mut used = [0, 0];
     let room = |[ordinary, large]: [usize; 2], claim: &Claim| {
@@ -109,9 +116,30 @@ pub(super) fn fit(
         }
     }
 
+    let short = refused.iter().filter(|claim| !claim.part.redirects && !table.has(claim));
+    let short: BTreeSet<_> = short.map(|claim| claim.target()).collect();
+    let mut fine: Vec<_> = filters.values().filter(|filter| filter.fingerprint.is_some()).collect();
+    fine.sort_by_key(|filter| filter.seniority.grants.first().map(|grant| grant.version));
+    let (mut coarse, mut left) = (BTreeMap::new(), Leftover::of(used, terms.budget));
+    for filter in fine {
+        let target = filter.target;
+        let touched = filter.fingerprint.as_ref().map_or(ClassSet::NONE, |it| it.classes());
+        if short.contains(&target) {
+            coarse.insert(target, filter.classes);
+        } else if !table.refine(filter, filter.matches(), &mut left) {
+            // A filter's classes only grow, so they may name a protocol that its flood has left.
+            let fewer = filter.matches_with(Selector::for_classes(touched));
+            coarse.insert(
+                target,
+                if table.refine(filter, fewer, &mut left) { touched } else { filter.classes },
+            );
+        }
+    }
+
     let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
     let flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect();
-    let mut fitted = Fitted { flows, allowed: terms.budget.ordinary, ..Fitted::default() };
+    let mut fitted = Fitted { flows, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
+    table.refined.clear();
     for claim in refused {
         if !table.has(claim) {
             match claim.repeats {
@@ -137,7 +165,10 @@ pub(super) fn fit(
 fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim> {
     let mut claims = Vec::new();
     for filter in filters.values() {
-        let (parts, seniority) = (Part::all_of(matches_of(filter, terms.trusted)), &filter.seniority);
+        let (parts, seniority) = (
+            Part::all_of(possible(filter.coarse_matches(), filter.target, terms.trusted)),
+            &filter.seniority,
+        );
         let strictest = parts.iter().map(|part| part.action).min_by_key(|action| action.allowed_bps());
         let redirect = Part { selector: None, action: strictest.unwrap_or_default(), redirects: true };
         let filtering = remainder(filter.target, &filter.except).into_iter();
@@ -147,7 +178,7 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
             for is_large in [false, true] {
                 let Some(grant) = seniority.oldest(piece, part.classes(), is_large) else { continue };
                 let Grant { version, classes, .. } = seniority.grants[grant];
-                let version = version.max(seniority.cut_in(piece));
+                let version = version.max(seniority.cut_in(piece)).max(ordered_in(filter, part));
                 let is_favoured = is_large && version < seniority.favoured_before;
                 claims.push(Claim {
                     rank: (!is_favoured, version, filter.target, grant),
@@ -163,6 +194,35 @@ fn claims(filters: &Filters, terms: Terms<'_>, flowspec: &Flowspec) -> Vec<Claim
     claims.extend(repetitions(&claims, filters));
     claims.sort_by_key(|claim| (claim.rank, claim.piece.prefix_len(), claim.piece, claim.first));
     claims
+}
+
+/// The version in which an operator asked for a part, or zero. The filter's older grants do not stand for it.
+fn ordered_in(filter: &Filter, part: Part) -> u64 {
+    let same = filter.ordered().iter().filter(|it| Some(it.selector) == part.selector);
+    same.map(|it| it.since).min().unwrap_or(0)
+}
+
+/// The routes that the claims have left.
+struct Leftover {
+    ordinary: usize,
+    all: usize,
+    /// The most routes that one destination may need at once to change its fingerprint.
+    spare: usize,
+}
+
+impl Leftover {
+    fn of([ordinary, large]: [usize; 2], budget: Budget) -> Self {
+        Self { ordinary: budget.ordinary - ordinary, all: budget.all - ordinary - large, spare: 0 }
+    }
+
+    fn take(&mut self, routes: usize, spare: usize) -> bool {
+        let spare = self.spare.max(spare);
+        let fits = routes == 0 || (routes <= self.ordinary && routes + spare <= self.all);
+        if fits {
+            *self = Self { ordinary: self.ordinary - routes, all: self.all - routes, spare };
+        }
+        fits
+    }
 }
 
 /// A claim for each filtering claim around each piece that has a rate limit. Those that hide nothing cost nothing.
@@ -187,12 +247,15 @@ fn repetitions(claims: &[Claim], filters: &Filters) -> Vec<Claim> {
 
 /// The claims that have been granted.
 struct Table<'a> {
+    filters: &'a Filters,
     terms: Terms<'a>,
     flowspec: &'a Flowspec,
     withheld: &'a BTreeSet<IpNet>,
     stacks: BTreeMap<IpNet, Stack>,
     /// The destinations whose routes depend on those of wider ones.
     lenient: BTreeSet<IpNet>,
+    /// By target, the parts that stand in for all of a filter's filtering claims.
+    refined: BTreeMap<IpNet, Vec<Part>>,
 }
 
 /// One destination's claims, each with the places that it took there and elsewhere.
@@ -248,6 +311,52 @@ impl Table<'_> {
         Ok(cost)
     }
 
+    /// Has some matches stand in for a filter's claims, if what is `left` allows it.
+    fn refine(&mut self, filter: &Filter, matches: impl Iterator<Item = Match>, left: &mut Leftover) -> bool {
+        let target = filter.target;
+        self.refined.insert(target, Part::all_of(possible(matches, target, self.terms.trusted)));
+        let inside = self.lenient.range(target..).take_while(|inner| target.contains(*inner));
+        let touched = remainder(target, &filter.except).into_iter().chain(inside.copied()).sorted().dedup();
+        let places: Vec<_> =
+            touched.filter_map(|it| Some((it, self.stacks.get(&it)?.places, self.places(it)))).collect();
+        let added = places.iter().map(|(_, had, needs)| needs.saturating_sub(*had)).sum();
+        let fits = left.take(added, places.iter().map(|(_, had, needs)| *had.max(needs)).max().unwrap_or(0));
+        if fits {
+            places
+                .into_iter()
+                .for_each(|(it, had, needs)| self.stacks.entry(it).or_default().places = had.max(needs));
+        } else {
+            self.refined.remove(&target);
+        }
+        fits
+    }
+
+    /// The parts for which some claims stand, each with its filter's target.
+    fn parts<'c>(&self, claims: impl Iterator<Item = &'c Claim>) -> Vec<(IpNet, Part)> {
+        let mut parts = Vec::new();
+        for claim in claims {
+            match self.refined.get(&claim.target()).filter(|_| !claim.part.redirects) {
+                Some(_)
+                    if parts
+                        .iter()
+                        .any(|(it, part): &(_, Part)| *it == claim.target() && !part.redirects) => {}
+                Some(refined) => parts.extend(refined.iter().map(|part| (claim.target(), *part))),
+                None => parts.push((claim.target(), claim.part)),
+            }
+        }
+        parts
+    }
+
+    /// Whether an operator chose a part's action, which then holds beside a redirect.
+    fn is_firm(&self, target: IpNet, part: Part) -> bool {
+        let chosen = self.filters[&target].ordered().iter().filter(|it| it.action == Some(part.action));
+        let mut chosen = chosen.map(|it| it.selector);
+        match part.selector {
+            Some(own) => chosen.any(|it| it == own),
+            None => Selector::whole_classes(chosen) == ClassSet::ALL,
+        }
+    }
+
     /// A redirected filter keeps its places, so that there is room for it to step back down. Filters that share a route
     /// each keep one too, since they may part.
     fn places(&self, piece: IpNet) -> usize {
@@ -258,7 +367,7 @@ impl Table<'_> {
         };
         let alone = |target: IpNet| {
             let own = self.at(piece).filter(|claim| claim.target() == target && !claim.part.redirects);
-            count(flows(&own.map(|claim| claim.part).collect_vec(), &[]))
+            count(flows(&self.parts(own).into_iter().map(|(_, part)| part).collect_vec(), &[]))
         };
         let apart = self.at(piece).map(Claim::target).sorted().dedup().map(alone).sum();
         let has_lenient = self.at(piece).any(|claim| claim.part.is_lenient());
@@ -283,12 +392,13 @@ impl Table<'_> {
                 .chain(&wider)
                 .any(|it| it.target() == target && it.part.redirects && !self.is_withheld(it))
         };
-        let is_live = |claim: &&&Claim| match claim.part.redirects {
+        let is_live = |&(target, part): &(IpNet, Part)| match part.redirects {
             true => redirecting,
-            false => !(redirecting && is_redirected(claim.target())),
+            false => !(redirecting && is_redirected(target)) || self.is_firm(target, part),
         };
-        let [own, wider] =
-            [&own, &wider].map(|all| Vec::from_iter(all.iter().filter(is_live).map(|it| it.part)));
+        let [own, wider] = [&own, &wider].map(|all| {
+            self.parts(all.iter().copied()).into_iter().filter(is_live).map(|(_, part)| part).collect_vec()
+        });
         flows(&own, &wider)
     }
 }

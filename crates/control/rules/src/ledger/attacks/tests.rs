@@ -47,14 +47,14 @@ impl Log {
     }
 
     fn block(&mut self, target: &str, classes: ClassSet, action: Action) {
-        let (target, by, comment) = (target.parse().unwrap(), "operator".into(), String::new());
-        self.apply(&Command::Replace(Block { target, classes, action: Some(action), by, comment }));
+        let target = target.parse().unwrap();
+        self.apply(&Command::Replace(Block::new(target, classes, Some(action), "operator")));
     }
 
     fn withdraw(&mut self, target: &str) {
         let Some(id) = self.ledger.rule(target.parse().unwrap()).map(|it| it.id().clone()) else { return };
         let (by, comment) = ("operator".into(), String::new());
-        self.apply(&Command::Withdraw(Withdrawal { id, suppress_seconds: 0, by, comment }));
+        self.apply(&Command::Withdraw(Withdrawal { id, suppress_seconds: 0, revision: None, by, comment }));
     }
 
     fn flood(&self, class: Class, late_seconds: i64) -> Crossing {

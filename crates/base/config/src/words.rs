@@ -1,0 +1,30 @@
+//! A filter's matches in one line, for tables, reports and messages.
+
+use floodwall_model::{Action, ClassSet, Match, Selector};
+
+use crate::rate::scaled;
+
+/// Such as `tcp,ntp`, `all over 100 Mbps` or `udp length 1400; tcp flags rst over 1.00 Mbps`.
+pub fn matches(matches: &[Match]) -> String {
+    let mut actions = Vec::from_iter(matches.iter().map(|it| it.action));
+    actions.sort_by_key(|action| action.allowed_bps());
+    actions.dedup();
+    let mut phrases = Vec::new();
+    for action in actions {
+        let selectors = || matches.iter().filter(|it| it.action == action).map(|it| it.selector);
+        let whole = Selector::whole_classes(selectors());
+        let fine = selectors().filter(|it| !it.classes().without(whole).is_empty()).map(|it| it.to_string());
+        let each = (!whole.is_empty()).then(|| classes(whole)).into_iter().chain(fine);
+        phrases.extend(each.map(|what| match action {
+            Action::Drop => what,
+            Action::RateLimit { bps } => format!("{what} over {}", scaled(bps as f64, "bps")),
+        }));
+    }
+    if phrases.is_empty() { "nothing".into() } else { phrases.join("; ") }
+}
+
+fn classes(classes: ClassSet) -> String {
+    let whole = classes.whole_protocols().map(|protocol| protocol.to_string());
+    let names = Vec::from_iter(whole.chain(classes.signatures().map(|class| class.to_string())));
+    if classes == ClassSet::ALL { "all".into() } else { names.join(",") }
+}
