@@ -61,6 +61,7 @@ type Review = {
   target: string;
   owner: Prefix;
   mitigation: Rule["mitigation"];
+  matches_text: string;
   except: string[];
   existing: Rule | null;
 };
@@ -73,6 +74,13 @@ type Rule = {
   mitigation: "filter" | "divert" | "blackhole";
   protocols: string[];
   signatures: string[];
+  matches: { protocol: string; rate_limit_bps?: number }[];
+  matches_text: string;
+  collateral: number | null;
+  separable: boolean | null;
+  orders: { what: string; rate_limit_bps: number | null; by: string; expires_at: number | null }[];
+  expires_at: number | null;
+  revision: number;
   except: string[];
   rate_limit_bps: number | null;
   state: "pending" | "installed" | "withdrawing" | "alert" | "ended";
@@ -116,6 +124,7 @@ type Rule = {
   };
 };
 type Edge = {
+  coarse: boolean;
   simulated: boolean;
   name: string;
   state: string;

@@ -22,6 +22,7 @@ const MOST_AGE: Duration = Duration::from_secs(10);
 /// Reports that have waited this long take turns with crossings, or their edges would seem to be out of reach.
 const REPORTS_WAIT: Duration = Duration::from_millis(500);
 
+#[allow(clippy::large_enum_variant, reason = "each is a whole message")]
 pub(crate) enum Work {
     Evidence(NodeName, Evidence),
     Report(NodeName, EdgeReport),

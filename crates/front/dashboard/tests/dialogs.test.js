@@ -44,7 +44,7 @@ test("the review of a block gives a rate limit's rate, and says that a diversion
 
 test("a review that fails says that nothing was changed", async () => {
   const page = await signedIn("", (page) =>
-    page.route("**/rules/review?*", (route) => route.fulfill({ status: 503, json: { error: "no leader" } })),
+    page.route("**/rules/review", (route) => route.fulfill({ status: 503, json: { error: "no leader" } })),
   );
   await press(page, "Block…");
   await page.getByLabel("Address or network").fill("198.18.0.9");

@@ -4,7 +4,7 @@ import { isAccepted, token } from "./api.js";
 import { byId } from "./dom.js";
 import { live } from "./live.js";
 import { current, takeToken } from "./route.js";
-import { askToBlock } from "./ui/actions.js";
+import { askToBlock } from "./ui/block.js";
 import { drawFrame, startThemes } from "./ui/frame.js";
 import { startSearch } from "./ui/search.js";
 import { attackView } from "./views/attack.js";

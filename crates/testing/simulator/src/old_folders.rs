@@ -172,10 +172,11 @@ async fn assert_opens_whole(folders: Folders) {
         let ended: Vec<_> = context.ledger.history().map(|rule| rule.target().to_string()).collect();
         (in_force, ended, context.ledger.suppressions(context.now).count())
     });
-    // An edge's own disk may not say in which order its filters were committed.
-    let (filters, unranked) =
-        (at_edge(&cluster), |filter: &Filter| Filter { seniority: Default::default(), ..filter.clone() });
-    assert!(kept.iter().map(unranked).eq(filters.iter().map(unranked)));
+    // An edge's own disk may not say in which order its filters were committed, or who asked for them.
+    let filters = at_edge(&cluster);
+    let effect =
+        |it: &Filter| (it.rule_id.clone(), it.target, it.except.clone(), it.step(), it.shown_matches());
+    assert!(kept.iter().map(effect).eq(filters.iter().map(effect)));
     assert_eq!(read.await.unwrap(), (filters, vec!["10.0.9.0/24".to_owned()], 1));
 
     let minute: Count = [SECOND; 60].into_iter().sum();

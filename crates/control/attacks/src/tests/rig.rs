@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_account::{Account, Answer, Reader};
+use floodwall_account::{Account, Answer, Effect, Reader};
 use floodwall_fakes::member;
 use floodwall_model::*;
 use floodwall_rules::{Command, Decision, Decisions, Floods, Ledger, Unblocked};
@@ -87,16 +87,8 @@ impl Controller {
 
     fn tell_account(&mut self) {
         for rule in self.ledger.rules() {
-            let (began, Filter { classes, action, mitigation, .. }) =
-                (rule.detected_at.epoch(), &rule.filter);
-            let answer = Answer {
-                anywhere_from: None,
-                version: rule.version,
-                began,
-                stopped: *classes,
-                action: *action,
-                step: *mitigation,
-            };
+            let (began, effect) = (rule.detected_at.epoch(), Effect::of(&rule.filter));
+            let answer = Answer { anywhere_from: None, version: rule.version, began, effect };
             self.account.handle_rule(target(), answer, None);
         }
     }
@@ -141,7 +133,7 @@ impl Controller {
     pub(super) fn block(&mut self, id: &str, epoch: Epoch, classes: ClassSet) {
         self.play(epoch - 2..epoch, |_| Traffic::default());
         let permit = floodwall_rules::policy::permit(self.plans.newest(), target()).unwrap();
-        let filter = permit.filter(id.into(), classes, None, Abilities::ALL);
+        let filter = permit.filter(id.into(), classes.into(), Abilities::ALL);
         let (customer, floods) = (permit.row.customer.clone(), Floods::default());
         self.decide(epoch, |evidence| Decision::Start {
             filter,

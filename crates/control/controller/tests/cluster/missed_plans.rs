@@ -48,7 +48,6 @@ async fn is_blocked(cluster: &Cluster, last: u8) -> bool {
 async fn floods_are_blocked_by_the_missed_plans_except_where_a_missed_withdrawal_forbids_it() {
     for restarts in [false, true] {
         let cluster = after_missing(restarts, async |leader| {
-            let (by, comment) = Default::default();
             let block = Block::new(host(3), ClassSet::ALL, None, "operator");
             let id = leader.command(Command::Block(block)).await.unwrap().unwrap().id().clone();
             let (by, comment) = Default::default();

@@ -4,6 +4,7 @@ mod bgp;
 mod counters;
 mod escalation;
 mod gobgp4;
+mod matches;
 mod nftables;
 mod rig;
 mod simulated;

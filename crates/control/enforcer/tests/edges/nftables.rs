@@ -10,7 +10,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::rig::*;
 
-async fn start() -> Rig {
+pub(crate) async fn start() -> Rig {
     Network::enter();
     shell(
         "ip link set lo mtu 1500
@@ -21,7 +21,7 @@ async fn start() -> Rig {
 }
 
 /// How many of `count` datagrams arrive.
-fn arriving(from: &str, to: &str, size: usize, count: usize) -> usize {
+pub(crate) fn arriving(from: &str, to: &str, size: usize, count: usize) -> usize {
     let receiver = UdpSocket::bind((to, 0)).unwrap();
     receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
     // A program that another test is just starting can still hold the last socket on this port.

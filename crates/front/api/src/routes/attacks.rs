@@ -108,6 +108,7 @@ impl Record {
             let edges = self.edges.into_iter().map(|EdgeDrops { name, dropped, peak }| {
                 let (dropped, peak) = (Some(dropped), Some(peak));
                 EdgeView {
+                    coarse: false,
                     name,
                     state: EdgeState::Removed,
                     installed_at: None,
@@ -351,6 +352,7 @@ mod tests {
     fn a_rule_that_is_being_withdrawn_shows_each_edges_state_with_the_drops_on_record() {
         let dropped = Volume { packets: 30, bytes: 3000 };
         let edge = |name: &str, state| EdgeView {
+            coarse: false,
             name: name.into(),
             state,
             installed_at: None,

@@ -2,13 +2,9 @@
 
 import { Refusal, call, describe } from "../api.js";
 import { h } from "../dom.js";
-import { si, target } from "../format.js";
+import { target } from "../format.js";
 import { live } from "../live.js";
-import { link } from "../route.js";
-import { PROTOCOLS } from "../series.js";
-import { matched } from "./rules.js";
 
-const MOST_SPARED = 5;
 const UNLESS = "unless the plan or the budget allows only an alert";
 const SUPPRESSIONS = {
   300: "5 minutes",
@@ -51,86 +47,8 @@ export function confirm(title, verb, content, act, isReading = false) {
   dialog.showModal();
 }
 
-function reasonField() {
+export function reasonField() {
   return h("label", null, "Reason", h("input", { name: "comment", maxlength: 500 }));
-}
-
-/** Asks what to block, and then shows whose it is before anything is done. @param {string} network */
-export function askToBlock(network) {
-  const box = (/** @type {string} */ value) =>
-    h("label", null, h("input", { type: "checkbox", name: "protocol", value, checked: true }), value);
-  const content = [
-    h(
-      "label",
-      null,
-      "Address or network",
-      h("input", { name: "target", value: network, required: true, spellcheck: "false" }),
-    ),
-    h("fieldset", null, h("legend", null, "Protocols"), PROTOCOLS.map(box)),
-    reasonField(),
-  ];
-  /** @param {FormData} form */
-  const review = async (form) => {
-    const rule = {
-      target: `${form.get("target")}`.trim(),
-      protocols: form.getAll("protocol"),
-      comment: `${form.get("comment")}`,
-    };
-    if (!rule.target) throw new Refusal(400, "Enter an address or a network.");
-    if (rule.protocols.length === 0) throw new Refusal(400, "Choose at least one protocol.");
-    /** @type {Review} */
-    const reviewed = await call("GET", "rules/review", { target: rule.target });
-    const { owner, mitigation, except, existing } = reviewed;
-    const what = rule.protocols.length === PROTOCOLS.length ? "all" : rule.protocols.join(", ");
-    const spared = [
-      ...except.slice(0, MOST_SPARED).map(target),
-      ...(except.length > MOST_SPARED ? [`${except.length - MOST_SPARED} more`] : []),
-    ];
-    const warnings = [
-      h(
-        mitigation === "blackhole" ? "p.bad" : "p",
-        null,
-        `${effectOf(reviewed, what, rule.target)}, which belongs to `,
-        h("strong", null, owner.customer),
-        ". The rule stays until it is withdrawn.",
-      ),
-      except.length > 0 &&
-        h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),
-      existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
-      existing &&
-        existing.origin !== "operator" &&
-        h("p.warn", null, "That traffic stays blocked as well, until its flood is over."),
-      existing?.origin === "operator" &&
-        h(
-          "label",
-          null,
-          h(
-            "span",
-            null,
-            h("input", { type: "checkbox", name: "replace" }),
-            " Replace it even if that lets some traffic through",
-          ),
-        ),
-    ];
-    confirm(`Block ${rule.target}?`, "Block", warnings, async (form) => {
-      location.hash = link("attack", {
-        id: (await call("POST", "rules", {}, { ...rule, replace: form.has("replace") || undefined })).id,
-      });
-    });
-  };
-  confirm("Block by hand", "Review…", content, review, true);
-}
-
-/** What a block by hand will do. @param {Review} review @param {string} what its protocols @param {string} network */
-function effectOf({ mitigation, owner: { rate_limit_bps } }, what, network) {
-  const filter = rate_limit_bps
-    ? `let through at most ${si(rate_limit_bps, "bit/s")} of ${what} traffic to ${network}`
-    : `drop ${what} traffic to ${network}`;
-  return {
-    filter: `Every edge will ${filter}`,
-    divert: `Traffic will be diverted to a scrubbing centre. Edges that cannot divert will ${filter}`,
-    blackhole: `A blackhole will drop all traffic, whatever its protocol, to ${network}`,
-  }[mitigation];
 }
 
 /** Why no flood would be blocked now, if none would. */
@@ -160,6 +78,7 @@ export async function askToWithdraw(rule) {
         ? ", but not all of its traffic will flow again:"
         : " through again, flood or no flood.",
     ),
+    rule.origin === "operator" && h("p.warn", null, `It was made by hand, by ${rule.reason}.`),
     remaining.map((why) => h("p.warn", null, why)),
     h("label", null, "Do not block it again for", h("select", { name: "seconds" }, spans)),
     reasonField(),
@@ -167,6 +86,7 @@ export async function askToWithdraw(rule) {
   confirm(`Withdraw the rule on ${target(rule.target)}?`, "Withdraw", content, (form) =>
     call("DELETE", `rules/${encodeURIComponent(rule.id)}`, {
       suppress_seconds: `${form.get("seconds")}`,
+      revision: rule.revision,
       comment: `${form.get("comment")}`,
     }),
   );

@@ -55,8 +55,12 @@ export function customerLink(customer) {
 }
 
 /** What it matches, such as `udp (dns, fragment), icmp`. @param {Rule} rule */
-export function matched({ mitigation, protocols, signatures, rate_limit_bps }) {
+export function matched({ mitigation, protocols, signatures, rate_limit_bps, matches, matches_text }) {
   if (mitigation === "blackhole") return "everything (blackhole)";
+  if (mitigation === "divert" && protocols.length === 0) return "everything (diverted)";
+  const isFine = matches_text.includes(";") || matches_text.replace(/ over .*/, "").includes(" ");
+  if (matches.length > 0 && isFine)
+    return mitigation === "divert" ? `${matches_text} (diverted)` : matches_text;
   const named = protocols.map((protocol) => {
     const parts = signatures.filter((signature) => protocol === (signature === "syn" ? "tcp" : "udp"));
     return parts.length > 0 ? `${protocol} (${parts.join(", ")})` : protocol;
@@ -106,19 +110,29 @@ export function load({ live, measured_load, crossed_limit }) {
   return h(Number(least) >= 1 ? "span" : "span.muted", null, figure, isOfPart && ` ${name}`);
 }
 
+/** What its automatic matches cost the service. @param {Rule} rule */
+export function collateral({ collateral, separable }) {
+  const share = collateral != null && `${(100 * collateral).toFixed(1)}% of the usual traffic`;
+  return separable === false
+    ? h("span.warn", null, share && `${share}: `, "the flood imitates the service")
+    : share;
+}
+
 /** @param {number} until */
-export function suppressionEnd(until) {
+export function untilThen(until) {
   return `${day(until)} ${time(until)}, in ${duration(until - clock.now())}`;
 }
 
 /** The countdown to a rule's end, or why there is none. @param {Rule} rule */
-export function outlook({ live, origin, reason, suppressed_until, ended_because, still_dropped = [] }) {
+export function outlook(rule) {
+  const { live, origin, reason, suppressed_until, ended_because, expires_at, still_dropped = [] } = rule;
   const words = (/** @type {string | null} */ text) => h("span.muted.outlook", { title: text }, text);
   const isSuppressed = suppressed_until && suppressed_until > clock.now();
-  const suppression = isSuppressed ? [`not blocked until ${suppressionEnd(suppressed_until)}`] : [];
+  const suppression = isSuppressed ? [`not blocked until ${untilThen(suppressed_until)}`] : [];
   if (!live) return words([ended_because, ...suppression, ...still_dropped].join("; "));
   if (origin === "alert") return words([...suppression, reason].join("; "));
-  if (origin === "operator") return words(`by hand, ${reason}`);
+  if (origin === "operator")
+    return words(`by hand, ${reason}${expires_at ? `; until ${untilThen(expires_at)}` : ""}`);
   if (live.held || !live.hold_seconds) return words(live.held);
   const left = Math.max(0, live.hold_seconds - live.quiet_seconds);
   return h(

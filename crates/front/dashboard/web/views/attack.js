@@ -6,10 +6,22 @@ import { UNKNOWN, bounded, day, delay, duration, instant, limit, rate, si, targe
 import { live } from "../live.js";
 import { changed, epochOf, link } from "../route.js";
 import { COLORS } from "../series.js";
-import { askToBlock, askToWithdraw } from "../ui/actions.js";
+import { askToWithdraw } from "../ui/actions.js";
+import { askToBlock } from "../ui/block.js";
 import { chartPair } from "../ui/chart.js";
 import { bar, empty, facts, figure, mainPanel, panel, slot, state, swatch, table } from "../ui/parts.js";
-import { customerLink, dropping, lasted, load, matched, offered, outlook, ruleState } from "../ui/rules.js";
+import {
+  collateral,
+  customerLink,
+  untilThen,
+  dropping,
+  lasted,
+  load,
+  matched,
+  offered,
+  outlook,
+  ruleState,
+} from "../ui/rules.js";
 
 /** @import { Tone } from "../ui/parts.js" */
 
@@ -159,6 +171,10 @@ function title(rule) {
       customerLink(rule.customer),
     ),
     h("a.button", { href: link("", { within: name }) }, "Its traffic"),
+    live.operator &&
+      rule.live &&
+      rule.state !== "alert" &&
+      h("button", { type: "button", onclick: () => askToBlock(name) }, "Add to it…"),
     live.operator && rule.live && h("button", { type: "button", onclick: act }, label),
   ];
 }
@@ -235,8 +251,20 @@ function timelinePanel({ span_end, timeline, detected_at }) {
 
 /** @param {Story} rule */
 function rulePanel(rule) {
+  /** @param {Rule["orders"][0]} order */
+  const order = ({ what, rate_limit_bps, by, expires_at }) =>
+    h(
+      "div",
+      null,
+      h("code", null, what),
+      rate_limit_bps && ` over ${si(rate_limit_bps, "bit/s")}`,
+      ` by ${by}`,
+      rule.live && expires_at && `, until ${untilThen(expires_at)}`,
+    );
   const content = facts([
     ["Matches", matched(rule)],
+    ["Collateral", collateral(rule)],
+    ["By hand", rule.orders.length > 0 && rule.orders.map(order)],
     ["Spares", rule.except.map(target).join(", ")],
     ["Origin", ORIGINS[rule.origin]],
     ["Reason", rule.reason],
@@ -303,6 +331,7 @@ function edgesPanel({ edges, detected_at, origin, ended_at }, record) {
         (edge) => [
           edge.name,
           edge.simulated && " (simulated)",
+          edge.coarse && h(".warn", null, "whole protocols and signatures, for lack of routes"),
           edge.trouble && h(".bad", null, edge.trouble),
         ],
         "wrap",

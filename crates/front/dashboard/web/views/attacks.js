@@ -18,7 +18,7 @@ import {
   outlook,
   ruleLink,
   ruleState,
-  suppressionEnd,
+  untilThen,
 } from "../ui/rules.js";
 
 /** @type {[string, string][]} */
@@ -267,7 +267,7 @@ function suppressionsPanel(tabs, page) {
     page.suppressions,
     [
       ["Target", (one) => target(one.target)],
-      ["Not blocked until", ({ until }) => suppressionEnd(until), "fill"],
+      ["Not blocked until", ({ until }) => untilThen(until), "fill"],
       live.operator && [
         "",
         (one) =>

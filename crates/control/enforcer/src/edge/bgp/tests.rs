@@ -1,5 +1,6 @@
 //! Filters' routes, as a router that reads their bytes would act on them.
 
+mod fingerprints;
 mod router;
 
 use floodwall_model::{Action, Class, Escalation, Limits, Match, Plan, Policy, Protocol, Row, Threshold};

@@ -77,8 +77,11 @@ impl Log {
     fn alert(&mut self, class: Class, late_seconds: i64) {
         let flood = self.flood(class, late_seconds);
         self.apply(&Command::HandOver);
-        self.ledger
-            .carry_out(&Decision::alert(&flood, Unblocked::BuiltInLimit, self.plans.newest()), self.now);
+        self.ledger.carry_out(
+            &Decision::alert(&flood, Unblocked::BuiltInLimit, self.plans.newest()),
+            self.now,
+            self.plans.newest(),
+        );
         self.apply(&Command::HandOver);
     }
 

@@ -1,0 +1,140 @@
+//! Fingerprints and operators' matches at an edge that counts routes.
+
+use floodwall_model::{Fingerprint, Matching};
+
+use super::*;
+
+fn host(last: usize) -> IpNet {
+    net(&format!("10.1.0.{last}/32"))
+}
+
+/// A filter for UDP of these lengths.
+fn by_lengths(target: IpNet, lengths: &[u16]) -> Filter {
+    let selectors = lengths.iter().map(|length| format!("udp length {length}").parse().unwrap()).collect();
+    let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+    Filter { fingerprint: Some(fingerprint.into()), ..filter(target, &[Class::Udp]) }
+}
+
+fn drops(router: &Router, target: IpNet, length: u16) -> bool {
+    router.verdict(Packet { length, ..Packet::to(&target.addr().to_string()) }) == Verdict::Allow(0)
+}
+
+fn ordered(filter: Filter, text: &str, action: Option<Action>, since: u64) -> Filter {
+    let new = ManualMatch { selector: text.parse().unwrap(), action, since };
+    let manual = Manual { matches: [filter.ordered(), &[new]].concat(), ..Manual::default() };
+    Filter { manual: Some(manual.into()), ..filter }
+}
+
+#[test]
+fn the_newest_fingerprints_give_way_to_whole_protocols_before_any_flood_waits_and_never_with_a_gap() {
+    let mut bench = Bench::new(40);
+    let mut coarse = Vec::new();
+    for count in 1..=36 {
+        let held = bench.fit().1;
+        bench.put(by_lengths(host(count), &[100, 200, 300]));
+        let (fitted, wanted) = bench.fit();
+        assert!(fitted.waiting.is_empty() && wanted.len() <= 36);
+        for router in routers_between(&held, &wanted, 40) {
+            assert!((1..count).all(|last| [100, 200, 300].iter().all(|it| drops(&router, host(last), *it))));
+        }
+        let (router, fine) = (Router::new(&wanted), count - fitted.coarse.len());
+        assert!((1..=count).all(|last| drops(&router, host(last), 101) == (last > fine)));
+        assert!(fitted.coarse.keys().copied().eq((fine + 1..=count).map(host)));
+        coarse.push(fitted.coarse.len());
+    }
+    assert_eq!([coarse[11], coarse[12], coarse[35]], [0, 2, 36]);
+}
+
+#[test]
+fn a_replacement_is_announced_before_the_old_routes_go_whenever_a_route_is_spare() {
+    for seed in 0..400 {
+        let (mut bench, dice) = (Bench::new(24), &mut Dice(seed));
+        for step in 0..40_u16 {
+            let (held, target) = (bench.fit().1, host(dice.below(20)));
+            let was_ruled = Vec::from_iter(bench.filters.keys().copied());
+            // The flood's length is in every fingerprint, as a range that each time ends elsewhere.
+            let mut filter =
+                by_lengths(target, &Vec::from_iter((0..dice.below(8) as u16).map(|it| 500 + 9 * step + it)));
+            let mut fingerprint = Fingerprint::clone(filter.fingerprint.as_ref().unwrap());
+            fingerprint.selectors.push(format!("udp length 100-{}", 100 + step).parse().unwrap());
+            filter.set_matching(Matching::new(filter.classes, Some(fingerprint.into())));
+            bench.put(filter);
+            for router in routers_between(&held, &bench.fit().1, 24) {
+                assert!(was_ruled.iter().all(|it| drops(&router, *it, 100)), "seed {seed}, step {step}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fingerprint_that_takes_no_more_routes_stays_at_a_full_edge_and_changing_it_displaces_nobody() {
+    let mut bench = Bench::new(3);
+    (1..=4).for_each(|last| _ = bench.put(by_lengths(host(last), &[100])));
+    assert_eq!(Vec::from_iter(bench.fit().0.coarse.into_keys()), [host(4)]);
+    bench.put(by_lengths(host(1), &[100, 200]));
+    let router = bench.router();
+    assert_eq!([1, 2, 3, 4].map(|last| drops(&router, host(last), 100)), [true, true, true, false]);
+    assert_eq!([1, 2, 3].map(|last| drops(&router, host(last), 200)), [true, false, false]);
+}
+
+#[test]
+fn a_short_edge_drops_no_protocol_that_the_flood_has_left() {
+    let mut bench = Bench::new(3);
+    let classes = Protocol::Udp.classes() | Protocol::Tcp.classes();
+    bench.put(Filter { classes, ..by_lengths(host(1), &[100, 200, 300, 400]) });
+    assert_eq!(bench.fit().0.coarse[&host(1)], Protocol::Udp.classes());
+    assert_eq!(
+        bench.router().verdict(Packet { protocol: Protocol::Tcp, ..Packet::to("10.1.0.1") }),
+        Verdict::Pass
+    );
+}
+
+#[test]
+fn an_operators_new_match_waits_its_turn_and_is_never_made_coarse() {
+    let mut bench = Bench::new(2);
+    let first = ordered(filter(host(1), &[]), "udp length 100", None, 1);
+    bench.put(first.clone());
+    bench.put(filter(host(2), &[Class::Udp]));
+    bench.put(ordered(first, "udp length 200", None, 3));
+    let router = bench.router();
+    let dropped = [(1, 100), (1, 200), (2, 300)].map(|(last, length)| drops(&router, host(last), length));
+    assert_eq!((dropped, bench.fit().0.waiting.len()), ([true, false, true], 1));
+}
+
+#[test]
+fn beside_a_redirect_only_the_matches_whose_action_an_operator_chose_stay() {
+    let mut bench = Bench::new(10);
+    let diverted = Filter { mitigation: Mitigation::Divert, ..by_lengths(host(1), &[100]) };
+    bench.put(ordered(ordered(diverted, "udp length 200", None, 1), "udp length 300", Some(Action::Drop), 1));
+    let manual = Some(Manual::default().into());
+    bench.put(Filter { mitigation: Mitigation::Divert, manual, ..filter(host(2), &[]) });
+    let verdict = |(to, length)| bench.router().verdict(Packet { length, ..Packet::to(to) });
+    assert_eq!(
+        [("10.1.0.1", 100), ("10.1.0.1", 200), ("10.1.0.1", 300), ("10.1.0.2", 300)].map(verdict),
+        [Verdict::Redirect, Verdict::Redirect, Verdict::Allow(0), Verdict::Redirect]
+    );
+}
+
+#[test]
+fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_says() {
+    for seed in 0..600 {
+        let (mut bench, dice) = (Bench::new(100_000), &mut Dice(seed));
+        for target in ["10.0.0.6/31", "10.0.0.7/32"] {
+            let selectors = (0..3).map(|_| dice.any_match().selector).collect();
+            let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+            let mut new = Filter { action: dice.action(), ..filter(net(target), &[]) };
+            new.set_matching(Matching::new(ClassSet::NONE, Some(fingerprint.into())));
+            let Match { selector, action } = dice.any_match();
+            bench.put(ordered(new, &selector.to_string(), Some(action), 0));
+        }
+        let (router, all) =
+            (bench.router(), Vec::from_iter(bench.filters.values().flat_map(|it| it.matches())));
+        for packet in (0..200).map(|_| dice.any_packet()) {
+            assert_eq!(
+                router.verdict(packet),
+                packet.allowance(&all).map_or(Verdict::Pass, Verdict::Allow),
+                "seed {seed}"
+            );
+        }
+    }
+}

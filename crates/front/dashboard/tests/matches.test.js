@@ -1,0 +1,118 @@
+// Operators' matches, from the dashboard, the command line and the API to the edge.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SERVER, agree, press, see, withBrowser } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
+
+const CUSTOMERS = `customer,prefix,host_pps,filter
+acme,198.18.0.0/16,200k,
+plain,198.19.0.0/24,200k,protocol
+`;
+
+const cluster = new Cluster(PORTBLOCK);
+const [router] = cluster.routers;
+router.traffic.set("198.18.3.7", 1);
+const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
+
+/** Waits for the edge to have just these matches. @param {string} address @param {object[] | undefined} matches */
+const atEdge = (address, matches) =>
+  eventually(`the edge has ${JSON.stringify(matches)}`, async () => {
+    const { filters } = await cluster.get("enforcer-0", "filters");
+    const own = filters.find((/** @type {Rule} */ filter) => filter.target === `${address}/32`);
+    return JSON.stringify(own?.matches) === JSON.stringify(matches);
+  });
+
+test("the form takes matches, a rate limit and an end, and the rule's page shows them", async () => {
+  const page = await signedIn();
+  await press(page, "Block…");
+  await page.getByLabel("Address or network").fill("198.18.0.7");
+  await page.getByLabel("Or only these matches").fill("udp port 53");
+  assert.ok(await page.locator("dialog fieldset").isHidden());
+  await press(page, "Review…");
+  await see(page, /"port" is not one of src, src-port/, "dialog");
+
+  await page.getByLabel("Or only these matches").fill("udp src-port 53 length 1024-1535\ntcp flags syn,!ack\n");
+  await page.getByLabel("Action").selectOption("limit");
+  await page.getByLabel("Mbit/s").fill("2.5");
+  await page.getByLabel("Lasts").selectOption("2 hours");
+  await press(page, "Review…");
+  await see(page, /at most 2.50? Mbit\/s of udp src-port 53 length 1024-1535; tcp flags syn,!ack/, "dialog");
+  await agree(page, "Block");
+  await see(page, /tcp flags syn,!ack over 2.50? Mbit\/s by operator, until /, "dl");
+  await atEdge("198.18.0.7", [
+    { protocol: "udp", src_port: [53, 53], length: [1024, 1535], rate_limit_bps: 2_500_000 },
+    { protocol: "tcp", tcp_flags: { set: ["syn"], clear: ["ack"] }, rate_limit_bps: 2_500_000 },
+  ]);
+});
+
+test("a withdrawal does not end the block that another operator made while its dialog was open", async (t) => {
+  router.traffic.set("198.19.0.9", 60);
+  t.after(() => router.traffic.delete("198.19.0.9"));
+  await atEdge("198.19.0.9", [{ protocol: "udp" }]);
+  const [{ id }] = (await cluster.get(SERVER, "rules?within=198.19.0.9")).rules;
+  const page = await signedIn(`attack?id=${id}`);
+  await press(page, "Withdraw…");
+  await see(page, "Do not block it again for", "dialog");
+  await cluster.output("rules", "add", "198.19.0.9", "--match", "tcp dst-port 22");
+  await agree(page, "Withdraw");
+  await see(page, /has changed rule \S+ since you looked at it/, "dialog");
+  await atEdge("198.19.0.9", [{ protocol: "tcp", dst_port: [22, 22] }, { protocol: "udp" }]);
+
+  await agree(page, "Cancel");
+  await see(page, "tcp dst-port 22", "dl");
+  await press(page, "Withdraw…");
+  await agree(page, "Withdraw");
+  await atEdge("198.19.0.9", undefined);
+});
+
+test("a flood is dropped beside an operator's generous rate limit, and outlasts it", async (t) => {
+  await cluster.output("rules", "add", "198.19.0.10", "--protocol", "udp", "--rate-limit", "10G");
+  router.traffic.set("198.19.0.10", 60);
+  t.after(() => router.traffic.delete("198.19.0.10"));
+  await atEdge("198.19.0.10", [{ protocol: "udp", rate_limit_bps: 1e10 }, { protocol: "udp" }]);
+  await cluster.output("rules", "add", "198.19.0.10", "--match", "gre", "--replace", "--for", "1s");
+  await atEdge("198.19.0.10", [{ protocol: "udp" }]);
+  await eventually("the rule is automatic", async () => {
+    const [rule] = (await cluster.get(SERVER, "rules?within=198.19.0.10")).rules;
+    return rule.origin === "automatic" && rule.orders.length === 0;
+  });
+});
+
+test("the API takes matches as rules show them, and an admin's blackhole needs no consent", async () => {
+  const matches = [
+    { protocol: "udp", src: "192.0.2.0/24", src_port: [53, 53], dst_port: [1024, 65535], length: [1024, 1535] },
+    { protocol: "udp", fragment: true },
+    { protocol: "tcp", tcp_flags: { set: ["syn"], clear: ["ack"] }, rate_limit_bps: 1_000_000 },
+  ];
+  const rule = await cluster.get(SERVER, "rules", { target: "198.18.0.11", matches, expires_in_s: 3600 });
+  assert.deepEqual([rule.matches, rule.protocols, rule.signatures], [matches, ["tcp", "udp"], ["syn", "fragment", "dns"]]);
+  assert.equal(Math.round((rule.expires_at - rule.acknowledged_at) / 60_000), 60);
+  await atEdge("198.18.0.11", matches);
+  await cluster.output("rules", "add", "198.18.0.11", "--blackhole");
+  await atEdge("198.18.0.11", ["tcp", "udp", "icmp", "gre", "esp", "other"].map((protocol) => ({ protocol })));
+});
+
+test("what would only pretend to block, or could mean two things, is refused", async () => {
+  for (const [words, ...options] of [
+    ["use --drop", "--rate-limit", "unlimited"],
+    ["use --drop", "--rate-limit", "0"],
+    ["cannot be used with", "--divert", "--match", "udp"],
+    ["cannot be used with", "--blackhole", "--match", "udp"],
+    ["cannot be used with", "--drop", "--rate-limit", "1M"],
+    ["only tcp has flags", "--match", "udp flags syn"],
+    ["address family", "--match", "udp src 2001:db8::/32"],
+    ["from 1s", "--for", "0s"],
+  ])
+    assert.match((await cluster.command("rules", "add", "198.18.0.12", ...options)).error, new RegExp(words));
+  for (const body of [
+    { rate_limit_bps: 2 ** 60 },
+    { matches: [] },
+    { matches: [{ protocol: "udp", port: 53 }] },
+    { matches: [{ protocol: "udp", length: [9, 8] }] },
+    { matches: ["udp"], mitigation: "divert" },
+    { expires_in_s: 0 },
+  ])
+    assert.ok((await cluster.get(SERVER, "rules", { target: "198.18.0.12", ...body })).error, JSON.stringify(body));
+  assert.deepEqual((await cluster.get(SERVER, "rules?within=198.18.0.12")).rules, []);
+});
