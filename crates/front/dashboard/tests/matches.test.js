@@ -10,7 +10,7 @@ acme,198.18.0.0/16,200k,
 plain,198.19.0.0/24,200k,protocol
 `;
 
-const cluster = new Cluster(PORTBLOCK);
+const cluster = new Cluster(10);
 const [router] = cluster.routers;
 router.traffic.set("198.18.3.7", 1);
 const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
@@ -32,7 +32,9 @@ test("the form takes matches, a rate limit and an end, and the rule's page shows
   await press(page, "Review…");
   await see(page, /"port" is not one of src, src-port/, "dialog");
 
-  await page.getByLabel("Or only these matches").fill("udp src-port 53 length 1024-1535\ntcp flags syn,!ack\n");
+  await page
+    .getByLabel("Or only these matches")
+    .fill("udp src-port 53 length 1024-1535\ntcp flags syn,!ack\n");
   await page.getByLabel("Action").selectOption("limit");
   await page.getByLabel("Mbit/s").fill("2.5");
   await page.getByLabel("Lasts").selectOption("2 hours");
@@ -81,16 +83,28 @@ test("a flood is dropped beside an operator's generous rate limit, and outlasts 
 
 test("the API takes matches as rules show them, and an admin's blackhole needs no consent", async () => {
   const matches = [
-    { protocol: "udp", src: "192.0.2.0/24", src_port: [53, 53], dst_port: [1024, 65535], length: [1024, 1535] },
+    {
+      protocol: "udp",
+      src: "192.0.2.0/24",
+      src_port: [53, 53],
+      dst_port: [1024, 65535],
+      length: [1024, 1535],
+    },
     { protocol: "udp", fragment: true },
     { protocol: "tcp", tcp_flags: { set: ["syn"], clear: ["ack"] }, rate_limit_bps: 1_000_000 },
   ];
   const rule = await cluster.get(SERVER, "rules", { target: "198.18.0.11", matches, expires_in_s: 3600 });
-  assert.deepEqual([rule.matches, rule.protocols, rule.signatures], [matches, ["tcp", "udp"], ["syn", "fragment", "dns"]]);
+  assert.deepEqual(
+    [rule.matches, rule.protocols, rule.signatures],
+    [matches, ["tcp", "udp"], ["syn", "fragment", "dns"]],
+  );
   assert.equal(Math.round((rule.expires_at - rule.acknowledged_at) / 60_000), 60);
   await atEdge("198.18.0.11", matches);
   await cluster.output("rules", "add", "198.18.0.11", "--blackhole");
-  await atEdge("198.18.0.11", ["tcp", "udp", "icmp", "gre", "esp", "other"].map((protocol) => ({ protocol })));
+  await atEdge(
+    "198.18.0.11",
+    ["tcp", "udp", "icmp", "gre", "esp", "other"].map((protocol) => ({ protocol })),
+  );
 });
 
 test("what would only pretend to block, or could mean two things, is refused", async () => {
@@ -113,6 +127,9 @@ test("what would only pretend to block, or could mean two things, is refused", a
     { matches: ["udp"], mitigation: "divert" },
     { expires_in_s: 0 },
   ])
-    assert.ok((await cluster.get(SERVER, "rules", { target: "198.18.0.12", ...body })).error, JSON.stringify(body));
+    assert.ok(
+      (await cluster.get(SERVER, "rules", { target: "198.18.0.12", ...body })).error,
+      JSON.stringify(body),
+    );
   assert.deepEqual((await cluster.get(SERVER, "rules?within=198.18.0.12")).rules, []);
 });

@@ -137,7 +137,7 @@ impl Edge {
         }
         let before = std::mem::take(&mut self.matched);
         for InstalledFilter { filter, .. } in installed.iter().flatten() {
-            let (target, classes) = (filter.target, filter.classes.as_matched());
+            let (target, classes) = (filter.target, filter.touched().as_matched());
             let before = before.get(&filter.rule_id).copied().unwrap_or_default();
             if before != classes {
                 let enforcer = self.enforcer.clone();
@@ -170,7 +170,7 @@ impl Edge {
             let installed_at = old.map_or(now, |old| old.installed_at);
             Block {
                 target: filter.target,
-                classes: filter.classes,
+                classes: filter.touched(),
                 except: filter.except.clone(),
                 installed_at,
             }

@@ -373,7 +373,7 @@ fn no_filter_is_lifted_during_a_pause_since_it_could_not_come_back() {
 fn an_operator_who_takes_over_a_lifted_rule_gets_its_filter_back() {
     let mut rig = lifted();
     rig.apply(block(VICTIM)).unwrap();
-    assert_eq!(rig.ledger.filters().next().unwrap().classes, ClassSet::ALL);
+    assert_eq!(rig.ledger.filters().next().unwrap().whole(), ClassSet::ALL);
 }
 
 #[test]

@@ -60,7 +60,7 @@ proptest! {
                 let flooded = net(&target);
                 let is_blocked = restored.filters().any(|filter| {
                     filter.target.contains(&flooded)
-                        && filter.classes.contains(class)
+                        && filter.whole().contains(class)
                         && !filter.except.iter().any(|spared| spared.contains(&flooded))
                 });
                 prop_assert!(is_blocked || restored.alert(flooded).is_some(), "{} was dropped silently", flooded);

@@ -15,7 +15,10 @@ fn assert_replayed_as_released(packed: &[u8], unkept: &[&str]) {
     let histories: Vec<(Vec<Bytes>, Bytes)> = decode(&zstd::decode_all(packed).unwrap()).unwrap();
     assert!(histories.len() >= 100);
     let state = |snapshot, commands| {
-        serde_json::to_value(log::state(&log::released_state(snapshot, commands).unwrap())).unwrap()
+        let mut old = log::released_state(snapshot, commands).unwrap();
+        // They say which of an operator's matches a flood added.
+        old.ledger.tail.notes.retain(|_, _| !unkept.contains(&"notes"));
+        serde_json::to_value(log::state(&old)).unwrap()
     };
     for (seed, (log, snapshot)) in histories.iter().enumerate() {
         assert_alike(&state(None, log), &state(Some(snapshot), &[]), unkept, &format!("history {seed}"));
@@ -65,6 +68,7 @@ fn the_evidence_in_a_log_of_0_3_0_gives_the_rules_and_covers_that_it_gave_then()
     ) = decode(include_bytes!("ledger-0.3.0.postcard")).unwrap();
     let mut replayed = frozen::Ledger::from(first);
     log.iter().for_each(|(at, command)| drop(replayed.apply(command, *at, &plan)));
+    replayed.tail.notes.clear();
     let [replayed, last] = [replayed, last.into()].map(|old| ledger::ledger(&old, Some(&plan)));
     let json = |ledger| serde_json::to_value(ledger).unwrap();
     assert_alike(&json(&replayed), &json(&last), &["notes", "barrier"], "the ledger");
@@ -87,7 +91,28 @@ fn the_ledgers_of_0_4_0_open_whole_with_and_without_a_key() {
     assert_eq!(keyless, Default::default());
     assert_eq!(keyed.seal_key(), Some(&SealKey([7; 32])));
     assert!(keyed.rules().all(|rule| rule.filter.seniority.grants[0].version == rule.first_version));
-    let undated = |it| floodwall_model::Filter { seniority: Default::default(), ..it };
-    assert!(filters.len() == 2 && keyed.filters().map(undated).eq(filters.iter().map(ledger::filter)));
+    let effect =
+        |it: floodwall_model::Filter| (it.shown_matches(), it.rule_id, it.target, it.except, it.mitigation);
+    assert!(
+        filters.len() == 2 && keyed.filters().map(effect).eq(filters.iter().map(ledger::filter).map(effect))
+    );
     assert_eq!((keyed.alerts().len(), keyed.history().count()), (1, 1));
+}
+
+#[test]
+fn what_a_flood_added_to_an_operators_rule_stays_the_floods() {
+    let histories: Vec<(Vec<Bytes>, Bytes)> =
+        decode(&zstd::decode_all(&include_bytes!("histories-0.5.0.zst")[..]).unwrap()).unwrap();
+    let mut widened = 0;
+    for (_, snapshot) in &histories {
+        let old = log::released_state(Some(snapshot), &[]).unwrap().ledger;
+        for rule in ledger::ledger(&old, None).rules() {
+            let (before, target) = (ledger::filter(&old.rules[&rule.target()].filter), rule.target());
+            let own = old.tail.notes.get(&target).and_then(|notes| notes.own);
+            assert_eq!((rule.filter.whole(), rule.filter.actions()), (before.whole(), before.actions()));
+            assert_eq!(rule.filter.classes.is_empty(), !rule.orders.is_empty() && own.is_none());
+            widened += usize::from(own.is_some());
+        }
+    }
+    assert!(widened > 0);
 }

@@ -85,7 +85,7 @@ impl Case<'_> {
 
     /// Whether the rule has anything to stop in a second.
     fn is_of_use(&self, epoch: Epoch) -> bool {
-        let is_matched = |it: &Passage| self.is_judged(it) && self.rule.filter.classes.contains(it.class);
+        let is_matched = |it: &Passage| self.is_judged(it) && self.rule.filter.touched().contains(it.class);
         !self.rule.is_alert() && self.siege.truth.sum(epoch, is_matched) != Volume::ZERO
     }
 
@@ -113,7 +113,7 @@ impl Case<'_> {
         (self.rule.detected_at.epoch() - 1..until).any(|epoch| {
             let is_flood = self.load(epoch, |it| self.is_judged(it)) > LOADS[0];
             let is_carried = |it: &Passage| match it.is_exported && !it.is_counted {
-                true => is_flood && self.is_judged(it) && self.rule.filter.classes.contains(it.class),
+                true => is_flood && self.is_judged(it) && self.rule.filter.touched().contains(it.class),
                 false => it.dropped_by == Some(self.rule.target()),
             };
             self.siege.truth.sum(epoch, |it| is_carried(it) && Self::hides(trouble, it)) != Volume::ZERO
