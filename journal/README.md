@@ -55,6 +55,7 @@ the sketch. The files follow the data's path.
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)
 - [Routes that are safe in any order](safe-routes.md)
+- [Matches from the ledger to the edge](matches.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)
