@@ -107,12 +107,12 @@ async fn bird_holds_the_same_matches_and_a_short_edge_lists_what_it_has_in_their
     rig.install(1, &filters).await;
     let mut routes = vec![
         (
-            "flow6 { dst 2001:db8::7/128; next header 6; dport 443; tcp flags 0x2/0x2 && 0x0/0x10; length 60; }",
+            "flow6 { dst 2001:db8::7/128; next header 6; dport 443; tcp flags 0x2/0x2 && !0x10/0x10; length 60; }",
             DISCARD,
         ),
         ("flow4 { dst 10.0.0.7/32; proto 1; length 84; }", DISCARD),
         (
-            "flow4 { dst 10.0.0.7/32; src 192.0.2.0/24; proto 17; dport >= 1024; sport 53; length 1024..1535; }",
+            "flow4 { dst 10.0.0.7/32; src 192.0.2.0/24; proto 17; dport 1024..65535; sport 53; length 1024..1535; }",
             DISCARD,
         ),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),

@@ -37,11 +37,11 @@ export function askToBlock(network) {
   const box = (/** @type {string} */ value) =>
     h("label", null, h("input", { type: "checkbox", name: "protocol", value, checked: true }), value);
   const placeholder = "udp src-port 53 length 1024-1535\ntcp flags syn,!ack";
-  const text = h("textarea", { name: "matches", rows: 3, spellcheck: "false", placeholder });
+  const text = h("textarea", { name: "lines", rows: 3, spellcheck: "false", placeholder });
   const [protocols, matches, action, rate] = [
     h("fieldset", null, h("legend", null, "Protocols"), PROTOCOLS.map(box)),
     h("label", null, "Or only these matches, one on each line", text),
-    choiceField("Action", "action", ACTIONS),
+    choiceField("Action", "measure", ACTIONS),
     h(
       "label",
       null,
@@ -72,8 +72,8 @@ function isStep(action) {
 
 /** @param {FormData} form */
 function request(form) {
-  const [network, action] = [`${form.get("target")}`.trim(), `${form.get("action")}`];
-  const lines = `${form.get("matches")}`.split("\n").filter((line) => line.trim());
+  const [network, action] = [`${form.get("target")}`.trim(), `${form.get("measure")}`];
+  const lines = `${form.get("lines")}`.split("\n").filter((line) => line.trim());
   const [protocols, bps] = [form.getAll("protocol"), Math.round(1e6 * Number(form.get("rate")))];
   if (!network) throw new Refusal(400, "Enter an address or a network.");
   if (!isStep(action) && lines.length + protocols.length === 0)
