@@ -5,14 +5,15 @@
 //! same flow ended. And a span of over twice the active timeout cannot be true.
 //!
 //! A record that does not give its length is taken to have lasted as long as it can have: until its datagram, for the
-//! active timeout, or since its flow was last exported. If nothing bounds it, it keeps its [`Record::lacks`].
-//! A stream that exports one flow many times a second has no timeout to wait for, so its like records are brief too.
+//! active timeout, or since its flow was last exported. One of a [run](crate::runs) is brief. A record keeps its
+//! [`Record::lacks`] if nothing bounds it, or if it is to count at its end and have its length as slack.
 
 use std::hash::BuildHasher;
 
 use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Given, Record, StreamId};
 use foldhash::quality::FixedState;
 
+use crate::runs::Runs;
 use crate::span::{Ms, SECOND};
 
 /// Shorter records are not remembered. Forgetting one makes its successor too long by its length, once, which adds under
@@ -23,8 +24,8 @@ const FEW_PACKETS: u64 = 4;
 const LONGEST_TIMEOUT: Ms = 1_800 * SECOND;
 /// No cache sends a flow again sooner than this. Records with no ports that do so are of different flows.
 const SHORTEST_TIMEOUT: Ms = SECOND / 2;
-/// A record is taken to be as brief as those that recur so soon, if it has up to this many times their packets.
-const ALIKE: u64 = 4;
+/// A record of unknown length with fewer packets counts at its end. One with more would distort that second.
+pub(crate) const LARGE: u64 = 256;
 /// A cache that is scanned every second, and counts in whole seconds, can find a flow this long after its timeout.
 const LATEST_SCAN: Ms = 3 * SECOND;
 /// 1 MiB in all.
@@ -50,25 +51,25 @@ struct Bucket([Entry; 4]);
 #[derive(Default)]
 pub(crate) struct FlowEnds {
     buckets: Vec<Bucket>,
+    runs: Runs,
     /// A buffer for a datagram's long records: the place, the length, and the hash of the flow if it has a start.
     long: Vec<(usize, Ms, Option<u64>)>,
 }
 
 impl FlowEnds {
     /// Corrects the times of the records that are to be counted now. Returns how many end before they start. `sent_unix_ms`
-    /// is when the datagram left, by the router's time of day. `brief` is the most packets that the stream has been seen
-    /// to send of one flow without waiting for a timeout.
+    /// is when the datagram left, by the router's time of day.
     #[inline]
     pub(crate) fn correct(
         &mut self,
         datagram: &mut Datagram,
-        (timeout, brief): (Option<Ms>, &mut u64),
+        timeout: Option<Ms>,
         sent_unix_ms: impl Fn() -> Option<i64>,
         now: Ms,
     ) -> usize {
         for place in 0..datagram.records.len() {
             if lacks_a_time(&datagram.records[place]) {
-                self.complete(datagram, place, (timeout, brief), sent_unix_ms(), now);
+                self.complete(datagram, place, timeout, sent_unix_ms(), now);
             }
             let record = &datagram.records[place];
             let (start, length) = match record.times {
@@ -94,7 +95,7 @@ impl FlowEnds {
         &mut self,
         datagram: &mut Datagram,
         place: usize,
-        (timeout, brief): (Option<Ms>, &mut u64),
+        timeout: Option<Ms>,
         sent: Option<i64>,
         now: Ms,
     ) {
@@ -121,25 +122,21 @@ impl FlowEnds {
             }
         }
         let has_no_length = record.packets <= 1 && record.times != FlowTimes::Unknown;
-        let length = has_no_length
-            .then_some(0)
-            .or(timeout)
-            .or_else(|| self.since_last_export(&header.stream, record, brief, now));
-        record.lacks = length.is_none().then_some(FlowEnd::Start);
+        let length = has_no_length.then_some(0).or(timeout).unwrap_or_else(|| {
+            let since = self.since_last_export(&header.stream, record, now);
+            let is_brief = self.runs.admit(&header.stream, record, end_of(record).unwrap_or(now));
+            let is_spread = since.is_some() && record.packets >= LARGE;
+            record.lacks = (!is_brief && !is_spread).then_some(FlowEnd::Start);
+            since.filter(|_| !is_brief).unwrap_or(0)
+        });
         if record.times == FlowTimes::Unknown {
             record.times = FlowTimes::Lasting { ms: 0 };
         }
-        set_length(&mut record.times, length.unwrap_or(0));
+        set_length(&mut record.times, length);
     }
 
     /// A cache has one entry for a flow, so a record began after the last one left.
-    fn since_last_export(
-        &mut self,
-        stream: &StreamId,
-        record: &Record,
-        brief: &mut u64,
-        now: Ms,
-    ) -> Option<Ms> {
+    fn since_last_export(&mut self, stream: &StreamId, record: &Record, now: Ms) -> Option<Ms> {
         self.buckets.resize(BUCKETS, Bucket::default());
         let mut since = |scale: i64, time: Ms| {
             let flow = flow(stream, record, scale);
@@ -150,12 +147,7 @@ impl FlowEnds {
             (since(i64::MIN, now), end_of(record).and_then(|end| since(i64::MIN + 1, end)));
         let may_be_brief = stamped.is_some() && record.given.has(Given::PORTS);
         let since = waited.max(stamped).filter(|since| *since >= SHORTEST_TIMEOUT || may_be_brief);
-        if since.is_some_and(|since| since < SHORTEST_TIMEOUT) {
-            *brief = record.packets.max(*brief);
-        }
-        let is_brief = record.packets <= brief.saturating_mul(ALIKE);
-        let recent = since.filter(|since| !is_brief || *since <= LATEST_SCAN);
-        recent.map(|since| since.min(LONGEST_TIMEOUT)).or(is_brief.then_some(0))
+        since.map(|since| since.min(LONGEST_TIMEOUT))
     }
 
     fn shorten(&mut self, records: &mut [Record], timeout: Option<Ms>, now: Ms) -> usize {

@@ -10,6 +10,7 @@ use super::Context;
 use crate::clock::{Ceiling, STEADY, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
+use crate::lengths::LARGE;
 use crate::placer::{GRAIN, Placed, Placer};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 use crate::{Flows, Sending};
@@ -36,7 +37,7 @@ pub(super) struct Extent {
     pub(super) late: u64,
     /// The time in which those with slack passed, and the widest of their intervals.
     pub(super) blurred: Option<(Span, Ms)>,
-    /// Nothing bounds the length of one of them.
+    /// Nothing bounds the length of a [`LARGE`] one.
     pub(super) any_unbounded: bool,
 }
 
@@ -158,6 +159,15 @@ impl Batch<'_> {
         let (record, count, shift) =
             (&flows.records[0], flows.records.len() as u64, cx.outlet.windows.shift());
         let mut placed = self.placer.place(record.times);
+        let length = placed.span.to - placed.span.from;
+        let is_unbounded = record.lacks.is_some() && length == 0;
+        if record.lacks.is_some() {
+            placed.span.from = placed.span.to;
+            placed.slack = placed.slack.and_then(|slack| {
+                let early_ms = u16::try_from(Ms::from(slack.early_ms) + (length - GRAIN).max(0)).ok()?;
+                Some(Slack { early_ms, ..slack })
+            });
+        }
         if !placed.is_untimed {
             placed.span = self.slews.undo(placed.span);
         }
@@ -211,11 +221,11 @@ impl Batch<'_> {
         if is_fenced {
             extent.late += self.divide(&flows, &placed, cx);
             extent.latest_end = extent.latest_end.max(stamped.to);
-        } else if flows.is_evidence && record.lacks.is_some() {
+        } else if flows.is_evidence && is_unbounded {
             // Only its last packet has a time.
             extent.late += discount(&flows, |_| 1, cx);
             extent.add(stamped);
-            extent.any_unbounded = true;
+            extent.any_unbounded |= flows.records.iter().any(|record| record.packets >= LARGE);
         } else if flows.is_evidence && placed.proved < 1.0 {
             extent.late += discount(&flows, |all| (all as f64 * placed.proved).round() as u64, cx);
             extent.add(stamped);

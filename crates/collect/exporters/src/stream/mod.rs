@@ -77,8 +77,6 @@ pub(crate) struct Stream {
     pub(crate) slack: RecentMax,
     /// When it last sent a record of several packets whose length nothing bounds.
     pub(crate) unbounded_at: Ms,
-    /// See [`FlowEnds::correct`].
-    brief_packets: u64,
     waiting: VecDeque<Waiting>,
     /// No datagram waits before then, since there has been no room for those that did.
     unheld_until: Ms,
@@ -118,7 +116,6 @@ impl Stream {
             queue: Queue::new(arrived),
             unbounded_at: LONG_AGO,
             slack: RecentMax::new(WARM_UP, arrived),
-            brief_packets: 0,
             waiting: VecDeque::new(),
             unheld_until: LONG_AGO,
             reordering_until: None,
@@ -228,7 +225,7 @@ impl Stream {
     /// See [`FlowEnds::correct`].
     #[inline]
     pub(crate) fn correct_lengths(
-        &mut self,
+        &self,
         datagram: &mut Datagram,
         ends: &mut FlowEnds,
         router: &Router,
@@ -236,7 +233,7 @@ impl Stream {
     ) -> usize {
         ends.correct(
             datagram,
-            (self.longest_flow(router), &mut self.brief_packets),
+            self.longest_flow(router),
             || Some(arrived - self.timeline.wall_offset()?),
             arrived,
         )

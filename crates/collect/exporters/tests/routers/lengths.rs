@@ -163,6 +163,63 @@ fn a_flow_that_leaves_many_times_a_second_with_only_its_end_is_believed_and_a_lo
 }
 
 #[test]
+fn a_spoofed_flood_with_only_its_ends_or_no_times_is_blocked_in_complete_windows() {
+    let floods = [
+        (20, 2, 4, 2_000),
+        (100, 50, 4, 2_000),
+        (200, 4, 4, 2_000),
+        (2_500, 50, 4, 2_000),
+        (100, 2, 3, 1_000),
+        (150, 2, 3, 1_000),
+        (2_000, 30, 3, 1_000),
+    ];
+    for ((worth, packets, halves, length), end) in floods.into_iter().flat_map(|it| [(it, 153), (it, 17)]) {
+        let mut rig = among_others(Format::Ipfix, Some((16, end, 8)));
+        let records = worth * halves / 2 * length / 1_000 / packets;
+        for nth in 0..records {
+            let at = 10_310 + nth * length / records;
+            stamps::export_from(
+                rig.run_to(at),
+                900_000 + nth as u32,
+                (0, START + at),
+                packets as u64,
+                |_| (),
+            );
+        }
+        let at = blocked_at(evidence(rig.run_to(20_000)), worth as f64);
+        assert!(at.is_some(), "{halves} halves of {worth} in records of {packets}, element {end}");
+        rig.assert_undisturbed(6..16);
+    }
+}
+
+#[test]
+fn flows_with_only_an_end_that_one_scan_flushes_are_no_burst() {
+    for (flows, packets) in [(60, 25), (8, 180), (3, 500)] {
+        let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+        for (scan, nth) in
+            (10_000..50_000).step_by(10_000).flat_map(|scan| (0..flows).map(move |nth| (scan, nth)))
+        {
+            let at = scan + nth * 60 / flows;
+            stamps::export_from(rig.run_to(at), 900_000 + nth as u32, (0, START + at), packets, |_| ());
+        }
+        assert_eq!(blocked_at(evidence(rig.run_to(52_000)), 200.0), None, "{flows} flows");
+    }
+}
+
+#[test]
+fn small_records_with_only_an_end_count_in_its_second_and_prove_their_flows_rate() {
+    for (packets, is_flood) in [(74, false), (200, true)] {
+        let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+        for end in (10_300..20_000).step_by(1_000) {
+            stamps::export(rig.run_to(end), (0, START + end), packets, |_| ());
+        }
+        assert_eq!(blocked_at(evidence(rig.run_to(25_000)), 100.0).is_some(), is_flood);
+        assert!(rig.counted.iter().all(|flow| flow.start == flow.end));
+        rig.assert_undisturbed(6..21);
+    }
+}
+
+#[test]
 fn records_with_only_an_end_that_a_queue_brings_together_are_no_burst() {
     let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
     rig.router().head.has_ports = true;

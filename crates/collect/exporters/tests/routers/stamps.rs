@@ -8,12 +8,23 @@ use crate::wire::{Head, Item, encode};
 
 /// Has the router send one more record of the victim's now. Its times are as they are stamped.
 pub(crate) fn export(rig: &mut Rig, (start, end): (i64, i64), packets: u64, change: impl FnOnce(&mut Head)) {
+    export_from(rig, 0, (start, end), packets, change);
+}
+
+/// The same from one of many sources.
+pub(crate) fn export_from(
+    rig: &mut Rig,
+    number: u32,
+    (start, end): (i64, i64),
+    packets: u64,
+    change: impl FnOnce(&mut Head),
+) {
     let now = rig.now;
     let router = rig.router();
     let mut head =
         Head { unix_ms: router.wall + now, uptime_ms: (router.uptime + now) as u32, ..router.head };
     change(&mut head);
-    let item = Item { number: 0, start, end, input: 9, egress: false, host: 0, packets };
+    let item = Item { number, start, end, input: 9, egress: false, host: 0, packets };
     let (source, payload) = (router.source, encode(router.format, &head, &[item]));
     router.count_sent(1);
     rig.inject(source, payload);
