@@ -125,10 +125,10 @@ impl Timeline {
         self.most(|clock| clock.pending_since().map(Reverse)).map(|Reverse(since)| since)
     }
 
-    /// See [`Clock::is_waiting`].
+    /// See [`Clock::awaits_front`].
     #[inline]
     pub(crate) fn is_waiting(&self) -> bool {
-        self.most(Clock::is_waiting)
+        self.most(Clock::awaits_front)
     }
 
     /// Whether the later datagrams of a burst may yet correct what is known of its clocks.

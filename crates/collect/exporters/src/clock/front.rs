@@ -300,6 +300,11 @@ impl Front {
         self.disorder.get().max(self.gap.get())
     }
 
+    /// Whether it is late enough to pass for a step, if no more of its burst comes.
+    pub(super) fn falls_short(&self) -> bool {
+        self.deviation > if self.fallen.is_some() { CREDIT } else { HARMLESS }
+    }
+
     /// Whether it has stood still for longer than is usual, and has not returned.
     pub(super) fn is_behind(&self) -> bool {
         self.suspicion.is_some() || self.standing > self.patience.max(self.usual_standing.get() * 5 / 4)

@@ -60,8 +60,8 @@ const PATH: Ms = 20;
 const LONGEST_TICK: Ms = 1_200;
 /// A new one's flows wait this long for the tick. If it has not come by then it is about to, which says as much.
 const FIRST_WAIT: Ms = 910;
-/// The datagrams of a burst follow one another within the first time, as a steady router's may, and all come within the
-/// second.
+/// The datagrams of a burst follow one another within the first time, as a steady router's may. They all come within the
+/// second, or within the pause between two bursts if that is longer.
 const BURST: (Ms, Ms) = (STEADY, 2 * STEADY);
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
@@ -124,6 +124,8 @@ pub(crate) struct Clock {
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
     pending: Option<Pending>,
+    /// See [`Self::is_in_mid_burst`].
+    awaits_rest: bool,
     /// When the front stood still, and how late it has stayed. The next datagram follows that step.
     front_stepped: Option<(Ms, Ms)>,
     /// When flows with unbelievable ends began to come, and when they last did.
@@ -146,6 +148,7 @@ impl Clock {
             first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
             pending: None,
+            awaits_rest: false,
             front_stepped: None,
             unbelievable: Span::at(LONG_AGO),
         }
@@ -238,8 +241,13 @@ impl Clock {
         }
     }
 
+    /// Whether records must wait for the front to show that there has been no step.
+    pub(crate) fn awaits_front(&self) -> bool {
+        self.awaits_rest || self.is_waiting()
+    }
+
     /// Whether the front stands still as it does after a step back that whole seconds hide.
-    pub(crate) fn is_waiting(&self) -> bool {
+    fn is_waiting(&self) -> bool {
         self.dial.whole_seconds && self.front.as_ref().is_some_and(Front::is_behind)
     }
 
@@ -389,12 +397,15 @@ impl Clock {
 
     /// Whether a timer's burst is still arriving, and has yet to bring the front as far as it will. Its records wait.
     fn is_in_mid_burst(&self, now: Ms) -> bool {
-        let is_arriving = now - self.dial.newest_arrived < BURST.0 && now - self.dial.ticked_at < BURST.1;
-        is_arriving && self.coarseness() > STEADY && self.is_waiting()
+        let is_arriving = now - self.dial.newest_arrived < BURST.0
+            && now - self.dial.ticked_at < BURST.1.max(self.usual_pause);
+        let is_short = self.front.as_ref().is_some_and(Front::falls_short);
+        is_arriving && self.coarseness() > STEADY && (self.is_waiting() || is_short)
     }
 
     pub(crate) fn handle_time(&mut self, now: Ms) {
-        if self.is_in_mid_burst(now) {
+        self.awaits_rest = self.is_in_mid_burst(now);
+        if self.awaits_rest {
             return;
         }
         self.judge_recession();

@@ -90,14 +90,14 @@ fn a_loose_clock_costs_no_window_whose_records_keep_clear_of_its_edges() {
     rig.assert_complete_windows_keep_the_bound();
 }
 
-/// Plays scans of 60 datagrams, a millisecond apart but for one `pause` before the datagram `resumed`.
+/// Plays scans of 60 datagrams, `apart` from one another but for one `pause` before the datagram `resumed`.
 #[track_caller]
-fn assert_scans_are_evidence(pause: i64, resumed: i64) {
+fn assert_scans_are_evidence(apart: i64, pause: i64, resumed: i64) {
     let mut rig = Rig::with(Format::Ipfix, |router| (router.sampling, router.sending) = (false, false));
     let source = rig.router().source;
     for scan in 0..5 {
         for nth in 0..60 {
-            let now = 10_030 + scan * 10_000 + nth + if nth < resumed { 0 } else { pause };
+            let now = 10_030 + scan * 10_000 + nth * apart + if nth < resumed { 0 } else { pause };
             let sequence = (scan * 60 + nth) as u32 * 20;
             let flow = |number: u32| {
                 let is_early = scan == 4 && number.is_multiple_of(200);
@@ -110,17 +110,32 @@ fn assert_scans_are_evidence(pause: i64, resumed: i64) {
         }
     }
     let doubted = rig.run_to(55_000).counted.iter().filter(|flow| !flow.is_evidence).count();
-    assert_eq!((rig.counted.len(), doubted), (6_000, 0), "{pause} ms before datagram {resumed}");
+    assert_eq!(
+        (rig.counted.len(), doubted),
+        (6_000, 0),
+        "{apart} ms apart, {pause} ms before datagram {resumed}"
+    );
 }
 
 #[test]
 fn a_scan_that_takes_several_ticks_to_arrive_is_evidence_though_some_flows_are_out_of_order() {
-    assert_scans_are_evidence(0, 0);
+    assert_scans_are_evidence(1, 0, 0);
+}
+
+#[test]
+fn a_scan_is_evidence_though_it_takes_most_of_a_second() {
+    (2..16).for_each(|apart| assert_scans_are_evidence(apart, 0, 0));
+}
+
+#[test]
+#[should_panic(expected = "30 ms apart")]
+fn known_issue_a_steady_caches_records_are_evidence_though_its_scan_takes_two_seconds() {
+    assert_scans_are_evidence(30, 0, 0);
 }
 
 #[test]
 fn a_scan_is_evidence_though_it_pauses_for_as_long_as_a_steady_router_may() {
     for pause in [15, 40, 70, 95] {
-        [5, 20, 40, 55].into_iter().for_each(|resumed| assert_scans_are_evidence(pause, resumed));
+        [5, 20, 40, 55].into_iter().for_each(|resumed| assert_scans_are_evidence(1, pause, resumed));
     }
 }

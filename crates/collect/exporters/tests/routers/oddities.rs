@@ -95,3 +95,18 @@ fn a_routers_lag_is_taken_from_a_replica_that_answers_after_one_that_knows_nothi
     rig.run_to(31_100).exporters.recollect(&roster, true);
     assert!(!rig.run_to(50_000).verdicts.contains_key(&36));
 }
+
+#[test]
+fn a_router_with_no_known_rate_is_not_told_that_its_filters_leave_out_every_record() {
+    for rate in [0, 1_000] {
+        let mut rig = Rig::with(Format::Ipfix, |router| (router.head.rate, router.egress) = (rate, true));
+        rig.run_to(5_000).router().egress = rate > 0;
+        let faults = rig.run_to(30_000).health().faults;
+        assert!(!faults.is_empty());
+        assert_eq!(
+            faults.iter().any(|fault| fault.contains("every record is left out")),
+            rate > 0,
+            "{faults:?}"
+        );
+    }
+}
