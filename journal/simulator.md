@@ -310,7 +310,7 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | seed | what was seen | its test begins with |
 | --- | --- | --- |
 | 33001948, 44000093 | [Floods passed an edge with an empty disk.](bugs/empty-edge-without-a-leader.md) | [mended](vetoes.md) |
-| 33023514 | [One protocol of a mixed flood passed.](bugs/slow-rise-is-never-added.md) | `known_issue_a_protocol_whose_rise` |
+| 33023514 | [One protocol of a mixed flood passed.](bugs/slow-rise-is-never-added.md) | [mended](choosing-a-rule.md) |
 | 33005612 | [A dismissed filter came back.](bugs/dismissed-filter-comes-back.md) | [mended](vetoes.md) |
 | 33023278 | [A rule ended late.](bugs/inherited-stall-holds-a-rule.md) | mended |
 | 33021048, 33021235, 44000338, S5002138 | [A window was partial for true time.](bugs/doubt-about-time-marks-its-neighbours.md) | `known_issue_a_moments_doubt` |

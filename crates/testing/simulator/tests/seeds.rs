@@ -71,7 +71,6 @@ fn the_seeds_that_show_known_issues_break_no_other_promise() {
         (33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled")),
         (33_021_048, ("an undisturbed window is complete", "true time is uncertain")),
         (33_021_235, ("an undisturbed window is complete", "true time is uncertain")),
-        (33_023_514, ("P1: a", "10.0.0.1/32 was due")),
         (44_000_338, ("an undisturbed window is complete", "true time is uncertain")),
         (1_005_002_138, ("an undisturbed window is complete", "true time is uncertain")),
     ]);

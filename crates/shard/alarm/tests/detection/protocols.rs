@@ -223,13 +223,14 @@ fn table() {
     // taken, a first filter that was too narrow, and no stop within three seconds.
     let most = [
         (0, [[1, 246, 4], [0, 0, 0]]),
-        (2, [[2, 346, 4], [0, 0, 0]]),
-        (4, [[6, 664, 15], [0, 46, 0]]),
-        (6, [[28, 1728, 146], [7, 174, 5]]),
+        (2, [[3, 346, 4], [0, 0, 0]]),
+        (4, [[6, 659, 15], [0, 46, 0]]),
+        (6, [[25, 535, 155], [2, 19, 5]]),
     ];
     println!(
         "| restarted | worth | own | flood | innocent taken | first too narrow | stopped, p50 | p99 | over 3 s |"
     );
+    let mut is_within = true;
     for (restarted, most) in most {
         let outcomes = std::thread::scope(|scope| {
             let threads = cases(restarted).map(|case| scope.spawn(move || (case, case.play(10_000..11_000))));
@@ -248,8 +249,9 @@ fn table() {
         }
         let mut pairs = sums.as_flattened().iter().zip(most.as_flattened());
         println!("{restarted} restarted: {sums:?}");
-        assert!(pairs.all(|(sum, most)| sum <= most));
+        is_within &= pairs.all(|(sum, most)| sum <= most);
     }
+    assert!(is_within);
 }
 
 #[test]
@@ -258,8 +260,7 @@ fn a_weak_flood_takes_no_innocent_protocol_when_all_collectors_have_lost_its_pas
 }
 
 #[test]
-#[should_panic(expected = "an innocent protocol")]
-fn known_issue_a_weak_flood_takes_an_innocent_protocol_once_in_a_thousand_at_most_with_no_past() {
+fn a_weak_flood_takes_an_innocent_protocol_once_in_a_thousand_at_most_with_no_past() {
     let taken = [11, 12].map(|nth| cases(6)[nth].play(10_000..11_000).innocent_taken);
     assert!(taken[0] + taken[1] <= 2, "an innocent protocol was taken {taken:?} times");
 }

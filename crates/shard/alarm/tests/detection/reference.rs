@@ -7,8 +7,10 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use floodwall_model::Class::{Dns, Esp, Gre, Icmp, Ntp, Other, Syn, Tcp, Udp};
+use floodwall_model::chance::{seconds_to_prove, spans_ms};
 use floodwall_model::{Class, ClassSet, Level};
 use ipnet::IpNet;
+use itertools::iproduct;
 use rand::prelude::*;
 
 use crate::network::*;
@@ -91,7 +93,7 @@ fn left(network: &Network, target: IpNet, streams: &[Stream], rules: &BTreeMap<I
 
 /// Plays the network that `draw` makes of each seed, and gathers what `judge` finds wrong.
 fn check<T>(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64>,
     draw: impl Fn(&mut SmallRng) -> (Network, T),
     judge: impl Fn(&Network, T, &Outcome) -> Option<String>,
 ) {
@@ -256,35 +258,66 @@ fn floods_on_single_addresses_get_no_wider_rule_behind_caches_of_one_second() {
         ordinary.for_each(|it| it.router.cache = Cache::None);
         (network, count)
     };
-    check(seeds(), with_unseen_caches, only_hosts);
+    check(seeds().chain([190, 1650]), with_unseen_caches, only_hosts);
 }
 
-fn check_restarts(seeds: Range<u64>) {
-    let draw = |rng: &mut SmallRng| {
-        let ((mut network, mut routers), count) = (any_cached_network(rng), *[3, 10].choose(rng).unwrap());
-        routers.iter_mut().for_each(|router| router.cache = Cache::None);
-        flood_hosts(&mut network, &routers, count, *[2.05, 2.05, 3.0].choose(rng).unwrap(), 7000);
-        let from = ONSET + rng.random_range(-500..1400);
-        network.down =
-            (from..from + rng.random_range(40..700), rng.random_range(0..2) * rng.random_range(0..700));
-        (network, count)
-    };
-    check(seeds, draw, only_hosts);
+fn any_restart(rng: &mut SmallRng) -> (Network, u32) {
+    let ((mut network, mut routers), count) = (any_cached_network(rng), *[3, 10].choose(rng).unwrap());
+    routers.iter_mut().for_each(|router| router.cache = Cache::None);
+    flood_hosts(&mut network, &routers, count, *[2.05, 2.05, 3.0].choose(rng).unwrap(), 7000);
+    let from = ONSET + rng.random_range(-500..1400);
+    network.down =
+        (from..from + rng.random_range(40..700), rng.random_range(0..2) * rng.random_range(0..700));
+    (network, count)
 }
 
 #[test]
 fn floods_on_single_addresses_get_no_wider_rule_when_a_collector_restarts_as_they_begin() {
-    check_restarts(seeds());
-    check_restarts(1041..1042);
+    check((0..150).chain([1041]), any_restart, only_hosts);
 }
 
+/// The listed seeds lose so much to the restart that their hosts are not proved in time.
 #[test]
-#[should_panic(expected = "1 are wrong")]
-fn known_issue_slow_host_floods_that_lose_half_to_a_restart_get_no_wider_rule() {
-    check_restarts(1218..1219);
+fn after_a_restart_host_floods_get_their_subnet_only_at_a_deadline_that_the_other_collectors_routers_set() {
+    let seeds = seeds().map(|seed| seed + 150).chain([202, 224, 870, 1218, 1329, 1404, 1542, 2216]);
+    check(seeds, any_restart, |network, count, outcome| {
+        let (fault, subnet) = (only_hosts(network, count, outcome)?, net("10.0.17.0/24"));
+        let Some((at, ..)) = outcome.blocks.iter().find(|(_, target, _)| *target == subnet) else {
+            return Some(fault);
+        };
+        let mut floods = network.streams.clone();
+        floods.retain(|it| it.class == Udp);
+        let still = left(network, subnet, &floods, &outcome.rules_at(at - 1));
+        floods.retain(|it| it.router.collector == 0);
+        let is_owed = left(network, subnet, &floods, &BTreeMap::new()) > 2.0 && still > 1.0;
+        (!is_owed || !(2500..=DEADLINE_MS).contains(&(at - ONSET))).then_some(fault)
+    });
 }
 
-fn check_deadlines(seeds: Range<u64>) {
+/// Ten hosts are at their limit through one router, which is twice their subnet's. Whether a second router sent as much again
+/// while its collector was away cannot be known.
+#[test]
+fn host_floods_that_lose_half_to_a_restart_are_blocked_as_the_carpet_that_they_equal() {
+    let (victims, back) = (addresses("10.0.17.1", 10, 1), ONSET + 2000);
+    let network = |subnet: u64, second_from: i64| {
+        let row = row("10.0.0.0/16", [20, subnet, 1 << 20]);
+        let mut network = Network { down: (ONSET..back, 0), ..Network::new(row) };
+        network.send(PROMPT, &victims, Udp, 205.0, ONSET..END);
+        network.send(Router { collector: 1, ..PROMPT }, &victims, Udp, 200.0, second_from..END);
+        network
+    };
+    let [hosts, carpet] = [ONSET, back].map(|from| network(100, from));
+    let heard = |it: &Network| it.streams[1].samples().filter(|(_, ms)| *ms >= back).collect::<Vec<_>>();
+    assert_eq!(heard(&hosts), heard(&carpet));
+
+    let host_rules = network(1 << 20, back).play(END).rules_at(ONSET + 3000);
+    assert!(left(&carpet, net("10.0.17.0/24"), &carpet.streams, &host_rules) > 2.0, "they come too late");
+    for outcome in [hosts.play(END), carpet.play(END)] {
+        assert!(outcome.rules_at(ONSET + DEADLINE_MS).keys().eq([&net("10.0.17.0/24")]), "{outcome:?}");
+    }
+}
+
+fn check_deadlines(seeds: impl Iterator<Item = u64>) {
     let draw = |rng: &mut SmallRng| {
         let (mut network, routers) = any_cached_network(rng);
         let load = rng.random_range(0.9..if network.row.limits.host.pps > 20_000 { 1.3 } else { 2.0 });
@@ -308,12 +341,11 @@ fn a_subnet_at_twice_its_limit_is_stopped_in_time_whatever_its_hosts_loads_and_i
 }
 
 #[test]
-#[should_panic(expected = "1 are wrong")]
-fn known_issue_what_host_rules_leave_of_a_subnets_flood_is_stopped_in_time() {
-    check_deadlines(1364..1365);
+fn what_host_rules_leave_of_a_subnets_flood_is_stopped_in_time() {
+    check_deadlines([440, 1039, 1364, 1751, 1912].into_iter());
 }
 
-fn check_mixes(seeds: Range<u64>) {
+fn check_mixes(seeds: impl Iterator<Item = u64>) {
     let draw = |rng: &mut SmallRng| {
         let worth = *[100, 200, 1000].choose(rng).unwrap();
         let mut network = Network::new(row("10.0.0.0/16", [worth, worth, 1 << 20]));
@@ -355,7 +387,26 @@ fn any_mix_on_any_usual_traffic_is_stopped_in_time_by_classes_that_carry_it() {
 }
 
 #[test]
-#[should_panic(expected = "1 are wrong")]
-fn known_issue_what_a_first_rule_leaves_just_over_the_limit_is_stopped_in_time() {
-    check_mixes(1213..1214);
+fn what_a_first_rule_leaves_just_over_the_limit_is_stopped_in_time() {
+    check_mixes([593, 718, 871, 894, 1103, 1213, 3163].into_iter());
+}
+
+/// The first rule takes the flood's UDP, and leaves what it adds to the host's own TCP.
+#[test]
+fn what_a_flood_adds_to_the_usual_class_is_stopped_in_time_unless_chance_could_give_so_little() {
+    let loads = [1.02, 1.05, 1.1, 1.2, 1.5];
+    for case @ (worth, own, load, lag_ms) in
+        iproduct!([100, 145, 200, 1000], [0.5, 0.75, 0.89], loads, [0, 390])
+    {
+        let mut network = Network::new(row("10.0.0.0/16", [worth, 1 << 20, 1 << 20]));
+        let (host, worth) = (addresses("10.0.17.1", 1, 1), worth as f64);
+        let needed_ms = (1000.0 * seconds_to_prove(load, worth).unwrap()) as i64;
+        let proved_ms = spans_ms().find(|ms| *ms > needed_ms).unwrap();
+        let due = ONSET + if load >= 1.2 { DEADLINE_MS } else { DEADLINE_MS.max(lag_ms + proved_ms + 1000) };
+        network.send(PROMPT, &host, Tcp, own * worth, 0..due);
+        network.send(late(lag_ms), &host, Tcp, (load - own) * worth, ONSET..due);
+        network.send(PROMPT, &host, Udp, 2.0 * worth, ONSET..due);
+        let rules = network.play(due).rules_at(due);
+        assert!(rules[&host[0].into()].contains(Tcp), "{case:?}");
+    }
 }

@@ -22,8 +22,8 @@ use crate::detector::series::{Amount, Slice, units};
 const PLAIN: f64 = 10.5;
 /// The odds that are enough while the rule may leave the target over its limit.
 const LIKELY: f64 = 8.0;
-/// The same once a flood has lasted so many seconds, and cannot wait for more samples.
-const LASTING: (f64, f64) = (2.2, 5.0);
+/// The same once a flood has lasted so many seconds, after which a block is owed.
+const LASTING: (f64, f64) = (2.0, 5.0);
 /// The odds for which it is worth looking again.
 const POSSIBLE: f64 = -1.0;
 /// Sets are made of only so many of the most suspect classes at a time.
@@ -35,6 +35,8 @@ pub(crate) struct Taken {
     pub(crate) classes: ClassSet,
     /// One of them was taken only because some class had to be.
     pub(super) has_guess: bool,
+    /// One of them was taken on odds that are less than plain.
+    pub(super) has_doubt: bool,
     /// What they leave may be a flood.
     pub(super) may_leave_flood: bool,
     /// The classes that had begun to rise by the time of the proof, and still do. Each is taken once that is plain.
@@ -76,10 +78,13 @@ pub(super) fn take(
 
         let is_rising = |it: &Suspect| it.has_doubled && it.classes.without(may_rise).is_empty();
         let may_be_over = amount.plus_deviations(2.0).load(units) > seconds;
-        let enough = if seconds >= LASTING.0 && amount.load(units) > seconds { LASTING.1 } else { LIKELY };
-        let is_needed = must || (may_be_over && on_any >= enough);
+        let stays_over = seconds >= LASTING.0 && amount.load(units) > seconds;
+        let is_needed = must || (may_be_over && on_any >= if stays_over { LASTING.1 } else { LIKELY });
+        // Usual traffic wanders, which excuses a small rise only while the target stays under its limit.
+        let is_plain =
+            |it: &Suspect, odds: f64| (is_rising(it) && odds >= PLAIN) || (stays_over && it.rise >= PLAIN);
         let each = weighed.iter().zip(on_each);
-        let wanted = each.clone().filter(|(it, odds)| is_needed || (is_rising(it) && *odds >= PLAIN));
+        let wanted = each.clone().filter(|(it, odds)| is_needed || is_plain(it, *odds));
         let Some((next, odds)) = wanted.rev().max_by(|one, other| one.1.total_cmp(&other.1)) else {
             let rising = each.filter(|(it, odds)| is_rising(it) && *odds >= POSSIBLE);
             // A flood's first second has too few samples to clear a class again.
@@ -89,6 +94,7 @@ pub(super) fn take(
         };
         taken.classes = (taken.classes | next.classes).as_matched();
         taken.has_guess |= odds < LASTING.1;
+        taken.has_doubt |= odds < PLAIN;
     }
 }
 

@@ -57,6 +57,16 @@ impl History {
         past.iter().for_each(|(_, share)| known.add(past_from, share));
         known.into_shares().map(|(from, share)| Known { share, from }).collect()
     }
+
+    /// Whether breaks have left a flood with no past to be compared with.
+    pub(super) fn is_lost(&self, traffic: &[Known], onset: Slice) -> bool {
+        self.whole_from > onset - SECOND && !has_past(traffic, onset)
+    }
+}
+
+/// Whether any of some traffic is known for a second before a flood.
+pub(super) fn has_past(traffic: &[Known], onset: Slice) -> bool {
+    traffic.iter().any(|it| it.from <= onset - SECOND)
 }
 
 /// The export lags with which a target's records have kept arriving for a while, as a backlog's do not. A backfill goes by

@@ -21,10 +21,10 @@ pub(super) use self::rise::LEAST_RISE;
 use self::rise::flood_span;
 pub(super) use self::sight::{Heard, SILENT_MS, Sight, Unheard};
 pub(super) use self::width::{Level, Rest};
-use super::proof::Proof;
+use super::proof::{Proof, is_left};
 use super::series::{Piece, Share, Slice};
 
-/// No doubt is given up sooner than this many seconds after a proof, and doubt about classes lasts no longer.
+/// No doubt is given up sooner than this many seconds after a proof, and doubt about classes that have a past lasts no longer.
 const GRACE: f64 = 0.75;
 /// What has not arrived so many seconds after a flood's first record is waited for no more.
 const PATIENCE: f64 = 2.3;
@@ -82,21 +82,9 @@ pub(super) enum Decision<'a> {
 }
 
 pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> {
-    let classes = flood.matched.as_matched();
     let proof = match ground {
         Ground::Proved(proof) => proof,
-        Ground::Open(choice) => {
-            let known = flood.history.known(&flood.without_suspects(&choice.proof));
-            let end = known.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
-            let taken = take(
-                &known,
-                &(choice.onset..end),
-                &choice.proof.limit,
-                Taken { classes, ..choice.taken },
-                false,
-            );
-            return Decision::Match(Choice { taken, ..choice.clone() }, None);
-        }
+        Ground::Open(choice) => return Decision::Match(flood.widened(choice), None),
     };
     let rest = match flood.inner.is_empty() {
         true => None,
@@ -108,12 +96,38 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
     let (traffic, proof) = rest.as_ref().map_or((&flood.traffic, proof), |rest| (&rest.traffic, &rest.proof));
     let known = flood.history.known(traffic);
     let span = flood_span(&known, flood.matched, proof);
-    let taken = take(&known, &span, &proof.limit, Taken { classes, ..Taken::default() }, true);
-    if (taken.has_guess || taken.may_leave_flood)
-        && flood.waited < GRACE
-        && flood.sight.age_of(&traffic.pieces, &proof.flood) < DEADLINE
-    {
+    let taken = Taken { classes: flood.matched.as_matched(), ..Taken::default() };
+    let taken = take(&known, &span, &proof.limit, taken, true);
+    let age = |span| flood.sight.age_of(&traffic.pieces, span);
+    let is_early =
+        (taken.has_guess || taken.may_leave_flood) && flood.waited < GRACE && age(&proof.flood) < DEADLINE;
+    // With no past, only a class's own load can tell, and that needs all the samples for which there is time.
+    let is_blind = taken.has_doubt
+        && flood.history.is_lost(&known, span.start)
+        && flood.waited.max(age(&span)) < PATIENCE;
+    if is_early || is_blind {
         return Decision::Wait;
     }
     Decision::Match(Choice { proof: proof.clone(), onset: span.start, taken }, rest)
+}
+
+impl Flood<'_> {
+    /// An earlier choice, with the classes that later samples add to it.
+    fn widened(&self, choice: &Choice) -> Choice {
+        let (traffic, limit) = (self.without_suspects(&choice.proof), &choice.proof.limit);
+        let known = self.history.known(&traffic);
+        let end = known.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
+        let (span, taken) = (choice.onset..end, Taken { classes: self.matched.as_matched(), ..choice.taken });
+        let mut taken = take(&known, &span, limit, taken, false);
+        // That span understates a flood: late routers have yet to fill its end, and a class that is compared over whole
+        // seconds is averaged with the time before its start. Its whole seconds that have been reported do neither.
+        let left = traffic.pieces.iter().copied().filter(|it| is_left(&it.share, limit, taken.classes));
+        let reported = self.sight.reported(left, &span);
+        if !reported.is_empty() {
+            let more = take(&known, &reported, limit, taken, false);
+            taken.classes = more.classes;
+            taken.may_leave_flood |= more.may_leave_flood;
+        }
+        Choice { taken, ..choice.clone() }
+    }
 }

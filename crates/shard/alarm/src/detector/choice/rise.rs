@@ -7,7 +7,7 @@ use std::ops::Range;
 use floodwall_model::{Class, ClassLimit, ClassSet};
 use itertools::Itertools;
 
-use super::history::Known;
+use super::history::{Known, has_past};
 use crate::SECOND;
 use crate::detector::proof::{LENGTHS, Proof, evidence, is_left, seconds};
 use crate::detector::series::{Amount, Series, Share, Slice, units};
@@ -133,6 +133,9 @@ pub(super) struct Suspect {
     pub(super) classes: ClassSet,
     pub(super) amount: Amount,
     pub(super) has_doubled: bool,
+    /// The logarithm of how much likelier its whole seconds are if it has risen at all than if it is steady. It is zero
+    /// unless the class is busier than in any window before.
+    pub(super) rise: f64,
     /// The logarithm of how much likelier its samples are if it carries the flood than if it is usual.
     pub(super) weight: f64,
 }
@@ -143,7 +146,7 @@ pub(super) fn suspects(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLim
     for known in traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class())) {
         courses.entry(known.share.tag.needs()).or_default().add(known, flood);
     }
-    let has_past = traffic.iter().any(|it| it.from <= flood.start - SECOND);
+    let has_past = has_past(traffic, flood.start);
     let (units, seconds) = (units(limit.limit), seconds(flood.len() as Slice));
     let load = |amount: Amount| amount.load(units) / seconds;
     let samples = |amount: Amount| (amount.0[0].sum.powi(2) / amount.0[0].squares.max(1.0)).max(1e-9);
@@ -168,7 +171,8 @@ pub(super) fn suspects(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLim
         };
         let as_flood = how_hostile(classes) * (TAU / now).sqrt() * chance(before, known).min(1.0);
         let weight = rise + (as_flood / chance(now + before, seconds + known)).ln();
-        Suspect { classes, amount: it.all, has_doubled, weight }
+        let rise = if during > usual { course.whole.rise() } else { 0.0 };
+        Suspect { classes, amount: it.all, has_doubled, rise, weight }
     });
     let rank = |it: &Suspect| it.weight + load(it.amount).ln();
     suspects.sorted_by(|one, other| rank(other).total_cmp(&rank(one))).collect()

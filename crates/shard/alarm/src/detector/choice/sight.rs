@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use floodwall_wire::alarm::SLICE_MS;
+use itertools::Itertools;
 
 use super::PATIENCE;
 use crate::SECOND;
@@ -88,6 +89,21 @@ impl Sight {
         median.map_or(f64::MAX, |(age, _)| seconds(age))
     }
 
+    /// The whole seconds from a span's start that the routers of some pieces have all reported. One that has yet to report
+    /// the first is not waited for.
+    pub(super) fn reported<'a>(
+        &self,
+        pieces: impl Iterator<Item = &'a Piece>,
+        span: &Range<Slice>,
+    ) -> Range<Slice> {
+        let lags = pieces.map(|it| ((it.collector, it.source), it.lag.max(0))).into_grouping_map().min();
+        let ends = lags
+            .into_iter()
+            .map(|((collector, _), lag)| self.heard[usize::from(collector)].read as Slice - Slice::from(lag));
+        let end = ends.filter(|end| *end >= span.start + SECOND).fold(span.end, Slice::min);
+        span.start..end - (end - span.start) % SECOND
+    }
+
     pub(super) fn arrived(&self) -> View<'_> {
         View { sight: self, awaited: None }
     }
@@ -142,7 +158,7 @@ fn shown(delays: &[[f64; 2]]) -> Vec<f64> {
 /// For how many slices its router may hold traffic like a piece's, up to a second.
 fn held(Piece { share, .. }: &Piece) -> Slice {
     let flow = Slice::from(if share.length > share.slack { share.length } else { share.margin });
-    Slice::from(share.slack).max(if flow > 1 { FIRST_RECORD * flow } else { 0 }).min(SECOND)
+    Slice::from(share.slack).max(FIRST_RECORD * flow).min(SECOND)
 }
 
 impl View<'_> {

@@ -101,19 +101,20 @@ impl<'a> Flood<'a> {
 
     /// The slice up to which nothing can be suspect any longer, because a flood at twice the limit has run out of time.
     fn overdue_until(&self, whole: &Proof, rest: &Traffic<'_>, suspect: &[&Piece]) -> Option<Slice> {
-        // Its time runs from the first record of a suspect host, but not from before the flood's start could have arrived.
-        let hosts: HashSet<_> = suspect.iter().map(|piece| piece.host).collect();
-        let pieces =
-            rest.pieces.iter().chain(suspect).copied().filter(|it| hosts.contains(&it.host)).collect_vec();
-        let overdue = pieces.iter().filter(|piece| self.sight.waited(piece) >= DEADLINE);
-        let spare = ((self.sight.age_of(&pieces, &whole.flood) - DEADLINE) / seconds(1)) as Slice;
-        let latest =
-            overdue.map(|piece| piece.share.first()).max()?.min(whole.flood.start.saturating_add(spare));
         // Rules that have only just come must not put the deadline off. But one that came with time to spare shows that the
         // other floods are only unlucky.
         let proved = self.proved_inside.iter().filter(|(age, _)| *age <= DEADLINE);
         let are_slow = proved.clone().all(|(age, _)| *age <= 1.0);
         let slow = proved.filter(|_| are_slow).flat_map(|(_, pieces)| pieces);
+        // Its time runs from the first record of a host that is suspect or has just been proved, but not from before the
+        // flood's start could have arrived.
+        let hosts: HashSet<_> = suspect.iter().map(|piece| piece.host).collect();
+        let of_suspects = rest.pieces.iter().chain(suspect).filter(|it| hosts.contains(&it.host));
+        let pieces = of_suspects.chain(slow.clone()).copied().collect_vec();
+        let overdue = pieces.iter().filter(|piece| self.sight.waited(piece) >= DEADLINE);
+        let spare = ((self.sight.age_of(&pieces, &whole.flood) - DEADLINE) / seconds(1)) as Slice;
+        let latest =
+            overdue.map(|piece| piece.share.first()).max()?.min(whole.flood.start.saturating_add(spare));
         let shares = rest.pieces.iter().chain(suspect).chain(slow).map(|piece| piece.share);
         let shares = shares.filter(|share| is_left(share, &self.limits[0], self.matched)).collect_vec();
         let (series, (load, length, behind)) =
