@@ -264,3 +264,11 @@ fn a_weak_flood_takes_an_innocent_protocol_once_in_a_thousand_at_most_with_no_pa
     let taken = [11, 12].map(|nth| cases(6)[nth].play(10_000..11_000).innocent_taken);
     assert!(taken[0] + taken[1] <= 2, "an innocent protocol was taken {taken:?} times");
 }
+
+/// Since the restart, this is the same traffic as a flood of UDP on a server of TCP.
+#[test]
+#[should_panic(expected = "an innocent protocol")]
+fn known_issue_a_flood_under_the_limit_by_itself_takes_no_innocent_protocol_with_no_past() {
+    let case = Case { worth: 100, own: (Udp, 0.6), flood: (&[Tcp], 0.75), restarted: (6, 0) };
+    assert_eq!(case.play_paced(0..1, true).innocent_taken, 0, "an innocent protocol was taken");
+}
