@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_model::{Class, ClassSet, Protocol, Time};
-use floodwall_traffic::{Block, Pace, Sender, Truth, World, wall_clock};
+use floodwall_model::{Class, ClassSet, JsonMatch, Match, Protocol, Selector, Time};
+use floodwall_traffic::{Block, Matches, Pace, Sender, Truth, World, wall_clock};
 use ipnet::IpNet;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -21,20 +21,23 @@ const REPORT_EVERY_MS: i64 = 250;
 /// More would pass the limit on a request's size.
 const DROPS_AT_ONCE: usize = 10_000;
 
+/// A filter as an edge lists it.
 #[derive(Deserialize)]
-pub(crate) struct Filter {
-    pub(crate) rule_id: String,
-    pub(crate) target: IpNet,
+struct Listed {
+    rule_id: String,
+    target: IpNet,
     protocols: Vec<Protocol>,
     /// A protocol that has signatures here is matched only by them.
     #[serde(default)]
     signatures: Vec<Class>,
+    /// A build that lists none drops what the two fields above say.
+    matches: Option<Vec<JsonMatch>>,
     except: Vec<IpNet>,
-    pub(crate) installed_at: Time,
+    installed_at: Time,
 }
 
-impl Filter {
-    pub(crate) fn classes(&self) -> ClassSet {
+impl Listed {
+    fn classes(&self) -> ClassSet {
         let matches = |class: &Class| {
             let is_narrowed =
                 self.signatures.iter().any(|signature| signature.protocol() == class.protocol());
@@ -42,14 +45,33 @@ impl Filter {
         };
         Class::ALL.into_iter().filter(matches).collect()
     }
+
+    fn read(self) -> Result<Filter> {
+        let matches = match &self.matches {
+            Some(listed) => {
+                listed.iter().map(|it| Ok(Match::try_from(it)?.selector)).collect::<Result<_>>()?
+            }
+            None => Selector::for_classes(self.classes()).collect(),
+        };
+        let Self { rule_id, target, except, installed_at, .. } = self;
+        Ok(Filter { rule_id, target, matches, except, installed_at })
+    }
+}
+
+pub(crate) struct Filter {
+    pub(crate) rule_id: String,
+    pub(crate) target: IpNet,
+    pub(crate) matches: Matches,
+    except: Vec<IpNet>,
+    pub(crate) installed_at: Time,
 }
 
 pub(crate) fn filters(api: &Api, enforcer: &Node) -> Result<Vec<Filter>> {
     #[derive(Deserialize)]
     struct Answer {
-        filters: Vec<Filter>,
+        filters: Vec<Listed>,
     }
-    Ok(api.get::<Answer>(enforcer, "/api/v1/filters")?.filters)
+    api.get::<Answer>(enforcer, "/api/v1/filters")?.filters.into_iter().map(Listed::read).collect()
 }
 
 /// A filter's life at the edge that the routers obey, by our own clock.
@@ -58,7 +80,7 @@ pub struct Sighting {
     pub rule_id: String,
     pub target: IpNet,
     /// What it has matched: first from `installed_at`, and then from the end of each poll that showed a change.
-    pub matched: Vec<(Time, ClassSet)>,
+    pub matched: Vec<(Time, Matches)>,
     /// By the edge's own account.
     pub installed_at: Time,
     /// It appeared after this poll began, and before that one ended.
@@ -71,6 +93,7 @@ pub struct Traffic<'a> {
     api: &'a Api,
     enforcer: Option<&'a Node>,
     sender: Sender,
+    hides_drops: bool,
     sightings: BTreeMap<String, Sighting>,
     polled_at: Time,
     reported_at: Time,
@@ -100,12 +123,20 @@ impl<'a> Traffic<'a> {
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let sender = Sender::start(world, start, &routers, from, &addresses)
             .context("cannot open a router's socket")?;
-        let never = Time::default();
-        Ok(Self { api, enforcer, sender, sightings: BTreeMap::new(), polled_at: never, reported_at: never })
+        let (never, hides_drops) = (Time::default(), world.scenario().routers.hide_drops);
+        Ok(Self {
+            api,
+            enforcer,
+            sender,
+            hides_drops,
+            sightings: BTreeMap::new(),
+            polled_at: never,
+            reported_at: never,
+        })
     }
 
-    /// Waits a moment, and then exchanges filters and drops with the edge. Returns the filters that came
-    /// or went. While the edge does not answer, the routers keep its last filters.
+    /// Waits a moment, and then exchanges filters and drops with the edge. Returns the filters that came,
+    /// changed or went. While the edge does not answer, the routers keep its last filters.
     pub fn step(&mut self) -> Vec<Sighting> {
         std::thread::sleep(POLL_EVERY);
         self.exchange()
@@ -120,9 +151,15 @@ impl<'a> Traffic<'a> {
         }
         let began = wall_clock();
         let Ok(filters) = filters(self.api, enforcer) else { return Vec::new() };
-        self.sender.set_blocks(filters.iter().map(block).collect());
         let since = std::mem::replace(&mut self.polled_at, began);
-        self.note(&filters, since..wall_clock())
+        let changed = self.note(&filters, since..wall_clock());
+        let block = |Filter { rule_id, target, except, .. }| Block {
+            target,
+            except,
+            matched: self.sightings[&rule_id].matched.clone(),
+        };
+        self.sender.set_blocks(filters.into_iter().map(block).collect());
+        changed
     }
 
     pub fn is_finished(&self) -> bool {
@@ -136,7 +173,7 @@ impl<'a> Traffic<'a> {
     }
 
     fn report_drops(&self, enforcer: &Node) {
-        let drops = self.sender.take_drops().into_iter();
+        let drops = self.sender.take_drops().into_iter().filter(|_| !self.hides_drops);
         let drops: Vec<Value> = drops
             .map(|(target, dropped)| json!({"target": target, "packets": dropped.packets, "bytes": dropped.bytes}))
             .collect();
@@ -152,10 +189,9 @@ impl<'a> Traffic<'a> {
             filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
         for sighting in self.sightings.values_mut() {
             match listed.remove(&*sighting.rule_id) {
-                Some(filter)
-                    if sighting.matched.last().is_some_and(|(_, last)| *last != filter.classes()) =>
-                {
-                    sighting.matched.push((appeared.end, filter.classes()));
+                Some(filter) if sighting.matched.last().is_some_and(|(_, last)| *last != filter.matches) => {
+                    sighting.matched.push((appeared.end, filter.matches.clone()));
+                    changed.push(sighting.clone());
                 }
                 None if sighting.removed_at.is_none() => {
                     sighting.removed_at = Some(appeared.end);
@@ -168,7 +204,7 @@ impl<'a> Traffic<'a> {
             let sighting = Sighting {
                 rule_id: filter.rule_id.clone(),
                 target: filter.target,
-                matched: vec![(filter.installed_at, filter.classes())],
+                matched: vec![(filter.installed_at, filter.matches.clone())],
                 installed_at: filter.installed_at,
                 appeared: appeared.clone(),
                 removed_at: None,
@@ -180,7 +216,20 @@ impl<'a> Traffic<'a> {
     }
 }
 
-fn block(filter: &Filter) -> Block {
-    let Filter { target, installed_at, .. } = *filter;
-    Block { target, classes: filter.classes(), except: filter.except.clone(), installed_at }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_is_its_matches_or_without_them_its_protocols_and_signatures() {
+        let mut listed = json!({"rule_id": "r", "target": "10.0.0.1/32", "except": [], "installed_at": 0,
+                                "protocols": ["tcp", "udp"], "signatures": ["ntp"]});
+        let texts = |listed: &Value| {
+            let filter = Listed::deserialize(listed).unwrap().read().unwrap();
+            Vec::from_iter(filter.matches.iter().map(Selector::to_string))
+        };
+        assert_eq!(texts(&listed), ["tcp", "udp src-port 123"]);
+        listed["matches"] = json!([{"protocol": "tcp", "length": [40, 40]}]);
+        assert_eq!(texts(&listed), ["tcp length 40"]);
+    }
 }

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use floodwall_model::{ClassSet, Time};
-use floodwall_traffic::{Pace, Scenario, Truth};
+use floodwall_model::Time;
+use floodwall_traffic::{Matches, Pace, Scenario, Truth};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::usage::Usage;
 use crate::windows::Answer;
 
 /// Opens the file, and ends in the format's version.
-const MAGIC: &[u8] = b"floodwall recording 3\n";
+const MAGIC: &[u8] = b"floodwall recording 4\n";
 
 /// One rule, as the controllers and every edge gave it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,8 +28,8 @@ pub(crate) struct Rule {
     pub(crate) detected_at: Option<Time>,
     /// By the enforcer's position among those that were never faulted.
     pub(crate) installed_at: BTreeMap<u32, Time>,
-    /// What each of those enforcers last listed it as matching.
-    pub(crate) classes: BTreeMap<u32, ClassSet>,
+    /// The different things that those enforcers last listed it as matching.
+    pub(crate) matches: Vec<Matches>,
 }
 
 /// What the cluster said.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use floodwall_model::Time;
-use floodwall_traffic::{Pace, Scenario};
+use floodwall_traffic::{Pace, Scenario, Score};
 use ipnet::IpNet;
 use serde::Serialize;
 
@@ -60,6 +60,12 @@ impl FloodKind {
 #[derive(Debug, Serialize)]
 pub(crate) struct FloodOutcome {
     pub(crate) target: IpNet,
+    pub(crate) name: Option<String>,
+    /// The target's own traffic, if it has any.
+    pub(crate) service: Option<String>,
+    pub(crate) vectors: Vec<String>,
+    /// No match can tell it from that traffic.
+    pub(crate) imitates: bool,
     pub(crate) kind: FloodKind,
     pub(crate) times_limit: f64,
     pub(crate) worth: f64,
@@ -69,6 +75,58 @@ pub(crate) struct FloodOutcome {
     pub(crate) detect_ms: Option<i64>,
     /// When the last edge's filter stopped it.
     pub(crate) block_ms: Option<i64>,
+    /// What its filter did at the edge that the routers obey.
+    pub(crate) filter: Option<Score>,
+}
+
+/// The floods' filters together. Shares are means over the floods.
+#[derive(Debug, Serialize)]
+pub(crate) struct FilterScore {
+    /// Of victims that have traffic of their own, and whose floods do not imitate it.
+    pub(crate) collateral: Option<f64>,
+    pub(crate) collateral_of_mimics: Option<f64>,
+    pub(crate) dropped: Option<f64>,
+    /// The sum of each filter's most matches.
+    pub(crate) routes: usize,
+    pub(crate) changes: Option<Spread>,
+    /// For how long a flood that had been stopped got through again.
+    pub(crate) leak_ms: Option<Spread>,
+}
+
+impl FilterScore {
+    pub(crate) fn of(floods: &[FloodOutcome]) -> Self {
+        let scored = || floods.iter().filter_map(|flood| Some((flood, flood.filter.as_ref()?)));
+        let mean = |all: Vec<f64>| (!all.is_empty()).then(|| all.iter().sum::<f64>() / all.len() as f64);
+        let collateral = |imitates: bool| {
+            let victims = scored().filter(|(flood, _)| flood.service.is_some() && flood.imitates == imitates);
+            mean(victims.map(|(_, score)| score.collateral).collect())
+        };
+        let leaks = scored().flat_map(|(_, score)| &score.leaks).filter(|leak| leak.from_ms > 0);
+        Self {
+            collateral: collateral(false),
+            collateral_of_mimics: collateral(true),
+            dropped: mean(scored().filter_map(|(_, score)| score.dropped).collect()),
+            routes: scored().map(|(_, score)| score.matches).sum(),
+            changes: Spread::of(scored().map(|(_, score)| score.changes as f64)),
+            leak_ms: Spread::of(leaks.map(|leak| (leak.to_ms - leak.from_ms) as f64)),
+        }
+    }
+}
+
+impl Display for FilterScore {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Some(changes) = self.changes else { return Ok(()) };
+        write!(f, "filters: {} routes, changes {changes}", self.routes)?;
+        let shares = [
+            ("floods dropped", self.dropped),
+            ("collateral", self.collateral),
+            ("under mimics", self.collateral_of_mimics),
+        ];
+        for (name, share) in shares {
+            share.iter().try_for_each(|share| write!(f, ", {name} {:.1}%", 100.0 * share))?;
+        }
+        writeln!(f)
+    }
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -161,6 +219,7 @@ pub struct Report {
     /// For each record.
     pub(crate) lanes: Lanes,
     pub(crate) blocks: BlockScore,
+    pub(crate) filters: FilterScore,
     pub(crate) counts: CountScore,
     pub(crate) floods: Vec<FloodOutcome>,
     /// Every wrong answer.
@@ -193,6 +252,7 @@ impl Report {
         let others = [
             ("  near the fault", self.block_near_fault_ms),
             ("storm's victims", Spread::of(self.blocks.storm_ms.iter().map(|ms| *ms as f64))),
+            ("leak at a new vector", self.filters.leak_ms),
             ("time to detect", self.detect_ms),
             ("ideal detector", self.ideal_ms),
             ("lag behind ideal", self.lag_ms),
@@ -219,6 +279,7 @@ impl Report {
             self.blocks;
         write!(f, "floods: {blocked} blocked, {spared} rightly spared, {withdrawn} withdrawn; ")?;
         writeln!(f, "{missed} missed, {late} late, {false_blocks} false, {over_wide} over-wide")?;
+        self.filters.fmt(f)?;
         if self.blocks.storm_victims > 0 {
             writeln!(
                 f,

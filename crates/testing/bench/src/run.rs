@@ -265,7 +265,7 @@ impl BenchRun<'_> {
             acknowledged_at: None,
             detected_at: None,
             installed_at: BTreeMap::new(),
-            classes: BTreeMap::new(),
+            matches: Vec::new(),
         };
         let mut rules = BTreeMap::new();
         let mut due = self.start;
@@ -276,11 +276,13 @@ impl BenchRun<'_> {
             }
             let listings =
                 ask_each(enforcers, |enforcer| edges::filters(self.api, enforcer).unwrap_or_default());
+            let mut swept = BTreeSet::new();
             for (position, filters) in (0..).zip(listings) {
                 for filter in filters {
-                    let classes = filter.classes();
+                    let is_first = swept.insert(filter.rule_id.clone());
                     let rule = rules.entry(filter.rule_id).or_insert_with(|| fresh(filter.target));
-                    rule.classes.insert(position, classes);
+                    rule.matches.retain(|matches| !is_first && *matches != filter.matches);
+                    rule.matches.push(filter.matches);
                     rule.installed_at.entry(position).or_insert(filter.installed_at);
                 }
             }

@@ -12,7 +12,7 @@ use floodwall_model::{
 };
 use floodwall_rules::Rule;
 use floodwall_sketch::By;
-use floodwall_traffic::Truth;
+use floodwall_traffic::{Matches, Truth};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 
@@ -86,9 +86,16 @@ pub(crate) struct Matched {
     pub(crate) at: Time,
     pub(crate) enforcer: NodeName,
     pub(crate) target: IpNet,
-    pub(crate) classes: ClassSet,
+    pub(crate) now: Reach,
     /// What the same rule matched there a moment before, if the enforcer has not restarted since.
-    pub(crate) before: ClassSet,
+    pub(crate) before: Option<Reach>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Reach {
+    pub(crate) matches: Matches,
+    /// The classes whose floods it answers, wholly or by finer matches.
+    pub(crate) classes: ClassSet,
 }
 
 #[derive(Debug, Default)]

@@ -5,15 +5,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use floodwall_enforcer::InstalledFilter;
-use floodwall_model::{ClassSet, NodeName, Role, RuleId, Time, Volume};
-use floodwall_traffic::{Block, Flood, Generator, Truth, World};
+use floodwall_model::{Filter, NodeName, Role, RuleId, Time, Volume};
+use floodwall_traffic::{Block, Flood, Generator, Matches, Truth, World};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::STEP_MS;
 use crate::cluster::Cluster;
 use crate::fault::DatagramFaults;
-use crate::record::{Filters, Matched, Span};
+use crate::record::{Filters, Matched, Reach, Span};
 use crate::script::Script;
 
 /// The longest that a reordered datagram is held back.
@@ -26,7 +26,8 @@ struct Edge {
     generator: Generator,
     blocks: Vec<Block>,
     /// What each rule matched at the last step, if the enforcer was running.
-    matched: BTreeMap<RuleId, ClassSet>,
+    matched: BTreeMap<RuleId, (Arc<Filter>, Reach)>,
+    hides_drops: bool,
     truth: Truth,
 }
 
@@ -55,6 +56,7 @@ impl Routers {
                 generator,
                 blocks: Vec::new(),
                 matched: BTreeMap::new(),
+                hides_drops: traffic.scenario().routers.hide_drops,
                 truth: Truth::default(),
             }
         });
@@ -114,6 +116,10 @@ impl Routers {
     }
 }
 
+pub(crate) fn text_of(matches: &Matches) -> String {
+    Vec::from_iter(matches.iter().map(ToString::to_string)).join("; ")
+}
+
 impl Edge {
     /// Reports what was dropped, and takes over the enforcer's filters.
     fn follow_enforcer(&mut self, cluster: &Cluster, long_floods: &[(Span, Flood)]) {
@@ -124,27 +130,50 @@ impl Edge {
         let mut drops = self.generator.take_drops();
         for (span, flood) in long_floods {
             drops.remove(&flood.target);
-            if span.overlaps(Span::at(now)) && self.blocks.iter().any(|block| block.target == flood.target) {
-                drops.insert(flood.target, self.share_of_step(flood));
+            let block = self.blocks.iter().find(|block| block.target == flood.target);
+            if let Some((_, matches)) =
+                block.and_then(|block| block.matched.last()).filter(|_| span.overlaps(Span::at(now)))
+            {
+                drops.insert(
+                    flood.target,
+                    self.share_of_step(flood).times(flood.share_hit(matches, now.ms_since(span.from))),
+                );
             }
         }
         let installed = handle.map(|handle| {
-            handle.add_drops(drops);
+            if self.hides_drops {
+                handle.hide_drops()
+            } else {
+                _ = handle.add_drops(drops)
+            }
             handle.filters()
         });
-        if let Some(installed) = &installed {
-            self.install(installed, now);
-        }
-        let before = std::mem::take(&mut self.matched);
+        let mut earlier = std::mem::take(&mut self.matched);
         for InstalledFilter { filter, .. } in installed.iter().flatten() {
-            let (target, classes) = (filter.target, filter.touched().as_matched());
-            let before = before.get(&filter.rule_id).copied().unwrap_or_default();
-            if before != classes {
+            let (target, before) = (filter.target, earlier.remove(&filter.rule_id));
+            let reach = match &before {
+                Some((same, reach)) if same == filter => reach.clone(),
+                _ => Reach {
+                    matches: filter.matches().map(|it| it.selector).collect(),
+                    classes: filter.answered().as_matched(),
+                },
+            };
+            let before = before.map(|(_, reach)| reach);
+            if before.as_ref() != Some(&reach) {
                 let enforcer = self.enforcer.clone();
-                tracing::info!("{enforcer} matches {classes:?} of {target}");
-                cluster.log.lock().matches.push(Matched { at: now, enforcer, target, classes, before });
+                tracing::info!("{enforcer} matches \"{}\" of {target}", text_of(&reach.matches));
+                cluster.log.lock().matches.push(Matched {
+                    at: now,
+                    enforcer,
+                    target,
+                    now: reach.clone(),
+                    before,
+                });
             }
-            self.matched.insert(filter.rule_id.clone(), classes);
+            self.matched.insert(filter.rule_id.clone(), (filter.clone(), reach));
+        }
+        if installed.is_some() {
+            self.install(now);
         }
         let named = |held: InstalledFilter| (held.filter.target, held.filter.rule_id.clone());
         let filters: Filters = installed.map(|installed| installed.into_iter().map(named).collect());
@@ -164,18 +193,16 @@ impl Edge {
         Volume { packets, bytes: packets * 100 }
     }
 
-    fn install(&mut self, installed: &[InstalledFilter], now: Time) {
-        let block = |InstalledFilter { filter, .. }: &InstalledFilter| {
+    fn install(&mut self, now: Time) {
+        let block = |(filter, reach): &(Arc<Filter>, Reach)| {
             let old = self.blocks.iter().find(|old| old.target == filter.target);
-            let installed_at = old.map_or(now, |old| old.installed_at);
-            Block {
-                target: filter.target,
-                classes: filter.touched(),
-                except: filter.except.clone(),
-                installed_at,
+            let mut matched = old.map_or_else(Vec::new, |old| old.matched.clone());
+            if matched.last().is_none_or(|(_, last)| *last != reach.matches) {
+                matched.push((now, reach.matches.clone()));
             }
+            Block { target: filter.target, except: filter.except.clone(), matched }
         };
-        let blocks: Vec<_> = installed.iter().map(block).collect();
+        let blocks: Vec<_> = self.matched.values().map(block).collect();
         if blocks != self.blocks {
             self.generator.set_blocks(Arc::new(blocks.iter().cloned().collect()));
             self.blocks = blocks;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwall_fakes::{Conditions, member};
 use floodwall_model::routers::Router;
-use floodwall_model::{Class, Member, Place, Plan, Policy, Role, Row, ShardId, Time};
+use floodwall_model::{Member, Place, Plan, Policy, Role, Row, ShardId, Time};
 use floodwall_traffic::{
     Flood, FloodSpec, Format, NetworkSpec, Pacing, RouterSpec, Scenario, Shape, Stall, VectorUse, World,
 };
@@ -25,7 +25,7 @@ const ROUTERS_START_MS: i64 = 2000;
 const EXPORT_SECONDS: u32 = 1000;
 /// Traffic that must never be blocked, as a multiple of its limit.
 const INNOCENT: f64 = 0.75;
-const FIVE_PROTOCOLS: [Class; 5] = [Class::Udp, Class::Syn, Class::Icmp, Class::Gre, Class::Esp];
+const FIVE_PROTOCOLS: [&str; 5] = ["udp", "syn", "icmp", "gre", "esp"];
 
 /// Where a seed's troubles lie. Each has a range of seeds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -294,7 +294,7 @@ fn flood(rng: &mut StdRng, stormy_seconds: f64) -> FloodSpec {
     };
     let start = rng.random_range(7.0..(stormy_seconds - seconds).max(15.0));
     let seconds = seconds.min(stormy_seconds - start);
-    let vectors = pick(rng, &[&[Class::Udp][..], &[Class::Syn], &[Class::Ntp, Class::Icmp], &FIVE_PROTOCOLS]);
+    let vectors = pick(rng, &[&["udp"][..], &["syn"], &["ntp", "icmp"], &FIVE_PROTOCOLS]);
     FloodSpec {
         shape,
         times_limit,
@@ -302,7 +302,7 @@ fn flood(rng: &mut StdRng, stormy_seconds: f64) -> FloodSpec {
         seconds,
         pacing,
         own_most: if times_limit >= 2.0 { pick(rng, &[0.0, 0.2]) } else { 0.0 },
-        vectors: vectors.to_vec(),
+        vectors: vectors.iter().map(ToString::to_string).collect(),
         vector_use: if vectors.len() > 2 { VectorUse::Together } else { VectorUse::InTurn },
         routers: rng.random_bool(0.25).then_some(1),
         ..FloodSpec::default()

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
-use floodwall_model::{ClassSet, Time, Volume};
+use floodwall_model::{Protocol, Selector, Time, Volume};
 use floodwall_traffic::{Block, Generator, Scenario, World};
 
 fn main() {
@@ -17,9 +17,11 @@ fn main() {
     let mut generator = Generator::new(world.clone(), start, 0..100);
     let blocks = world.floods().iter().filter(|flood| !flood.is_innocent()).map(|flood| Block {
         target: flood.target,
-        classes: flood.vectors.iter().copied().collect::<ClassSet>().as_matched(),
         except: Vec::new(),
-        installed_at: start.plus_ms(flood.start_ms + 500),
+        matched: vec![(
+            start.plus_ms(flood.start_ms + 500),
+            Protocol::ALL.into_iter().filter(|it| flood.carries(*it)).map(Selector::whole).collect(),
+        )],
     });
     generator.set_blocks(Arc::new(blocks.collect()));
     let (mut digest, mut dropped) = (foldhash::fast::FixedState::default().build_hasher(), Volume::ZERO);

@@ -2,21 +2,24 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use floodwall_model::{ClassSet, Time};
+use floodwall_model::{Selector, Time};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
 
 use crate::packet::Packet;
 
+/// All that a filter drops at one moment.
+pub type Matches = Arc<[Selector]>;
+
 /// A filter at the edge.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub target: IpNet,
-    pub classes: ClassSet,
     pub except: Vec<IpNet>,
-    /// Packets from before this passed, however late their records are exported.
-    pub installed_at: Time,
+    /// What it has matched, each from its time on. A packet meets the matches of its own moment, however late it is exported.
+    pub matched: Vec<(Time, Matches)>,
 }
 
 /// Most packets are let through by one bit, that of their subnet, in a table of two to the power of this many.
@@ -70,8 +73,9 @@ impl Blocks {
         self.host_bits.iter().find_map(|host_bits| {
             let place = *self.by_network.get(&key(packet.dst, *host_bits))? as usize;
             let block = &self.all[place];
-            let drops = block.installed_at <= at
-                && block.classes.contains(packet.class)
+            let ((_, matches), headers) =
+                (block.matched.iter().rfind(|(since, _)| *since <= at)?, packet.headers());
+            let drops = matches.iter().any(|it| it.hits(&headers))
                 && !block.except.iter().any(|spared| spared.contains(&packet.dst));
             drops.then_some(place)
         })

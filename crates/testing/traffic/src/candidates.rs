@@ -24,12 +24,13 @@ impl Candidates {
             let is_due = flood.is_sampled_at_random()
                 && flood.start_ms < (second + 1) * 1000
                 && second * 1000 < flood.start_ms + flood.duration_ms;
-            let times_limit = if is_due { flood.times_limit / f64::from(flood.packets) } else { 0.0 };
-            for (origin, times) in
-                [(SampleOrigin::Flood(number), times_limit), (SampleOrigin::Victim(number), flood.own)]
-            {
-                if times > 0.0 {
-                    pps += times * flood.limit_pps as f64 / flood.routers.len() as f64;
+            let flood_pps = flood.times_limit / f64::from(flood.packets) * flood.limit_pps as f64;
+            for (origin, its_pps) in [
+                (SampleOrigin::Flood(number), if is_due { flood_pps } else { 0.0 }),
+                (SampleOrigin::Victim(number), flood.own_pps),
+            ] {
+                if its_pps > 0.0 {
+                    pps += its_pps / flood.routers.len() as f64;
                     sums.push((pps, origin));
                 }
             }

@@ -7,15 +7,17 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_model::{Class, ClassSet, Time};
+use floodwall_model::{Limit, Protocol, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::World;
-use crate::packet::{Packet, ordinary_share};
+use crate::catalog::MIMIC;
+use crate::mix::Mix;
+use crate::packet::Packet;
 use crate::random::Dice;
 use crate::sample::{Sample, SampleOrigin};
 use crate::scenario::{Pacing, Shape};
+use crate::{Matches, World};
 
 /// A randomly sampled flood is followed until it has had this many limits' worth of packets...
 const FOLLOWED_LIMITS: f64 = 4.0;
@@ -40,12 +42,24 @@ pub struct Flood {
     pub start_ms: i64,
     pub duration_ms: i64,
     pub pacing: Pacing,
-    /// With none, it is ordinary traffic.
-    pub vectors: Vec<Class>,
+    /// As the scenario gives them. With none, it is more of the target's own traffic.
+    pub vectors: Vec<String>,
     /// It has all its vectors at once, and not in turn.
     pub is_mix: bool,
+    /// How long each vector lasts, if they come in turn.
+    pub turn_ms: i64,
+    /// The target's own traffic, as the scenario gives it.
+    pub service_name: String,
+    /// What the scenario calls it.
+    pub name: Option<String>,
     /// The length of each flow record; zero for a record that is one sample.
     pub flow_ms: i64,
+    pub(crate) limit: Limit,
+    /// The packets of each vector, or with none those of the service.
+    pub(crate) mixes: Vec<Arc<Mix>>,
+    pub(crate) service: Arc<Mix>,
+    pub(crate) own_pps: f64,
+    pub(crate) answer: Option<Matches>,
     /// Sampled packets a millisecond, over all its routers.
     pub(crate) samples_per_ms: f64,
     /// The sampled packets in each record, if it is sampled at random.
@@ -79,17 +93,24 @@ impl Flood {
         load <= 0.75 || (is_smooth && load < 0.9) || (self.worth >= 150.0 && load <= 0.9)
     }
 
-    /// Whether a filter on these classes leaves less than the limit, `age_ms` into the flood.
-    pub fn is_stopped_by(&self, classes: ClassSet, age_ms: i64) -> bool {
-        let passing = ClassSet::ALL.without(classes);
-        let share = match self.vectors.len() {
-            0 => ordinary_share(passing),
-            all if self.is_mix => {
-                self.vectors.iter().filter(|class| passing.contains(**class)).count() as f64 / all as f64
-            }
-            _ => f64::from(passing.contains(self.vector_at(age_ms as f64 / self.duration_ms as f64))),
-        };
-        self.times_limit * share + self.own * ordinary_share(passing) < 1.0
+    /// Whether any of its packets have this protocol.
+    pub fn carries(&self, protocol: Protocol) -> bool {
+        self.mixes.iter().any(|mix| mix.has(protocol))
+    }
+
+    /// Whether it ever looks just like the target's own traffic.
+    pub fn imitates(&self) -> bool {
+        self.vectors.is_empty() || self.vectors.iter().any(|name| name == MIMIC)
+    }
+
+    /// The vectors that it has at an age, in equal shares.
+    #[inline]
+    pub(crate) fn playing(&self, age_ms: i64) -> &[Arc<Mix>] {
+        if self.is_mix || self.mixes.len() == 1 {
+            return &self.mixes;
+        }
+        let turn = age_ms.min(self.duration_ms - 1).max(0) / self.turn_ms;
+        std::slice::from_ref(&self.mixes[turn as usize % self.mixes.len()])
     }
 
     /// For how long from its start the truth keeps each of its records.
@@ -136,18 +157,21 @@ impl Flood {
             IpNet::V4(_) => address_in(self.target, u128::from(record) * 0x9e37_79b1),
             IpNet::V6(_) => self.random_address(noise),
         };
-        let records = self.samples_per_ms * self.duration_ms as f64 / f64::from(self.samples_per_record());
-        self.packet(dst, record as f64 / records, noise)
+        self.packet(
+            dst,
+            (record as f64 * f64::from(self.samples_per_record()) / self.samples_per_ms) as i64,
+            noise,
+        )
     }
 
     #[inline]
     pub(crate) fn sampled_packet(&self, age_ms: i64, noise: u64) -> Packet {
-        self.packet(self.random_address(noise), age_ms as f64 / self.duration_ms as f64, noise)
+        self.packet(self.random_address(noise), age_ms, noise)
     }
 
     #[inline]
-    pub(crate) fn ordinary_packet(&self, noise: u64) -> Packet {
-        Packet::ordinary(self.random_address(noise), noise)
+    pub(crate) fn own_packet(&self, noise: u64) -> Packet {
+        self.service.draw(self.random_address(noise), noise)
     }
 
     #[inline]
@@ -155,19 +179,11 @@ impl Flood {
         address_in(self.target, (u128::from(noise) * 0x9e37_79b9_7f4a_7c15) >> 32)
     }
 
-    /// `progress` is the share of the flood that has passed.
     #[inline]
-    fn packet(&self, dst: IpAddr, progress: f64, noise: u64) -> Packet {
-        if self.vectors.is_empty() {
-            return Packet::ordinary(dst, noise);
-        }
-        let place = if self.is_mix { f64::from(noise as u16) / 65536.0 } else { progress };
-        Packet::attack(dst, self.vector_at(place), noise)
-    }
-
-    #[inline]
-    fn vector_at(&self, place: f64) -> Class {
-        self.vectors[((place * self.vectors.len() as f64) as usize).min(self.vectors.len() - 1)]
+    fn packet(&self, dst: IpAddr, age_ms: i64, noise: u64) -> Packet {
+        // The low byte decides, since no field of a packet depends on it.
+        let (playing, choice) = (self.playing(age_ms), usize::from((noise as u16).swap_bytes()));
+        playing[choice * playing.len() / 65_536].draw(dst, noise)
     }
 }
 

@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 
 use floodwall_model::Count;
 
-use crate::packet::FRAME_OVERHEAD;
 use crate::random::Dice;
 use crate::sample::Sample;
 use crate::scenario::Format;
@@ -25,7 +24,7 @@ impl Profile {
     /// What a record adds to a window.
     #[inline]
     pub(crate) fn count(&self, sample: &Sample) -> Count {
-        let size = sample.packet.size + if self.format == Format::Sflow { FRAME_OVERHEAD } else { 0 };
+        let size = if self.format == Format::Sflow { sample.packet.frame_len() } else { sample.packet.size };
         let packets = u64::from(sample.packets) * u64::from(self.sampling);
         Count { records: 1, packets, bytes: packets * u64::from(size) }
     }

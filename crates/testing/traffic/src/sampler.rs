@@ -13,7 +13,6 @@ use rand_distr::{Distribution, Poisson};
 
 use crate::World;
 use crate::candidates::Candidates;
-use crate::packet::Packet;
 use crate::sample::{Sample, SampleOrigin};
 use crate::scenario::Format;
 
@@ -84,7 +83,7 @@ impl Sampler {
             let (origin, packet, packets, end) = if let Some(host) = self.hosts.pop_if(|_| is_background) {
                 let has_several = extra_packets > 0 && (shape >> 32) & 3 == 0;
                 let packets = if has_several { 2 + scaled((shape >> 48) as u16, extra_packets) } else { 1 };
-                (SampleOrigin::Background, Packet::ordinary(host, noise), packets, background_end)
+                (SampleOrigin::Background, world.ordinary.draw(host, noise), packets, background_end)
             } else {
                 match second.candidates.pick(choice as u32) {
                     origin @ SampleOrigin::Flood(number) => {
@@ -100,7 +99,7 @@ impl Sampler {
                         continue;
                     }
                     origin @ SampleOrigin::Victim(number) => {
-                        (origin, world.floods()[number as usize].ordinary_packet(noise), 1, now)
+                        (origin, world.floods()[number as usize].own_packet(noise), 1, now)
                     }
                     SampleOrigin::Background => unreachable!("the background is no candidate"),
                 }

@@ -1,8 +1,9 @@
 //! The scenario file: what to simulate. Every setting has a default, and together they make a small load.
 
-use floodwall_model::Class;
 use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
+
+use crate::catalog::ORDINARY;
 
 /// Why a scenario cannot be played.
 #[derive(Debug, thiserror::Error)]
@@ -87,6 +88,8 @@ pub struct NetworkSpec {
     pub limit_records: u32,
     /// Hosts' limits in packets a second, in place of `limit_records`. Customers take them in turn.
     pub host_pps: Vec<u64>,
+    /// The limits in packets are a hundred times as high, so that those in bits bind.
+    pub limits_in_bits: bool,
     /// The share of customers with a part of their IPv4 prefix in another customer's row.
     pub nested_share: f64,
     /// The share of all records that goes to one broadband customer's /11.
@@ -104,6 +107,7 @@ impl Default for NetworkSpec {
             zipf: 1.0,
             limit_records: 100,
             host_pps: Vec::new(),
+            limits_in_bits: false,
             nested_share: 0.0,
             broadband_share: 0.0,
             scattered: false,
@@ -159,6 +163,8 @@ pub struct RouterSpec {
     pub dual_export: bool,
     /// Routers sample before they filter, so blocked traffic is still exported.
     pub export_dropped: bool,
+    /// Routers do not tell the enforcer what they drop.
+    pub hide_drops: bool,
 }
 
 impl Default for RouterSpec {
@@ -182,6 +188,7 @@ impl Default for RouterSpec {
             loss_share: 0.0,
             dual_export: false,
             export_dropped: false,
+            hide_drops: false,
         }
     }
 }
@@ -224,7 +231,7 @@ pub enum Pacing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VectorUse {
-    /// Its time is divided equally among them.
+    /// It has one after another.
     InTurn,
     /// It is an equal mix of them throughout.
     Together,
@@ -244,22 +251,31 @@ pub struct FloodSpec {
     pub times_limit: f64,
     /// Its share of `routers.records_per_second`, in place of `times_limit`.
     pub record_share: Option<f64>,
-    /// The target has ordinary traffic throughout, at a random share of its limit up to this.
+    /// The target has traffic of its own throughout, at a random share of its limit between these two.
+    pub own_least: f64,
     pub own_most: f64,
+    /// That traffic is one of these, chosen at random. Each is a name or is written out, as scenarios/README.md says.
+    pub services: Vec<String>,
     pub start: f64,
     /// Each flood starts at a random moment in this long after `start`.
     pub start_within: f64,
     pub seconds: f64,
     pub pacing: Pacing,
-    /// With none, it is ordinary traffic of all protocols and sizes.
-    pub vectors: Vec<Class>,
+    /// Each is a name or is written out. With none, it is more of the target's own traffic.
+    pub vectors: Vec<String>,
     pub vector_use: VectorUse,
+    /// How long each vector lasts if they come in turn, round and round. By default they share the flood's time.
+    pub turn_seconds: Option<f64>,
     /// How many routers carry it; by default, all that can.
     pub routers: Option<u32>,
     /// Each router reports it as one flow record every so many seconds; zero is a record for each sample.
     pub flow_seconds: u32,
     /// The sampled packets in each record, if it is sampled at random. sFlow can carry only one.
     pub packets: u32,
+    /// What results call it.
+    pub name: Option<String>,
+    /// Matches that stop it and spare what can be spared. With them, its filter must meet the goals for a pair.
+    pub answer: Vec<String>,
 }
 
 impl Default for FloodSpec {
@@ -270,16 +286,21 @@ impl Default for FloodSpec {
             target: None,
             times_limit: 2.0,
             record_share: None,
+            own_least: 0.0,
             own_most: 0.0,
+            services: vec![ORDINARY.to_owned()],
             start: 8.0,
             start_within: 0.0,
             seconds: 5.0,
             pacing: Pacing::Random,
-            vectors: vec![Class::Udp],
+            vectors: vec!["udp".to_owned()],
             vector_use: VectorUse::InTurn,
+            turn_seconds: None,
             routers: None,
             flow_seconds: 0,
             packets: 1,
+            name: None,
+            answer: Vec::new(),
         }
     }
 }
@@ -370,6 +391,15 @@ impl Scenario {
             require(
                 share(flood.own_most) && flood.record_share.is_none_or(|it| it > 0.0 && share(it)),
                 "flood: own_most must be 0 to 1, and record_share above 0 and at most 1",
+            )?;
+            require(
+                (0.0..=flood.own_most).contains(&flood.own_least),
+                "flood.own_least must be 0 to own_most",
+            )?;
+            require(!flood.services.is_empty(), "flood.services is empty")?;
+            require(
+                flood.turn_seconds.is_none_or(|it| it >= 0.1 && time(it)),
+                "flood.turn_seconds must be 0.1 to 10 million",
             )?;
             require(flood.target.is_none() || flood.count == 1, "a flood with a target must have count 1")?;
             require(flood.flow_seconds <= 120, "flood.flow_seconds must be at most 120")?;

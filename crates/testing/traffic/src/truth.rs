@@ -144,7 +144,7 @@ impl Truth {
         let touches = |(first, last): (Epoch, Epoch)| (first..=last).contains(&epoch);
         let runs = self.runs.iter().filter(|run| touches(windows_of(run.start, run.end)));
         replay(world, self.played.iter(), runs, during, |sample, count| {
-            let protocol = sample.packet.class.protocol();
+            let protocol = sample.packet.protocol;
             if only.is_none_or(|only| only == protocol) && touches(windows_of(sample.start, sample.end)) {
                 let bounds = Bounds::of(count, sample.start, sample.end, epoch);
                 *tally.hosts.entry(sample.packet.dst).or_default() += bounds;

@@ -1,6 +1,6 @@
 //! A scenario, expanded. Every process that is given the same scenario builds the same world.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -9,13 +9,15 @@ use floodwall_model::{Customers, Epoch, Limits};
 use ipnet::IpNet;
 
 use crate::borrowed;
+use crate::casting::floods;
+use crate::catalog::{Catalog, ORDINARY};
 use crate::flood::Flood;
+use crate::mix::Mix;
 use crate::network::{Background, Network, Rates};
-use crate::packet::{MAX_SIZE, Packet};
 use crate::profile::Profile;
 use crate::random::Dice;
 use crate::sampler::SLOT_MS;
-use crate::scenario::{FloodSpec, Format, Pacing, Scenario, ScenarioError, Shape, VectorUse, require};
+use crate::scenario::{FloodSpec, Format, Scenario, ScenarioError, Shape, require};
 use crate::sizing::Sizing;
 
 /// Where `floods_included` holds, the rate is the mean from this second on, when the routers are known.
@@ -24,6 +26,8 @@ const STEADY_FROM_MS: i64 = 6000;
 pub struct World {
     scenario: Scenario,
     background: Background,
+    /// The background's packets.
+    pub(crate) ordinary: Arc<Mix>,
     customers: Customers,
     floods: Vec<Flood>,
     /// Each flood's [`Flood::followed_ms`].
@@ -51,10 +55,21 @@ impl World {
             Network::new(spec, Sizing::new(&scenario.routers, &routers), host_pps, dice.fork(2))?;
         let ipv6_share = spec.ipv6_share.min(ipv6_capable_share(&routers));
         let targets = aim(&scenario, |shape, dice| network.pick_target(shape, dice.unit(0) < ipv6_share))?;
+        let customers_at = |rates| {
+            let mut rows = network.rows(rates);
+            for Limits { host, subnet, prefix, .. } in
+                rows.iter_mut().map(|row| &mut row.limits).filter(|_| spec.limits_in_bits)
+            {
+                [host, subnet, prefix]
+                    .into_iter()
+                    .for_each(|limit| limit.pps = limit.pps.saturating_mul(100));
+            }
+            Customers::from(rows)
+        };
         let all = scenario.routers.records_per_second as f64;
         let mut rate = all;
         if scenario.routers.floods_included {
-            let floods = floods(&scenario, &targets, &network.rows(Rates::default()).into(), &routers)?;
+            let floods = floods(&scenario, &targets, &customers_at(Rates::default()), &routers)?;
             let included = floods.iter().filter(|flood| flood.shape != Shape::Storm);
             rate -= included.map(|flood| mean_records_per_second(flood, &scenario)).sum::<f64>();
             require(rate >= 0.0, "the floods alone are more than routers.records_per_second")?;
@@ -63,7 +78,7 @@ impl World {
         let broadband = if network.background.broadband.is_some() { all * spec.broadband_share } else { 0.0 };
         require(broadband <= rate - v6, "network.broadband_share is more than the IPv4 background")?;
         let rates = Rates { v4: rate - v6 - broadband, v6, broadband };
-        let customers = Customers::from(network.rows(rates));
+        let customers = customers_at(rates);
         Self::assemble(scenario, network.background, rates, customers, routers, &targets)
     }
 
@@ -102,6 +117,7 @@ impl World {
             followed_ms: floods.iter().map(Flood::followed_ms).collect(),
             scenario,
             background,
+            ordinary: Catalog::default().service(ORDINARY)?,
             customers,
             floods,
             routers,
@@ -225,7 +241,7 @@ fn ipv6_capable_share(routers: &[Profile]) -> f64 {
 }
 
 /// Each flood's group, and its own randomness.
-fn each_flood(scenario: &Scenario) -> impl Iterator<Item = (&FloodSpec, Dice)> {
+pub(crate) fn each_flood(scenario: &Scenario) -> impl Iterator<Item = (&FloodSpec, Dice)> {
     let dice = Dice::new(scenario.seed).fork(3);
     let specs = scenario.floods.iter().flat_map(|spec| std::iter::repeat_n(spec, spec.count as usize));
     specs.zip((0..).map(move |number| dice.fork(number)))
@@ -244,7 +260,7 @@ fn aim(
 }
 
 /// The mean over some routers of a function of the sampling rate.
-fn mean<'a>(routers: impl ExactSizeIterator<Item = &'a Profile>, of: impl Fn(f64) -> f64) -> f64 {
+pub(crate) fn mean<'a>(routers: impl ExactSizeIterator<Item = &'a Profile>, of: impl Fn(f64) -> f64) -> f64 {
     let count = routers.len() as f64;
     routers.map(|router| of(f64::from(router.sampling))).sum::<f64>() / count
 }
@@ -254,87 +270,8 @@ fn mean_records_per_second(flood: &Flood, scenario: &Scenario) -> f64 {
     let end_ms = i64::from(scenario.seconds) * 1000;
     let playing_ms = end_ms.min(flood.start_ms + flood.duration_ms) - flood.start_ms.max(STEADY_FROM_MS);
     let playing_share = playing_ms.max(0) as f64 / (end_ms - STEADY_FROM_MS).max(1) as f64;
-    flood.samples_per_ms * 1000.0 * (playing_share / f64::from(flood.packets) + flood.own / flood.times_limit)
-}
-
-/// The floods, in the order in which they start.
-fn floods(
-    scenario: &Scenario,
-    targets: &[IpNet],
-    customers: &Customers,
-    routers: &[Profile],
-) -> Result<Vec<Flood>, ScenarioError> {
-    // Floods that have the same routers share one list of them.
-    let mut lists = BTreeMap::new();
-    let floods = each_flood(scenario).zip(targets).map(|((spec, dice), target)| {
-        let key = (target.addr().is_ipv4(), spec.flow_seconds, spec.packets, spec.routers);
-        let carriers = lists.entry(key).or_insert_with(|| carriers(spec, *target, routers)).clone();
-        flood(scenario, spec, *target, customers, routers, carriers, dice)
-    });
-    let mut floods = floods.collect::<Result<Vec<_>, _>>()?;
-    floods.sort_by_key(|flood| flood.start_ms);
-    Ok(floods)
-}
-
-fn carriers(spec: &FloodSpec, target: IpNet, routers: &[Profile]) -> Arc<[u32]> {
-    let can_carry = |router: &u32| match routers[*router as usize].format {
-        Format::V5 => target.addr().is_ipv4(),
-        Format::Sflow => spec.flow_seconds == 0 && spec.packets == 1,
-        Format::V9 | Format::Ipfix => true,
-    };
-    let most = spec.routers.map_or(usize::MAX, |count| count as usize);
-    (0..routers.len() as u32).filter(can_carry).take(most).collect()
-}
-
-fn flood(
-    scenario: &Scenario,
-    spec: &FloodSpec,
-    target: IpNet,
-    customers: &Customers,
-    routers: &[Profile],
-    carriers: Arc<[u32]>,
-    dice: Dice,
-) -> Result<Flood, ScenarioError> {
-    let Some(row) = customers.covering(target) else {
-        return Err(ScenarioError::Invalid(format!("flood.target {target} is no customer's")));
-    };
-    require(!carriers.is_empty(), "a flood has no router: v5 cannot carry IPv6, nor sFlow long flows")?;
-    let mut vectors = spec.vectors.clone();
-    if spec.vector_use == VectorUse::One {
-        dice.fork(4).shuffle(&mut vectors);
-        vectors.truncate(1);
-    }
-    let limit = customers.row(row).limit(target);
-    let largest = vectors.iter().map(|class| Packet::attack_size(*class)).max().unwrap_or(MAX_SIZE);
-    let limit_pps = limit.pps.min(limit.bps / 8 / u64::from(largest)).max(1);
-    let mean = |of: fn(f64) -> f64| mean(carriers.iter().map(|router| &routers[*router as usize]), of);
-    // A randomly sampled flood has equal traffic at each of its routers, and a paced one equal samples.
-    let (samples_a_packet, sampling_of_traffic) = if spec.pacing == Pacing::Random && spec.flow_seconds == 0 {
-        (mean(f64::recip), mean(|sampling| sampling))
-    } else {
-        (1.0 / mean(|sampling| sampling), mean(|sampling| sampling * sampling) / mean(|sampling| sampling))
-    };
-    let samples_a_limit = limit_pps as f64 * samples_a_packet;
-    let records = spec.record_share.map(|share| share * scenario.routers.records_per_second as f64);
-    let times_limit = records.map_or(spec.times_limit, |records| (records / samples_a_limit).max(0.01));
-    let samples_per_ms = samples_a_limit * times_limit / 1000.0;
-    require(samples_per_ms <= 1e5, "a flood is over 100 million records a second: is its limit off?")?;
-    Ok(Flood {
-        target,
-        shape: spec.shape,
-        limit_pps,
-        times_limit,
-        own: spec.own_most * (1.0 - dice.fork(5).unit(0)),
-        worth: limit_pps as f64 / sampling_of_traffic,
-        start_ms: ((spec.start + spec.start_within * dice.fork(3).unit(0)) * 1000.0) as i64,
-        duration_ms: (spec.seconds * 1000.0) as i64,
-        pacing: spec.pacing,
-        is_mix: spec.vector_use == VectorUse::Together,
-        vectors,
-        flow_ms: i64::from(spec.flow_seconds) * 1000,
-        samples_per_ms,
-        packets: spec.packets,
-        routers: carriers,
-        dice,
-    })
+    flood.samples_per_ms
+        * 1000.0
+        * (playing_share / f64::from(flood.packets)
+            + flood.own_pps / flood.limit_pps as f64 / flood.times_limit)
 }

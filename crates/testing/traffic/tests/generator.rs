@@ -5,8 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use floodwall_flow::{Datagram, Decoder, FlowTimes, Record};
-use floodwall_model::{Class, ClassSet, Count, Customers, Level, Time, Volume};
-use floodwall_traffic::{Block, Generator, Scenario, Shape, Truth, World};
+use floodwall_model::{Count, Customers, Level, Time, Volume};
+use floodwall_traffic::{Block, Generator, Leak, Matches, Scenario, Shape, Truth, World};
 use ipnet::IpNet;
 
 /// The start of an audited window.
@@ -15,6 +15,10 @@ const TICK_MS: i64 = 4;
 
 fn world(text: &str) -> Arc<World> {
     Arc::new(World::new(Scenario::parse(text).unwrap()).unwrap())
+}
+
+fn matches(text: &str) -> Matches {
+    text.split(';').map(|it| it.parse().unwrap()).collect()
 }
 
 struct Received {
@@ -179,8 +183,11 @@ fn a_block_drops_only_what_it_matches_and_the_truth_leaves_that_out() {
     );
     let target = world.floods()[0].target;
     let spared = target.subnets(25).unwrap().next().unwrap();
-    let classes: ClassSet = [Class::Ntp].into_iter().collect();
-    let block = Block { target, classes, except: vec![spared], installed_at: START.plus_ms(2000) };
+    let block = Block {
+        target,
+        except: vec![spared],
+        matched: vec![(START.plus_ms(2000), matches("udp src-port 123"))],
+    };
     let played = play(&world, 0..16, vec![block]);
     let received = receive(&world, &played);
     // The flood is 1,000 records a second. Half of its second second is matched and not spared.
@@ -196,6 +203,56 @@ fn a_block_drops_only_what_it_matches_and_the_truth_leaves_that_out() {
         .map(|(_, truth)| truth.low.records)
         .sum();
     assert!(surely.abs_diff(450) < 10, "{surely}");
+}
+
+#[test]
+fn in_every_format_a_match_drops_the_share_that_its_score_says_and_only_from_its_own_time() {
+    for format in ["v5", "v9", "ipfix", "sflow"] {
+        let world = world(&format!(
+            "seconds = 8
+            network = {{ ipv6_share = 0, limit_records = 2000 }}
+            routers = {{ count = 2, records_per_second = 0, formats = ['{format}'], export_lag_ms = 2000 }}
+            flood = [{{ start = 0, seconds = 8, own_least = 1, own_most = 1, services = ['game'], vectors = ['any_port'] }}]"
+        ));
+        let (flood, narrow) = (&world.floods()[0], matches("udp length 200-1500; udp dst-port 0-7776"));
+        let matched = vec![(START, matches("gre")), (START.plus_ms(4000), narrow.clone())];
+        let played = play(&world, 0..2, vec![Block { target: flood.target, except: vec![], matched }]);
+        let score = flood.score(&[(0, &narrow)], 8000);
+        let due = 4.0 * 2_000_000.0 * (2.0 * score.dropped.unwrap() + score.collateral);
+        assert!((played.drops[&flood.target].packets as f64 / due - 1.0).abs() < 0.03, "{format}: {score:?}");
+        let received = receive(&world, &played);
+        let players = received.iter().filter(|it| it.record.dst_port == 7777).count();
+        assert!(players.abs_diff(14_000) < 700, "{format}: {players}");
+    }
+}
+
+#[test]
+fn a_score_tells_a_leak_that_the_flood_began_from_one_that_the_filter_did() {
+    let world = world(
+        "[[flood]]
+        seconds = 10
+        own_least = 0.5
+        own_most = 0.5
+        services = ['3 udp length 100-199; tcp flags syn']
+        vectors = ['udp length 100', 'icmp']",
+    );
+    let filters = ["udp length 100-109", "udp length 100-109; icmp", "tcp"].map(matches);
+    let score =
+        world.floods()[0].score(&[(500, &filters[0]), (5400, &filters[1]), (9000, &filters[2])], 60_000);
+    let leak = |from_ms, to_ms, is_relapse| Leak { from_ms, to_ms, is_relapse };
+    assert_eq!(score.leaks, [leak(0, 500, false), leak(5000, 5400, false), leak(9000, 10_000, true)]);
+    let shares = [score.collateral, score.openings, score.dropped.unwrap()];
+    let due = [(8.5 * 0.075 + 0.25) / 9.5, 1.0 / 9.5, 5.0 / 6.0];
+    assert!(shares.iter().zip(due).all(|(share, due)| (share - due).abs() < 1e-9), "{score:?}");
+    assert_eq!((score.matches, score.entries, score.changes), (2, 4, 3));
+}
+
+#[test]
+fn under_a_limit_in_bits_only_the_bits_that_pass_count() {
+    let world =
+        world("network.limits_in_bits = true\n[[flood]]\nvectors = ['9 udp length 100; udp length 1500']");
+    let stops = |text| world.floods()[0].is_stopped_by(&matches(text), 0);
+    assert_eq!([stops("udp length 100"), stops("udp length 1500")], [false, true]);
 }
 
 #[test]
@@ -310,8 +367,8 @@ fn the_carrier_has_its_rate_its_hot_victim_and_its_broadband_share() {
 #[test]
 fn records_that_a_filter_drops_at_random_are_left_out_of_the_replay() {
     let world = world("seconds = 4\n[[flood]]\nstart = 1\nown_most = 0.5");
-    let (target, classes) = (world.floods()[0].target, ClassSet::from(Class::Udp));
-    let played = play(&world, 0..16, vec![Block { target, classes, except: vec![], installed_at: START }]);
+    let (target, matched) = (world.floods()[0].target, vec![(START, matches("udp"))]);
+    let played = play(&world, 0..16, vec![Block { target, except: vec![], matched }]);
     let tally = played.truth.tally(&world, START.epoch() + 2, None);
     assert!(played.drops[&target].packets > 500_000 && tally.hosts[&target.addr()].high.records < 60);
     assert!(played.truth.course(0).is_none());
@@ -323,6 +380,8 @@ fn a_bad_scenario_is_refused_with_its_cause() {
         ("secnds = 3", "unknown field `secnds`"),
         ("[routers]\nloss_share = nan", "loss_share"),
         ("[routers]\nsources = '127.0.0.0/30'", "fewer addresses"),
+        ("[[flood]]\nvectors = ['udp lenght 9']", "lenght"),
+        ("[[flood]]\nservices = ['0 udp']", "weight"),
         ("[[flood]]\ncount = 201", "more host floods"),
         ("[[flood]]\ntarget = '192.0.2.0/24'", "no customer's"),
         ("[routers]\nformats = ['v5']\n[[flood]]\nshape = 'spray'", "v5 cannot carry IPv6"),

@@ -3,14 +3,14 @@
 //! What a flood deserves is read from the truth as well as the scenario. One at twice the limit is owed a
 //! block within three seconds of its onset, and any other within three seconds of when an ideal detector
 //! would have proved it. None may be blocked before its records pass 0.9 times the limit, and innocent
-//! traffic never.
+//! traffic never. A flood is blocked once a filter's matches leave less than the limit, and must stay so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use floodwall_model::chance::ENOUGH_WORTH;
-use floodwall_model::{ClassSet, Time};
-use floodwall_traffic::{Flood, Shape, Truth, World};
+use floodwall_model::{Fingerprint, Selector, Time};
+use floodwall_traffic::{Flood, Leak, Score, Shape, Truth, World};
 use ipnet::IpNet;
 
 use crate::recording::{Observations, Rule};
@@ -31,7 +31,10 @@ pub(super) fn judge(
     outages: &[Outage],
     wrong: &mut Vec<String>,
 ) -> (Vec<FloodOutcome>, BlockScore) {
-    let mut judge = Judge { truth, seen, outages, start, score: BlockScore::default(), wrong };
+    let sightings = seen.sightings.iter().map(|sighting| (&*sighting.rule_id, sighting)).collect();
+    let end = start.plus_ms(i64::from(world.scenario().seconds) * 1000);
+    let mut judge =
+        Judge { truth, seen, outages, start, sightings, end, score: BlockScore::default(), wrong };
     let mut rules = BTreeMap::<IpNet, Vec<(&str, &Rule)>>::new();
     seen.rules.iter().for_each(|(id, rule)| rules.entry(rule.target).or_default().push((id, rule)));
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
@@ -115,7 +118,11 @@ struct Judge<'a> {
     truth: &'a Truth,
     seen: &'a Observations,
     outages: &'a [Outage],
+    /// By rule.
+    sightings: BTreeMap<&'a str, &'a Sighting>,
     start: Time,
+    /// When the routers stopped.
+    end: Time,
     score: BlockScore,
     wrong: &'a mut Vec<String>,
 }
@@ -139,15 +146,14 @@ impl Judge<'_> {
             self.wrong
                 .push(format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"));
         }
-        let carries = |protocol| {
-            floods.iter().any(|flood| {
-                flood.vectors.is_empty() || flood.vectors.iter().any(|class| class.protocol() == protocol)
-            })
-        };
-        let mut protocols = matched.iter().flat_map(|(_, classes)| classes.protocols());
+        let carries = |protocol| floods.iter().any(|flood| flood.carries(protocol));
+        let mut protocols = matched.iter().flat_map(|(_, matches)| matches.iter().map(|it| it.protocol));
         if let Some(idle) = protocols.find(|protocol| !floods.is_empty() && !carries(*protocol)) {
             self.score.over_wide += 1;
             self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
+        }
+        if matched.iter().any(|(_, matches)| matches.len() > Fingerprint::MOST_SELECTORS) {
+            self.wrong.push(format!("the block of {target} has too many matches"));
         }
         let Some(removed_at) = removed_at else { return };
         // A filter that is not acknowledged in time is meant to go, but its flood then gets through.
@@ -176,16 +182,19 @@ impl Judge<'_> {
             rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
         };
         let took_ms = match rules {
-            [(_, rule)] if everywhere(rule) => rule.installed_at.values().max().map(|at| at.ms_since(onset)),
+            [(id, rule)] if everywhere(rule) => {
+                let installed = rule.installed_at.values().max().zip(self.widening_ms(flood, id, rule));
+                installed.map(|(at, widening_ms)| at.ms_since(onset) + widening_ms)
+            }
             _ => None,
         };
         self.score.storm_ms.extend(took_ms);
         match took_ms {
             Some(..=BLOCK_WITHIN_MS) => {}
             Some(ms) => self.wrong.push(format!("the storm's flood on {target} was blocked after {ms} ms")),
-            None => {
-                self.wrong.push(format!("the storm's flood on {target} did not get one rule at every edge"))
-            }
+            None => self
+                .wrong
+                .push(format!("the storm's flood on {target} was not stopped by one rule at every edge")),
         }
     }
 
@@ -205,14 +214,35 @@ impl Judge<'_> {
     ///
     /// Only one edge is polled. A widening is taken to reach the others as the installation did.
     fn widening_ms(&self, flood: &Flood, id: &str, rule: &Rule) -> Option<i64> {
-        let sighting = self.seen.sightings.iter().find(|sighting| sighting.rule_id == id)?;
-        let stops = |classes: ClassSet, at: Time| {
-            [0, at.ms_since(self.start) - flood.start_ms]
-                .into_iter()
-                .any(|age| flood.is_stopped_by(classes, age))
-        };
-        let (at, _) = sighting.matched.iter().find(|(at, classes)| stops(*classes, *at))?;
-        rule.classes.values().all(|classes| stops(*classes, *at)).then(|| at.ms_since(sighting.installed_at))
+        let sighting = self.sightings.get(id)?;
+        let age_at = |at: Time| at.ms_since(self.start) - flood.start_ms;
+        let stops =
+            |matches: &[Selector], ages: &[i64]| ages.iter().any(|age| flood.is_stopped_by(matches, *age));
+        let (at, _) = sighting.matched.iter().find(|(at, matches)| stops(matches, &[0, age_at(*at)]))?;
+        // The other edges are seen only now and then, when a flood that changes may have had any of its vectors.
+        let turns = (0..flood.vectors.len().max(1) as i64).map(|turn| turn * flood.turn_ms);
+        let ages: Vec<i64> = turns.filter(|age| *age <= age_at(self.end)).collect();
+        rule.matches.iter().all(|matches| stops(matches, &ages)).then(|| at.ms_since(sighting.installed_at))
+    }
+
+    /// Scores the polled edge's filter, and checks that a flood which it had stopped stayed stopped.
+    fn filter(&mut self, flood: &Flood, id: &str, is_owed: bool) -> Option<Score> {
+        let (sighting, began) = (self.sightings.get(id)?, self.start.plus_ms(flood.start_ms));
+        let history = Vec::from_iter(sighting.matched.iter().map(|(at, it)| (at.ms_since(began), &**it)));
+        let score = flood.score(&history, self.end.ms_since(began));
+        let name = flood.name.clone().unwrap_or_else(|| flood.target.to_string());
+        for Leak { from_ms, to_ms, is_relapse } in score.leaks.iter().filter(|leak| leak.from_ms > 0) {
+            let is_excused = || self.outages.iter().any(|outage| outage.touches(began.plus_ms(*to_ms)));
+            if *is_relapse {
+                self.wrong
+                    .push(format!("a new filter let the flood on {name} through for {} ms", to_ms - from_ms));
+            } else if is_owed && to_ms - from_ms > BLOCK_WITHIN_MS && !is_excused() {
+                self.wrong
+                    .push(format!("the flood on {name} changed, and got through for {} ms", to_ms - from_ms));
+            }
+        }
+        self.wrong.extend(flood.misses(&score).iter().map(|miss| format!("the filter for {name} {miss}")));
+        Some(score)
     }
 
     /// Judges the first flood on a target by that target's first rule. `None` if it was never played.
@@ -222,6 +252,7 @@ impl Judge<'_> {
         let owed_from = owed_from(flood, onset, proved);
         let due = owed_from.map_or(Time(i64::MAX), |from| from.plus_ms(BLOCK_WITHIN_MS));
         let widening_ms = rule.and_then(|(id, rule)| self.widening_ms(flood, id, rule));
+        let filter = rule.and_then(|(id, _)| self.filter(flood, id, owed_from == Some(onset)));
         let rule = rule.map(|(_, rule)| rule);
         let everywhere = rule.filter(|rule| {
             rule.acknowledged_at.is_some() && rule.installed_at.len() == self.seen.enforcers.len()
@@ -268,6 +299,11 @@ impl Judge<'_> {
         let since_onset = |at: Time| at.ms_since(onset);
         Some(FloodOutcome {
             target,
+            name: flood.name.clone(),
+            service: (flood.own > 0.0).then(|| flood.service_name.clone()),
+            vectors: flood.vectors.clone(),
+            imitates: flood.imitates(),
+            filter,
             kind: kind_of(flood),
             times_limit: flood.times_limit,
             worth: flood.worth,

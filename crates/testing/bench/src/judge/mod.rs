@@ -13,7 +13,7 @@ use floodwall_model::{Epoch, Role, Time};
 use floodwall_traffic::{Bounds, World};
 
 use crate::recording::Observations;
-use crate::report::{Cost, FloodKind, Report, RoleCost, Spread};
+use crate::report::{Cost, FilterScore, FloodKind, Report, RoleCost, Spread};
 use crate::usage::Usage;
 use crate::windows::Question;
 use crate::{Outage, Recording};
@@ -75,6 +75,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         counts_ms: took_ms(true),
         cost,
         lanes: seen.lanes.a_record(records),
+        filters: FilterScore::of(&floods),
         blocks,
         counts,
         floods,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Class, ClassSet, Time};
-use floodwall_traffic::{Generator, Pace, Scenario, World};
+use floodwall_model::Time;
+use floodwall_traffic::{Generator, Matches, Pace, Scenario, World};
 use ipnet::IpNet;
 
 use super::judge;
@@ -16,20 +16,29 @@ const SCENARIO: &str = "
     seconds = 13
     routers.records_per_second = 5000
     flood = [
-        { start = 7, pacing = 'even' },
+        { start = 7, pacing = 'even', own_least = 0.001, own_most = 0.001, services = ['udp length 500-599'] },
         { start = 8, times_limit = 0.8, pacing = 'even' },
         { start = 8, times_limit = 0.7, vectors = [] },
         { start = 9, shape = 'storm', count = 12 },
     ]";
 
+fn matches(text: &str) -> Matches {
+    text.split(';').map(|it| it.parse().unwrap()).collect()
+}
+
 fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
     let rule_id = format!("rule-{}", seen.rules.len());
     let installed_at = [(0, at), (1, at.plus_ms(7))].into();
-    let udp = ClassSet::from(Class::Udp).as_matched();
-    let classes = [(0, udp), (1, udp)].into();
+    let udp = matches("udp");
     seen.rules.insert(
         rule_id.clone(),
-        Rule { target, acknowledged_at: Some(at), detected_at: Some(at), installed_at, classes },
+        Rule {
+            target,
+            acknowledged_at: Some(at),
+            detected_at: Some(at),
+            installed_at,
+            matches: vec![udp.clone()],
+        },
     );
     let (matched, appeared) = (vec![(at, udp)], at.plus_ms(-50)..at.plus_ms(50));
     seen.sightings.push(Sighting { rule_id, target, matched, installed_at: at, appeared, removed_at: None });
@@ -101,14 +110,25 @@ fn a_faultless_cluster_passes_and_is_timed_by_its_slowest_edge() {
 
 #[test]
 fn a_flood_is_blocked_only_once_the_filter_stops_it() {
-    let narrow = ClassSet::from(Class::Ntp);
+    let narrow = || matches("udp src-port 123; udp length 0-511; udp src-port 50000-65535");
     let widened = judged(|seen, _| {
         let matched = &mut seen.sightings[0].matched;
-        *matched = vec![(matched[0].0, narrow), (START.plus_ms(8000), matched[0].1)];
+        *matched = vec![(matched[0].0, narrow()), (START.plus_ms(8000), matches("udp length 512"))];
     });
     assert_eq!((widened.passed(), widened.floods[0].block_ms), (true, Some(1007)));
-    assert_caught("never stopped", |seen, _| seen.sightings[0].matched[0].1 = narrow);
-    assert_caught("never stopped", |seen, _| _ = first_rule(seen).classes.insert(1, narrow));
+    assert_caught("never stopped", |seen, _| seen.sightings[0].matched[0].1 = narrow());
+    assert_caught("never stopped", |seen, _| first_rule(seen).matches.push(narrow()));
+    assert_caught("through for 2000 ms", |seen, _| {
+        seen.sightings[0].matched.push((START.plus_ms(10_000), narrow()))
+    });
+}
+
+#[test]
+fn the_result_has_the_collateral_the_routes_and_the_changes() {
+    let report =
+        judged(|seen, _| seen.sightings[0].matched[0].1 = matches("udp length 512; udp length 590-600"));
+    let line = "filters: 2 routes, changes 1 / 1 / 1 (1), floods dropped 100.0%, collateral 11.0%\n";
+    assert!(report.to_string().contains(line), "{report}");
 }
 
 #[test]
@@ -134,7 +154,9 @@ fn a_false_premature_or_doubled_block_fails() {
 #[test]
 fn a_block_of_too_many_addresses_or_protocols_fails() {
     assert_caught("wider", |seen, world| add_rule(seen, world.floods()[0].target.supernet().unwrap(), START));
-    assert_caught("matches tcp", |seen, _| seen.sightings[0].matched.push((START, ClassSet::ALL)));
+    assert_caught("matches tcp", |seen, _| {
+        seen.sightings[0].matched.push((START, matches("udp; tcp length 40")))
+    });
 }
 
 #[test]

@@ -4,14 +4,15 @@
 //! rule has exactly its flood's target is F3, and that repeated data blocks nothing is F4.
 
 use floodwall_model::chance::{ENOUGH_WORTH, seconds_to_prove};
-use floodwall_model::{ClassSet, NodeName, Plan, Role, Time};
+use floodwall_model::{Fingerprint, NodeName, Plan, Role, Selector, Time};
 use floodwall_traffic::{Course, Flood};
 
 use crate::Outcome;
 use crate::clients::spare_targets;
 use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
-use crate::record::{Record, Span, seconds};
+use crate::record::{Matched, Record, Span, seconds};
+use crate::routers::text_of;
 use crate::script::Script;
 
 const BLOCK_MS: i64 = 3000;
@@ -80,15 +81,29 @@ fn nothing_innocent_is_blocked(script: &Script, record: &Record, outcome: &mut O
 }
 
 fn filters_fit_their_floods(script: &Script, record: &Record, outcome: &mut Outcome) {
-    for matched in &record.matches {
-        let about = || format!("{matched:?} at {}", seconds(matched.at));
-        let has_narrowed = !matched.before.without(matched.classes).is_empty();
-        outcome.require("P1: a filter never narrows by itself", !has_narrowed, about);
-        let Some(flood) = script.flood_on(matched.target).filter(|flood| !flood.vectors.is_empty()) else {
-            continue;
+    for Matched { at, enforcer, target, now, before } in &record.matches {
+        let about = || {
+            let (before, now) = (before.as_ref().map(|it| text_of(&it.matches)), text_of(&now.matches));
+            format!("{target} went from {before:?} to {now:?} at {enforcer} at {}", seconds(*at))
         };
-        let carries = |protocol| flood.vectors.iter().any(|class| class.protocol() == protocol);
-        let fits = matched.classes.protocols().all(carries);
+        let has_narrowed = before.as_ref().is_some_and(|it| !it.classes.without(now.classes).is_empty());
+        outcome.require(
+            "P1: the classes that a filter answers never narrow by themselves",
+            !has_narrowed,
+            about,
+        );
+        let Some(flood) = script.flood_on(*target) else { continue };
+        outcome.require(
+            "P1: a filter has at most eight matches",
+            now.matches.len() <= Fingerprint::MOST_SELECTORS,
+            about,
+        );
+        let span = script.span_of(flood);
+        let stops = |matches| flood.is_stopped_by(matches, at.ms_since(span.from));
+        if *at < span.to && before.as_ref().is_some_and(|it| stops(&it.matches)) {
+            outcome.require("P1: new matches never let a stopped flood through", stops(&now.matches), about);
+        }
+        let fits = now.matches.iter().all(|it| flood.carries(it.protocol));
         outcome.require("P1: a filter matches only protocols that carry its flood", fits, about);
     }
 }
@@ -250,14 +265,14 @@ impl Case<'_> {
     /// or as it is when the filter comes.
     fn is_stopped(&self, check: &'static str, span: Span, age_ms: i64, outcome: &mut Outcome) {
         let Self { script, record, flood, .. } = *self;
-        let stops = |classes: ClassSet, at: Time| {
+        let stops = |matches: &[Selector], at: Time| {
             let then_ms = at.ms_since(script.span_of(flood).from).max(age_ms);
-            flood.is_stopped_by(classes, age_ms) || flood.is_stopped_by(classes, then_ms)
+            flood.is_stopped_by(matches, age_ms) || flood.is_stopped_by(matches, then_ms)
         };
         for enforcer in record.edges.keys().filter(|name| record.is_in_touch(name, span)) {
             let mut matches =
                 record.matches.iter().filter(|it| it.enforcer == *enforcer && it.target == flood.target);
-            let first = matches.find(|matched| stops(matched.classes, matched.at));
+            let first = matches.find(|matched| stops(&matched.now.matches, matched.at));
             outcome.require(check, first.is_some_and(|matched| matched.at <= span.to), || {
                 let at = first.map(|matched| seconds(matched.at));
                 format!("{} was due at {enforcer} from {span}, and was stopped at {at:?}", flood.target)

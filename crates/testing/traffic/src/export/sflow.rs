@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use floodwall_model::{Protocol, Time};
 
 use super::{Boot, DATAGRAM_MAX, Encoder, INPUT_INTERFACE, OUTPUT_INTERFACE, Record, put};
-use crate::packet::{CHECKSUM_LEN, ETHERNET_LEN, FRAME_OVERHEAD, Packet};
+use crate::packet::{CHECKSUM_LEN, Packet};
 use crate::profile::Profile;
 
 const CAPTURE_MAX: u16 = 128;
@@ -64,8 +64,10 @@ fn put_headers(out: &mut Vec<u8>, packet: &Packet) {
             }
         }
     }
-    match packet.class.protocol() {
-        Protocol::Tcp => put!(out, packet.ports(), [0; 8], [0x50, packet.tcp_flags(), 0xff, 0xff]),
+    match packet.protocol {
+        Protocol::Tcp if offset == 0 => {
+            put!(out, packet.ports(), [0; 8], [0x50, packet.tcp_flags, 0xff, 0xff])
+        }
         Protocol::Udp if offset == 0 => put!(out, packet.ports(), payload_len),
         _ => {}
     }
@@ -74,7 +76,7 @@ fn put_headers(out: &mut Vec<u8>, packet: &Packet) {
 impl Encoder for Sflow {
     fn try_add(&mut self, record: &Record<'_>) -> bool {
         let packet = record.packet;
-        let captured = CAPTURE_MAX.min(ETHERNET_LEN + packet.size);
+        let captured = CAPTURE_MAX.min(packet.frame_len() - CHECKSUM_LEN);
         let len = SAMPLE_FIXED_LEN + usize::from(captured).next_multiple_of(4);
         let end = self.samples.len() + len;
         if self.waiting > 0 && (HEADER_LEN + end > DATAGRAM_MAX || record.end != self.sampled_at) {
@@ -87,7 +89,7 @@ impl Encoder for Sflow {
         let out = &mut self.samples;
         put_words(out, &[1, len - 8, self.samples_taken, INPUT_INTERFACE, self.sampling, pool, drops]);
         put_words(out, &[INPUT_INTERFACE, OUTPUT_INTERFACE, 1]);
-        let frame_len = packet.size + FRAME_OVERHEAD;
+        let frame_len = packet.frame_len();
         put_words(out, &[1, len - 48, 1, frame_len.into(), CHECKSUM_LEN.into(), captured.into()]);
         put_headers(out, packet);
         out.resize(end, 0);

@@ -101,7 +101,7 @@ impl Encoder for Templated {
             IpAddr::V4(dst) => put!(out, packet.src_v4(), dst.octets()),
             IpAddr::V6(dst) => put!(out, packet.src_v6(), dst.octets()),
         }
-        put!(out, packet.ports(), [packet.ip_protocol(), packet.tcp_flags(), 0, 0]);
+        put!(out, packet.ports(), [packet.ip_protocol(), packet.tcp_flags, 0, 0]);
         put!(out, packet.fragment_offset().to_be_bytes());
         put!(out, INPUT_INTERFACE.to_be_bytes(), OUTPUT_INTERFACE.to_be_bytes());
         put!(out, record.bytes().to_be_bytes(), record.samples.to_be_bytes());

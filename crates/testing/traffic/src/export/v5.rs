@@ -35,7 +35,7 @@ impl Encoder for V5 {
         put!(out, (INPUT_INTERFACE << 16 | OUTPUT_INTERFACE).to_be_bytes());
         put!(out, record.samples.to_be_bytes(), record.bytes().to_be_bytes());
         put!(out, self.boot.uptime(record.start), self.boot.uptime(record.end), packet.ports());
-        put!(out, [0, packet.tcp_flags(), packet.ip_protocol(), 0], [0; 8]);
+        put!(out, [0, packet.tcp_flags, packet.ip_protocol(), 0], [0; 8]);
         true
     }
 
