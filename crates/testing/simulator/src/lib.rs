@@ -15,6 +15,8 @@ mod fault;
 mod nemesis;
 #[cfg(test)]
 mod old_folders;
+#[cfg(test)]
+mod pairs;
 mod record;
 #[cfg(test)]
 mod restarts;
@@ -38,6 +40,7 @@ use self::cluster::Cluster;
 use self::nemesis::Nemesis;
 use self::record::Record;
 use self::routers::Routers;
+pub use self::script::FIRST_SERVICE;
 use self::script::{Climate, Script};
 pub use self::siege::FIRST_SIEGE;
 
@@ -55,7 +58,7 @@ pub struct Outcome {
 
 /// Plays one seed and judges it. A panic in any node is passed on.
 pub fn run(seed: u64) -> Outcome {
-    if seed >= FIRST_SIEGE { siege::run(seed) } else { run_with(seed, |_, _| {}) }
+    if (FIRST_SIEGE..FIRST_SERVICE).contains(&seed) { siege::run(seed) } else { run_with(seed, |_, _| {}) }
 }
 
 /// The same, with two of a shard's replicas down for a while. The drawn faults do that only when two crashes happen to meet.

@@ -347,7 +347,7 @@ impl Nemesis {
 /// When faults begin, the last one first.
 fn moments(script: &Script, rng: &mut StdRng) -> Vec<Time> {
     let stormy = script.routers_start.plus_ms(3000).0..script.calm.plus_ms(-LAST_FAULT_MS).0;
-    let count = if matches!(script.climate, Climate::Mixed | Climate::Pieces) {
+    let count = if matches!(script.climate, Climate::Mixed | Climate::Pieces | Climate::Services) {
         pick(rng, &[0, 1, 3, 6, 12, 24])
     } else {
         24

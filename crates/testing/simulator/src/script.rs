@@ -27,6 +27,9 @@ const EXPORT_SECONDS: u32 = 1000;
 const INNOCENT: f64 = 0.75;
 const FIVE_PROTOCOLS: [&str; 5] = ["udp", "syn", "icmp", "gre", "esp"];
 
+/// From this seed on, victims run services.
+pub const FIRST_SERVICE: u64 = 5_000_000_000;
+
 /// Where a seed's troubles lie. Each has a range of seeds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Climate {
@@ -37,6 +40,8 @@ pub(crate) enum Climate {
     RoughExport,
     /// Rows are cut into pieces on several shards, and moves of rows take the place of plain reloads.
     Pieces,
+    /// As mixed, but victims run services, at which their floods aim.
+    Services,
 }
 
 impl Climate {
@@ -45,6 +50,7 @@ impl Climate {
             0 => Self::Mixed,
             1 => Self::Storm,
             2 => Self::RoughExport,
+            _ if seed >= FIRST_SERVICE => Self::Services,
             _ => Self::Pieces,
         }
     }
@@ -162,11 +168,22 @@ impl fmt::Display for Script {
         let names: Vec<_> = self.plan.members.iter().map(|member| &*member.name).collect();
         writeln!(f, "{}\n{:?}\n{:?}", names.join(" "), self.network, self.traffic.scenario().routers)?;
         for flood in self.traffic.floods() {
-            let Flood { target, times_limit, limit_pps, vectors, flow_ms, pacing, worth, own, .. } = flood;
+            let Flood {
+                target,
+                times_limit,
+                limit_pps,
+                vectors,
+                flow_ms,
+                pacing,
+                worth,
+                own,
+                service_name,
+                ..
+            } = flood;
             let span = self.span_of(flood);
             writeln!(
                 f,
-                "{span}: {target} at {times_limit} x {limit_pps} (worth {worth:.0}) beside {own:.2}, {pacing:?}, {vectors:?}, {} routers, flows of {flow_ms} ms",
+                "{span}: {target} at {times_limit} x {limit_pps} (worth {worth:.0}) beside {own:.2} of {service_name}, {pacing:?}, {vectors:?}, {} routers, flows of {flow_ms} ms",
                 flood.routers().len()
             )?;
         }
@@ -236,6 +253,12 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
     let start = rng.random_range(10.0..stormy_seconds - 5.0);
     let stall = Stall { start, seconds: 3.0, routers: rng.random_range(1..=count) };
     let mut floods: Vec<_> = (0..rng.random_range(3..9)).map(|_| flood(rng, stormy_seconds)).collect();
+    if climate == Climate::Services {
+        floods
+            .iter_mut()
+            .filter(|flood| flood.times_limit >= 2.0)
+            .for_each(|flood| aim_at_a_service(flood, rng));
+    }
     if rng.random_bool(rarely) {
         let flow_seconds = pick(rng, &[3, 10]);
         floods.extend([INNOCENT, 2.0].map(|times_limit| FloodSpec {
@@ -264,6 +287,19 @@ fn scenario(rng: &mut StdRng, climate: Climate, collectors: u32, stormy_seconds:
             false => rng.random_bool(0.2).then_some(stall).into_iter().collect(),
         },
     }
+}
+
+fn aim_at_a_service(flood: &mut FloodSpec, rng: &mut StdRng) {
+    let mut vectors =
+        ["one_length", "any_length", "any_port", "botnet", "mimic", "ntp", "syn"].map(String::from);
+    vectors.shuffle(rng);
+    (flood.vector_use, flood.vectors) = match rng.random_range(0..4) {
+        0 => (VectorUse::Together, vectors[..3].to_vec()),
+        1 => (VectorUse::InTurn, vectors[..2].to_vec()),
+        _ => (VectorUse::InTurn, vectors[..1].to_vec()),
+    };
+    flood.services = ["web", "quic", "game", "dns", "voip", "broadband"].map(String::from).into();
+    (flood.own_least, flood.own_most) = (0.1, 0.4);
 }
 
 /// At most one in every ten seconds.

@@ -394,7 +394,8 @@ fn a_bad_scenario_is_refused_with_its_cause() {
 #[test]
 fn every_shipped_scenario_makes_a_world() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios")).unwrap();
-    let scenarios = files.map(|file| file.unwrap().path()).filter(|path| !path.ends_with("README.md"));
+    let scenarios =
+        files.map(|file| file.unwrap().path()).filter(|path| path.is_file() && !path.ends_with("README.md"));
     let floods = scenarios.map(|path| world(&std::fs::read_to_string(path).unwrap()).floods().len());
     assert!(floods.min().unwrap() > 0);
 }

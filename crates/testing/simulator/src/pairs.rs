@@ -1,0 +1,176 @@
+//! Plays the pairs of services and floods in `scenarios/pairs` at a cluster with no fault, and scores each filter.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwall_fakes::{Conditions, member};
+use floodwall_model::{Plan, Policy, Role};
+use floodwall_traffic::{Flood, Scenario, Score, World};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::routers::{Routers, text_of};
+use crate::script::{Climate, Script, replicas};
+use crate::{STEP_MS, runtime};
+
+const COLLECTORS: u32 = 3;
+
+struct Played {
+    flood: Flood,
+    score: Score,
+    /// Its filters, for people.
+    story: String,
+}
+
+impl Played {
+    fn misses(&self) -> Vec<String> {
+        let mut misses = self.flood.misses(&self.score);
+        misses.extend(self.score.leaks.iter().filter(|leak| leak.is_relapse).map(|leak| format!("{leak:?}")));
+        misses.extend((self.score.matches > 8).then(|| "had too many matches".to_owned()));
+        misses
+    }
+
+    fn excess(&self) -> f64 {
+        (self.score.collateral - self.flood.best().expect("a pair has an answer").collateral).max(0.0)
+    }
+}
+
+fn scenarios() -> Vec<PathBuf> {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios/pairs")).unwrap();
+    let mut paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn script(path: &PathBuf, seed: u64) -> Script {
+    let scenario = Scenario { seed, ..Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap() };
+    let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
+    let members = named(Role::Controller, 3).chain(replicas(0)).chain(named(Role::Collector, COLLECTORS));
+    let members = members.chain(named(Role::Enforcer, 1)).collect();
+    let mut policy = Policy::default();
+    policy.budget = scenario.cluster.budget.unwrap_or(policy.budget);
+    let routers_start = floodwall_fakes::World::START.plus_ms(2000);
+    let calm = routers_start.plus_ms(i64::from(scenario.seconds) * 1000);
+    let traffic = Arc::new(World::new(scenario).unwrap());
+    Script {
+        plan: Plan {
+            version: 0,
+            from: 0,
+            customers: traffic.customers().clone(),
+            shards: 1,
+            members,
+            policy,
+        },
+        network: Conditions::default(),
+        datagram_loss: 0.0,
+        traffic,
+        boot: floodwall_fakes::World::START,
+        routers_start,
+        calm,
+        climate: Climate::Services,
+    }
+}
+
+fn play(script: &Script) -> Vec<Played> {
+    let seed = script.traffic.scenario().seed;
+    let record = runtime(seed).block_on(async {
+        let world = floodwall_fakes::World::new(seed, script.plan.members.clone());
+        let mut cluster = Cluster::new(world.clone(), &script.plan);
+        script.plan.members.iter().for_each(|member| cluster.set_running(&member.name, true));
+        let mut routers = Routers::new(script, StdRng::seed_from_u64(seed));
+        while world.now() < script.calm {
+            routers.step(&cluster, Default::default());
+            sleep(Duration::from_millis(STEP_MS as u64)).await;
+        }
+        std::mem::take(&mut *cluster.log.lock())
+    });
+    assert!(record.matches.iter().all(|it| script.flood_on(it.target).is_some()), "{:?}", record.matches);
+    let played = script.traffic.floods().iter().map(|flood| {
+        let (span, own) =
+            (script.span_of(flood), || record.matches.iter().filter(|it| it.target == flood.target));
+        let history = Vec::from_iter(own().map(|it| (it.at.ms_since(span.from), &*it.now.matches)));
+        assert!(
+            history.iter().all(|(age_ms, _)| *age_ms > 0),
+            "{} was blocked before its flood",
+            flood.target
+        );
+        let story =
+            own().map(|it| format!("\n  {:6} ms: {}", it.at.ms_since(span.from), text_of(&it.now.matches)));
+        Played {
+            flood: flood.clone(),
+            score: flood.score(&history, flood.duration_ms),
+            story: story.collect(),
+        }
+    });
+    played.collect()
+}
+
+/// Each scenario has a thread.
+fn play_all(seeds: std::ops::Range<u64>) -> Vec<(u64, Played)> {
+    let play_one = |path: PathBuf, seeds: std::ops::Range<u64>| {
+        Vec::from_iter(
+            seeds.flat_map(|seed| play(&script(&path, seed)).into_iter().map(move |it| (seed, it))),
+        )
+    };
+    let spawn = |path| {
+        let seeds = seeds.clone();
+        std::thread::spawn(move || play_one(path, seeds))
+    };
+    Vec::from_iter(scenarios().into_iter().map(spawn)).into_iter().flat_map(|it| it.join().unwrap()).collect()
+}
+
+fn complaints(all: &[(u64, Played)]) -> String {
+    let missing = all.iter().filter(|(_, it)| !it.misses().is_empty());
+    let lines = missing
+        .map(|(seed, it)| format!("seed {seed}, {:?}: {:?}{}\n", it.flood.name, it.misses(), it.story));
+    lines.collect()
+}
+
+fn mean<'a>(all: impl Iterator<Item = &'a (u64, Played)> + Clone, of: impl Fn(&Played) -> f64) -> f64 {
+    all.clone().map(|(_, it)| of(it)).sum::<f64>() / all.count() as f64
+}
+
+#[test]
+fn every_pairs_own_answer_stops_its_flood() {
+    for path in scenarios() {
+        for flood in script(&path, 1).traffic.floods() {
+            let best = flood.best().unwrap();
+            assert!(best.leaks.is_empty() && flood.misses(&best).is_empty(), "{:?}: {best:?}", flood.name);
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn table() {
+    let all = play_all(1..21);
+    let mut names = Vec::from_iter(all.iter().map(|(_, it)| it.flood.name.as_deref().unwrap()));
+    names.sort_unstable();
+    names.dedup();
+    println!(
+        "{}\n| pair | collateral | the answer's | openings | dropped | longest leak, ms | changes | misses |",
+        complaints(&all)
+    );
+    for name in names {
+        let own = || all.iter().filter(|(_, it)| it.flood.name.as_deref() == Some(name));
+        let percent = |of: fn(&Played) -> f64| format!("{:.1}", 100.0 * mean(own(), of));
+        let shares = [
+            percent(|it| it.score.collateral),
+            percent(|it| it.flood.best().unwrap().collateral),
+            percent(|it| it.score.openings),
+            percent(|it| it.score.dropped.unwrap()),
+        ];
+        let leaks = own().flat_map(|(_, it)| &it.score.leaks).map(|leak| leak.to_ms - leak.from_ms);
+        let (leak_ms, changes) = (leaks.max().unwrap(), mean(own(), |it| it.score.changes as f64));
+        let missed = own().filter(|(_, it)| !it.misses().is_empty()).count();
+        println!(
+            "| {name} | {} | {leak_ms} | {changes:.1} | {missed} of {} |",
+            shares.join(" | "),
+            own().count()
+        );
+    }
+    println!("mean excess {:.3}", mean(all.iter(), Played::excess));
+}
