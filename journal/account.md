@@ -117,3 +117,5 @@ search now starts where evenly spread edges would put it.
 - An alert lost its carriers when all of a shard's replicas restarted.
 - A controller that was cut off vouched that silent edges had never had the filter.
 - Seconds whose proof the detector had forgotten were called whole, and were short.
+- With a trusted source in the plan, such a second's window gives only an upper bound, so an exact record stayed a lower bound behind a
+  slow cache. Replicas now keep what they first read of a flooded second.

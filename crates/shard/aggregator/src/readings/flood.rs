@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use floodwall_account::DUE_SECONDS;
-use floodwall_model::{ClassSet, Epoch, Volume};
+use floodwall_model::{ByClass, ClassSet, Epoch, Volume};
 use floodwall_wire::delta::{ATTRIBUTION_STANDS, Attribution};
 use floodwall_wire::reading::{CarrierNews, Carriers, Mark, Sender, collector_mark, exporter_mark};
 use ipnet::IpNet;
@@ -51,6 +51,8 @@ pub(super) struct Flood {
     pub(super) doubted: RangeSet<Epoch>,
     /// What collectors have attributed to seconds whose alarms were lost.
     unheard: BTreeMap<(Epoch, CollectorId), Volume>,
+    /// What was read of its flooded seconds before their windows were complete, and beside how many narrower attacks.
+    early: BTreeMap<Epoch, (usize, ByClass)>,
     pub(super) details: Details,
 }
 
@@ -183,6 +185,19 @@ impl Flood {
         }
     }
 
+    /// Keeps a flooded second's own traffic. The detector may forget it while the window waits for a flow cache.
+    pub(super) fn keep_early(&mut self, epoch: Epoch, inner_attacks: usize, own: &ByClass) {
+        let own = self.with_early(epoch, inner_attacks, own);
+        self.early.insert(epoch, (inner_attacks, own));
+    }
+
+    /// The most that any reading of a second has shown.
+    pub(super) fn with_early(&self, epoch: Epoch, inner_attacks: usize, own: &ByClass) -> ByClass {
+        let mut own = own.clone();
+        self.early.get(&epoch).filter(|(then, _)| *then == inner_attacks).inspect(|(_, it)| own.raise(it));
+        own
+    }
+
     /// About how much the rule matched at the collectors whose alarms of a second were lost.
     pub(super) fn unheard_in(&self, epoch: Epoch, sources: &Sources) -> Volume {
         let standing = self.unheard.range((epoch + 1 - ATTRIBUTION_STANDS, 0)..(epoch + 1, 0));
@@ -226,6 +241,9 @@ impl Flood {
             .map(|first| first.remove())
             .is_some()
         {}
+        while self.early.first_entry().filter(|first| *first.key() < horizon).map(|it| it.remove()).is_some()
+        {
+        }
         if self.doubted.first().is_some_and(|first| first.end <= horizon) {
             self.doubted.remove(Epoch::MIN..horizon);
         }

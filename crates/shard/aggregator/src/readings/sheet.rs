@@ -96,12 +96,16 @@ impl<'a> Sheet<'a> {
         let has_all_alarms = is_watched
             && !sources.detector.has_forgotten(target, epoch)
             && !self.absences.iter().any(|it| it.is_counted);
+        if is_flooded && window.status != Status::Complete {
+            flood.keep_early(epoch, cells.inner_attacks(), &own);
+        }
         let mut to_mend = None;
         if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
             let lacking =
                 weigh(absences().filter(|(_, it)| !it.is_counted), flood.known(), [epoch, sources.epoch])
                     .lacking;
-            to_mend = Some(Lacking { target, cells: cells.clone(), own: own.clone(), lacking });
+            let own = flood.with_early(epoch, cells.inner_attacks(), &own);
+            to_mend = Some(Lacking { target, cells: cells.clone(), own, lacking });
         }
         let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
         let export = Export {
