@@ -160,6 +160,7 @@ type AttackRecord = Attack &
   Pick<Story, "timeline" | "exporters" | "source_ports" | "destination_ports" | "source_networks"> & {
     vectors: Share[];
     edges: { name: string; dropped: Volume; peak: Volume }[];
+    edges_complete: boolean;
     step: number;
     curve: { epoch: number; seen: Volume | null; dropped: Volume | null; complete: boolean }[];
   };

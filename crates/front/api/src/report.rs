@@ -204,7 +204,7 @@ pub fn render(record: &Record, now: Time) -> String {
                 }
                 .tables {
                     (table("Vector", "Peak, at least", shares(&record.vectors)))
-                    (table("Edge", "Dropped", edges))
+                    (table("Edge", if record.edges_complete { "Dropped" } else { "Dropped, at least" }, edges))
                     (table("Source port", "In one second", shares(&record.source_ports)))
                     (table("Destination port", "In one second", shares(&record.destination_ports)))
                     (table("Source network", "In one second", shares(&record.source_networks)))

@@ -77,6 +77,7 @@ test("when a flooded row changes hands, each owner's page has that owner's recor
 
   const page = await signedIn(`attack?id=${id}`);
   await see(page, "seller", ".trail");
+  assert.equal((await cluster.get(SERVER, `attacks/${id}`)).edges_complete, false);
   await page.getByRole("link", { name: "It goes on in another record" }).click();
   await see(page, "buyer", ".trail");
   await seeFigure(page, "Dropped at the edge", /[1-9].* packets in all/);

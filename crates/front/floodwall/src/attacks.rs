@@ -177,8 +177,10 @@ fn show(record: Record) -> Result<()> {
     output::line(format!("\n{}", units::in_words(&record.attack.totals)))?;
     section(&["TIME", "STEP"], record.timeline.iter().map(|step| vec![moment(step.at), step.what.clone()]))?;
     let edges = record.edges.iter();
-    let edges =
-        edges.map(|edge| vec![edge.name.to_string(), units::amount(edge.dropped), units::traffic(edge.peak)]);
+    let figure = |volume, show| bounded(Some(volume), record.edges_complete, show);
+    let edges = edges.map(|edge| {
+        vec![edge.name.to_string(), figure(edge.dropped, units::amount), figure(edge.peak, units::traffic)]
+    });
     section(&["EDGE", "DROPPED", "PEAK"], edges)?;
     rules::shares([
         record.vectors,

@@ -65,6 +65,9 @@ pub struct Record {
     pub vectors: Vec<Share>,
     /// The edges that dropped any of it, the most first.
     pub edges: Vec<EdgeDrops>,
+    /// False if their figures are lower bounds. Edges count by rule, so that is always so if the target has changed hands.
+    #[serde(default)]
+    pub edges_complete: bool,
     /// The routers, ports and source networks that were heaviest in one second of the flood.
     pub exporters: Vec<Share>,
     pub source_ports: Vec<Share>,
@@ -303,7 +306,9 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     let mut attack = [Attack::new(&record.head, &story)];
     note_still_dropped(api, &mut attack);
     let [attack] = attack;
+    let by_edge: Volume = edges.iter().map(|edge| edge.dropped).sum();
     let record = Record {
+        edges_complete: attack.totals.has_all() && attack.totals.dropped.unwrap_or_default().within(by_edge),
         attack,
         timeline: story.timeline.clone(),
         vectors: vectors(details.vectors),

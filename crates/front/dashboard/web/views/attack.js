@@ -229,7 +229,7 @@ function timelinePanel({ span_end, timeline, detected_at }) {
   const onset =
     span_end === null ? [] : [{ at: span_end - 1000, what: "start of the second that crossed the limit" }];
   const content = table(
-    [...onset, ...timeline],
+    [...onset, ...timeline].toSorted((a, b) => a.at - b.at),
     [
       ["Time", (step) => instant(step.at)],
       [
@@ -314,8 +314,8 @@ function edgesPanel({ edges, detected_at, origin, ended_at }, record) {
   if (ended_at !== null && record?.edges.length) {
     const content = table(record.edges, [
       ["Edge", (edge) => edge.name, "wrap"],
-      ["Dropped", (edge) => si(edge.dropped.packets), "num"],
-      ["Peak", (edge) => rate(edge.peak, "packets"), "num"],
+      ["Dropped", (edge) => bounded(si(edge.dropped.packets), !record.edges_complete), "num"],
+      ["Peak", (edge) => bounded(rate(edge.peak, "packets"), !record.edges_complete), "num"],
     ]);
     return mainPanel("Edges", "those that dropped any of it", content);
   }

@@ -98,7 +98,9 @@ export function trafficView(query) {
     );
     rows.draw(
       rowsPanel(source, by, moment, palette),
-      scope.level !== "carrier" && ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
+      scope.level !== "carrier" &&
+        !(scope.customer && live.uncounted) &&
+        ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
     );
     side.draw(by !== "protocol" && protocolsPanel(source, moment, protocol), attacksPanel(scope));
   }
