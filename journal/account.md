@@ -46,6 +46,9 @@ seconds and drops. Every record's first and last flooded second must have been o
 that had just started placed a counter before it knew the rule, and so took an inner row's drops for a flood. And a record that ended with a
 change of hands up to 6 s after its flood was marked as a lower bound, though it had every second.
 
+An ordinary seed, 33020392, held a rule 84 s for a datagram that a flow cache lost 10 s after a flood. That stood for the whole flood, though its
+router carried a third. It now stands for the largest share that any router has had.
+
 ## Where the export's figures come from
 
 | option | why not |

@@ -70,6 +70,12 @@ fn reaches(volume: Volume, limit: Limit) -> bool {
     volume.packets >= limit.pps || volume.bytes >= limit.bps.div_ceil(8)
 }
 
+/// The most that a flood has been in a second, whether that was proved, dropped or exported.
+fn peak(terms: &Terms, book: &Book) -> Volume {
+    let exported = book.carriers.as_ref().map_or(0, |known| known.peaks[1]);
+    terms.peak.times((exported as f64 / terms.peak.packets.max(1) as f64).max(1.0))
+}
+
 /// One ceiling, and the traffic in the export that it is compared with.
 struct Case<'a> {
     ceiling: Ceiling,
@@ -179,7 +185,7 @@ impl Account {
         if cases.is_empty() {
             return Verdict::Quiet;
         }
-        let allowance = export.lacking.map(|part| terms.peak.times(part.into()));
+        let allowance = export.lacking.map(|part| peak(terms, book).times(part.into()));
         if allowance.is_none_or(|more| more != Volume::ZERO && cases.iter().any(|case| is_over(case, more))) {
             return Verdict::Missing;
         }
@@ -238,7 +244,7 @@ impl Account {
         let export = second.entry.export.as_ref()?;
         Some(
             second.most(&export.judged, terms.flooded, Volume::ZERO)
-                + terms.peak.times(export.lacking?.into()),
+                + peak(terms, book).times(export.lacking?.into()),
         )
     }
 

@@ -4,7 +4,7 @@
 //! none of the flood's seconds, and so has had no chance to show. The others count for nothing.
 //!
 //! Some datagram is lost in every second of a large network, so loss cannot be treated like that. It stands for its part of
-//! the flood.
+//! the flood, or behind a flow cache for all of its router's share.
 
 use floodwall_account::DOUBTED_SECONDS;
 use floodwall_model::Epoch;
@@ -32,9 +32,13 @@ fn may_carry(carriers: &Carriers, sender: Sender) -> bool {
         (_, Some(exporter)) => carriers.exporters.binary_search(&exporter),
         (collector, None) => carriers.collectors.binary_search(&collector),
     };
+    has_carried.is_ok() || is_unshown(carriers, sender)
+}
+
+fn is_unshown(carriers: &Carriers, sender: Sender) -> bool {
     let unshown =
         &carriers.unshown[carriers.unshown.partition_point(|(collector, _)| *collector < sender.0)..];
-    has_carried.is_ok() || unshown.iter().take_while(|it| it.0 == sender.0).any(|it| overlap(*it, sender))
+    unshown.iter().take_while(|it| it.0 == sender.0).any(|it| overlap(*it, sender))
 }
 
 /// Any sender may have carried a flood whose `carriers` are unknown. It was last seen in `flooded_through`, as far as is known.
@@ -58,8 +62,13 @@ pub(super) fn weigh<'a>(
             Kind::Gap { part, .. } => part,
             _ => 1.0,
         };
+        let has_lost_its_share = matches!(absence.kind, Kind::Gap { part, is_too_slow: false, .. } if part < 1.0)
+            && carriers.is_some_and(|known| known.peaks[0] > 0 && !is_unshown(known, absence.sender));
         match absence.sender.1 {
             _ if part == 0.0 => continue,
+            Some(_) if has_lost_its_share => {
+                (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part))
+            }
             Some(_) if part >= 1.0 && absence.kind != Kind::Awaited => silent_routers += 1,
             _ if part >= 1.0 => is_hidden = true,
             Some(_) => (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part)),
@@ -74,10 +83,8 @@ pub(super) fn weigh<'a>(
     };
     is_hidden |= silent_routers > 0 && !(are_most_heard && epoch - flooded_through >= DOUBTED_SECONDS);
     let largest_share = carriers.map_or(1.0, |known| known.peaks[0] as f32 / known.peaks[1].max(1) as f32);
-    Doubt {
-        lacking: (!is_hidden).then(|| of_collectors + most_of_one.min(of_routers * largest_share)),
-        causes,
-    }
+    let of_routers = most_of_one.min(of_routers * largest_share);
+    Doubt { lacking: (!is_hidden && of_routers < 1.0).then_some(of_collectors + of_routers), causes }
 }
 
 #[cfg(test)]
@@ -105,6 +112,13 @@ mod tests {
     fn loss_at_every_router_stands_for_no_more_than_its_part_of_the_flood() {
         let lost = Kind::Gap { part: 0.5, lag: None, is_too_slow: false };
         assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 5)), [Some(0.0125), Some(0.5)]);
+    }
+
+    #[test]
+    fn a_flow_caches_lost_datagram_stands_for_its_routers_share_until_its_next_record_is_due() {
+        let lost = Kind::Gap { part: 0.04, lag: Some(10), is_too_slow: false };
+        assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 10)), [Some(0.025), None]);
+        assert_eq!(lacking(0..40, lost, 11), Some(0.04));
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub(super) struct Flood {
     pub(super) has_widened: bool,
     /// When the controllers were last told of the carriers, unless those have changed since.
     told_in: Option<Epoch>,
+    /// The peak that they were told then.
+    told_peak: u64,
     /// The packets that each sender brought in a second before the flood, in order.
     usual: Vec<(Sender, u64)>,
     /// What collectors have attributed to the second after the flood's last. They are carriers if that is flooded too.
@@ -211,11 +213,14 @@ impl Flood {
     pub(super) fn poll_news(&mut self, now: Epoch) -> CarrierNews {
         match &self.carriers {
             None => CarrierNews::Wanted,
-            Some(_) if self.told_in.is_some_and(|told| (0..RETOLD_SECONDS).contains(&(now - told))) => {
+            Some(known)
+                if self.told_in.is_some_and(|told| (0..RETOLD_SECONDS).contains(&(now - told)))
+                    && known.peaks[1] as f64 <= RISE * self.told_peak as f64 =>
+            {
                 CarrierNews::Unchanged
             }
             Some(known) => {
-                self.told_in = Some(now);
+                (self.told_in, self.told_peak) = (Some(now), known.peaks[1]);
                 CarrierNews::Known(Box::new(known.clone()))
             }
         }
