@@ -49,6 +49,9 @@ change of hands up to 6 s after its flood was marked as a lower bound, though it
 An ordinary seed, 33020392, held a rule 84 s for a datagram that a flow cache lost 10 s after a flood. That stood for the whole flood, though its
 router carried a third. It now stands for the largest share that any router has had.
 
+An earlier soak had once seen a rule end 3 s late. Two rough soaks of 240 s, with 143 floods and 84 faults, did not show that again. The estimate
+that was [its likely cause](quiet-counting.md) no longer exists.
+
 ## Where the export's figures come from
 
 | option | why not |
