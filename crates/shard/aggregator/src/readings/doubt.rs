@@ -116,9 +116,9 @@ mod tests {
 
     #[test]
     fn a_flow_caches_lost_datagram_stands_for_its_routers_share_until_its_next_record_is_due() {
-        let lost = Kind::Gap { part: 0.04, lag: Some(10), is_too_slow: false };
+        let lost = Kind::Gap { part: 0.5, lag: Some(10), is_too_slow: false };
         assert_eq!([0..1, 0..40].map(|routers| lacking(routers, lost, 10)), [Some(0.025), None]);
-        assert_eq!(lacking(0..40, lost, 11), Some(0.04));
+        assert_eq!(lacking(0..40, lost, 11), Some(0.5));
     }
 
     #[test]
