@@ -2,7 +2,8 @@
 
 Input: pmacctd's sfprobe with its defaults, sampling 1 in 2. A host gets an even 750 packets a second against a limit of 1,000.
 From 10 s on, and every 10.3 s, some host in another /24 gets 5,000 a second for 3 s.
-Right: the first host is never blocked, and its complete windows have 750 packets to within a third.
+Right: the first host is never blocked, and its complete windows have 750 packets, give or take those of the time that
+their `precision_ms` states, and 100 ms for the sender's own ticks.
 With --control there are no floods.
 """
 
@@ -21,9 +22,11 @@ with routers_rig.Cluster(customers="customer,prefix,host_pps\nacme,198.18.0.0/16
             packets += probes_rig.udp(f"198.18.1.{int(elapsed // 10.3)}") * 100
         for packet in packets:
             probe.send(packet)
-    counts, blocked = cluster.counts(range(int(began) + 6, int(began) + 35)), cluster.blocked()
-if not any(packets for _, packets, _ in counts):
+    windows = [cluster.api(f"/windows/{epoch}/counts", {"targets": [HOST]}) for epoch in range(int(began) + 6, int(began) + 35)]
+    blocked = cluster.blocked()
+if not any(window["rows"][0]["packets"] for window in windows):
     rig.broken("pmacctd exported nothing")
-complete = [packets for status, packets, _ in counts if status == "complete"] or [750]
-rig.finish(HOST + "/32" not in blocked and 500 <= min(complete) and max(complete) <= 1000,
-           f"the host at 0.75 times its limit was {'blocked' if HOST + '/32' in blocked else 'not blocked'}; its complete windows have {min(complete)} to {max(complete)} of 750 packets")
+complete = [(window["rows"][0]["packets"], window["precision_ms"]) for window in windows if window["status"] == "complete"]
+wrong = [(packets, precision) for packets, precision in complete if abs(packets - 750) > 0.75 * (precision + 100)]
+rig.finish(HOST + "/32" not in blocked and not wrong,
+           f"the host at 0.75 times its limit was {'blocked' if HOST + '/32' in blocked else 'not blocked'}; of {len(complete)} complete windows, these are beyond their precision: {wrong}")

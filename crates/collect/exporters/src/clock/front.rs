@@ -214,6 +214,11 @@ impl Front {
         }
     }
 
+    /// A backlog that comes in no order may show a step back only among the flows of one of its datagrams.
+    pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
+        self.disorder.observe(ends.behind, arrived);
+    }
+
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
     /// brings full datagrams sooner too, so only bursts of several datagrams count.
     fn observe_deviation(&mut self, sooner: Ms, usual_pause: Ms) {

@@ -296,6 +296,9 @@ impl Clock {
             self.steps.spoil_doubted(Span::at(now), lag, now);
         }
         if order == Order::Late || (header < self.dial.newest && !runs_back) {
+            if let Some(front) = self.front.as_mut().filter(|_| self.disturbance.is_on()) {
+                front.observe_overtaken(Ends::read(header, ends, BELIEVABLE, None), now);
+            }
             return;
         }
         let beat = Beat { pause: now - self.dial.newest_arrived, advance: header - self.dial.newest };

@@ -25,7 +25,7 @@ macro_rules! replay {
 
 replay! {
     known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075) => "blocked at";
+    three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075);
     three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
     three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
     two_seconds_are_blocked_12014036: check_two_seconds(12_014_036);
@@ -58,6 +58,7 @@ replay! {
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20825: check_cache_that_steps(20_825);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20156: check_cache_that_steps(20_156);
     known_issue_three_quarters_is_not_blocked_24006092: check_three_quarters(24_006_092) => "blocked at";
+    a_step_back_inside_a_backlog_that_comes_in_no_order_blocks_nobody: check_three_quarters(25_013_312);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23006001: check_three_quarters(23_006_001);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23009829: check_three_quarters(23_009_829);

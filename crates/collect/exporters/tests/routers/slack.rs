@@ -189,3 +189,33 @@ fn a_backlog_of_over_a_minute_is_counted_and_is_no_evidence() {
     assert_eq!(rig.counted.len(), rig.truth.len());
     assert_eq!(crossed_at(evidence(&rig), 400.0), None);
 }
+
+#[test]
+fn a_starved_agent_that_keeps_its_old_pace_equals_traffic_that_paused_and_its_flood_is_blocked() {
+    // Each phase has its end, and the samples that leave in 10 ms. They are the starved agent's most, or the other's traffic.
+    let [starved, paused] = [true, false].map(|is_starved| {
+        let mut rig = Rig::with(Format::Sflow, |router| router.period = 10);
+        for (end, each) in [(10_004, 10), (12_004, 0), (16_004, 10), (18_004, 20), (22_004, 10)] {
+            let router = rig.router();
+            (router.sending, router.most_at_once) = (each > 0, each);
+            router.per_second = Some(if is_starved { 1_000 } else { 100 * each as i64 });
+            rig.run_to(end);
+        }
+        rig
+    });
+    assert_eq!(starved.routers[0].exported, paused.routers[0].exported);
+    assert!(blocked_at(evidence(&paused), 1_000.0 / 0.75).is_some());
+}
+
+#[test]
+fn a_starved_agent_that_has_been_slower_than_usual_is_doubted_when_it_speeds_up() {
+    for thin_for in (1_000..4_000).step_by(500) {
+        let mut rig =
+            Rig::with(Format::Sflow, |router| (router.period, router.per_second) = (10, Some(1_000)));
+        rig.run_to(10_000).router().sending = false;
+        let router = rig.run_to(12_000).router();
+        (router.sending, router.most_at_once) = (true, 6);
+        rig.run_to(12_000 + thin_for).router().most_at_once = 16;
+        assert_eq!(crossed_at(evidence(rig.run_to(30_000)), 1_000.0 / 0.75), None, "thin for {thin_for} ms");
+    }
+}
