@@ -84,6 +84,7 @@ pub struct Customers {
     /// The places that were chosen by load, in order of row.
     pub(crate) places: Vec<Place>,
     pub(crate) recounts: Arc<Vec<Recount>>,
+    pub(crate) eras: Arc<Vec<crate::Era>>,
 }
 
 impl Customers {
@@ -141,15 +142,15 @@ impl Customers {
 
 impl Serialize for Customers {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.rows, &self.places, &self.recounts).serialize(serializer)
+        (&self.rows, &self.places, &self.recounts, &self.eras).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Customers {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (rows, mut places, recounts) = <(Vec<Row>, Vec<Place>, _)>::deserialize(deserializer)?;
+        let (rows, mut places, recounts, eras) = <(Vec<Row>, Vec<Place>, _, _)>::deserialize(deserializer)?;
         places.sort_by_key(Place::row);
-        Ok(Self { places, recounts, ..rows.into() })
+        Ok(Self { places, recounts, eras, ..rows.into() })
     }
 }
 
@@ -173,7 +174,7 @@ impl From<Vec<Row>> for Customers {
             let mut around = std::iter::successors(RowId::checked_sub(id, 1), |id| parents[*id as usize]);
             parents.push(around.find(|id| rows[*id as usize].prefix.contains(&row.prefix)));
         }
-        Self { rows, owners, parents, places: Vec::new(), recounts: Arc::default() }
+        Self { rows, owners, parents, places: Vec::new(), recounts: Arc::default(), eras: Arc::default() }
     }
 }
 

@@ -175,8 +175,14 @@ impl Plan {
                 }
             }
         };
-        let mut rows = earlier.customers.rows().iter().chain(self.customers.rows());
-        self.shards == earlier.shards && rows.all(|row| stays(row.prefix))
+        // A row that both have can move only by a place that was chosen for it.
+        let [was, is] = [earlier, self].map(|plan| plan.customers.rows());
+        let is_same = |(was, is): &(&Row, &Row)| was.prefix == is.prefix;
+        let head = was.iter().zip(is).take_while(is_same).count();
+        let tail = was[head..].iter().rev().zip(is[head..].iter().rev()).take_while(is_same).count();
+        let rows = [was, is].into_iter().flat_map(|rows| &rows[head..rows.len() - tail]);
+        let placed = earlier.customers.places.iter().chain(&self.customers.places).map(Place::row);
+        self.shards == earlier.shards && rows.map(|row| row.prefix).chain(placed).all(stays)
     }
 
     /// About how many bytes it costs a controller, which has each name in its log and its snapshot too. The

@@ -30,6 +30,7 @@ impl Plan {
 
     /// Takes over the history of the plan that it replaces. Its own version and first second must be set.
     pub fn following(mut self, earlier: &Self) -> Self {
+        self.follow_eras(earlier);
         self.customers.recounts = earlier.customers.recounts.clone();
         if self.counting() != earlier.counting() {
             let (all, second) = (Arc::make_mut(&mut self.customers.recounts), self.from.rem_euclid(60));

@@ -51,6 +51,8 @@ pub trait Storage: Send + Sync {
     fn set_aside(&self, name: &str) -> std::io::Result<()>;
     /// The file that was last set aside under this name, which will only be read. Blocks.
     fn peek_aside(&self, name: &str) -> Result<Box<dyn StorageBackend>, DatabaseError>;
+    /// A new file with no name, which goes when it is dropped or the process ends. Blocks.
+    fn temporary(&self) -> std::io::Result<Box<dyn StorageBackend>>;
     /// How much more the disk can take. Blocks.
     fn free_bytes(&self) -> u64;
     /// Runs `job` where it may block. Jobs may run in any order, and at the same time.
@@ -212,6 +214,19 @@ impl Disk {
         self.offload(move || storage.free_bytes()).await
     }
 
+    /// Starts work on a new temporary file, unless the disk has less room than that.
+    pub fn with_temporary<T: Send + 'static>(
+        &self,
+        least_free_bytes: u64,
+        work: impl FnOnce(Box<dyn StorageBackend>) -> std::io::Result<T> + Send + 'static,
+    ) -> Offloaded<std::io::Result<T>> {
+        let storage = self.storage.clone();
+        self.offload(move || match storage.free_bytes() < least_free_bytes {
+            true => Err(std::io::ErrorKind::StorageFull.into()),
+            false => work(storage.temporary()?),
+        })
+    }
+
     /// Starts work on the disk away from the node's event loop. It runs to its end whether or not the
     /// result is awaited.
     pub fn offload<T, F>(&self, work: F) -> Offloaded<T>
@@ -370,7 +385,7 @@ impl<T> Offloaded<T> {
     }
 
     /// The result, if the work has ended.
-    pub(crate) fn try_take(&mut self) -> Option<T> {
+    pub fn try_take(&mut self) -> Option<T> {
         self.0.as_mut()?.try_recv().ok().inspect(|_| self.0 = None)
     }
 }

@@ -134,6 +134,10 @@ impl Storage for Folder {
         Ok(Box::new(FileBackend::new(File::open(self.path.join(format!("{name}.damaged")))?)))
     }
 
+    fn temporary(&self) -> io::Result<Box<dyn StorageBackend>> {
+        Ok(Box::new(FileBackend::new(tempfile::tempfile_in(&self.path)?)))
+    }
+
     fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }

@@ -48,6 +48,8 @@ pub struct Delta {
 pub struct Kept {
     /// How many of its stream's, straight before that one.
     pub count: u64,
+    /// The `read_at` of the first of those.
+    pub since: Option<Time>,
     /// It has some of an earlier incarnation's too.
     pub has_earlier: bool,
 }

@@ -24,7 +24,7 @@ pub enum Exchange {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub caught_up: bool,
-    /// The second in which it started.
+    /// The second in which it started, or a later one if it has forgotten windows that went into no minute.
     pub started: Epoch,
     /// Of windows from this one on, it has not forgotten that they were replicated.
     pub remembers_from: Epoch,

@@ -16,6 +16,7 @@ use crate::keepers::Keepers;
 use crate::metrics::Metrics;
 use crate::outbox::{DeltaId, Outbox};
 use crate::saver::Saver;
+use crate::shelf::Shelf;
 use crate::{Received, Socket};
 
 const SLICE: Duration = Duration::from_millis(SLICE_MS as u64);
@@ -55,6 +56,7 @@ pub async fn run(env: Env, socket: impl Socket) {
     let phase = phase(uplink.plans().newest(), &uplink.env.me.name);
     let (next_tick, next_report, targets_due) = (start, start, Some(start));
     Driver {
+        shelf: Shelf::new(uplink.env.disk.clone(), start),
         uplink,
         socket,
         collector,
@@ -78,6 +80,7 @@ struct Driver<S> {
     collector: Collector,
     outbox: Outbox,
     saver: Saver,
+    shelf: Shelf,
     keepers: Keepers,
     metrics: Metrics,
     between_ticks: Duration,
@@ -191,6 +194,10 @@ impl<S: Socket> Driver<S> {
 
         let net = &self.uplink.env.net;
         self.outbox.enforce_bounds(now.instant);
+        if let Err(error) = self.shelf.handle_tick(&mut self.outbox, now.instant) {
+            tracing::error!(%error, "cannot keep deltas on disk until their minute is saved; detection goes on");
+            self.metrics.disk_errors.inc();
+        }
         self.outbox.poll_resends(now.instant, |replica, frame| {
             net.backlog(replica).is_some_and(|bytes| bytes < RESEND_BACKLOG_BYTES)
                 && net.send_bulk(replica, frame)
@@ -213,6 +220,7 @@ impl<S: Socket> Driver<S> {
     fn send_deltas(&mut self, now: Instant) {
         while let Some((shard, delta)) = self.collector.poll_delta() {
             let id = DeltaId { shard, incarnation: delta.incarnation, sequence: delta.sequence };
+            let read_at = delta.read_at;
             let frame =
                 Frame::new(&Message::Delta(Delta { kept: self.outbox.kept_before(id), ..delta }.into()));
             // A replica that is down gets it when it is up again.
@@ -221,7 +229,7 @@ impl<S: Socket> Driver<S> {
             }
             self.metrics.deltas.inc();
             self.metrics.delta_bytes.inc_by(frame.0.len() as u64);
-            self.outbox.keep(id, frame, now);
+            self.outbox.keep(id, frame, read_at, now);
         }
     }
 }

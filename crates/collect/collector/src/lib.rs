@@ -28,6 +28,7 @@ mod ruled;
 mod samples;
 mod saver;
 mod shapes;
+mod shelf;
 mod socket;
 mod store;
 mod streams;

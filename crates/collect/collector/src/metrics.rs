@@ -39,6 +39,7 @@ pub(crate) struct Metrics {
     templates: Gauge,
     unacknowledged: Gauge,
     spooled: Gauge,
+    shelved: Gauge,
     resent: Counter,
     abandoned: Counter,
     exporters: ExporterMetrics,
@@ -69,14 +70,19 @@ impl Metrics {
             datagram_bytes: add(on, "datagram_bytes", "Bytes read from the socket"),
             deltas: add(on, "deltas", "Deltas made, each for all replicas of one shard"),
             delta_bytes: add(on, "delta_bytes", "Bytes of deltas made, as one replica receives them"),
-            disk_errors: add(on, "disk_errors", "Failed writes of templates or spooled deltas"),
+            disk_errors: add(on, "disk_errors", "Failed reads and writes of templates or deltas"),
             refused: add(on, "refused_datagrams", "Datagrams refused whole"),
             skipped: add(on, "skipped", "Sets, samples and records that the decoder could not use"),
             socket_drops: add(on, "socket_drops", "Datagrams that the kernel dropped at the socket"),
             socket_capacity: add(on, "socket_capacity_bytes", "The size of the socket's receive queue"),
             templates: add(on, "templates", "NetFlow v9 and IPFIX templates held"),
-            unacknowledged: add(on, "unacknowledged_bytes", "Memory held by deltas that some replica lacks"),
-            spooled: add(on, "spooled_bytes", "Bytes of deltas on disk"),
+            unacknowledged: add(on, "unacknowledged_bytes", "Bytes of deltas that some replica lacks"),
+            spooled: add(on, "spooled_bytes", "Bytes of deltas on disk that a restart would resend"),
+            shelved: add(
+                on,
+                "shelved_bytes",
+                "Bytes of deltas in temporary files until their minute is saved",
+            ),
             resent: add(on, "resent_deltas", "Deltas sent again to a replica"),
             abandoned: add(on, "abandoned_deltas", "Deltas given up before a majority of replicas had them"),
             exporters,
@@ -109,6 +115,7 @@ impl Metrics {
         self.templates.set(decoder.templates() as i64);
         self.unacknowledged.set(outbox.owed_bytes as i64);
         self.spooled.set(outbox.spooled_bytes as i64);
+        self.shelved.set(outbox.shelved_bytes as i64);
 
         let health = exporters.health();
         self.monitor.set_detail(&Detail {

@@ -15,7 +15,7 @@ use floodwall_wire::dual::{Clues, Source};
 use floodwall_wire::gap::Awaited;
 use rangemap::RangeSet;
 
-use crate::windows::{AHEAD_SECONDS, first_horizon};
+use crate::windows::{AHEAD_SECONDS, oldest_kept};
 use crate::{Now, minute_of};
 
 /// A collector sends at least two deltas a second. After this long without a new one it counts as dead.
@@ -53,6 +53,8 @@ struct DeltaStream {
     merged: RangeSet<u64>,
     /// The deltas that its collector could send again.
     kept: Range<u64>,
+    /// The minute in which the first of those was read.
+    kept_from: Epoch,
     first_window: Epoch,
     closed_through: Epoch,
     read_at: Time,
@@ -79,9 +81,9 @@ impl DeltaStream {
     }
 
     /// See [`Ack::keep_for`].
-    fn keep_for(&self, saved: &RangeSet<Epoch>, now: Now) -> Duration {
-        let first = minute_of(self.first_window).max(first_horizon(now));
-        let unsaved = saved.get(&first).map_or(first, |run| run.end).min(minute_of(now.time.epoch()));
+    fn keep_for(&self, done: &RangeSet<Epoch>, now: Now) -> Duration {
+        let first = minute_of(self.first_window).max(self.kept_from).max(oldest_kept(now));
+        let unsaved = done.get(&first).map_or(first, |run| run.end).min(minute_of(now.time.epoch()));
         now.instant - now.instant_of(Time::start_of(unsaved - AHEAD_SECONDS))
     }
 
@@ -95,6 +97,8 @@ struct Collector {
     streams: BTreeMap<Incarnation, DeltaStream>,
     /// Since then its deltas have come promptly and in order, and it has had no others to send.
     unbroken_since: Instant,
+    /// It has let go of the deltas from before this minute.
+    kept_from: Epoch,
     awaited: Vec<Awaited>,
     exporters: BTreeMap<Source, IpAddr>,
 }
@@ -117,6 +121,7 @@ impl Streams {
             name: name.clone(),
             streams: BTreeMap::new(),
             unbroken_since: Instant::default(),
+            kept_from: Epoch::MIN,
             awaited,
             exporters: BTreeMap::new(),
         });
@@ -162,6 +167,7 @@ impl Streams {
         let stream = collector.streams.entry(delta.incarnation).or_insert_with(|| DeltaStream {
             merged: RangeSet::new(),
             kept: 0..0,
+            kept_from: Epoch::MIN,
             first_window: delta.first_window,
             closed_through: Epoch::MIN,
             read_at: delta.read_at,
@@ -184,6 +190,8 @@ impl Streams {
         if delta.sequence >= next {
             stream.advanced_at = now.instant;
             stream.kept = delta.sequence.saturating_sub(delta.kept.count)..after;
+            stream.kept_from = minute_of(delta.kept.since.unwrap_or(delta.read_at).epoch());
+            collector.kept_from = collector.kept_from.max(stream.kept_from);
             stream.current_at = now.instant_of(delta.read_at);
             stream.first_window = delta.first_window;
             stream.read_at = delta.read_at;
@@ -234,6 +242,11 @@ impl Streams {
     /// Whether it could send deltas that this replica has not merged.
     pub(crate) fn keeps_more(&self, id: CollectorId, now: Instant) -> bool {
         self.live(id, now).any(|stream| stream.merged.gaps(&stream.kept).next().is_some())
+    }
+
+    /// The minute in which the oldest delta that it may still keep was read.
+    pub(crate) fn kept_from(&self, id: CollectorId) -> Epoch {
+        self.collectors[usize::from(id)].kept_from
     }
 
     pub(crate) fn is_silent(&self, id: CollectorId, now: Instant) -> bool {
@@ -293,7 +306,7 @@ impl Streams {
         mut shared: BTreeMap<CollectorId, Vec<Shared>>,
         credit_bytes: usize,
         replays: BTreeSet<CollectorId>,
-        saved: &RangeSet<Epoch>,
+        done: &RangeSet<Epoch>,
         now: Now,
     ) -> impl Iterator<Item = (NodeName, Ack)> {
         self.collectors.iter_mut().zip(0..).flat_map(move |(Collector { name, streams, .. }, id)| {
@@ -305,7 +318,7 @@ impl Streams {
                 let merged =
                     unanswered.iter().filter_map(|run| stream.merged.get(&run.start).cloned()).collect();
                 let wanted = stream.merged.gaps(&stream.kept).filter(|_| wants_replay).collect();
-                let keep_for = stream.keep_for(saved, now);
+                let keep_for = stream.keep_for(done, now);
                 (
                     name.clone(),
                     Ack { incarnation, merged, shared: shared.clone(), credit_bytes, wanted, keep_for },

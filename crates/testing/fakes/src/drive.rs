@@ -125,6 +125,10 @@ impl Storage for Mount {
         self.peek(&format!("{name}.damaged"))
     }
 
+    fn temporary(&self) -> io::Result<Box<dyn StorageBackend>> {
+        Ok(Box::new(File { mount: self.clone(), name: "temporary".to_owned(), content: Mutex::default() }))
+    }
+
     fn free_bytes(&self) -> u64 {
         if self.drive.lock().unwrap().full { 0 } else { u64::MAX }
     }

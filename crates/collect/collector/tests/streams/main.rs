@@ -6,6 +6,7 @@ mod export;
 mod fragments;
 mod moves;
 mod newcomers;
+mod outages;
 mod pairs;
 mod reflectors;
 mod rig;

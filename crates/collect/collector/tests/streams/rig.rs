@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_collector::memory::MemorySocket;
 use floodwall_fakes::{World, member};
 use floodwall_model::routers::{ExportKind, Router};
-use floodwall_model::{Action, ClassSet, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
+use floodwall_model::{Action, ClassSet, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
 use floodwall_node::{Downlink, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
@@ -175,16 +175,46 @@ impl Rig {
         assert!(self.run(ms).await.is_none());
     }
 
-    pub(crate) async fn restart_replica(&mut self, place: usize) {
+    /// As a controller does, it forgets the plans of over five minutes ago.
+    pub(crate) fn change_plan(&mut self, change: impl FnOnce(&mut Plan)) {
+        let (last, now) = (self.plans.newest().clone(), self.world.now().epoch());
+        let mut plan = Plan { version: last.version + 1, from: now + 2, ..Plan::clone(&last) };
+        change(&mut plan);
+        self.plans.push(Arc::new(plan.following(&last)));
+        self.plans.forget_before(now - 300);
+        self.controller.publish_plans(self.plans.clone());
+    }
+
+    pub(crate) fn kill_replica(&mut self, place: usize) {
         self.nodes[place].abort();
         self.world.crash(REPLICAS[place]);
+    }
+
+    pub(crate) async fn restart_replicas(&mut self) {
+        (0..3).for_each(|place| self.kill_replica(place));
+        for place in 0..3 {
+            self.restart_replica(place).await;
+        }
+    }
+
+    pub(crate) async fn restart_replica(&mut self, place: usize) {
+        self.kill_replica(place);
         sleep(Duration::ZERO).await;
         self.nodes[place] = tokio::spawn(floodwall_aggregator::run(self.world.env(REPLICAS[place])));
     }
 
     pub(crate) async fn part(&mut self, replica: &str, second: i64) -> Part {
+        self.ask(replica, Request::Window, self.start.1.epoch() + second).await
+    }
+
+    /// The minute of the start is the zeroth.
+    pub(crate) async fn minute(&mut self, replica: &str, nth: i64) -> Part {
+        self.ask(replica, Request::Minute, (self.start.1.epoch() / 60 + nth) * 60).await
+    }
+
+    async fn ask(&mut self, replica: &str, request: fn(Epoch, Question) -> Request, epoch: Epoch) -> Part {
         let rows = Breakdown { by: By::Subnet, protocol: None, scope: Scope::All, limit: 1 };
-        let request = Request::Window(self.start.1.epoch() + second, Question::rows(rows));
+        let request = request(epoch, Question::rows(rows));
         assert!(self.net.send(replica, &Message::Query(Query { id: 0, request })));
         match self.run(self.now() + 5000).await {
             Some(Reply::Part(part)) => part,

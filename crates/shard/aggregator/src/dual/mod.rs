@@ -40,7 +40,7 @@ use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
 const GUARD_MS: i64 = 200;
-/// Longer than a collector keeps a delta.
+/// What was counted is remembered this long, and for as long as its windows can change.
 const MEMORY: Duration = Duration::from_secs(360);
 /// Beyond this many waiting parcels, the oldest are left out at once.
 const MAX_WAITING: usize = 65_536;
@@ -311,12 +311,17 @@ impl Arbiter {
         shared
     }
 
-    /// Forgets what no collector can still resend. Call it about once a second.
-    pub(crate) fn tidy(&mut self, time: Time, now: Instant) {
-        let forgotten = i64::MIN..time.plus_ms(-(MEMORY.as_millis() as i64)).0;
+    /// Forgets what can no longer count, as no window from before `horizon` is made. Call it about once a second.
+    pub(crate) fn tidy(&mut self, time: Time, horizon: Epoch, now: Instant) {
+        let forgotten =
+            i64::MIN..time.plus_ms(-(MEMORY.as_millis() as i64)).min(Time::start_of(horizon - 60)).0;
         self.receivers.all.values_mut().for_each(|receiver| receiver.counted.remove(forgotten.clone()));
+        let has_counted = |receiver: &Receiver| receiver.counted.overlaps(&(i64::MIN..time.0));
         let waits = |feed| self.waiting.iter().any(|(_, delivery)| delivery.feed() == feed);
-        self.receivers.tidy(|feed, receiver| now - receiver.heard_at >= MEMORY && !waits(feed), now);
+        self.receivers.tidy(
+            |feed, receiver| now - receiver.heard_at >= MEMORY && !has_counted(receiver) && !waits(feed),
+            now,
+        );
         let all = &self.receivers.all;
         self.shared = all.keys().copied().filter(|feed| self.receivers.is_shared(*feed, now)).collect();
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));

@@ -160,7 +160,7 @@ fn play_to(mut arbiter: Arbiter, paths: &[Path]) -> Outcome {
         }
         arbiter.handle_time(instant);
         if now % 1000 == 0 {
-            arbiter.tidy(Time(now), instant);
+            arbiter.tidy(Time(now), Time(now).epoch(), instant);
         }
         while let Some(ruling) = arbiter.poll_ruling() {
             match ruling {

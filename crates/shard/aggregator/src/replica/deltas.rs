@@ -38,6 +38,7 @@ impl Replica {
             return;
         }
         self.metrics.deltas.inc();
+        delta.kept.since.into_iter().for_each(|since| self.windows.expect_from(since.epoch(), now));
         if now.instant - now.instant_of(read_at) > SILENCE {
             self.resent_at = now.instant;
         }

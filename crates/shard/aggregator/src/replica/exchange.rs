@@ -107,7 +107,12 @@ impl Replica {
         let collectors = &self.collectors[&self.plans.at(now.time.epoch()).version];
         self.arbiter.replaying.clone_from(&replays);
         let credit_bytes = self.resend_credit(collectors.len());
-        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &self.saved, now);
+        if credit_bytes == 0 && !replays.is_empty() {
+            // It is not the collectors that stand still.
+            self.resent_at = now.instant;
+        }
+        let done = self.minutes_done(now);
+        let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, now);
         self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
@@ -125,7 +130,7 @@ impl Replica {
         };
         let beat = Beat {
             caught_up: self.is_caught_up(),
-            started: self.started.time.epoch(),
+            started: self.witnessed_from(),
             remembers_from: self.remembers_from(),
             silent,
             windows: windows.collect(),

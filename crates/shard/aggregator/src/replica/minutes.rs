@@ -10,14 +10,14 @@ use floodwall_wire::query::Status;
 use super::{Output, Replica};
 use crate::streams::Unclosed;
 use crate::window::{Lack, Window};
-use crate::windows::first_horizon;
+use crate::windows::{first_horizon, oldest_kept};
 use crate::{Now, minute_of};
 
 /// The least time between two drafts of one minute.
 const REDRAFT: Duration = Duration::from_secs(2);
 /// A partial window is mended within seconds, or most likely never.
 const PARTIAL_RESTS_AFTER: Duration = Duration::from_secs(8);
-/// A minute's first draft waits no longer than this after its end, as its windows are forgotten a minute later.
+/// A minute's first draft waits no longer than this after its end, as no later window is forgotten meanwhile.
 const LONGEST_WAIT_SECONDS: Epoch = 60;
 /// A minute is taken for lost only after this long with no resend, since one may bring it back.
 const RESENDS_OVER: Duration = Duration::from_secs(10);
@@ -109,9 +109,22 @@ impl Replica {
         held_open.retain(|start| {
             self.windows.ledgers.range(*start..start + 60).any(|(_, window)| is_held(window))
         });
-        let earlier = (first_horizon(now)..=self.started.time.epoch()).step_by(60);
-        held_open.extend(earlier.filter(|start| self.awaits_replay(*start, now)));
-        Outlook { held_open, horizon: self.windows.horizon().min(first_horizon(now)) }
+        held_open.extend(self.earlier_minutes(now).filter(|start| self.awaits_replay(*start, now)));
+        let collectors = self.collectors[&self.plans.at(now.time.epoch()).version].iter();
+        let kept_from = collectors.map(|id| self.streams.kept_from(*id)).min().unwrap_or(Epoch::MAX);
+        let horizon = self.windows.horizon().min(first_horizon(now)).min(kept_from.max(oldest_kept(now)));
+        Outlook { held_open, horizon }
+    }
+
+    /// A minute stays while it is being replayed, and then until the archive has had it.
+    pub(super) fn forget_old_minutes(&mut self, now: Now) {
+        let replayed = self.earlier_minutes(now).find(|start| self.awaits_replay(*start, now));
+        let undrafted = self.unsettled_minutes().into_iter().find(|start| self.has_settled(*start, now));
+        let needed_from = replayed.into_iter().chain(undrafted).min().unwrap_or(Epoch::MAX);
+        let forgotten = self.windows.forget_old(needed_from, now);
+        if let Some(start) = forgotten.into_iter().rfind(|start| !self.drafted.contains_key(start)) {
+            self.wasted_before = start + 60;
+        }
     }
 
     /// The recent minutes that a collector has closed, and whose windows went as all the replicas restarted. If no collector has kept

@@ -89,6 +89,8 @@ pub struct Replica {
     /// When a delta last came that was not new.
     resent_at: Instant,
     started: Now,
+    /// The end of the last minute that it forgot with no draft, as it does while it hears no sibling after its start.
+    wasted_before: Epoch,
     ticked: Now,
     attentive_from: Instant,
     last_attentive: Instant,
@@ -120,6 +122,7 @@ impl Replica {
             late: BTreeMap::new(),
             resent_at: now.instant,
             started: now,
+            wasted_before: Epoch::MIN,
             ticked: now,
             attentive_from: now.instant + SILENCE,
             last_attentive: now.instant,

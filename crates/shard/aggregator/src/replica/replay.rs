@@ -10,16 +10,16 @@ use floodwall_model::Epoch;
 use rangemap::RangeSet;
 
 use super::Replica;
-use crate::Now;
 use crate::streams::{CollectorId, Unclosed};
 use crate::window::Lack;
 use crate::windows::first_horizon;
+use crate::{Now, minute_of};
 
 /// A running collector has reached a new replica by then.
 const CONNECTS_WITHIN: Duration = Duration::from_secs(6);
 /// The last parcels of a replay have been counted or left out by then.
 const PARCELS_WAIT: Duration = Duration::from_secs(2);
-/// A minute gives up on a replay that has stood still for this long, since its other windows would soon be forgotten.
+/// A minute gives up on a replay that has stood still for this long, as when a collector has lost some of its deltas.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(40);
 
 impl Replica {
@@ -28,10 +28,27 @@ impl Replica {
         self.saved = saved;
     }
 
+    /// The recent minutes that need no deltas: they are saved, or this shard never had them.
+    pub(super) fn minutes_done(&self, now: Now) -> RangeSet<Epoch> {
+        let recent = (first_horizon(now)..now.time.epoch() - 59).step_by(60);
+        let foreign = recent.filter(|start| self.shard >= self.plans.at(start + 59).shards);
+        let known = self.saved.iter().chain(self.windows.skipped().iter()).cloned();
+        known.chain(foreign.map(|start| start..start + 60)).collect()
+    }
+
+    /// The first second from which it has lost nothing that is not in a minute.
+    pub(super) fn witnessed_from(&self) -> Epoch {
+        self.started.time.epoch().max(self.wasted_before)
+    }
+
+    /// The minutes from before its start that it has room for.
+    pub(super) fn earlier_minutes(&self, now: Now) -> impl Iterator<Item = Epoch> + use<> {
+        (minute_of(*self.windows.room(now).start())..=self.started.time.epoch()).step_by(60)
+    }
+
     /// The collectors that should send all that they keep and this replica has not merged.
     pub(super) fn replays_wanted(&self, now: Now) -> BTreeSet<CollectorId> {
-        let minutes = (first_horizon(now)..=self.started.time.epoch()).step_by(60);
-        minutes.flat_map(|start| self.can_mend(start, now)).collect()
+        self.earlier_minutes(now).flat_map(|start| self.can_mend(start, now)).collect()
     }
 
     /// Whether saving a minute now would leave out what a collector is about to send again.
@@ -40,10 +57,19 @@ impl Replica {
             return false;
         }
         let changes = self.windows.ledgers.range(start..start + 60).map(|(_, window)| window.changed_at);
-        let is_moving = now.instant - changes.fold(self.resent_at, Ord::max) < LONGEST_STANDSTILL;
+        let changed_at = changes.max();
+        let is_moving =
+            now.instant - self.resent_at.max(changed_at.unwrap_or(self.resent_at)) < LONGEST_STANDSTILL;
         let may_connect = now.instant - self.started.instant < CONNECTS_WITHIN
             && self.collectors_of(start).any(|id| !self.streams.is_current(id, now.instant));
-        let is_ending = now.instant - self.resent_at < PARCELS_WAIT;
+        // A long replay's minutes are saved one after another, so that they need not all be in memory at once.
+        let is_whole = || {
+            changed_at.is_some_and(|at| now.instant - at >= PARCELS_WAIT)
+                && self
+                    .collectors_of(start)
+                    .all(|id| !(start..start + 60).any(|it| self.lacks_deltas(id, it, now)))
+        };
+        let is_ending = now.instant - self.resent_at < PARCELS_WAIT && !is_whole();
         may_connect || is_ending || (is_moving && self.can_mend(start, now).next().is_some())
     }
 
@@ -57,17 +83,20 @@ impl Replica {
     fn can_mend(&self, start: Epoch, now: Now) -> impl Iterator<Item = CollectorId> {
         let seconds = self.unwitnessed(start, now).filter(|epoch| self.shard < self.plans.at(*epoch).shards);
         let seconds: Vec<_> = seconds.collect();
-        let lacks = move |id, epoch: &Epoch| match self.windows.ledgers.get(epoch) {
-            Some(window) => [Lack::Short(id), Lack::Unclosed(id, Unclosed::Lost)]
-                .iter()
-                .any(|it| window.lacks.contains(it)),
-            None => self.streams.why_unclosed(id, *epoch, now.instant) == Unclosed::Lost,
-        };
         self.collectors_of(start).filter(move |id| {
             !seconds.is_empty()
                 && self.streams.keeps_more(*id, now.instant)
-                && seconds.iter().any(|epoch| lacks(*id, epoch))
+                && seconds.iter().any(|epoch| self.lacks_deltas(*id, *epoch, now))
         })
+    }
+
+    fn lacks_deltas(&self, id: CollectorId, epoch: Epoch, now: Now) -> bool {
+        match self.windows.ledgers.get(&epoch) {
+            Some(window) => [Lack::Short(id), Lack::Unclosed(id, Unclosed::Lost)]
+                .iter()
+                .any(|it| window.lacks.contains(it)),
+            None => self.streams.why_unclosed(id, epoch, now.instant) == Unclosed::Lost,
+        }
     }
 
     fn collectors_of(&self, start: Epoch) -> impl Iterator<Item = CollectorId> {

@@ -51,6 +51,7 @@ impl Replica {
         }
         // The seconds that a step back brings round again are this life's too.
         self.started.time = self.started.time.min(now.time);
+        self.wasted_before = self.wasted_before.min(now.time.epoch());
         let elapsed_ms = (now.instant - self.ticked.instant).as_millis() as i64;
         self.windows
             .skip(self.ticked.time.plus_ms(elapsed_ms).epoch()..now.time.plus_ms(-elapsed_ms).epoch(), now);
@@ -105,9 +106,9 @@ impl Replica {
     }
 
     fn tidy(&mut self, now: Now) {
-        self.windows.forget_old(now);
+        self.forget_old_minutes(now);
         self.offer_rested(now);
-        self.arbiter.tidy(now.time, now.instant);
+        self.arbiter.tidy(now.time, self.windows.horizon(), now.instant);
         self.streams.forget_before(self.windows.horizon(), now.instant);
         self.tidy_readings(now);
         self.drafted = self.drafted.split_off(&self.windows.horizon());

@@ -7,7 +7,7 @@ use std::ops::{Range, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_model::{Count, Epoch, Instant, Plan, Plans, ShardId, Time};
+use floodwall_model::{Count, Epoch, Instant, Plan, Plans, ShardId, Time, UNSAVED_FOR};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::query::Status;
 use floodwall_wire::replica::Contribution;
@@ -22,7 +22,7 @@ use crate::{Now, minute_of};
 
 /// How long a window stays after its end.
 const KEEP: Duration = Duration::from_secs(125);
-/// A replica that has just started takes counts that are this old, since collectors hold theirs for five minutes.
+/// A replica that has just started takes counts that are this old, and older ones if a collector says that it keeps some.
 const RESENT_WITHIN: Duration = Duration::from_secs(305);
 /// How long it stays after its last change, which is how a slow exporter's windows outlive `KEEP`.
 const KEEP_AFTER_CHANGE: Duration = Duration::from_secs(60);
@@ -48,6 +48,8 @@ pub(crate) struct Windows {
     pub(crate) ledgers: BTreeMap<Epoch, Window>,
     /// Windows before this minute are gone, and are not made again.
     horizon: Epoch,
+    /// Once it has, the horizon cannot be moved back.
+    has_forgotten: bool,
     /// The minutes that a step of true time has skipped whole. They never existed, whatever the collectors close.
     skipped: RangeSet<Epoch>,
     /// The seconds that the last step ahead went over, and when it came.
@@ -64,6 +66,11 @@ pub(crate) fn first_horizon(now: Now) -> Epoch {
     minute_of(now.time.epoch() - RESENT_WITHIN.as_secs() as Epoch)
 }
 
+/// The first minute of which any collector can have counts.
+pub(crate) fn oldest_kept(now: Now) -> Epoch {
+    minute_of(now.time.epoch() - UNSAVED_FOR.as_secs() as Epoch)
+}
+
 impl Windows {
     pub(crate) fn new(plans: &Plans, now: Now) -> Self {
         Self {
@@ -72,6 +79,7 @@ impl Windows {
             batches: Batches::default(),
             ledgers: BTreeMap::new(),
             horizon: first_horizon(now),
+            has_forgotten: false,
             skipped: RangeSet::new(),
             step: None,
         }
@@ -120,6 +128,17 @@ impl Windows {
         self.horizon = self.horizon.min(minute_of(epoch));
     }
 
+    /// Makes room for the windows of the deltas that a collector keeps, unless it has begun to forget.
+    pub(crate) fn expect_from(&mut self, epoch: Epoch, now: Now) {
+        if !self.has_forgotten {
+            self.reach_back_to(epoch.max(oldest_kept(now)));
+        }
+    }
+
+    pub(crate) fn skipped(&self) -> &RangeSet<Epoch> {
+        &self.skipped
+    }
+
     /// Notes the seconds, if any, that true time has stepped over since the last call.
     pub(crate) fn skip(&mut self, seconds: Range<Epoch>, now: Now) {
         let minutes = minute_of(seconds.start) + 60..minute_of(seconds.end);
@@ -153,8 +172,7 @@ impl Windows {
 
     /// The windows that may be made now.
     pub(crate) fn room(&self, now: Now) -> RangeInclusive<Epoch> {
-        self.horizon.max(now.time.epoch() - KEEP_AT_MOST.as_secs() as Epoch)
-            ..=now.time.epoch() + AHEAD_SECONDS
+        self.horizon.max(oldest_kept(now))..=now.time.epoch() + AHEAD_SECONDS
     }
 
     /// Whether this replica holds the window or could.
@@ -227,8 +245,10 @@ impl Windows {
         self.ledgers.iter().filter(is_due).map(|(epoch, _)| *epoch)
     }
 
-    /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself.
-    pub(crate) fn forget_old(&mut self, now: Now) {
+    /// Forgets the oldest minutes. They go whole, so that a minute is never rendered from a part of itself. Those from
+    /// `needed_from` on stay. Returns the minutes that went.
+    pub(crate) fn forget_old(&mut self, needed_from: Epoch, now: Now) -> Vec<Epoch> {
+        let mut forgotten = Vec::new();
         self.batches.tidy();
         let expired = |window: &Window| {
             let age = now.instant - window.ends_at;
@@ -237,12 +257,16 @@ impl Windows {
         };
         while let Some((&oldest, _)) = self.ledgers.first_key_value() {
             let next_minute = minute_of(oldest) + 60;
-            if !self.ledgers.range(..next_minute).all(|(_, window)| expired(window)) {
+            if next_minute > needed_from
+                || !self.ledgers.range(..next_minute).all(|(_, window)| expired(window))
+            {
                 break;
             }
-            self.horizon = next_minute;
+            (self.horizon, self.has_forgotten) = (next_minute, true);
             self.ledgers = self.ledgers.split_off(&next_minute);
+            forgotten.push(minute_of(oldest));
         }
+        forgotten
     }
 }
 
