@@ -40,6 +40,7 @@ the sketch. The files follow the data's path.
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)
 - [A minute's counts and marks outlast its replicas](minutes-marks.md)
+- [Where counts wait until their minute is saved](shelf.md)
 - [Serving windows without slowing detection](serving-windows.md)
 - [Letting the shards answer, and keeping what is final](shards-answer.md)
 - [Answering while a replica is away, lags or comes back](answering.md)

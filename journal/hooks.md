@@ -57,7 +57,9 @@ with the same repeats after a call whose end nobody saw. That also lets what is 
 The ledger still needs a bound, which is a million events, or about 80 minutes of 10,000 floods that each start and end every
 100 s. Past it the hook gets a `sync`, and `status` says so. Incidents still end then, since their record does not depend on events.
 With 992,386 events of operators' rules on random hosts waiting, the ledger's snapshot was 52 MB, against 3.9 MB with 19,814. Automatic rules carry
-more and were not measured, so the pages are also bounded at 96 MiB. A hook that is dead for long therefore makes every snapshot dear, and should be removed.
+more and were not measured, so the pages are also bounded at 96 MiB. A snapshot is replaced only once the log has grown to match it, at 8 KiB an entry, so
+52 MB is written once in about 6,400 commits and not once in 500. The bytes written for each commit stay the same, but commits wait for that one write. Keeping
+the pages out of the snapshot would end that, and was not built: a controller that rejoins would need them sent apart. Removing the hook frees them.
 
 The core follows events to know which subjects to look at, so only a new leader goes through every rule. Covers' members are still
 worked out from the whole history, but only after an event that bears on a wide rule.

@@ -20,10 +20,9 @@ A replica asks only if it lacks a collector's deltas in a second through which n
 before it are kept, so the replica knows exactly what to ask for and when it has all of that. The minute waits until then. A
 rolling restart asks for nothing, since its copied windows are whole.
 
-The cost is memory at the collectors, for about 80 s of deltas. Their bound rose from 24 MiB to 160 MiB. A delta is kept for
-five minutes at most, so a minute that a slow exporter holds open for longer still loses its first counts. A collector that gets 400,000 records a second
-from dual exports made 1.4 MB of deltas a second, so the bound holds 115 s of those. A tier-1's surge is about that, and with flow caches its minutes are
-unsaved for about 140 s. Both cases stay among the known issues.
+The first version kept them in memory, for five minutes and 160 MiB at most. A collector that gets 400,000 records a second
+from dual exports made 1.4 MB of deltas a second, so that held 115 s of those. A tier-1's surge is about that, and with flow caches its minutes are
+unsaved for about 140 s. [The shelf](shelf.md) has since lifted both bounds.
 
 Real processes took 400,000 records a second at two collectors, and all three replicas were killed for 3 s in a minute's second 52. These are single
 runs of a debug build, on a machine with load averages of 60 to 240, so the times say little.
