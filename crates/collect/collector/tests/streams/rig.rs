@@ -126,11 +126,7 @@ impl Rig {
 
     /// From the second after next.
     pub(crate) fn declare(&mut self, routers: Vec<Router>) {
-        let (newest, from) = (self.plans.newest(), self.world.now().epoch() + 2);
-        let mut plan = Plan { version: newest.version + 1, from, ..Plan::clone(newest) };
-        plan.policy.exporters.routers = routers;
-        self.plans.push(Arc::new(plan));
-        self.controller.publish_plans(self.plans.clone());
+        self.change_plan(|plan| plan.policy.exporters.routers = routers);
     }
 
     /// The grounds of the first replica's suspicions.
