@@ -41,3 +41,19 @@ A replica that is away while its siblings run is still owed only five minutes, s
 
 One guess was wrong. I expected routers with timeouts of half an hour to be the hard case, and wrote tests for them. But no window waits for a router
 for over 150 s, so it takes an outage to pass five minutes.
+
+## On real processes
+
+`experiments/shard_outage.py` sent 400,000 records a second to one collector, and killed all three replicas for 310 s in a minute's second 55. It is one run of
+a development build, at a load average of 100 to 200, so it says nothing of speed.
+
+| when | deltas on the shelf | in memory and on the spool | the collector's resident memory |
+| --- | --- | --- | --- |
+| before the outage | 10 MiB | none spooled | 220 MiB |
+| at its end | 10 MiB | 65 MiB | 270 MiB |
+| 10 s after it | 75 MiB | none spooled | 211 MiB |
+| 20 s after it | none | none spooled | 204 MiB |
+
+All six minutes were saved as complete by then. Four had 24,000,000 records. The first two had 23,799,413 and 23,245,761, which is all that the collector counted, with no
+gap in any router's sequence. The routers' own count was not recorded. These deltas were only 0.55 bytes a record, so the run passed the five minutes and not the 160 MiB, which a unit test does.
+It also shows that deltas are the smaller part of this collector's memory.
