@@ -55,5 +55,5 @@ a development build, at a load average of 100 to 200, so it says nothing of spee
 | 20 s after it | none | none spooled | 204 MiB |
 
 All six minutes were saved as complete by then. Four had 24,000,000 records. The first two had 23,799,413 and 23,245,761, which is all that the collector counted, with no
-gap in any router's sequence. The routers' own count was not recorded. These deltas were only 0.55 bytes a record, so the run passed the five minutes and not the 160 MiB, which a unit test does.
+gap in any router's sequence. The simulated routers skip records when they are late, and their own count was not recorded. These deltas were only 0.55 bytes a record, so the run passed the five minutes and not the 160 MiB, which a unit test does.
 It also shows that deltas are the smaller part of this collector's memory.

@@ -31,13 +31,14 @@ pub(crate) struct Place {
 }
 
 type Written = (File, Vec<(DeltaId, Place)>);
+type Recalled = Vec<(DeltaId, io::Result<Frame>)>;
 
 pub(crate) struct Shelf {
     disk: Disk,
     files: Vec<File>,
     write: Option<Offloaded<io::Result<Written>>>,
     next_write: Instant,
-    read: Option<Offloaded<Vec<(DeltaId, io::Result<Frame>)>>>,
+    read: Option<Offloaded<Recalled>>,
 }
 
 impl Shelf {
