@@ -39,7 +39,7 @@ def start(node):
 
 def watch(phase, seconds):
     time.sleep(seconds)
-    metrics = dict(re.findall(r"^floodwall_collector_(\w+) (\d+)", get("collector-0", "/metrics"), re.M))
+    metrics = dict(re.findall(r"^floodwall_collector_(\w+) (\d+)", get("collector-0", "/metrics"), re.MULTILINE))
     sizes = {name: int(metrics.get(name, 0)) >> 20 for name in ["delta_bytes_total", "shelved_bytes", "spooled_bytes"]}
     resident = {name: int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{processes[name].pid}/status").read_text())[1]) >> 10
                 for name in ["collector-0", replicas[0]] if processes[name].poll() is None}
