@@ -71,7 +71,7 @@ fn watch() -> Watch {
     let hosts = prefixes().map(|prefix| prefix.broadcast().into());
     let totalled = vec![(hosts[0], ClassSet::ALL)];
     let start = hosts.into_iter().chain(prefixes()).map(|prefix| (prefix, START)).collect();
-    Watch { number: 1, replaces: true, start, stop: Vec::new(), totalled }
+    Watch { number: 1, replaces: true, start, totalled, ..Watch::default() }
 }
 
 /// Signs of a flood in each row, and then its sums.

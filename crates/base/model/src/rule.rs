@@ -59,6 +59,11 @@ pub struct Crossing {
 }
 
 impl Crossing {
+    /// Whether it only offers other matches for a flood that has been proved already.
+    pub fn is_refit(&self) -> bool {
+        self.traffic.is_empty() && self.fingerprint.is_some()
+    }
+
     /// What it asks a rule to match.
     pub fn matching(&self) -> Matching {
         Matching::new(self.classes, self.fingerprint.clone())

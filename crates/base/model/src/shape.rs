@@ -223,8 +223,23 @@ impl Headers {
 pub struct Portion {
     pub shape: Shape,
     pub class: Class,
+    /// How many sampled packets its size rests on, up to 255.
+    pub samples: u8,
     /// Packets and bytes on the wire.
     pub amounts: [f32; 2],
+}
+
+impl Portion {
+    #[inline]
+    pub fn times(self, factor: f32) -> Self {
+        Self { amounts: self.amounts.map(|amount| amount * factor), ..self }
+    }
+
+    /// The same after a draw, by which it stands for so many like it. Its size then rests on that one draw.
+    #[inline]
+    pub fn drawn(self, one_in: f32) -> Self {
+        Self { samples: if one_in > 1.0 { 1 } else { self.samples }, ..self.times(one_in) }
+    }
 }
 
 #[cfg(test)]

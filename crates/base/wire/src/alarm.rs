@@ -2,9 +2,9 @@
 //!
 //! Nothing here is spooled or resent, since evidence is useless after ten seconds.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use floodwall_model::{Class, ClassSet, NodeName, Sieve, Time};
+use floodwall_model::{Class, ClassSet, NodeName, Portion, Sieve, Time};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct Alarm {
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
+    /// `None` if it has no sums and no descriptions.
+    pub looks: Option<Looks>,
     /// Of all that the collector has had since its last alarm, for this shard or another.
     pub clues: Vec<Clues>,
 }
@@ -227,6 +229,36 @@ pub struct Total {
     pub bytes: u64,
 }
 
+/// What an alarm tells of the shapes of the watched traffic.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Looks {
+    /// The version of the rule set by which its tags are marked.
+    pub rules_version: u64,
+    pub descriptions: Vec<Description>,
+}
+
+/// A random draw from one target's traffic, weighted to stand for all of it. It proves nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub target: IpNet,
+    /// If it is set, this replaces the collector's earlier ones, and is of all that arrived in so many slices before the
+    /// alarm's `read_at`. Otherwise it is of what has arrived since the last.
+    pub reach: Option<u16>,
+    pub specimens: Vec<Specimen>,
+}
+
+/// A record that has been drawn. Its times are a [`Sum`]'s, in their likely place.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Specimen {
+    pub portion: Portion,
+    pub host: IpAddr,
+    pub source: Source,
+    pub tag: Tag,
+    pub age: i16,
+    pub lag: i16,
+    pub length: u16,
+}
+
 /// A class of traffic, and how far it may be believed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tag(pub u8);
@@ -235,6 +267,10 @@ impl Tag {
     const DOUBTED: u8 = 1 << 4;
     /// It may hold other packets: later fragments if its class is known by a port, and otherwise any.
     const VAGUE: u8 = 1 << 5;
+    /// A rule around its host has finer matches in its class, and no match of any rule there hits any of it.
+    const PASSES: u8 = 1 << 6;
+    /// The narrowest such rule hits all of it.
+    const HIT: u8 = 1 << 7;
 
     #[inline]
     pub fn new(class: Class, is_doubted: bool, is_vague: bool) -> Self {
@@ -255,6 +291,32 @@ impl Tag {
 
     pub fn doubted(self) -> Self {
         Self(self.0 | Self::DOUBTED)
+    }
+
+    /// The same, with what the matches of the rules around its host surely do to it.
+    #[inline]
+    pub fn marked(self, passes: bool, is_hit: bool) -> Self {
+        Self(
+            self.0 & !(Self::PASSES | Self::HIT)
+                | (u8::from(passes) * Self::PASSES)
+                | (u8::from(is_hit) * Self::HIT),
+        )
+    }
+
+    #[inline]
+    pub fn passes(self) -> bool {
+        self.0 & Self::PASSES != 0
+    }
+
+    #[inline]
+    pub fn is_hit(self) -> bool {
+        self.0 & Self::HIT != 0
+    }
+
+    /// Whether a rule for these classes may be stopping it.
+    #[inline]
+    pub fn is_answered_by(self, classes: ClassSet) -> bool {
+        !self.passes() && self.needs().without(classes).is_empty()
     }
 
     /// What a rule must match to be sure of stopping it.
@@ -281,6 +343,8 @@ pub struct Watch {
     /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
     /// shard's replicas in reach agree.
     pub totalled: Vec<(IpNet, ClassSet)>,
+    /// Prefixes, watched or not, of whose last seconds it wants one [`Description`]. Each in `start` gets one too.
+    pub describe: Vec<IpNet>,
 }
 
 #[cfg(test)]

@@ -1,9 +1,10 @@
 //! From a controller to a replica, and back. The controller adds the shards' answers up.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, ShardId, Volume};
+use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, Shape, ShardId, Volume};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -53,6 +54,8 @@ pub enum Request {
         from: Epoch,
         to: Epoch,
     },
+    /// What the traffic to a prefix inside one row looks like. It goes to the shard that judges that prefix.
+    Shapes(IpNet),
 }
 
 /// Whose traffic a series shows.
@@ -94,6 +97,26 @@ pub enum Reply {
     Elsewhere(Backing),
     /// This replica cannot answer rightly, and why. Another may.
     Unavailable(String),
+    /// `None` while the collectors are being asked, which takes a few tenths of a second. Ask the same replica again.
+    Shapes(Option<Shapes>),
+}
+
+/// A random draw from a prefix's exported traffic, weighted to stand for all of it. The rows inside it are left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shapes {
+    /// That of the last three seconds.
+    pub now: Vec<ShapeRate>,
+    /// That from before its flood, or if it has none from before `now`. `None` if that is not known.
+    pub usual: Option<Vec<ShapeRate>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShapeRate {
+    pub shape: Shape,
+    /// The router that it came in by. It is not kept for the usual traffic.
+    pub exporter: Option<IpAddr>,
+    /// In a second.
+    pub volume: Volume,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

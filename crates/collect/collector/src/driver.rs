@@ -184,6 +184,8 @@ impl<S: Socket> Driver<S> {
     async fn tick(&mut self, now: Moment) {
         if self.targets_due.take_if(|due| *due <= now.instant).is_some() {
             let filters = self.uplink.rules().into_iter().flat_map(|rules| rules.filters.values());
+            let version = self.uplink.rules().map_or(0, |rules| rules.version);
+            self.collector.forwarder().set_filters(version, filters.clone());
             self.collector.set_targets(filters.map(|filter| (filter.target, filter.answered().as_matched())));
         }
         self.collector.handle_tick();

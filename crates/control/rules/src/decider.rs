@@ -269,7 +269,7 @@ impl Decider {
         // A fingerprint may come with no traffic, for what a filter spares or only seems to leak. It proves nothing.
         if holds_only(&crossing) && crossing.fingerprint.is_some() {
             self.pending.handle_refit(Flood::new(crossing.clone(), rules_version, context.instant), context);
-            if crossing.traffic.is_empty() {
+            if crossing.is_refit() {
                 return;
             }
         }

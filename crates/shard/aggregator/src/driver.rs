@@ -279,6 +279,7 @@ impl Driver {
     fn handle_rules(&mut self, rules: &RuleSet) {
         let matched = rules.filters.values().map(|filter| (filter.target, filter.answered()));
         self.replica.handle_rules(rules.version, matched.collect());
+        self.replica.handle_filters(rules.filters.values());
     }
 
     fn take_turns(&mut self) {
@@ -302,6 +303,7 @@ impl Driver {
         };
         match request {
             Request::Latest => respond(self.replica.latest(now)),
+            Request::Shapes(target) => respond(self.replica.shapes(target, now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::MarkReplicated(epoch) => respond(self.replica.mark_replicated(epoch, now)),
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {

@@ -9,18 +9,22 @@
 //!
 //! Only exact sums prove a flood, and each record is in at most one of them. So whatever is lost, late or not yet
 //! watched leaves the evidence under the truth. `journal/alarm-lane.md` compares this with sending everything.
+//!
+//! Beside the sums, collectors send *specimens* of a watched target's records, with their ports, lengths, flags and sources.
+//! Those only choose which part of a proved flood's classes its rule matches.
 
 mod combiner;
 mod crew;
 mod detector;
 mod forwarder;
+mod ruling;
 mod scale;
 mod sieves;
 
 use std::net::IpAddr;
 
 pub use crew::spread;
-pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen};
+pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen, Shapes};
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;

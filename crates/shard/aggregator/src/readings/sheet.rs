@@ -109,7 +109,11 @@ impl<'a> Sheet<'a> {
         }
         let unheard = flood.matched.iter().next().map(|class| (class, flood.unheard_in(epoch, sources)));
         let export = Export {
-            hit: Default::default(),
+            hit: seen
+                .hit
+                .iter()
+                .map(|(class, hit)| (*class, hit.zip(own.sum((*class).into()), u64::min)))
+                .collect(),
             own,
             more: (has_all_alarms && window.status == Status::Complete).then_some(Volume::ZERO),
             inner_attacks: cells.inner_attacks() as u32,

@@ -1,9 +1,11 @@
 //! The alarm lane at a replica: alarms go to the detector, and its crossings and watches go out.
 
-use floodwall_model::{NodeName, Time};
+use floodwall_model::{NodeName, Portion, Time, Volume};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::Awaited;
+use floodwall_wire::query::{Reply, ShapeRate, Shapes};
+use ipnet::IpNet;
 
 use super::{Output, Replica};
 use crate::Now;
@@ -38,6 +40,30 @@ impl Replica {
         self.outputs.push_back(Output::Watch(Some(collector), self.detector.whole_watch()));
     }
 
+    /// What the traffic to a prefix looks like. The first question about one that is not watched only asks the collectors.
+    pub fn shapes(&mut self, target: IpNet, now: Now) -> Reply {
+        if self.plans.at(now.time.epoch()).shard_for(target) != Some(self.shard) {
+            return Reply::NotFound;
+        }
+        self.detector.handle_time(now.time);
+        let shapes = self.detector.shapes(target.trunc());
+        self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
+        let rate = |portion: Portion, exporter| {
+            let [packets, bytes] = portion.amounts.map(|amount| amount.round() as u64);
+            ShapeRate { shape: portion.shape, exporter, volume: Volume { packets, bytes } }
+        };
+        Reply::Shapes(shapes.map(|shapes| {
+            Shapes {
+                now: shapes
+                    .now
+                    .into_iter()
+                    .map(|(it, id, source)| rate(it, self.streams.exporter_of(id, source)))
+                    .collect(),
+                usual: shapes.usual.map(|usual| usual.into_iter().map(|it| rate(it, None)).collect()),
+            }
+        }))
+    }
+
     /// Looks for crossings. Returns when to call it again, if that is before the next alarm.
     pub fn detect(&mut self, now: Now) -> Option<Time> {
         self.review_parcels(now);
@@ -45,7 +71,8 @@ impl Replica {
         let crossings = self.detector.poll_crossings();
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(self.detector.take_new_proofs());
-            crossings.iter().for_each(|crossing| self.readings.floods.handle_proof(crossing));
+            let proofs = crossings.iter().filter(|crossing| !crossing.is_refit());
+            proofs.for_each(|crossing| self.readings.floods.handle_proof(crossing));
             self.outputs.push_front(Output::Evidence(Evidence::Crossings {
                 rules_version: self.rules_version,
                 crossings,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::ClassSet;
+use floodwall_model::{ClassSet, Filter};
 use floodwall_wire::delta::Attribution;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::reading::Carriers;
@@ -30,6 +30,11 @@ impl Replica {
         let here = (&*self.reading_plan, |target| reads(self.shard, &self.reading_plan, target));
         self.readings.floods.handle_rules(&changes, here, &mut self.detector, self.ticked.time.epoch());
         self.detector.set_rules(&rules);
+    }
+
+    /// Takes the same set's filters, after [`Self::handle_rules`].
+    pub fn handle_filters<'a>(&mut self, filters: impl Iterator<Item = &'a Filter>) {
+        self.detector.set_filters(self.rules_version, filters);
     }
 
     /// Takes what a controller knows of who carried some floods.

@@ -149,6 +149,7 @@ pub(super) struct Watchlist {
     changed: BTreeMap<IpNet, Time>,
     totalled: BTreeMap<IpNet, ClassSet>,
     retotalled: BTreeSet<IpNet>,
+    undescribed: Vec<IpNet>,
     /// This replica's, among those of its shard.
     pub(super) place: usize,
     is_urgent: bool,
@@ -172,6 +173,12 @@ impl Watchlist {
             self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
             self.is_urgent = true;
         }
+    }
+
+    /// Asks for one description of a prefix's last seconds.
+    pub(super) fn describe(&mut self, prefix: IpNet) {
+        self.undescribed.push(prefix);
+        self.is_urgent = true;
     }
 
     /// The number of the watch by which the collectors will have been asked all that is wanted so far.
@@ -220,6 +227,7 @@ impl Watchlist {
             replaces: true,
             start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
             stop: Vec::new(),
+            describe: Vec::new(),
             totalled: self.totalled.clone().into_iter().collect(),
         }
     }
@@ -250,7 +258,8 @@ impl Watchlist {
         Some(if switches {
             self.whole()
         } else {
-            Watch { number: self.number, replaces: false, start, stop, totalled }
+            let describe = std::mem::take(&mut self.undescribed);
+            Watch { number: self.number, replaces: false, start, stop, totalled, describe }
         })
     }
 }

@@ -173,6 +173,13 @@ impl Copies {
         self.shared.get(&feed).into_iter().flat_map(|standing| standing.rivals.iter().copied())
     }
 
+    /// Whether a feed may be the second copy of one that is still heard. Specimens are too few to show which has more.
+    pub(super) fn is_second(&self, feed: Feed) -> bool {
+        let sent = |feed: Feed| self.feeds.get(&feed).and_then(|heard| heard.sent[0]);
+        let is_heard = |rival: Feed| sent(rival).map(|sent| sent + 2 * SECOND) >= sent(feed);
+        !self.shared.is_empty() && self.rivals(feed).any(|(rival, _)| rival < feed && is_heard(rival))
+    }
+
     /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
     /// seconds ago, and may have been folded.
     pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {

@@ -18,13 +18,13 @@ const DEAF_MS: i64 = 1000;
 impl Detector {
     /// The flood that began at about `onset`, in what a rule for `matched` leaves.
     pub(super) fn gather(&self, case: Case<'_>, matched: ClassSet, onset: Slice) -> Flood<'_> {
-        let (Case { target, row, test, floor, track }, mut traffic) = (case, Traffic::default());
+        let (Case { target, row, test, floor, track, ruled_out }, mut traffic) = (case, Traffic::default());
         let Traffic { pieces, past } = &mut traffic;
         self.tree.own(
             (target, row, test),
             floor,
-            |piece| pieces.push(piece),
-            |to, share| past.push((to, share)),
+            |piece| pieces.extend((!ruled_out.holds(piece.share.tag)).then_some(piece)),
+            |to, share| past.extend((!ruled_out.holds(share.tag)).then_some((to, share))),
         );
         let inner = [Level::Host, Level::Subnet].map(|level| row.target(level, target.addr())).into_iter();
         let inner = inner.filter(|like| like.prefix_len() > target.prefix_len());
@@ -72,7 +72,11 @@ impl Detector {
         Sight { heard, unheard }
     }
 
-    fn history(&self, Case { target, row, track, floor, .. }: Case<'_>, traffic: &Traffic<'_>) -> History {
+    fn history(
+        &self,
+        Case { target, row, track, floor, ruled_out, .. }: Case<'_>,
+        traffic: &Traffic<'_>,
+    ) -> History {
         let (mut arrived_from, mut passed_from) =
             (self.slice(track.filled_at.plus_ms(-backfill_ms(target))), Slice::MAX);
         let (watch, asked_at) = track.asked;
@@ -94,13 +98,16 @@ impl Detector {
         let totalled = totalled
             .filter_map(|around| self.tree.rules.get(&around))
             .fold(ClassSet::NONE, |all, it| all | *it);
+        // What gets past a rule's matches is known only since they were chosen.
+        let passing = self.tree.fine.get(&target).filter(|_| !ruled_out.unless_passing.is_empty());
+        let since = passing.map_or(track.filled_at, |(_, changed_at)| track.filled_at.max(*changed_at));
         History {
             arrived_from,
             passed_from,
             floor: floor.max(moved.unwrap_or(Slice::MIN)),
             resumed: self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect(),
             whole_from: self.slice(self.collectors.whole_from),
-            totalled: (totalled.as_matched(), self.slice(track.filled_at)),
+            totalled: (totalled.as_matched() | ruled_out.unless_passing, self.slice(since)),
         }
     }
 }

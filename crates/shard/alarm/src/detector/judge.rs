@@ -11,9 +11,10 @@ use super::aside::{Aside, inside};
 use super::choice::{Choice, Decision, Ground, Rest, choose};
 use super::hearing::Hearing;
 use super::log::HORIZON;
+use super::matches::Unfitted;
 use super::proof::{Proof, Verdict, prove};
 use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
-use super::track::{Case, Test, WARM_LOAD, WARM_MS};
+use super::track::{Case, RuledOut, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
 /// A judgement covers at least this much of the present, so that its headroom holds for late records too.
@@ -113,14 +114,32 @@ impl Detector {
 
     pub(super) fn case<'a>(&self, hearing: &'a Hearing, row: &'a Row, test: Test) -> Case<'a> {
         let Hearing { target, ref track, .. } = *hearing;
-        Case { target, row, test, track, floor: self.floor(target, row, test) }
+        let if_hit = if test == Test::Spared { ClassSet::NONE } else { track.partly_ruled };
+        let ruled_out = RuledOut { if_hit, ..RuledOut::default() };
+        Case { target, row, test, track, floor: self.floor(target, row, test), ruled_out }
+    }
+
+    /// The case of what gets past the target's rule, and the classes that the rule matches whole.
+    fn past_rule<'a>(&self, case: Case<'a>) -> (Case<'a>, ClassSet) {
+        let (matched, fine) = (case.track.matched(case.test), self.tree.fine.get(&case.target));
+        match fine
+            .map(|(ruling, _)| ruling.whole & matched)
+            .filter(|it| case.test == Test::Chosen && *it != matched)
+        {
+            Some(whole) => {
+                (Case { ruled_out: RuledOut { unless_passing: matched, ..case.ruled_out }, ..case }, whole)
+            }
+            None => (case, matched),
+        }
     }
 
     /// Sends a crossing if the traffic that is neither ruled nor proved already is a flood. Returns what is then left.
     fn prove_anew(&self, hearing: &mut Hearing, row: &Row, test: Test, from: Slice) -> Finding {
         let (case, target, now) = (self.case(hearing, row, test), hearing.target, self.now);
         let (covered, open) = (case.track.covered(test), case.track.choosing(test, now));
-        let mut finding = self.look(case, covered, from);
+        let is_pending = case.track.proved[test as usize].is_some();
+        let (passing, whole) = if is_pending { (case, covered) } else { self.past_rule(case) };
+        let mut finding = self.look(passing, whole, from);
         let Verdict { proof, crossing: second, .. } = &finding.verdict;
         let is_due = |(choice, _): &&(Choice, Time)| {
             !covered.is_empty() && (second.is_some() || choice.taken.may_grow())
@@ -135,16 +154,20 @@ impl Detector {
         };
         finding.work *= if case.track.level == Level::Host { 1 } else { 1 + CLEARING };
         let proved_at = case.track.waits_since[test as usize].unwrap_or(now);
-        let decision = match self.has_all_sums(case) {
-            true => choose(&self.gather(case, covered, onset), ground),
-            false => Decision::Wait,
+        let decision = match (self.has_all_sums(case), ground) {
+            (true, Ground::Proved(_)) => choose(&self.gather(passing, whole, onset), ground),
+            (true, Ground::Open(_)) => choose(&self.gather(case, covered, onset), ground),
+            (false, _) => Decision::Wait,
         };
         let Decision::Match(choice, rest) = decision else {
             hearing.track.waits_since[test as usize] = Some(proved_at);
             return finding;
         };
-        let classes = choice.taken.classes;
-        let crossing = (classes != covered.as_matched()).then(|| {
+        let classes = choice.taken.classes | covered.as_matched();
+        let is_leak = proof.is_some() && whole != covered && classes == covered.as_matched();
+        let end = if proof.is_some() { choice.proof.flood.end } else { self.slice(now) + 1 };
+        let unfitted = Unfitted { span: choice.onset..end, is_leak };
+        let crossing = (classes != covered.as_matched() || is_leak).then(|| {
             let shares = rest.as_ref().map_or(&finding.shares, |rest| &rest.shares);
             let crossing = self.crossing(case, shares, &choice.proof, covered, classes);
             // Floods on narrower targets may have lifted a wide one before its own began.
@@ -156,6 +179,9 @@ impl Detector {
         (track.choices[test as usize], track.waits_since[test as usize]) =
             (Some(Box::new((choice, chosen_at))), None);
         let Some(crossing) = crossing else { return finding };
+        if test == Test::Chosen {
+            track.unfitted = Some(unfitted);
+        }
         hearing.found.push(crossing.clone());
         self.keep_proof(hearing, test, crossing);
         let from = from.max(self.floor(target, row, test));
@@ -173,7 +199,8 @@ impl Detector {
     /// The crossing of a ruled target's whole traffic, or else the load of its busiest second. It holds the rule. Only if
     /// it beats chance does it name classes, with which it starts the next rule should this one have just ended.
     fn returned(&self, case: Case<'_>, from: Slice) -> Result<Crossing, f64> {
-        let (Case { target, row, .. }, (shares, _)) = (case, self.shares(case, from));
+        let (shares, _) = self.shares(Case { ruled_out: RuledOut::default(), ..case }, from);
+        let Case { target, row, .. } = case;
         let verdict = prove(&shares, from.max(case.floor), &case.test.limits(row, target), ClassSet::NONE);
         let matched = case.track.matched;
         match (verdict.proof, verdict.crossing) {
@@ -187,7 +214,12 @@ impl Detector {
     fn shares(&self, case: Case<'_>, from: Slice) -> (Vec<Share>, usize) {
         let (mut recent, mut past) = (Condensed::default(), Condensed::default());
         let own = (case.target, case.row, case.test);
-        self.tree.own(own, from, |piece| recent.add((), &piece.share), |_, share| past.add((), share));
+        let add = |sums: &mut Condensed<()>, share: &Share| {
+            if !case.ruled_out.holds(share.tag) {
+                sums.add((), share);
+            }
+        };
+        self.tree.own(own, from, |piece| add(&mut recent, &piece.share), |_, share| add(&mut past, share));
         let read = recent.count + past.count;
         (past.into_shares().chain(recent.into_shares()).map(|((), share)| share).collect(), read)
     }
@@ -231,8 +263,8 @@ impl Detector {
 
     /// Renews a proof. The last seconds nearly always do, which matters when tens of thousands are unanswered.
     pub(super) fn look_again(&self, case: Case<'_>) -> Finding {
-        let (from, matched) =
-            (case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND), case.track.matched(case.test));
+        let (case, matched) = self.past_rule(case);
+        let from = case.floor.max(self.slice(self.now) - USUAL_REACH - SECOND);
         if case.track.level == Level::Host {
             let (shares, read) = self.shares(case, from);
             let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);

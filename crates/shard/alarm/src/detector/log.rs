@@ -103,6 +103,14 @@ impl Log {
         shares.filter(move |(_, share)| share.last >= from)
     }
 
+    /// Nothing in it is known to get past the rules any longer.
+    pub(super) fn unmark(&mut self) {
+        let past = self.past.iter_mut().flat_map(|past| &mut past.shares);
+        for Share { tag, .. } in self.recent.iter_mut().map(|piece| &mut piece.share).chain(past) {
+            *tag = tag.marked(false, tag.is_hit());
+        }
+    }
+
     /// Forgets the past of all that lies inside a prefix.
     pub(super) fn forget(&mut self, prefix: IpNet) {
         let forgotten = self.past.extract_if(.., |past| prefix.contains(&past.to));

@@ -27,6 +27,7 @@ impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
+        self.marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         if self.is_skipping && self.collectors.gives_up(collector, self.now) {
@@ -65,6 +66,7 @@ impl Detector {
         }
         pieces.clear();
         self.pieces = pieces;
+        alarm.looks.iter().for_each(|looks| self.add_descriptions(collector, read, &looks.descriptions));
         if self.has_dual_export && self.mutes_until.is_none() {
             self.refuse_totals(collector, alarm);
         }
@@ -205,6 +207,10 @@ impl Detector {
             Some(tree.place_around(piece.host, plan.customers.row(plan.customers.owner(piece.host)?)))
         };
         let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
+        // What has got past a rule's earlier matches need not get past its present ones.
+        let (mut piece, is_outdated) = (*piece, self.marked_by < self.tree.nodes[place].marked_from);
+        piece.share.tag =
+            piece.share.tag.marked(piece.share.tag.passes() && !is_outdated, piece.share.tag.is_hit());
         // A second export's first records can be old enough for their copies to be in a total.
         let may_be_totalled = self.has_dual_export && Some(piece.share.first()) <= self.totalled_through;
         let is_skipped =
@@ -214,14 +220,14 @@ impl Detector {
         }
         let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
         if !is_skipped {
-            node.log.push(*piece);
+            node.log.push(piece);
         }
         // Returns whether the piece is no part of any wider target's traffic.
         let mut note = |target: IpNet, track: &mut Track| {
             if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
                 self.agenda.add(target, track, due);
             }
-            piece.share.tag.needs().without(track.covered(Test::Chosen)).is_empty()
+            piece.share.tag.is_answered_by(track.covered(Test::Chosen))
         };
         if node.track.as_mut().is_some_and(|track| note(*prefix, track)) || !node.has_wider {
             return;

@@ -12,12 +12,15 @@ mod gather;
 mod hearing;
 mod judge;
 mod log;
+mod matches;
 mod merge;
 mod plans;
 mod proof;
 mod reading;
 mod repeat;
 mod series;
+mod shapes;
+mod summary;
 mod sure;
 mod totals;
 mod track;
@@ -39,6 +42,7 @@ use self::collectors::{Collectors, Watchlist};
 pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
 use self::series::Slice;
+pub use self::shapes::Shapes;
 use self::track::{Test, Track};
 use self::tree::Tree;
 use self::warmth::Warmth;
@@ -84,6 +88,8 @@ pub struct Detector {
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
+    described: foldhash::HashMap<IpNet, shapes::Described>,
+    reviews: matches::Reviews,
     /// When each unanswered crossing is due again. These wait while any new flood may be on the agenda.
     repeats: BinaryHeap<Reverse<(Time, IpNet)>>,
     /// Each node, with the time of its next folding.
@@ -101,6 +107,8 @@ pub struct Detector {
     mutes_until: Option<Time>,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
+    /// The version of the rule set by which the alarm in hand is marked.
+    marked_by: u64,
     aged_at: Time,
     new_proofs: u64,
 }
@@ -123,6 +131,8 @@ impl Detector {
             collectors: Collectors::new(now),
             watchlist: Watchlist::default(),
             agenda: Agenda::default(),
+            described: Default::default(),
+            reviews: Default::default(),
             repeats: BinaryHeap::new(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),
@@ -133,6 +143,7 @@ impl Detector {
             is_behind: false,
             mutes_until: None,
             is_skipping: false,
+            marked_by: 0,
             aged_at: now,
             new_proofs: 0,
         }
@@ -176,6 +187,11 @@ impl Detector {
         self.watchlist.clear();
         self.set_rules(&old.tree.rules);
         self.set_read(old.read);
+        self.tree.rules_version = old.tree.rules_version;
+        for (target, (ruling, _)) in old.tree.fine {
+            self.tree.fine.insert(target, (ruling, now));
+            self.follow_rule(target);
+        }
     }
 
     /// Takes the whole committed rule set: each target, and what its rule matches.
@@ -260,6 +276,9 @@ impl Detector {
             let scale = Scale::new(row.limit(target), &[]);
             let track = Track::new(level, matched, scale, self.watchlist.number(), self.now);
             self.agenda.add(target, node.track.insert(track), self.now);
+            if self.tree.fine.contains_key(&target) {
+                self.follow_rule(target);
+            }
         }
     }
 
@@ -293,17 +312,19 @@ impl Detector {
     /// When there is next something to do, even if no alarm comes.
     pub fn due(&self) -> Option<Time> {
         let repeat = self.repeats.peek().map(|Reverse((due, _))| *due);
-        [self.agenda.due(), repeat, self.watchlist.due()].into_iter().flatten().min()
+        [self.agenda.due(), repeat, self.watchlist.due(), self.reviews.due()].into_iter().flatten().min()
     }
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
-        let found = self.judge_due();
+        let mut found = self.judge_due();
+        self.fit(&mut found);
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
             self.review_muting();
             self.tree.copies.age();
             self.forget_old_plans();
+            self.tidy_shapes();
             self.warmth.forget_old(self.now);
         }
         self.fold_logs();

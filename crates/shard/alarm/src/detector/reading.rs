@@ -26,7 +26,9 @@ pub struct Seen {
     pub classes: Vec<(Class, Volume)>,
     /// In the second itself.
     pub in_second: Vec<(Class, Volume)>,
-    /// The same for the hosts and subnets inside it that are nearest to each of their limits. Empty if it is over its
+    /// The part of that which the finer matches of the target's rule surely hit.
+    pub hit: Vec<(Class, Volume)>,
+    /// The traffic in that second of the hosts and subnets inside it that are nearest to each of their limits. Empty if it is over its
     /// own, as under a carpet, which would take long to sort by host.
     pub busiest: Vec<(Level, Vec<(Class, Volume)>)>,
     /// The highest load of any of its limits, chosen or not, in the spans that end in the second.
@@ -52,6 +54,10 @@ impl Detector {
         Seen {
             classes: by_class(shares.iter(), &span),
             in_second: by_class(shares.iter(), &second),
+            hit: by_class(
+                shares.iter().filter(|it| it.tag.is_hit() && self.tree.fine.contains_key(&target)),
+                &second,
+            ),
             busiest: if load < 1.0 { self.busiest(target, row, &second) } else { Vec::new() },
             load,
         }
@@ -76,7 +82,7 @@ impl Detector {
                 .filter(move |it| it.tag.needs().without(matched).is_empty() == is_matched)
         };
         let others = part(self.tree.aside(target, Test::Chosen), false);
-        let shares = part(self.tree.ruled_or_spared(target).collect(), true).chain(others).collect_vec();
+        let shares = part(self.tree.ruled_or_spared(target), true).chain(others).collect_vec();
         by_class(shares.iter(), &busiest_span(&shares, target, row, &second).1)
     }
 
@@ -130,7 +136,7 @@ impl Detector {
         is_meant: impl Fn(&Row) -> bool,
     ) -> ByClass {
         let spared = except.iter().map(|range| (*range, ClassSet::ALL));
-        let aside: Aside = self.tree.ruled_or_spared(target).chain(spared).collect();
+        let aside = self.tree.ruled_or_spared(target).and(spared);
         let (second, mut recent, mut past) = (self.slices_of(epoch), Vec::new(), Vec::new());
         for row in self.plan.customers.inside(target).filter(|row| row.prefix != target && is_meant(row)) {
             let case = (row.prefix, row, Test::Chosen);

@@ -5,11 +5,13 @@
 //! when to look. Every verdict comes from the logs alone.
 
 use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
+use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
 use super::bucket::{Bucket, Shape};
 use super::choice::Choice;
 use super::log::HORIZON;
+use super::matches::Unfitted;
 use super::proof::Verdict;
 use super::series::{Share, Slice};
 use crate::SECOND;
@@ -75,6 +77,9 @@ pub(super) struct Track {
     pub(super) choices: [Option<Box<(Choice, Time)>>; 3],
     /// By [`Test`]: when a flood was first proved whose rule has yet to be chosen.
     pub(super) waits_since: [Option<Time>; 3],
+    pub(super) unfitted: Option<Unfitted>,
+    /// The classes of which an operator's matches hit a part.
+    pub(super) partly_ruled: ClassSet,
     /// It has a rule, and its traffic has been under the limit since it was last known to be over.
     pub(super) is_quiet: bool,
     /// Overflows while the traffic arrives at a rate near the limit or over it.
@@ -112,6 +117,8 @@ impl Track {
             proved: Default::default(),
             choices: Default::default(),
             waits_since: Default::default(),
+            unfitted: None,
+            partly_ruled: ClassSet::NONE,
             is_quiet: !matched.is_empty(),
             loudness: Bucket::empty(now),
             loud_at: now,
@@ -131,12 +138,18 @@ impl Track {
         }
     }
 
-    /// The classes of its traffic that are left out of wider targets'.
+    /// The classes of its traffic that its rule or its proofs answer for, and that wider targets therefore need not.
     pub(super) fn explained(&self, test: Test) -> ClassSet {
+        self.unanswered(test) | self.matched
+    }
+
+    /// The same for the proofs that no rule has answered yet.
+    pub(super) fn unanswered(&self, test: Test) -> ClassSet {
         let tests = Test::ALL
             .into_iter()
             .filter(|other| *other == Test::Chosen || *other == test || test == Test::Spared);
-        tests.fold(ClassSet::NONE, |all, test| all | self.covered(test))
+        let proofs = tests.filter_map(|test| self.proved[test as usize].as_ref());
+        proofs.fold(ClassSet::NONE, |all, proved| all | proved.crossing.classes)
     }
 
     /// What its rule matches of the traffic that a test is applied to.
@@ -169,7 +182,8 @@ impl Track {
         if self.loudness.pour(load, LOUD, now) {
             self.loud_at = now;
         }
-        if share.tag.is_doubted() || share.tag.needs().without(self.ignored).is_empty() {
+        let ruled_out = RuledOut { unless_passing: self.ignored, if_hit: self.partly_ruled };
+        if share.tag.is_doubted() || ruled_out.holds(share.tag) {
             return None;
         }
         self.unjudged_from = self.unjudged_from.min(share.first());
@@ -210,4 +224,21 @@ pub(super) struct Case<'a> {
     pub(super) track: &'a Track,
     /// Traffic before this is no evidence.
     pub(super) floor: Slice,
+    pub(super) ruled_out: RuledOut,
+}
+
+/// The traffic that a rule's finer matches take out of its target's evidence.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RuledOut {
+    /// These classes have been proved a flood, so only what surely gets past the matches is another.
+    pub(super) unless_passing: ClassSet,
+    /// These have not, so all counts that an operator's matches do not surely hit.
+    pub(super) if_hit: ClassSet,
+}
+
+impl RuledOut {
+    #[inline]
+    pub(super) fn holds(self, tag: Tag) -> bool {
+        tag.is_answered_by(self.unless_passing) || (tag.is_hit() && self.if_hit.contains(tag.class()))
+    }
 }

@@ -20,6 +20,7 @@ use super::copies::Copies;
 use super::log::Log;
 use super::series::{Piece, Share, Slice};
 use super::track::{Test, Track};
+use crate::ruling::Ruling;
 use crate::scale::Scale;
 
 const CELL_BITS: u8 = 13;
@@ -36,6 +37,8 @@ pub(super) struct Node {
     pub(super) has_wider: bool,
     /// The slices in which its flood has been muted.
     pub(super) muted: Range<Slice>,
+    /// The first version of the rule set whose marks hold for its traffic.
+    pub(super) marked_from: u64,
 }
 
 #[derive(Default)]
@@ -48,6 +51,9 @@ pub(super) struct Tree {
     pub(super) new: Vec<IpNet>,
     /// What each rule in force matches. A lifted one matches nothing.
     pub(super) rules: BTreeMap<IpNet, ClassSet>,
+    /// Those that match only a part of some class, with when they last changed.
+    pub(super) fine: BTreeMap<IpNet, (Ruling, Time)>,
+    pub(super) rules_version: u64,
     /// The never-block ranges, each with all classes.
     pub(super) spared: BTreeMap<IpNet, ClassSet>,
     /// The rows that recent plans have dissolved, and when. Their past is no part of a wider target's.
@@ -97,6 +103,7 @@ impl Tree {
                         row: row.prefix,
                         track: None,
                         has_wider,
+                        marked_from: self.rules_version,
                         muted: Range { start: Slice::MAX, end: Slice::MIN },
                     },
                 )
@@ -124,7 +131,7 @@ impl Tree {
         let Some((prefix, node)) = self.nodes.get_index(place) else { return false };
         let around = || wider(*prefix, node.row).find_map(|target| self.nodes.get(&target)?.track.as_ref());
         let track = node.track.as_ref().or_else(around).filter(|track| !track.is_quiet);
-        track.is_some_and(|track| tag.needs().without(track.covered(Test::Chosen)).is_empty())
+        track.is_some_and(|track| tag.is_answered_by(track.covered(Test::Chosen)))
     }
 
     /// Whether a log that can hold a piece has folded any traffic of its time.
@@ -192,10 +199,12 @@ impl Tree {
         if target.prefix_len() == target.max_prefix_len() {
             return Aside::default();
         }
-        let proved = self.tracks_inside(target).map(|(prefix, track)| (prefix, track.explained(test)));
+        let tracks = self.tracks_inside(target);
         match test {
-            Test::Spared => proved.collect(),
-            _ => proved.chain(self.ruled_or_spared(target)).collect(),
+            Test::Spared => tracks.map(|(prefix, track)| (prefix, track.explained(test))).collect(),
+            _ => self
+                .ruled_or_spared(target)
+                .and(tracks.map(|(prefix, track)| (prefix, track.unanswered(test)))),
         }
     }
 
@@ -207,8 +216,29 @@ impl Tree {
     }
 
     /// What the narrower rules in force match, and the never-block ranges.
-    pub(super) fn ruled_or_spared(&self, target: IpNet) -> impl Iterator<Item = (IpNet, ClassSet)> {
-        inside(&self.rules, target).chain(inside(&self.spared, target))
+    pub(super) fn ruled_or_spared(&self, target: IpNet) -> Aside {
+        let coarse = inside(&self.rules, target).filter(|(ruled, _)| !self.fine.contains_key(ruled));
+        let whole = self.fine_inside(target).map(|(ruled, ruling)| (ruled, ruling.whole));
+        let all: Aside = coarse.chain(whole).chain(inside(&self.spared, target)).collect();
+        all.and_unless_passing(self.fine_inside(target).map(|(ruled, ruling)| (ruled, ruling.touched)))
+    }
+
+    fn fine_inside(&self, target: IpNet) -> impl Iterator<Item = (IpNet, &Ruling)> {
+        let inside = self.fine.range(target..).take_while(move |(ruled, _)| target.contains(*ruled));
+        inside.filter(move |(ruled, _)| **ruled != target).map(|(ruled, (ruling, _))| (*ruled, ruling))
+    }
+
+    /// A target's rule has other matches, which may hit what has been marked as passing.
+    pub(super) fn unmark(&mut self, target: IpNet, row: &Row) {
+        let inside = self.order.range(target..).take_while(|prefix| target.contains(*prefix)).copied();
+        // A tracked host has taken its recent pieces from the logs around it, and gets all that come.
+        let is_alone = target.prefix_len() == target.max_prefix_len() && self.nodes.contains_key(&target);
+        for prefix in Self::around(target, row).filter(|_| !is_alone).chain(inside) {
+            if let Some(node) = self.nodes.get_mut(&prefix) {
+                node.log.unmark();
+                node.marked_from = self.rules_version;
+            }
+        }
     }
 
     /// Visits a target's own traffic from `from` on: the pieces that are recent, and the shares of the past with what
@@ -276,6 +306,7 @@ impl Tree {
         let ranges =
             [&self.rules, &self.spared].into_iter().chain(self.dissolved.iter().map(|(rows, _)| rows));
         let ranges: Aside = ranges.flat_map(|ranges| inside(ranges, prefix)).collect();
+        let ranges = ranges.and(self.fine_inside(prefix).map(|(ruled, ruling)| (ruled, ruling.touched)));
         let targets = row.into_iter().flat_map(|row| [Level::Host, Level::Subnet].map(|level| (row, level)));
         let mut loads = Vec::new();
         for (row, level) in targets {

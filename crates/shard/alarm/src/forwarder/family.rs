@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwall_model::Time;
+use floodwall_model::{Shape, Time};
 use floodwall_wire::alarm::Sum;
 use ipnet::IpNet;
 
@@ -14,7 +14,9 @@ use super::past::Past;
 use super::recent::{Recent, Tick};
 use super::record::{DatagramOrigin, Record};
 use super::routes::Route;
+use super::rules::Rules;
 use super::signs::Traffic;
+use super::specimens::{Draw, HIT_ONE_IN, Specimens};
 use super::sums::Sums;
 use super::totals::{Owner, Totals};
 use super::watched::Watched;
@@ -25,12 +27,17 @@ const BATCH: usize = 256;
 
 pub(super) struct Family<A> {
     staged: Vec<(Record<A>, Traffic)>,
+    /// Those of the staged records.
+    shapes: Vec<Shape>,
     filter: Filter<A>,
     recent: Recent<A>,
     /// This tick's.
     sums: Sums<A>,
     backfills: Sums<A>,
     pub(super) totals: Totals<A>,
+    pub(super) specimens: Specimens<A>,
+    /// The watched records among the staged that may be drawn, by their places.
+    candidates: Vec<(u8, Draw)>,
     found: Vec<(Route, u32)>,
 }
 
@@ -38,6 +45,9 @@ impl<A: Address> Family<A> {
     pub(super) fn new() -> Self {
         Self {
             staged: Vec::with_capacity(BATCH),
+            shapes: Vec::with_capacity(BATCH),
+            specimens: Specimens::new(),
+            candidates: Vec::new(),
             filter: Filter::of([].into_iter()),
             recent: Recent::new(),
             totals: Totals::new(),
@@ -49,12 +59,13 @@ impl<A: Address> Family<A> {
 
     /// Returns whether it is time to sift.
     #[inline(always)]
-    pub(super) fn stage(&mut self, record: Record<A>, origin: &DatagramOrigin) -> bool {
+    pub(super) fn stage(&mut self, record: Record<A>, shape: Shape, origin: &DatagramOrigin) -> bool {
+        self.shapes.push(shape);
         self.staged.push((record, Traffic::of(&record, origin)));
         self.staged.len() >= BATCH
     }
 
-    pub(super) fn sift(&mut self, out: &mut Outgoing) {
+    pub(super) fn sift(&mut self, rules: &Rules, out: &mut Outgoing) {
         let (mut watched, mut places, mut count) = ([0u8; BATCH], [0u8; BATCH], 0);
         for (place, (record, _)) in self.staged.iter().enumerate() {
             (watched[(place - count) % BATCH], places[count % BATCH]) = (place as u8, place as u8);
@@ -63,13 +74,20 @@ impl<A: Address> Family<A> {
         places[..count].iter().for_each(|place| self.recent.push(&self.staged[usize::from(*place)].0));
         let (unwatched, mut is_in_subnet) = (count, [false; BATCH]);
         for place in &watched[..self.staged.len() - unwatched] {
-            let record = &self.staged[usize::from(*place)].0;
-            match self.totals.offer(
+            let record = &mut self.staged[usize::from(*place)].0;
+            let is_settled =
+                rules.mark(record.host.into(), &mut record.tag, self.shapes[usize::from(*place)]);
+            let owner = self.totals.offer(
                 record,
                 self.filter.may_name(record.host),
                 || self.filter.may_name_subnet(record.host),
                 out.origin(record.origin.into()),
-            ) {
+            );
+            let is_sent = !is_settled.unwrap_or(owner.is_some());
+            let one_in = if is_sent { 1.0 } else { HIT_ONE_IN };
+            let draw = Draw { random: out.random.f32(), one_in, is_sent };
+            self.candidates.extend((draw.random * one_in < 1.0).then_some((*place, draw)));
+            match owner {
                 None => self.sums.add(record, record.origin.into(), 0),
                 Some(Owner::Host) => {}
                 // One host of a blocked subnet may yet need a rule of its own.
@@ -96,8 +114,22 @@ impl<A: Address> Family<A> {
         for (nth, draw) in drawn[..signing].iter().map(|nth| usize::from(*nth)).zip(draws) {
             let (record, traffic) = staged(&places[nth]);
             out.add_signs(record, *traffic, self.found[nth].0, draw);
+            if nth < unwatched {
+                let (shape, draw) = (
+                    self.shapes[usize::from(places[nth])],
+                    Draw { random: draw, one_in: 1.0, is_sent: false },
+                );
+                self.specimens.offer((record, *traffic, shape), self.found[nth].0, draw, out);
+            }
+        }
+
+        out.routes.all.find(&self.candidates, |(place, _)| staged(place).0.host.into(), &mut self.found);
+        for ((place, draw), (route, _)) in self.candidates.drain(..).zip(&self.found) {
+            let (record, traffic) = staged(&place);
+            self.specimens.offer((record, *traffic, self.shapes[usize::from(place)]), *route, draw, out);
         }
         self.staged.clear();
+        self.shapes.clear();
     }
 
     /// Starts to watch the new prefixes, and sums what has been kept of each one's traffic since its time.

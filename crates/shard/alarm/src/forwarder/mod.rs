@@ -1,6 +1,7 @@
 //! The collector's half of the lane: samples in, alarms out.
 
 mod address;
+mod describer;
 mod family;
 mod filter;
 mod outgoing;
@@ -8,7 +9,9 @@ mod past;
 mod recent;
 mod record;
 mod routes;
+mod rules;
 mod signs;
+mod specimens;
 mod sums;
 mod totals;
 mod watched;
@@ -17,17 +20,19 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use floodwall_model::{Instant, NodeName, Plans, ShardId, Slack, Time, chance};
+use floodwall_model::{Filter, Instant, NodeName, Plans, ShardId, Slack, Time, chance};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::alarm::{Alarm, SLICE_MS, Tag, Watch};
 use floodwall_wire::dual::Source;
 
+use self::describer::Describer;
 use self::family::Family;
 use self::outgoing::Outgoing;
 use self::past::Past;
 use self::recent::Tick;
 use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
+use self::rules::Rules;
 use self::watched::Watched;
 use crate::sieves::Sieves;
 use crate::{HORIZON, slice_of};
@@ -55,6 +60,8 @@ pub struct Forwarder {
     plans: Plans,
     sieves: Sieves,
     watched: Watched,
+    rules: Rules,
+    describer: Describer,
     v4: Family<Ipv4Addr>,
     v6: Family<Ipv6Addr>,
     out: Outgoing,
@@ -85,6 +92,8 @@ impl Forwarder {
             sieves: Sieves::new(&plans),
             plans,
             watched: Watched::default(),
+            rules: Rules::default(),
+            describer: Describer::default(),
             v4: Family::new(),
             v6: Family::new(),
             origin: DatagramOrigin::default(),
@@ -110,7 +119,13 @@ impl Forwarder {
         (self.sieves, self.plans) = (Sieves::new(&plans), plans);
     }
 
+    /// Takes the whole committed rule set.
+    pub fn set_filters<'a>(&mut self, version: u64, filters: impl Iterator<Item = &'a Filter>) {
+        self.rules.set(version, filters);
+    }
+
     pub fn handle_watch(&mut self, replica: &NodeName, watch: &Watch) {
+        self.describer.handle_watch(watch);
         self.watched.handle(replica, watch);
         self.asked.insert(replica.clone(), watch.number);
         self.lost.remove(replica);
@@ -171,10 +186,10 @@ impl Forwarder {
         let origin = self.origin_number;
         let is_full = match sample.dst {
             IpAddr::V4(host) => {
-                self.v4.stage(Record { host, origin, amounts, lag, length, tag }, &self.origin)
+                self.v4.stage(Record { host, origin, amounts, lag, length, tag }, sample.shape, &self.origin)
             }
             IpAddr::V6(host) => {
-                self.v6.stage(Record { host, origin, amounts, lag, length, tag }, &self.origin)
+                self.v6.stage(Record { host, origin, amounts, lag, length, tag }, sample.shape, &self.origin)
             }
         };
         if is_full {
@@ -184,8 +199,8 @@ impl Forwarder {
 
     #[inline(never)]
     fn sift(&mut self) {
-        self.v4.sift(&mut self.out);
-        self.v6.sift(&mut self.out);
+        self.v4.sift(&self.rules, &mut self.out);
+        self.v6.sift(&self.rules, &mut self.out);
     }
 
     /// Ends a tick. Every datagram that arrived before `read_at` has been added.
@@ -209,6 +224,13 @@ impl Forwarder {
         let past = Past::new(&self.plans, &self.out.routes.plan, read_at);
         self.v4.write_sums(read_at, &past, &mut self.out);
         self.v6.write_sums(read_at, &past, &mut self.out);
+        self.describer.describe(
+            (&mut self.v4.specimens, &mut self.v6.specimens),
+            &self.watched,
+            &tick,
+            &mut self.out,
+        );
+        let rules_version = self.rules.end_tick(self.running);
 
         let (plan, mut alarms) = (self.out.routes.plan.clone(), self.out.take_alarms(read_at));
         let kept_ms = read_at.ms_since(self.v4.kept_from().max(self.v6.kept_from()));
@@ -224,9 +246,13 @@ impl Forwarder {
                 alarm.answered =
                     replicas.filter_map(|replica| self.asked.remove_entry(&replica.name)).collect();
             }
+            if !alarm.runs.is_empty() {
+                alarm.looks.get_or_insert_default().rules_version = rules_version;
+            }
             let is_empty = alarm.sign_count() == 0
                 && alarm.runs.is_empty()
                 && alarm.totals.is_empty()
+                && alarm.looks.is_none()
                 && alarm.answered.is_empty();
             if !is_empty || (now - *sent_at >= HEARTBEAT && shard < shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);

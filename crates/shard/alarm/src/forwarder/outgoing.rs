@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_model::{Epoch, ShardId, Time};
-use floodwall_wire::alarm::{Alarm, Run, Sum, Total};
+use floodwall_wire::alarm::{Alarm, Description, Run, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use smallvec::SmallVec;
@@ -99,6 +99,12 @@ impl Outgoing {
         let earlier = past.shards(host, &lengths, slices(total.lag.into(), total.length), present.as_slice());
         for shard in present.chain(earlier) {
             alarm_for(&mut self.alarms, shard).totals.push(total);
+        }
+    }
+
+    pub(super) fn add_description(&mut self, description: Description) {
+        if let Some(shard) = self.routes.plan.shard_for(description.target) {
+            alarm_for(&mut self.alarms, shard).looks.get_or_insert_default().descriptions.push(description);
         }
     }
 

@@ -58,6 +58,13 @@ impl Chances {
         f32x4::splat(draw).simd_lt(self.of(amounts)).any()
     }
 
+    /// The chances that so many packets and bytes give a sign for their host, their subnet and their row.
+    #[inline(always)]
+    pub(super) fn by_level(self, amounts: [f32; 2]) -> [f32; 3] {
+        let [host, subnet, row, _] = self.of(amounts).to_array();
+        [host, subnet, row]
+    }
+
     /// For traffic that is no part of any wider target's.
     #[inline]
     pub(super) fn of_host_alone(self) -> Self {

@@ -85,7 +85,7 @@ impl<A: Address> Totals<A> {
             (Owner::Row, *self.rows.range(..=record.host).next_back().filter(holds)?.0)
         };
         let Account { classes, sums } = self.accounts[owner as usize].get_mut(&first)?;
-        if !record.tag.needs().without(*classes).is_empty() {
+        if !record.tag.is_answered_by(*classes) {
             return None;
         }
         let (later, length) = likely_place(record.length, origin.slack);

@@ -84,6 +84,10 @@ impl Watched {
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
     }
 
+    pub(super) fn has(&self, prefix: IpNet) -> bool {
+        self.wanted.contains_key(&prefix)
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {
         self.wanted.keys().copied()
     }

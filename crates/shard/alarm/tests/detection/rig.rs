@@ -15,6 +15,8 @@ use rand::prelude::*;
 pub(crate) const START: Time = Time(1_800_000_000_000);
 pub(crate) const RATE: u32 = 1000;
 const TICK_MS: i64 = 20;
+/// Collectors take up the rule set this often.
+const RULES_MS: i64 = 200;
 /// Routers' timers go off inside a slice, which costs a span the most.
 const PHASE_MS: i64 = 12;
 
@@ -52,6 +54,24 @@ pub(crate) fn sample(dst: IpAddr, class: Class, at: Time) -> Sample {
     }
 }
 
+pub(crate) fn empty_filter(target: IpNet) -> Filter {
+    Filter {
+        rule_id: "rule".into(),
+        target,
+        classes: ClassSet::NONE,
+        fingerprint: None,
+        manual: None,
+        except: Vec::new(),
+        action: Action::Drop,
+        mitigation: Default::default(),
+        seniority: Default::default(),
+    }
+}
+
+pub(crate) fn hits(filter: &Filter, shape: Shape) -> bool {
+    filter.matches().any(|it| shape.headers().seem_hit_by(&it.selector))
+}
+
 pub(crate) fn shard() -> Shard {
     Shard::new(vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("2001:db8::/32", [100, 1000, 20_000])])
 }
@@ -81,6 +101,11 @@ pub(crate) struct Shard {
     /// The same for one router that exports to collectors of the test's choice, with the time of sending.
     pub(crate) copies: Vec<(Time, usize, Time, Sample)>,
     pub(crate) rules: BTreeMap<IpNet, ClassSet>,
+    /// The same rules as edges have them, and each change to those.
+    pub(crate) filters: BTreeMap<IpNet, Filter>,
+    pub(crate) changes: Vec<(Time, Filter)>,
+    /// What a filter hits leaves the export.
+    pub(crate) hides_drops: bool,
     /// Whether crossings become rules.
     pub(crate) commits: bool,
     /// How long a watch takes to reach each collector.
@@ -103,6 +128,7 @@ pub(crate) struct Shard {
     pub(crate) too_late: u32,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
+    version: u64,
     now: Time,
 }
 
@@ -138,6 +164,10 @@ impl Shard {
             samples: Vec::new(),
             copies: Vec::new(),
             rules: BTreeMap::new(),
+            filters: BTreeMap::new(),
+            changes: Vec::new(),
+            hides_drops: false,
+            version: 0,
             commits: true,
             watch_ms: vec![0; collectors],
             stale_ms: 0,
@@ -230,10 +260,43 @@ impl Shard {
     }
 
     pub(crate) fn set_rule(&mut self, target: IpNet, classes: Option<ClassSet>) {
-        self.rules.remove(&target);
-        self.rules.extend(classes.map(|classes| (target, classes)));
+        self.set_filter(target, classes.map(|classes| Filter { classes, ..empty_filter(target) }));
+    }
+
+    pub(crate) fn set_filter(&mut self, target: IpNet, filter: Option<Filter>) {
+        self.filters.remove(&target);
+        self.filters.extend(filter.clone().map(|filter| (target, filter)));
+        self.changes.extend(filter.map(|filter| (self.now, filter)));
+        self.rules = self.filters.iter().map(|(target, filter)| (*target, filter.answered())).collect();
+        self.version += 1;
+        self.tell_rules();
+    }
+
+    fn tell_rules(&mut self) {
         self.detector.set_read(self.rules.keys().copied().collect());
         self.detector.set_rules(&self.rules);
+        self.detector.set_filters(self.version, self.filters.values());
+    }
+
+    /// Puts a new replica in the place of this one.
+    pub(crate) fn restart_replica(&mut self) {
+        self.detector = Detector::new(self.plans.clone(), self.now);
+        self.watches
+            .iter_mut()
+            .for_each(|watches| *watches = [(self.now, self.detector.whole_watch())].into());
+        self.tell_rules();
+    }
+
+    /// Does with a crossing what a controller would. Returns whether it has made a rule, or added classes to one.
+    fn commit(&mut self, crossing: &Crossing) -> bool {
+        let mut filter = self.filters.get(&crossing.target).cloned().unwrap_or(empty_filter(crossing.target));
+        let (matched, was) = (filter.answered(), filter.matching());
+        let adds = matched == crossing.matched && !crossing.classes.without(matched).is_empty();
+        if adds || crossing.matching().replaces(&was) {
+            filter.set_matching(was.join(&crossing.matching()));
+            self.set_filter(crossing.target, Some(filter));
+        }
+        adds
     }
 
     /// Plays everything, making a rule of each crossing as a controller would. Returns the crossings that made or
@@ -260,17 +323,15 @@ impl Shard {
             while let Some((arrival, collector, source, sent, sample)) =
                 all.next_if(|(at, ..)| *at <= self.now)
             {
+                let mut around = self.filters.values().filter(|filter| filter.target.contains(&sample.dst));
+                if self.hides_drops && around.any(|filter| hits(filter, sample.shape)) {
+                    continue;
+                }
                 self.forwarders[collector].begin(source, sent, arrival);
                 self.forwarders[collector].add(&sample);
             }
             for crossing in self.tick() {
-                let matched = self.rules.get(&crossing.target).copied().unwrap_or_default();
-                if self.commits
-                    && !crossing.built_in
-                    && matched == crossing.matched
-                    && !crossing.classes.without(matched).is_empty()
-                {
-                    self.set_rule(crossing.target, Some(crossing.classes));
+                if self.commits && !crossing.built_in && self.commit(&crossing) {
                     answered.push(crossing.clone());
                 }
                 self.all_crossings.push((self.now, crossing));
@@ -301,6 +362,9 @@ impl Shard {
             }
             while let Some((_, watch)) = watches.pop_front_if(|(due, _)| *due <= now) {
                 forwarder.handle_watch(&"a".into(), &watch);
+            }
+            if now.0 % RULES_MS == 0 {
+                forwarder.set_filters(self.version, self.filters.values());
             }
             forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| {
                 self.bytes += alarm.size();

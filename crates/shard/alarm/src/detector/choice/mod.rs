@@ -70,7 +70,7 @@ pub(super) enum Ground<'a> {
 #[derive(Clone)]
 pub(super) struct Choice {
     pub(super) proof: Proof,
-    onset: Slice,
+    pub(super) onset: Slice,
     pub(super) taken: Taken,
 }
 

@@ -1,0 +1,417 @@
+//! Gives each proof its fingerprint, and keeps a rule's fitted to its flood.
+//!
+//! Nothing waits for this. A proof that finds no specimens, or no time to spare, goes with its coarse classes as its
+//! fingerprint, and that is narrowed later.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwall_fingerprint::{Answer, Follower, Scope};
+use floodwall_model::{Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time};
+use floodwall_wire::alarm::{Description, SLICE_MS};
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use super::series::Slice;
+use super::track::Test;
+use super::tree::wider;
+use super::{Detector, WORK_PER_POLL};
+use crate::SECOND;
+use crate::ruling::Ruling;
+
+/// The matches that may be tried in a second, which take about a quarter of a core, and at once.
+const WORK: (f32, f32) = (8e6, 2e6);
+/// A replica that is behind has this part of the former.
+const WHEN_BEHIND: f32 = 0.25;
+/// What gathering and thinning cost for each specimen, in tried matches.
+const PER_SPECIMEN: usize = 4;
+/// A choice is made on this much of the end of a flood.
+const LONGEST_SPAN: Slice = 4 * SECOND;
+/// The least time between two reviews of a target, and the wait when there is no time for one.
+const PAUSE_MS: [i64; 2] = [50, 400];
+/// The first wait before a fingerprint is sent again. It doubles so many times.
+const REPEAT: (i64, u32) = (250, 3);
+/// For this long after a proof, a collector's first description still adds to the usual traffic.
+const USUAL_OPEN_MS: i64 = 3000;
+
+/// A proof that has yet to get its fingerprint.
+pub(super) struct Unfitted {
+    pub(super) span: Range<Slice>,
+    /// It is of what gets past a rule's matches, in classes that the rule has already.
+    pub(super) is_leak: bool,
+}
+
+/// The fingerprint of one flood.
+pub(super) struct Fitting {
+    /// Its rule's, or a later one that has been sent.
+    fingerprint: Arc<Fingerprint>,
+    /// In the latter case, when to send it again, and how often that has been done.
+    repeat: Option<(Time, u32)>,
+    /// `None` until there has been time for one.
+    follower: Option<Follower>,
+    /// The classes that it answers for, and those of them that only the shapes have shown.
+    classes: ClassSet,
+    added: ClassSet,
+    /// The span of its first proof, and when that was made.
+    first: (Range<Slice>, Time),
+    has_more_usual: bool,
+    not_before: Time,
+    /// When it is planned to be reviewed.
+    due: Option<Time>,
+}
+
+impl Fitting {
+    fn new(fingerprint: Arc<Fingerprint>, classes: ClassSet, first: (Range<Slice>, Time)) -> Self {
+        let (repeat, follower, added, has_more_usual, due) = Default::default();
+        Self {
+            fingerprint,
+            repeat,
+            follower,
+            classes,
+            added,
+            has_more_usual,
+            not_before: first.1,
+            first,
+            due,
+        }
+    }
+
+    pub(super) fn usual(&self) -> Option<&[Portion]> {
+        self.follower.as_ref()?.usual()
+    }
+
+    pub(super) fn handle_description(&mut self, description: &Description, now: Time) {
+        self.has_more_usual |= description.reach.is_some() && now.ms_since(self.first.1) <= USUAL_OPEN_MS;
+        let Some(follower) = &mut self.follower else { return };
+        for specimen in description
+            .specimens
+            .iter()
+            .filter(|it| !it.tag.is_hit() && self.classes.contains(it.tag.class()))
+        {
+            let headers = specimen.portion.shape.headers();
+            let is_hit = |selector: &Selector| match headers.are_hit_by(selector) {
+                None => headers.blend != Blend::Uneven && headers.seem_hit_by(selector),
+                Some(is_hit) => is_hit,
+            };
+            if !self.fingerprint.selectors.iter().any(is_hit) {
+                follower.handle_passed(&specimen.portion, now);
+            }
+        }
+    }
+
+    /// Takes an answer as the next generation, unless it is this one.
+    fn advance(&mut self, answer: Answer, scope: Scope<'_>, now: Time) {
+        self.added = self.added | answer.classes.without(scope.classes);
+        let (Fingerprint { generation, selectors, .. }, scope) =
+            (&*self.fingerprint, Scope { classes: answer.classes, ..scope });
+        if *generation == 0 || answer.selectors != *selectors {
+            let mut next = answer.into_fingerprint(generation.saturating_add(1));
+            if next.selectors.len() > Fingerprint::MOST_SELECTORS {
+                next.selectors = scope.classes.protocols().map(Selector::whole).collect();
+            }
+            (self.fingerprint, self.repeat) = (next.into(), Some((now.plus_ms(REPEAT.0), 0)));
+        }
+        self.classes = scope.classes;
+        self.follower.iter_mut().for_each(|it| it.handle_change(scope, &self.fingerprint.selectors, now));
+    }
+}
+
+/// When each flood's matches are looked at, and how much work may go into matches.
+#[derive(Default)]
+pub(super) struct Reviews {
+    /// An entry counts only if its fitting is still due then.
+    coming: BinaryHeap<Reverse<(Time, IpNet)>>,
+    /// The work that has not been made up for, as of some time.
+    debt: (f32, Time),
+}
+
+impl Reviews {
+    pub(super) fn plan(&mut self, target: IpNet, fitting: &mut Fitting) {
+        let review = fitting.follower.as_ref().and_then(Follower::due);
+        if let Some(due) = review.into_iter().chain(fitting.repeat.map(|(at, _)| at)).min() {
+            self.plan_by(target, fitting, due);
+        }
+    }
+
+    fn plan_by(&mut self, target: IpNet, fitting: &mut Fitting, due: Time) {
+        let due = due.max(fitting.not_before);
+        if fitting.due.is_none_or(|planned| due < planned) {
+            fitting.due = Some(due);
+            self.coming.push(Reverse((due, target)));
+        }
+    }
+
+    pub(super) fn due(&self) -> Option<Time> {
+        self.coming.peek().map(|Reverse((due, _))| *due)
+    }
+
+    /// Whether a flood that is getting through may have a search.
+    fn has_time(&self) -> bool {
+        self.debt.0 < WORK.1
+    }
+
+    /// The same for one that is stopped already.
+    fn has_time_to_spare(&self) -> bool {
+        self.debt.0 < WORK.1 / 2.0
+    }
+}
+
+impl Detector {
+    /// Takes what the rules of the committed set really match. Call it after [`Self::set_rules`], with the same set.
+    pub fn set_filters<'a>(&mut self, version: u64, filters: impl Iterator<Item = &'a Filter>) {
+        let (mut changed, mut kept) = (BTreeMap::new(), Vec::new());
+        for filter in filters.filter(|filter| !filter.is_coarse()) {
+            match self.tree.fine.get(&filter.target).is_some_and(|(ruling, _)| ruling.is_of(filter)) {
+                true => kept.push(filter.target),
+                false => _ = changed.insert(filter.target, (Ruling::of(filter), self.now)),
+            }
+        }
+        let mut targets = changed.keys().copied().collect_vec();
+        if kept.len() < self.tree.fine.len() {
+            kept.sort_unstable();
+            targets.extend(
+                self.tree.fine.extract_if(.., |it, _| kept.binary_search(it).is_err()).map(|(it, _)| it),
+            );
+        }
+        self.tree.fine.extend(changed);
+        self.tree.rules_version = version;
+        targets.into_iter().sorted_unstable().dedup().for_each(|target| self.follow_rule(target));
+    }
+
+    /// A target's rule has other matches, or has ended.
+    pub(super) fn follow_rule(&mut self, target: IpNet) {
+        let (plan, now) = (self.plan.clone(), self.now);
+        let Some(row) = plan.customers.row_around(target) else { return };
+        self.tree.unmark(target, row);
+        let (theirs, limits) = (
+            self.tree.fine.get(&target).and_then(|it| it.0.fingerprint.clone()),
+            Test::Chosen.limits(row, target),
+        );
+        let own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
+        let is_ahead = own
+            .as_ref()
+            .zip(theirs.as_ref())
+            .is_some_and(|(own, it)| own.fingerprint.generation > it.generation);
+        let touched = self.tree.fine.get(&target).map_or(ClassSet::NONE, |(ruling, _)| ruling.touched);
+        let Some(track) = self.tree.track(target) else { return };
+        let matched = track.matched;
+        track.partly_ruled = touched.without(matched);
+        track.proved[Test::Chosen as usize].take_if(|it| !is_ahead && it.crossing.classes == matched);
+        track.unjudged_from = Slice::MIN / 2;
+        self.agenda.add(target, track, now);
+
+        let (classes, present) = (self.flood_classes(target, None), self.slice(now));
+        let fitting = match (own, theirs) {
+            (own, None) if matched.is_empty() => own.map(|own| {
+                Box::new(Fitting { fingerprint: unchosen(), repeat: None, added: ClassSet::NONE, ..*own })
+            }),
+            (_, None) => None,
+            (Some(own), Some(_)) if is_ahead => Some(own),
+            (own, Some(theirs)) => {
+                // This replica has not proved the flood: a sibling was quicker, or it has restarted.
+                let mut fitting = own.unwrap_or_else(|| {
+                    Fitting::new(unchosen(), classes, (present - SECOND..present, now)).into()
+                });
+                if let Some(follower) =
+                    fitting.follower.as_mut().filter(|_| fitting.fingerprint.selectors != theirs.selectors)
+                {
+                    follower.handle_change(Scope { classes, limits: &limits }, &theirs.selectors, now);
+                }
+                (fitting.fingerprint, fitting.repeat) = (theirs, None);
+                (fitting.classes, fitting.added) = (classes, ClassSet::NONE);
+                Some(fitting)
+            }
+        };
+        if let Some(mut fitting) = fitting {
+            if fitting.follower.is_none() && !matched.is_empty() {
+                self.reviews.plan_by(target, &mut fitting, now);
+            }
+            self.described.entry(target).or_default().fitting = Some(fitting);
+        }
+    }
+
+    /// The classes that a target's fingerprint must answer for: those that are ruled or proved, unless an operator stops them.
+    fn flood_classes(&self, target: IpNet, fitting: Option<&Fitting>) -> ClassSet {
+        let track = self.tree.nodes.get(&target).and_then(|node| node.track.as_ref());
+        let manual = self.tree.fine.get(&target).map(|(it, _)| Selector::whole_classes(it.manual().copied()));
+        let classes = track.map_or(ClassSet::NONE, |it| it.covered(Test::Chosen) | it.matched).as_matched();
+        let added = fitting.filter(|_| !classes.is_empty()).map_or(ClassSet::NONE, |it| it.added);
+        (classes | added).without(manual.unwrap_or_default())
+    }
+
+    /// Whether a target's row, or the rule that it has, takes no finer matches.
+    fn stays_coarse(&self, target: IpNet) -> bool {
+        let is_ruled_so = match self.tree.fine.get(&target) {
+            Some((ruling, _)) => !ruling.classes.is_empty() && ruling.fingerprint.is_none(),
+            None => self.tree.rules.get(&target).is_some_and(|classes| !classes.is_empty()),
+        };
+        is_ruled_so || self.plan.customers.row_around(target).is_none_or(|row| row.by_protocol)
+    }
+
+    /// Gives some crossings their fingerprints, and adds one for each rule that should have another.
+    pub(super) fn fit(&mut self, found: &mut Vec<Crossing>) {
+        let (debt, since) = self.reviews.debt;
+        let per_ms = WORK.0 / 1000.0 * if self.is_behind { WHEN_BEHIND } else { 1.0 };
+        self.reviews.debt = ((debt - per_ms * self.now.ms_since(since).max(0) as f32).max(0.0), self.now);
+        for crossing in found.iter_mut().filter(|it| !it.built_in && !it.classes.is_empty()) {
+            let unfitted = self.tree.track(crossing.target).and_then(|track| track.unfitted.take());
+            if !self.stays_coarse(crossing.target) {
+                unfitted.into_iter().for_each(|proof| self.answer(crossing.target, proof));
+                let fitting = self.described.get(&crossing.target).and_then(|it| it.fitting.as_ref());
+                crossing.classes = crossing.classes | fitting.map_or(ClassSet::NONE, |it| it.added);
+                crossing.fingerprint = self.fingerprint_for(crossing);
+            }
+        }
+        let mut work = 0;
+        while work < WORK_PER_POLL
+            && let Some(Reverse((due, target))) =
+                self.reviews.coming.peek().copied().filter(|next| next.0.0 <= self.now)
+        {
+            self.reviews.coming.pop();
+            let described = self.described.get_mut(&target);
+            if let Some(mut fitting) = described.and_then(|it| it.fitting.take_if(|it| it.due == Some(due))) {
+                let before = self.reviews.debt.0;
+                found.extend(self.review(target, &mut fitting));
+                work += 20 + (self.reviews.debt.0 - before) as usize;
+                self.reviews.plan(target, &mut fitting);
+                self.described.entry(target).or_default().fitting = Some(fitting);
+            }
+        }
+    }
+
+    /// A crossing's part of its target's fingerprint. A row that a coming plan makes takes that of the flood around it.
+    fn fingerprint_for(&self, Crossing { target, classes, .. }: &Crossing) -> Option<Arc<Fingerprint>> {
+        let (row, classes) = (self.plan.customers.row_around(*target)?, classes.as_matched());
+        let mut around = [*target].into_iter().chain(wider(*target, row.prefix));
+        let known = around.find_map(|it| Some(&self.described.get(&it)?.fitting.as_ref()?.fingerprint));
+        let known = known.filter(|it| it.generation > 0)?;
+        let coarse = Selector::for_classes(classes).collect_vec();
+        let is_inside = |it: &Selector| coarse.iter().any(|base| base.holds(*it));
+        match known.selectors.iter().copied().filter(is_inside).collect_vec() {
+            inside if inside.len() == known.selectors.len() => Some(known.clone()),
+            // Whole protocols have taken the place of too many signatures. A first rule can do without.
+            _ if coarse.len() > Fingerprint::MOST_SELECTORS => {
+                self.tree.fine.contains_key(target).then(|| known.clone())
+            }
+            inside => {
+                let selectors = if inside.is_empty() { coarse } else { inside };
+                Some(Fingerprint { selectors, collateral: None, ..**known }.into())
+            }
+        }
+    }
+
+    /// Chooses the matches for a new proof.
+    fn answer(&mut self, target: IpNet, Unfitted { span, is_leak }: Unfitted) {
+        let (now, Some(limits)) = (self.now, self.limits_of(target)) else { return };
+        let own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
+        let classes = self.flood_classes(target, own.as_deref());
+        let scope = Scope { classes, limits: &limits };
+        let mut fitting =
+            own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
+        let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
+        let answer = match has_time || fitting.follower.is_some() {
+            true => self.follow_proof((target, &mut fitting), (scope, &kept.selectors), &span, has_time),
+            false => Answer::coarse(scope),
+        };
+        // Exact sums have proved a leak that the specimens do not show.
+        let is_unmended = is_leak && fitting.repeat.is_none() && answer.selectors == kept.selectors;
+        fitting.advance(if is_unmended { Answer::coarse(scope) } else { answer }, scope, now);
+        self.reviews.plan(target, &mut fitting);
+        self.described.entry(target).or_default().fitting = Some(fitting).filter(|_| !classes.is_empty());
+    }
+
+    fn limits_of(&self, target: IpNet) -> Option<Vec<ClassLimit>> {
+        Some(Test::Chosen.limits(self.plan.customers.row_around(target)?, target))
+    }
+
+    /// Tells a flood's follower of a proof. The follower is made if need be.
+    fn follow_proof(
+        &mut self,
+        (target, fitting): (IpNet, &mut Fitting),
+        (scope, kept): (Scope<'_>, &[Selector]),
+        span: &Range<Slice>,
+        has_time: bool,
+    ) -> Answer {
+        let (now, view) = (self.now, self.own_specimens(target));
+        let traffic = view
+            .iter()
+            .flat_map(|it| it.during(&(span.start.max(span.end - LONGEST_SPAN)..span.end)))
+            .collect_vec();
+        let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
+        let usual = wants_usual.then(|| view.and_then(|it| it.before(fitting.first.0.start)));
+        let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
+        let follower = fitting.follower.get_or_insert_with(|| Follower::new(now));
+        usual.into_iter().for_each(|usual| follower.set_usual(usual, scope));
+        let answer =
+            follower.handle_proof((scope, kept), (traffic, span.len() as i64 * SLICE_MS), has_time, now);
+        self.reviews.debt.0 += (work + follower.take_work()) as f32;
+        answer
+    }
+
+    /// Looks at a flood's matches. Returns a crossing if they have changed, or if a change has not been taken up.
+    fn review(&mut self, target: IpNet, fitting: &mut Fitting) -> Option<Crossing> {
+        let (now, classes, limits) =
+            (self.now, self.flood_classes(target, Some(fitting)), self.limits_of(target));
+        (fitting.due, fitting.not_before) = (None, now.plus_ms(PAUSE_MS[0]));
+        let Some(limits) = limits.filter(|_| {
+            !classes.is_empty() && fitting.fingerprint.generation > 0 && !self.stays_coarse(target)
+        }) else {
+            (fitting.repeat, fitting.follower) = (None, fitting.follower.take().map(Follower::idle));
+            return None;
+        };
+        let (scope, before) = (Scope { classes, limits: &limits }, fitting.fingerprint.clone());
+        let is_ruled = self.tree.fine.contains_key(&target);
+        let may_leak =
+            fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);
+        let is_due = fitting.follower.as_ref().map_or(is_ruled, |it| it.due().is_some_and(|due| due <= now));
+        if is_due && !may_leak && !self.reviews.has_time_to_spare() {
+            self.reviews.plan_by(target, fitting, now.plus_ms(PAUSE_MS[1]));
+            fitting.not_before = now.plus_ms(PAUSE_MS[1]);
+        } else if is_due && fitting.follower.is_none() {
+            let span = fitting.first.0.clone();
+            self.follow_proof((target, fitting), (scope, &[]), &span, false);
+            fitting.follower.iter_mut().for_each(|it| it.handle_change(scope, &before.selectors, now));
+        } else if is_due {
+            let (view, has_time) = (self.own_specimens(target), self.reviews.has_time());
+            let (recent, follower) =
+                (view.iter().flat_map(|it| it.recent()).collect_vec(), fitting.follower.as_mut()?);
+            if std::mem::take(&mut fitting.has_more_usual) {
+                follower.set_usual(view.and_then(|it| it.before(fitting.first.0.start)), scope);
+            }
+            let answer = follower.review((scope, &before.selectors), recent, has_time, now);
+            self.reviews.debt.0 += follower.take_work() as f32;
+            answer.into_iter().for_each(|answer| fitting.advance(answer, scope, now));
+        }
+
+        // Until there is a rule, the proof's own repetitions carry the fingerprint.
+        let repeat = fitting.repeat.filter(|(at, _)| *at <= now);
+        if let Some((_, repeats)) = repeat.map(|(at, repeats)| (at, (repeats + 1).min(REPEAT.1))) {
+            fitting.repeat = Some((now.plus_ms(REPEAT.0 << repeats), repeats));
+        }
+        let track = self
+            .tree
+            .track(target)
+            .filter(|_| fitting.fingerprint != before || (repeat.is_some() && is_ruled))?;
+        Some(Crossing {
+            target,
+            level: track.level,
+            limit: limits[0],
+            plan: self.plan.version,
+            built_in: false,
+            span_end: now,
+            traffic: Vec::new(),
+            matched: track.covered(Test::Chosen),
+            classes: track.covered(Test::Chosen),
+            fingerprint: Some(fitting.fingerprint.clone()),
+            arrived_at: now,
+            detected_at: now,
+        })
+    }
+}
+
+/// What a flood has before its first fingerprint.
+fn unchosen() -> Arc<Fingerprint> {
+    Fingerprint { generation: 0, selectors: Vec::new(), collateral: None, is_separable: true }.into()
+}

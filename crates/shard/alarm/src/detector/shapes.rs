@@ -1,0 +1,122 @@
+//! Keeps a summary of each watched target, and of any other that somebody asks about.
+
+use floodwall_model::{Portion, Time};
+use floodwall_wire::alarm::Description;
+use floodwall_wire::dual::Source;
+use ipnet::IpNet;
+
+use super::copies::Feed;
+use super::matches::Fitting;
+use super::series::Slice;
+use super::summary::{Specimen, Summary, View};
+use super::track::Test;
+use super::{CollectorId, Detector};
+use crate::SECOND;
+
+/// A summary that no track needs is kept for this long.
+const LINGER_MS: i64 = 5000;
+/// A question about a target has it described anew if that was last done this long ago.
+const STALE_MS: i64 = 1500;
+/// The present traffic is that of so many slices.
+const PRESENT: Slice = 3 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Described {
+    pub(super) summary: Summary,
+    /// When a collector last described its past, and the number and the time of the last request for that.
+    described_at: Time,
+    asked: (u32, Time),
+    pub(super) fitting: Option<Box<Fitting>>,
+}
+
+/// What a target's traffic looks like, in amounts a second.
+pub struct Shapes {
+    /// That of the last seconds, with where each portion was exported.
+    pub now: Vec<(Portion, CollectorId, Source)>,
+    /// That from before its flood, or if it has none from before `now`. `None` if that is not known.
+    pub usual: Option<Vec<Portion>>,
+}
+
+impl Detector {
+    pub(super) fn add_descriptions(
+        &mut self,
+        collector: CollectorId,
+        read: Slice,
+        descriptions: &[Description],
+    ) {
+        let (now, present) = (self.now, self.slice(self.now));
+        for description in descriptions {
+            // A sibling may have asked for a target that is about to be warm here too.
+            let described = match description.reach {
+                Some(_) => Some(self.described.entry(description.target).or_default()),
+                None => self.described.get_mut(&description.target),
+            };
+            let Some(described) = described else { continue };
+            described.described_at = if description.reach.is_some() { now } else { described.described_at };
+            described.summary.add(collector, read, description, present);
+            if let Some(fitting) = &mut described.fitting {
+                fitting.handle_description(description, now);
+                self.reviews.plan(description.target, fitting);
+            }
+        }
+    }
+
+    /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.
+    pub(super) fn tidy_shapes(&mut self) {
+        self.described.retain(|target, described| {
+            let track = self.tree.track(*target);
+            described
+                .fitting
+                .take_if(|_| track.as_ref().is_none_or(|it| it.covered(Test::Chosen).is_empty()));
+            track.is_some() || self.now.ms_since(described.described_at.max(described.asked.1)) < LINGER_MS
+        });
+    }
+
+    /// The specimens of a target's own traffic that no operator's match surely hits. Until the collectors have described a
+    /// target, a wider one's will do.
+    pub(super) fn own_specimens(&self, target: IpNet) -> Option<View<'_>> {
+        let row = self.plan.customers.row_around(target)?;
+        let mut described = [target].into_iter().chain(super::tree::wider(target, row.prefix));
+        let summary =
+            described.find_map(|it| Some(&self.described.get(&it)?.summary).filter(|it| it.is_known()))?;
+        let (aside, ruling) = (self.tree.aside(target, Test::Chosen), self.tree.fine.get(&target));
+        let (is_aside, manual) =
+            (aside.within(target), Vec::from_iter(ruling.into_iter().flat_map(|it| it.0.manual())));
+        Some(summary.view(self.slice(self.now), |it| {
+            target.contains(&it.host)
+                && !is_aside(it.host.into(), it.tag)
+                && !manual
+                    .iter()
+                    .any(|selector| it.portion.shape.headers().are_hit_by(selector) == Some(true))
+                && !self.is_copy(it)
+        }))
+    }
+
+    fn is_copy(&self, specimen: &Specimen) -> bool {
+        self.tree.copies.is_second(Feed::new(specimen.source, specimen.collector))
+    }
+
+    /// What all traffic to a prefix looks like, less that to the rows inside it. It is `None` until the collectors have
+    /// answered, which takes a tick or two. Each question has them answer anew, unless they have just done so.
+    pub fn shapes(&mut self, target: IpNet) -> Option<Shapes> {
+        let (now, described) = (self.now, self.described.entry(target).or_default());
+        if now.ms_since(described.described_at.max(described.asked.1)) >= STALE_MS {
+            self.watchlist.describe(target);
+            described.asked = (self.watchlist.number(), now);
+        }
+        let Described { summary, described_at, asked, fitting } = &self.described[&target];
+        if now.ms_since(*described_at) >= 2 * STALE_MS || !self.collectors.have_answered(asked.0, now) {
+            return None;
+        }
+        let present = self.slice(*described_at);
+        let view = summary.view(present, |it| !self.is_copy(it));
+        let usual = match fitting {
+            Some(fitting) => fitting.usual().map(<[_]>::to_vec),
+            None => view.before(present - PRESENT / 3),
+        };
+        Some(Shapes {
+            now: view.arriving(PRESENT).map(|(it, rate)| (rate, it.collector, it.source)).collect(),
+            usual,
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! The specimens that have come of one target's last seconds, and the rates that they stand for.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use floodwall_fingerprint::{Timed, thin};
+use floodwall_model::Portion;
+use floodwall_wire::alarm::{Description, Tag};
+use floodwall_wire::dual::Source;
+use itertools::Itertools;
+
+use super::CollectorId;
+use super::proof::seconds;
+use super::series::{Slice, second_of};
+use crate::SECOND;
+
+/// A specimen is kept for this long after it has arrived, or for as long again as its flow lasted.
+const KEPT: Slice = 12 * SECOND;
+/// For this long, so many are kept of each second and tag. After that, so many of each second that pass or do not.
+const FRESH: (Slice, usize) = (2 * SECOND, 192);
+const OLDER: usize = 24;
+/// The usual traffic ends this long before a flood, which may have begun gently, or a third of the way back if that is less.
+const MARGIN: Slice = 2 * SECOND;
+/// A shorter past is of no use.
+const SHORTEST_PAST: Slice = 3 * SECOND / 4;
+/// The collectors whose past is known must carry this part of a flood.
+const LEAST_KNOWN: f32 = 0.25;
+/// Specimens count as new for this long after the newest has arrived.
+const NEW: Slice = SECOND / 2;
+
+#[derive(Clone, Copy)]
+pub(super) struct Specimen {
+    pub(super) portion: Portion,
+    pub(super) host: IpAddr,
+    pub(super) tag: Tag,
+    pub(super) collector: CollectorId,
+    pub(super) source: Source,
+    arrived: Slice,
+    lag: i16,
+    length: u16,
+}
+
+impl Specimen {
+    fn timed(&self, present: Slice, new_from: Slice) -> Timed {
+        let end = present - (self.arrived - Slice::from(self.lag)).min(present);
+        let ago = [end + 1 + Slice::from(self.length), end].map(|slices| seconds(slices) as f32);
+        Timed { portion: self.portion, ago, is_new: self.arrived >= new_from }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Summary {
+    specimens: Vec<Specimen>,
+    /// They are thinned when they are this many.
+    room: usize,
+    /// By collector, the slice of arrival from which nothing is missing.
+    known_from: Vec<Option<Slice>>,
+}
+
+impl Summary {
+    /// `read` is the slice in which its collector made the description.
+    pub(super) fn add(
+        &mut self,
+        collector: CollectorId,
+        read: Slice,
+        description: &Description,
+        present: Slice,
+    ) {
+        if let Some(reach) = description.reach {
+            self.known_from.resize(self.known_from.len().max(usize::from(collector) + 1), None);
+            if self.known_from[usize::from(collector)].replace(read + 1 - Slice::from(reach)).is_some() {
+                self.specimens.retain(|it| it.collector != collector);
+            }
+        }
+        let is_sane = |portion: &Portion| portion.amounts.iter().all(|amount| (0.0..1e24).contains(amount));
+        let new = description.specimens.iter().filter(|it| is_sane(&it.portion));
+        if self.specimens.len() + description.specimens.len() > self.specimens.capacity() {
+            self.specimens.reserve_exact(description.specimens.len().max(self.specimens.len() / 4));
+        }
+        self.specimens.extend(new.map(|it| {
+            let (arrived, floodwall_wire::alarm::Specimen { portion, host, source, tag, lag, length, .. }) =
+                ((read - Slice::from(it.age)).min(present), *it);
+            Specimen { portion, host, tag, collector, source, arrived, lag, length }
+        }));
+        if self.specimens.len() > self.room.max(2 * FRESH.1) {
+            self.shrink(present);
+        }
+    }
+
+    fn shrink(&mut self, present: Slice) {
+        self.specimens.retain(|it| present - it.arrived <= KEPT.max(it.length.into()));
+        let kind = |it: &Specimen| match second_of(it.arrived) >= second_of(present - FRESH.0) {
+            true => (second_of(it.arrived), it.tag.0, FRESH.1),
+            false => (second_of(it.arrived), u8::from(it.tag.passes()), OLDER),
+        };
+        self.specimens.sort_by_key(kind);
+        let mut kept = Vec::new();
+        for alike in self.specimens.chunk_by(|one, other| kind(one) == kind(other)) {
+            let (mut alike, (.., most)) = (alike.to_vec(), kind(&alike[0]));
+            thin(&mut alike, most, |it| &mut it.portion);
+            kept.append(&mut alike);
+        }
+        kept.shrink_to_fit();
+        (self.room, self.specimens) = (kept.len() * 3 / 2, kept);
+    }
+
+    /// Whether any collector has described its past.
+    pub(super) fn is_known(&self) -> bool {
+        !self.known_from.is_empty()
+    }
+
+    /// Those that `counts` picks.
+    pub(super) fn view(&self, present: Slice, counts: impl Fn(&Specimen) -> bool) -> View<'_> {
+        View {
+            specimens: self.specimens.iter().filter(|it| counts(it)).collect(),
+            known_from: &self.known_from,
+            present,
+        }
+    }
+}
+
+pub(super) struct View<'a> {
+    specimens: Vec<&'a Specimen>,
+    known_from: &'a [Option<Slice>],
+    present: Slice,
+}
+
+impl View<'_> {
+    /// Those that have arrived in the last few seconds, or whose flows may be going on.
+    pub(super) fn recent(&self) -> Vec<Timed> {
+        let new_from = self.specimens.iter().map(|it| it.arrived - NEW).max().unwrap_or(self.present);
+        let is_recent = |it: &&&Specimen| new_from - it.arrived <= (3 * SECOND).max(it.length.into());
+        self.specimens.iter().filter(is_recent).map(|it| it.timed(self.present, new_from)).collect()
+    }
+
+    /// The traffic that passed in a span, in amounts a second.
+    pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
+        let ago = [span.start, span.end]
+            .map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
+        self.specimens.iter().filter_map(|it| it.timed(self.present, 0).rate_in(ago)).collect()
+    }
+
+    /// The traffic that is arriving, in amounts a second. A long flow is taken to go on for as long again.
+    pub(super) fn arriving(&self, window: Slice) -> impl Iterator<Item = (&Specimen, Portion)> {
+        self.specimens.iter().filter_map(move |it| {
+            let slices = window.max(it.length.into());
+            (0..slices)
+                .contains(&(self.present - it.arrived))
+                .then(|| (*it, it.portion.times(seconds(slices).recip() as f32)))
+        })
+    }
+
+    /// The traffic before a flood, in amounts a second, if enough of it is known. It goes by arrival, so that flow caches and
+    /// late routers count in full. A collector whose past is not known is taken to have carried as much of it as of the flood.
+    pub(super) fn before(&self, onset: Slice) -> Option<Vec<Portion>> {
+        // A flood arrives with the first record whose flow is not older than it.
+        let is_since = |it: &&&Specimen| {
+            let last = it.arrived - Slice::from(it.lag);
+            last >= onset && last - Slice::from(it.length) >= onset - SECOND
+        };
+        let since = self.specimens.iter().filter(is_since);
+        let (onset, oldest) = (since.map(|it| it.arrived).min().unwrap_or(onset), self.present - KEPT);
+        let earliest = self.known_from.iter().flatten().min()?.max(&oldest);
+        let end = onset - MARGIN.min((onset - earliest) / 3);
+        let window = |from: &Option<Slice>| {
+            Some((*from)?.max(oldest)..end).filter(|it| it.end - it.start >= SHORTEST_PAST)
+        };
+        let windows = self.known_from.iter().map(window).collect_vec();
+        let window_of = |it: &Specimen| windows.get(usize::from(it.collector))?.as_ref();
+        let [mut known, mut all] = [1e-3; 2];
+        for it in self.specimens.iter().filter(|it| it.arrived >= onset) {
+            (known, all) = (
+                known + it.portion.amounts[0] * f32::from(window_of(it).is_some()),
+                all + it.portion.amounts[0],
+            );
+        }
+        let usual = self.specimens.iter().filter_map(|it| {
+            let window = window_of(it).filter(|window| window.contains(&it.arrived))?;
+            Some(it.portion.times(all / known / seconds(window.end - window.start) as f32))
+        });
+        (windows.iter().any(Option::is_some) && known >= LEAST_KNOWN * all).then(|| usual.collect())
+    }
+}

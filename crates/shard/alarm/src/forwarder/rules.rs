@@ -1,0 +1,96 @@
+//! Marks each watched record with what the rules around its host do to it.
+//!
+//! Exact sums have no ports or lengths. These marks are how a replica knows which of them get past a rule that matches only a
+//! part of their class.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use floodwall_model::{Filter, Shape};
+use floodwall_wire::alarm::Tag;
+use foldhash::HashMap;
+
+use crate::bits_of;
+use crate::ruling::Ruling;
+
+/// For this long after a rule has changed, its matches may yet be chosen afresh on the traffic that they hit.
+const UNSETTLED: Duration = Duration::from_secs(2);
+
+struct Rule {
+    ruling: Ruling,
+    changed_at: Duration,
+    /// The last call of `set` that named it.
+    named_in: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Rules {
+    /// For IPv4 and IPv6, a table for each number of host bits, the fewest first. There are few, however many rules.
+    tables: [Vec<(u8, HashMap<u128, Rule>)>; 2],
+    calls: u32,
+    /// That of the rule set in hand, and the oldest that has marked any record of this tick.
+    versions: [u64; 2],
+    running: Duration,
+}
+
+impl Rules {
+    pub(super) fn set<'a>(&mut self, version: u64, filters: impl Iterator<Item = &'a Filter>) {
+        (self.calls, self.versions) = (self.calls.wrapping_add(1), [version, self.versions[1].min(version)]);
+        for filter in filters.filter(|filter| !filter.is_empty()) {
+            let (address, host_bits) =
+                (filter.target.addr(), filter.target.max_prefix_len() - filter.target.prefix_len());
+            let tables = &mut self.tables[usize::from(address.is_ipv6())];
+            let place = tables.binary_search_by_key(&host_bits, |(bits, _)| *bits).unwrap_or_else(|place| {
+                tables.insert(place, (host_bits, HashMap::default()));
+                place
+            });
+            let (table, key) = (&mut tables[place].1, bits_of(address).unbounded_shr(host_bits.into()));
+            match table.get_mut(&key).filter(|rule| rule.ruling.is_of(filter)) {
+                Some(rule) => rule.named_in = self.calls,
+                None => {
+                    table.insert(
+                        key,
+                        Rule { ruling: Ruling::of(filter), changed_at: self.running, named_in: self.calls },
+                    );
+                }
+            }
+        }
+        for tables in &mut self.tables {
+            tables.iter_mut().for_each(|(_, table)| table.retain(|_, rule| rule.named_in == self.calls));
+            tables.retain(|(_, table)| !table.is_empty());
+        }
+    }
+
+    /// Returns the version that this tick's marks go by.
+    pub(super) fn end_tick(&mut self, running: Duration) -> u64 {
+        let [present, oldest] = self.versions;
+        (self.running, self.versions) = (running, [present; 2]);
+        oldest
+    }
+
+    /// Marks a tag. Returns whether the record seems to be hit by a rule that has settled, if any rule touches its class.
+    #[inline]
+    pub(super) fn mark(&self, host: IpAddr, tag: &mut Tag, shape: Shape) -> Option<bool> {
+        let tables = self.tables[usize::from(host.is_ipv6())].iter();
+        let rules = tables
+            .filter_map(|(host_bits, table)| table.get(&bits_of(host).unbounded_shr((*host_bits).into())));
+        let (class, mut is_first, mut passes) = (tag.class(), true, true);
+        for Rule { ruling, changed_at, .. } in rules.filter(|rule| rule.ruling.touched.contains(class)) {
+            let is_settled = Some(ruling.fingerprint.is_none() || self.running - *changed_at >= UNSETTLED);
+            if ruling.hits_whole(*tag) {
+                return is_settled;
+            }
+            let headers = shape.headers();
+            match ruling.hits(&headers) {
+                Some(true) => {
+                    *tag = tag.marked(false, is_first);
+                    return is_settled;
+                }
+                None if ruling.seems_to_hit(&headers) => return is_settled,
+                verdict => (is_first, passes) = (false, passes && verdict.is_some()),
+            }
+        }
+        *tag = tag.marked(passes && !is_first, false);
+        (!is_first).then_some(false)
+    }
+}

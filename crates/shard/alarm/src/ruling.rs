@@ -1,0 +1,72 @@
+//! What a rule really matches, in the form that both halves of the lane ask for.
+
+use std::sync::Arc;
+
+use floodwall_model::{Action, ClassSet, Filter, Fingerprint, Headers, Manual, Selector};
+use floodwall_wire::alarm::Tag;
+
+pub(crate) struct Ruling {
+    /// Its floods' coarse classes, and the finer matches for those.
+    pub(crate) classes: ClassSet,
+    pub(crate) fingerprint: Option<Arc<Fingerprint>>,
+    manual: (Option<Arc<Manual>>, Action),
+    /// The classes of which it hits every packet.
+    pub(crate) whole: ClassSet,
+    /// Those that it answers floods in, and any others of which it hits some.
+    pub(crate) touched: ClassSet,
+    selectors: Box<[Selector]>,
+}
+
+impl Ruling {
+    pub(crate) fn of(filter: &Filter) -> Self {
+        let selectors: Box<[_]> = filter.answering().collect();
+        Self {
+            classes: filter.classes.as_matched(),
+            fingerprint: filter.fingerprint.clone(),
+            manual: (filter.manual.clone(), filter.action),
+            whole: filter.whole(),
+            touched: selectors.iter().fold(filter.answered().as_matched(), |all, it| all | it.classes()),
+            selectors,
+        }
+    }
+
+    /// Whether it is still that of a filter.
+    pub(crate) fn is_of(&self, filter: &Filter) -> bool {
+        self.classes == filter.classes.as_matched()
+            && self.fingerprint == filter.fingerprint
+            && (&self.manual.0, self.manual.1) == (&filter.manual, filter.action)
+    }
+
+    #[inline]
+    pub(crate) fn hits_whole(&self, tag: Tag) -> bool {
+        tag.needs().without(self.whole).is_empty()
+    }
+
+    /// Whether it surely hits every one of some packets, or surely none.
+    #[inline]
+    pub(crate) fn hits(&self, headers: &Headers) -> Option<bool> {
+        let mut verdict = Some(false);
+        for selector in &self.selectors {
+            match headers.are_hit_by(selector) {
+                Some(true) => return Some(true),
+                Some(false) => {}
+                None => verdict = None,
+            }
+        }
+        verdict
+    }
+
+    #[inline]
+    pub(crate) fn seems_to_hit(&self, headers: &Headers) -> bool {
+        self.selectors.iter().any(|selector| headers.seem_hit_by(selector))
+    }
+
+    /// The selectors that operators have asked for.
+    pub(crate) fn manual(&self) -> impl Iterator<Item = &Selector> + Clone {
+        let is_automatic = |selector: &Selector| match &self.fingerprint {
+            Some(fingerprint) => fingerprint.selectors.contains(selector),
+            None => Selector::for_classes(self.classes).any(|coarse| coarse == *selector),
+        };
+        self.selectors.iter().filter(move |selector| self.manual.0.is_some() && !is_automatic(selector))
+    }
+}

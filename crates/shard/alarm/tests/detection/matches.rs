@@ -1,0 +1,372 @@
+//! A rule stops its flood and spares the service. Limits are worth 100 unless a test says otherwise.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use floodwall_alarm::Relations;
+use floodwall_model::*;
+use floodwall_sketch::Sample;
+use ipnet::IpNet;
+
+use crate::rig::*;
+use crate::services::*;
+
+/// When floods begin, and when most tests end.
+const ONSET: i64 = 8000;
+const END: i64 = 14_000;
+
+fn host() -> IpNet {
+    victim()[0].into()
+}
+
+/// Packets of one length, at the voice server's own port.
+fn one_length(length: u16) -> Vec<Kind> {
+    vec![udp(1.0, HIGH, 9987, length..=length)]
+}
+
+/// A voice server at 0.4 of its limit, and a flood at twice that limit.
+fn flooded(seed: u64, flood: &[Kind]) -> Shard {
+    let mut shard = shard().seeded(seed);
+    shard.carry(&victim(), &voice(), 40.0, -2500..END);
+    shard.carry(&victim(), flood, 200.0, ONSET..END);
+    shard
+}
+
+/// Asserts that the flood is stopped from some time on, and that no filter has ever hit much of the service.
+#[track_caller]
+fn assert_parted(shard: &Shard, target: IpNet, (service, flood): (&[Kind], &[Kind]), from_ms: i64) {
+    let changes = shard.changes.iter().map(|(at, _)| at.ms_since(START));
+    for ms in changes.chain([from_ms]) {
+        let [harm, dropped] = [service, flood].map(|mix| shard.dropped(target, mix, ms));
+        assert!(harm <= 0.06, "{harm} of the service is dropped at {ms} ms{}", shard.story());
+        assert!(
+            ms < from_ms || dropped >= 0.9,
+            "{dropped} of the flood is dropped at {ms} ms{}",
+            shard.story()
+        );
+    }
+}
+
+fn fingerprint(shard: &Shard, target: IpNet) -> Arc<Fingerprint> {
+    shard.filters[&target].fingerprint.clone().unwrap()
+}
+
+fn with_matches(target: IpNet, text: &str) -> Filter {
+    let matches = vec![ManualMatch { selector: text.parse().unwrap(), action: None, since: 0 }];
+    Filter { manual: Some(Arc::new(Manual { matches, ..Manual::default() })), ..empty_filter(target) }
+}
+
+#[test]
+fn the_first_filter_is_narrow_and_comes_as_soon_as_a_coarse_one() {
+    let botnet = Kind { sources: 0xf512_0000..=0xf512_07ff, ..voice()[0].clone() };
+    let pairs = [
+        (voice(), one_length(1200)),
+        (voice(), one_length(150)),
+        (voice(), vec![Kind { dst_port: 1..=65535, ..udp(1.0, HIGH, 0, 300..=1500) }]),
+        (voice(), vec![botnet]),
+        (mail(), vec![tcp(1.0, 25, 0x02, 44..=44)]),
+        (mail(), vec![tcp(1.0, 25, 0x11, 40..=40)]),
+        (mail(), vec![Kind { dst_port: HIGH, ..udp(1.0, 53..=53, 0, 900..=1250) }]),
+    ];
+    for (seed, (service, flood)) in (0..).zip(&pairs) {
+        let [fine, coarse] = [false, true].map(|by_protocol| {
+            let mut shard =
+                Shard::new(vec![Row { by_protocol, ..row("10.1.0.0/16", [100, 1000, 20_000]) }]).seeded(seed);
+            shard.carry(&victim(), service, 40.0, 0..END);
+            shard.carry(&victim(), flood, 200.0, ONSET..END);
+            shard.play();
+            shard
+        });
+        assert_eq!(fine.changes[0].0, coarse.changes[0].0);
+        assert_eq!(coarse.filters[&host()].fingerprint, None);
+        assert_parted(&fine, host(), (service, flood), ONSET + 1200);
+        let Fingerprint { collateral, is_separable, generation, .. } = *fingerprint(&fine, host());
+        assert!(is_separable && collateral.is_some_and(|it| it < 600) && generation <= 4, "{}", fine.story());
+    }
+}
+
+#[test]
+fn a_flood_that_changes_its_shape_is_followed_within_a_second_whether_or_not_edges_hide_their_drops() {
+    let shapes =
+        [one_length(1200), vec![udp(1.0, 3283..=3283, 9987, 100..=200)], one_length(36), one_length(700)];
+    for hides_drops in [false, true] {
+        let mut shard = shard();
+        shard.hides_drops = hides_drops;
+        // The last two come when the first matches have long been settled.
+        let starts = [ONSET, ONSET + 2000, ONSET + 15_000, ONSET + 30_000, ONSET + 33_000];
+        shard.carry(&victim(), &voice(), 40.0, 0..starts[4]);
+        (0..4).for_each(|nth| shard.carry(&victim(), &shapes[nth], 200.0, starts[nth]..starts[nth + 1]));
+        shard.play();
+        (0..4).for_each(|nth| assert_parted(&shard, host(), (&voice(), &shapes[nth]), starts[nth] + 1000));
+        assert!(shard.changes.len() <= 6, "{}", shard.story());
+    }
+}
+
+#[test]
+fn a_flood_with_more_shapes_than_a_rule_has_matches_never_gets_through_for_a_second() {
+    let mut shard = shard();
+    let shapes: Vec<_> = (0..14).map(|nth| one_length(75 + 10 * nth)).collect();
+    let start = |nth: usize| ONSET + 1500 * nth as i64;
+    shard.carry(&victim(), &voice(), 40.0, 0..start(14));
+    (0..14).for_each(|nth| shard.carry(&victim(), &shapes[nth], 300.0, start(nth)..start(nth + 1)));
+    shard.play();
+    for (nth, shape) in shapes.iter().enumerate() {
+        let dropped = [start(nth) + 1000, start(14)].map(|ms| shard.dropped(host(), shape, ms));
+        assert_eq!(dropped, [1.0; 2], "shape {nth}{}", shard.story());
+    }
+    assert!(shard.changes.iter().all(|(_, filter)| filter.matches().count() <= 8));
+}
+
+#[test]
+fn a_flood_that_imitates_the_service_is_stopped_and_said_to_be_inseparable() {
+    let mut shard = flooded(0, &voice()[..1]);
+    shard.play();
+    assert!(shard.dropped(host(), &voice()[..1], ONSET + 1000) >= 0.85, "{}", shard.story());
+    assert_eq!(shard.dropped(host(), &voice()[1..], END), 0.0);
+    let Fingerprint { collateral, is_separable, .. } = *fingerprint(&shard, host());
+    assert!(!is_separable && collateral.is_some_and(|it| (7000..9500).contains(&it)), "{collateral:?}");
+}
+
+#[test]
+fn a_limit_in_bits_is_met_by_matching_the_few_large_packets() {
+    let mut row = row("10.1.0.0/16", [100_000, 1_000_000, 1_000_000]);
+    row.limits.host.bps = 100 * 1500 * 8 * u64::from(RATE);
+    let mut shard = Shard::new(vec![row]);
+    // The service has more packets than the flood, and a tenth of its bytes.
+    shard.carry(&victim(), &voice(), 300.0, 0..END);
+    shard.carry(&victim(), &one_length(1480), 200.0, ONSET..END);
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &one_length(1480)), ONSET + 1000);
+}
+
+#[test]
+fn a_limit_on_syns_is_met_though_they_are_a_small_part_of_the_traffic() {
+    let mut row = row("10.1.0.0/16", [10_000, 100_000, 100_000]);
+    row.limits.by_class =
+        vec![ClassLimit { classes: Class::Syn.into(), limit: Limit { pps: 100_000, bps: u64::MAX } }];
+    let (mut shard, flood) = (Shard::new(vec![row]), [tcp(1.0, 10011, 0x02, 40..=40)]);
+    shard.carry(&victim(), &voice(), 1500.0, 0..END);
+    shard.carry(&victim(), &flood, 200.0, ONSET..END);
+    shard.play();
+    assert_parted(&shard, host(), (&voice()[2..], &flood), ONSET + 1000);
+}
+
+#[test]
+fn late_routers_slack_and_a_backlog_neither_hide_a_flood_nor_pass_for_a_leak() {
+    type Disturbance = fn(&mut Shard);
+    let disturbances: [(Disturbance, i64); 4] = [
+        (|shard| shard.samples.iter_mut().step_by(2).for_each(|(at, _)| *at = at.plus_ms(400)), 1400),
+        (|shard| shard.samples.iter_mut().for_each(|(at, _)| *at = at.plus_ms(4000)), 5000),
+        (|shard| shard.send_in_turns(1000), 3000),
+        (
+            |shard| {
+                let stalled =
+                    shard.samples.iter_mut().filter(|(at, _)| (10_000..13_000).contains(&at.ms_since(START)));
+                stalled.for_each(|(at, _)| *at = START.plus_ms(13_000));
+            },
+            1000,
+        ),
+    ];
+    for (seed, (disturb, ms)) in (0..).zip(disturbances) {
+        let mut shard = flooded(seed, &one_length(1200));
+        shard.carry(&victim(), &voice(), 40.0, END..END + 5000);
+        shard.carry(&victim(), &one_length(36), 200.0, END..END + 5000);
+        disturb(&mut shard);
+        shard.play();
+        assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + ms);
+        assert_parted(&shard, host(), (&voice(), &one_length(36)), END + ms);
+    }
+}
+
+#[test]
+fn behind_flow_caches_a_match_counts_on_a_length_only_if_every_packet_has_it() {
+    // The first is a single flow. The last one's flows have a mean length of 750, which few of its packets have.
+    let floods = [
+        (vec![Kind { sources: 7..=7, ..udp(1.0, 4000..=4000, 9987, 70..=220) }], 1),
+        (one_length(1200), 300),
+        (vec![udp(1.0, 19..=19, 9987, 100..=1400)], 300),
+    ];
+    for (flood, flows) in floods {
+        let mut shard = shard();
+        shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+        shard.carry_in_flows(&flood, flows, 200_000.0, 12_000..32_000);
+        shard.play();
+        assert_parted(&shard, host(), (&voice(), &flood), 23_000);
+    }
+}
+
+#[test]
+fn a_flood_of_varied_lengths_at_the_services_port_is_stopped_though_caches_give_only_means() {
+    let (mut shard, flood) = (shard(), [udp(1.0, HIGH, 9987, 100..=1400)]);
+    shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+    shard.carry_in_flows(&flood, 300, 200_000.0, 12_000..32_000);
+    shard.play();
+    assert!(shard.dropped(host(), &flood, 23_000) >= 0.9, "{}", shard.story());
+}
+
+#[test]
+fn a_second_copy_of_the_service_is_no_leak() {
+    let mut shard = shard();
+    shard.carry(&victim(), &voice(), 60.0, 0..END);
+    shard.carry(&victim(), &one_length(1200), 200.0, ONSET..END);
+    for (at, sample) in std::mem::take(&mut shard.samples) {
+        shard.copies.extend([0, 1].map(|collector| (at, collector, at, sample)));
+    }
+    shard.detector.set_dual_export(true, Relations::new());
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + 1000);
+    assert!(fingerprint(&shard, host()).collateral.is_some());
+}
+
+#[test]
+fn collectors_with_no_past_still_give_a_narrow_filter_and_no_figure_for_its_collateral() {
+    for restarted in [3, 6] {
+        let mut shard = flooded(0, &one_length(1200));
+        shard.restarts = (0..restarted).map(|collector| (collector, ONSET - 300..ONSET - 100)).collect();
+        shard.play();
+        assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + 1500);
+        assert_eq!(fingerprint(&shard, host()).collateral.is_some(), restarted == 3);
+    }
+}
+
+#[test]
+fn a_replica_that_restarts_keeps_the_matches_that_it_cannot_explain_and_adds_to_them() {
+    let mut shard = flooded(0, &one_length(1200));
+    shard.hides_drops = true;
+    shard.carry(&victim(), &voice(), 40.0, END..END + 14_000);
+    shard.carry(&victim(), &one_length(1200), 200.0, END..END + 14_000);
+    shard.carry(&victim(), &one_length(36), 200.0, END + 10_000..END + 14_000);
+    shard.play_until(END + 8000);
+    shard.restart_replica();
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &one_length(1200)), ONSET + 1000);
+    assert_parted(&shard, host(), (&voice(), &one_length(36)), END + 11_000);
+}
+
+#[test]
+fn a_carpet_gets_one_narrow_rule() {
+    let (mut shard, subnet) = (shard(), "10.1.2.0/24".parse().unwrap());
+    let (all, flood) = (hosts("10.1.2.0/24"), [tcp(1.0, 25, 0x12, 44..=44)]);
+    shard.carry(&all, &mail(), 500.0, 0..END);
+    shard.carry(&all, &flood, 2000.0, ONSET..END);
+    assert_eq!(targets(&shard.play()), ["10.1.2.0/24"]);
+    assert_parted(&shard, subnet, (&mail(), &flood), ONSET + 1000);
+}
+
+#[test]
+fn what_gets_past_its_hosts_rules_counts_for_a_subnet_and_what_they_hit_does_not() {
+    for (per_host, is_blocked) in [(15.0, false), (60.0, true)] {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 200, 20_000])]);
+        let victims = &hosts("10.1.2.0/29")[..6];
+        shard.carry(victims, &voice(), 30.0, 0..END + 4000);
+        shard.carry(victims, &one_length(1200), 6.0 * 300.0, ONSET..END + 4000);
+        // Each host stays under its limit with this, and its rule leaves it alone.
+        shard.carry(victims, &voice(), 6.0 * per_host, ONSET + 11_000..ONSET + 15_000);
+        let made = targets(&shard.play());
+        assert_eq!(
+            (made.len(), made.contains(&"10.1.2.0/24".into())),
+            (6 + usize::from(is_blocked), is_blocked),
+            "{}",
+            shard.story()
+        );
+    }
+}
+
+#[test]
+fn traffic_that_got_past_a_rules_old_matches_is_no_evidence_against_its_subnet() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 150, 20_000])]);
+    shard.carry(&hosts("10.1.2.128/25"), &voice(), 80.0, 0..END + 8000);
+    for (nth, length) in (0..).zip([1200, 36, 700, 900]) {
+        shard.carry(&victim(), &one_length(length), 2000.0, ONSET + 3000 * nth..ONSET + 3000 * (nth + 1));
+    }
+    assert_eq!(targets(&shard.play()), ["10.1.2.3/32"], "{}", shard.story());
+}
+
+#[test]
+fn an_operators_match_explains_the_flood_that_it_hits_and_hides_no_other() {
+    for ruled in ["10.1.2.3/32", "10.1.2.0/28"] {
+        let (mut shard, ruled) =
+            (Shard::new(vec![row("10.1.0.0/16", [100, 150, 20_000])]), ruled.parse::<IpNet>().unwrap());
+        let (flooded, per_second): (Vec<IpAddr>, _) =
+            if ruled == host() { (victim(), 300.0) } else { (ruled.hosts().collect(), 400.0) };
+        shard.set_filter(ruled, Some(with_matches(ruled, "udp length 1200")));
+        shard.carry(&flooded, &voice(), 40.0, 0..END + 4000);
+        shard.carry(&flooded, &one_length(1200), per_second, ONSET..END + 4000);
+        shard.carry(&flooded, &one_length(36), per_second, END..END + 4000);
+        assert_eq!(shard.play_until(END), []);
+        let target = shard.play()[0].target;
+        assert_eq!(target, if ruled == host() { ruled } else { "10.1.2.0/24".parse().unwrap() });
+        assert_parted(&shard, target, (&voice(), &one_length(36)), END + 1200);
+    }
+}
+
+#[test]
+fn the_service_counts_against_a_second_flood_in_another_protocol() {
+    // Neither the second flood nor the service is over the limit alone.
+    let (mut shard, second) =
+        (flooded(0, &one_length(1200)), [Kind { protocol: 47, ..udp(1.0, HIGH, 0, 600..=600) }]);
+    shard.carry(&victim(), &voice()[..1], 25.0, 0..END);
+    shard.carry(&victim(), &voice(), 65.0, END..END + 5000);
+    shard.carry(&victim(), &second, 80.0, END..END + 5000);
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &second), END + 3000);
+}
+
+#[test]
+fn a_reading_says_how_much_the_matches_hit() {
+    let mut shard = flooded(0, &one_length(1200));
+    let second = START.plus_ms(ONSET + 3000).epoch();
+    let is_flood = |it: &&(Time, Sample)| it.1.start.epoch() == second && it.1.bytes == 1200;
+    let packets = shard.samples.iter().filter(is_flood).count() as u64 * u64::from(RATE);
+    shard.play_until(END);
+    assert_eq!(
+        shard.detector.reading(host(), second).hit,
+        [(Class::Udp, Volume { packets, bytes: 1200 * packets })]
+    );
+}
+
+#[test]
+fn any_prefix_is_described_on_request_with_its_flood_and_what_was_usual() {
+    let (mut shard, quiet) = (flooded(0, &one_length(1200)), "10.1.7.16/28".parse::<IpNet>().unwrap());
+    shard.carry(&Vec::from_iter(quiet.hosts()), &mail(), 50.0, 0..END);
+    shard.play_until(END - 200);
+    assert!([host(), quiet].iter().all(|target| shard.detector.shapes(*target).is_none()));
+    shard.play_until(END);
+    let samples = |portions: &mut dyn Iterator<Item = &Portion>, text: &str| {
+        let hit = portions.filter(|it| it.shape.headers().seem_hit_by(&text.parse().unwrap()));
+        hit.map(|it| it.amounts[0]).sum::<f32>() / RATE as f32
+    };
+    for (target, text, now, usual) in [
+        (host(), "udp length 1200", 200.0, 0.0),
+        (host(), "udp length 70-220", 34.0, 34.0),
+        (quiet, "tcp dst-port 25", 45.0, 45.0),
+    ] {
+        let shapes = shard.detector.shapes(target).unwrap();
+        let found = [
+            samples(&mut shapes.now.iter().map(|it| &it.0), text),
+            samples(&mut shapes.usual.unwrap().iter(), text),
+        ];
+        assert!(
+            (found[0] - now).abs() <= 0.3 * now && (found[1] - usual).abs() <= 0.3 * usual,
+            "{text}: {found:?}"
+        );
+    }
+}
+
+#[test]
+fn a_storm_gets_coarse_filters_at_once_and_narrow_ones_as_time_allows() {
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [20, 100_000, 1_000_000])]);
+    let victims = &hosts("10.1.0.0/21")[..1500];
+    shard.carry(victims, &voice(), 1500.0 * 8.0, 4000..ONSET + 4000);
+    shard.carry(victims, &one_length(1200), 1500.0 * 100.0, ONSET..ONSET + 4000);
+    let made = shard.play();
+    assert_eq!(made.len(), 1500);
+    assert!(made.iter().all(|crossing| delay(crossing, ONSET) <= 1000));
+    let is_coarse =
+        |it: &Option<Arc<Fingerprint>>| it.as_ref().unwrap().selectors == [Selector::whole(Protocol::Udp)];
+    let coarse = [
+        made.iter().filter(|it| is_coarse(&it.fingerprint)).count(),
+        shard.filters.values().filter(|it| is_coarse(&it.fingerprint)).count(),
+    ];
+    assert!((1..1400).contains(&coarse[0]) && coarse[1] <= 15, "{coarse:?}");
+}

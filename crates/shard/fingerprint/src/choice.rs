@@ -1,0 +1,302 @@
+//! Makes a whole answer of the searches under each limit: one that has a match for every class of the flood, and fits a rule.
+
+use floodwall_model::{
+    Blend, ClassLimit, ClassSet, Fingerprint, Fragment, Headers, Portion, Protocol, Selector,
+};
+use itertools::Itertools;
+
+use crate::cells::MOST_CELLS;
+use crate::measure::Measure;
+use crate::search::{MOST_ENTRIES, Need, PRICES, Search};
+use crate::terms::entries;
+use crate::{SUPPORT, thin, worth};
+
+const MOST: usize = Fingerprint::MOST_SELECTORS;
+/// With more matches than this, it is worth looking for fewer.
+const CROWDED: usize = 5;
+/// A share of the usual traffic is told from so many samples on.
+const FEWEST_USUAL: usize = 10;
+/// The lengths of common SYNs in IPv4.
+const OPENING_LENGTHS: [u16; 3] = [52, 60, 64];
+/// No path cuts a datagram into smaller first fragments.
+const LEAST_MTU: u16 = 1280;
+
+/// What a rule may match, and what it must leave its target under.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub classes: ClassSet,
+    pub limits: &'a [ClassLimit],
+}
+
+impl Scope<'_> {
+    /// The selectors of the coarse rule, in order. They may be more than a fingerprint holds.
+    pub fn coarse(self) -> Vec<Selector> {
+        Selector::for_classes(self.classes).sorted_unstable().collect()
+    }
+
+    /// Whether the coarse rule hits some traffic.
+    pub(crate) fn holds(self, portion: &Portion) -> bool {
+        self.classes.contains(portion.class)
+    }
+}
+
+/// Selectors for a flood, and what they cost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// Those of its scope, and of any other vector that the shapes have shown.
+    pub classes: ClassSet,
+    pub selectors: Vec<Selector>,
+    pub collateral: Option<u16>,
+    pub is_separable: bool,
+}
+
+impl Answer {
+    pub(crate) fn new(mut selectors: Vec<Selector>, usual: Option<&[Portion]>, scope: Scope<'_>) -> Self {
+        selectors.sort_unstable();
+        let usual = usual.filter(|usual| usual.len() >= FEWEST_USUAL).unwrap_or_default();
+        let is_whole = |it: &Portion| selectors.contains(&Selector::whole(it.class.protocol()));
+        let packets = |is_in: &dyn Fn(&Portion) -> bool| {
+            usual.iter().filter(|it| is_in(it)).map(|it| it.amounts[0]).sum::<f32>()
+        };
+        let (all, hit) = (packets(&|_| true), packets(&|it| is_whole(it) || is_hit(it, &selectors)));
+        Self {
+            classes: scope.classes,
+            collateral: (all > 0.0).then(|| (hit / all * f32::from(Fingerprint::WHOLE_SHARE)).round() as u16),
+            is_separable: hit <= 0.1 * all || hit <= 0.5 * packets(&|it| scope.holds(it)),
+            selectors,
+        }
+    }
+
+    /// The coarse rule, with no word on its cost.
+    pub fn coarse(scope: Scope<'_>) -> Self {
+        Self::new(scope.coarse(), None, scope)
+    }
+
+    pub fn into_fingerprint(self, generation: u32) -> Fingerprint {
+        let Self { selectors, collateral, is_separable, .. } = self;
+        Fingerprint { generation, selectors, collateral, is_separable }
+    }
+}
+
+pub(crate) fn is_hit(portion: &Portion, selectors: &[Selector]) -> bool {
+    let headers = portion.shape.headers();
+    selectors.iter().any(|selector| headers.seem_hit_by(selector))
+}
+
+/// One target's traffic, ready to be searched.
+pub(crate) struct Choice<'a> {
+    scope: Scope<'a>,
+    bases: Vec<Selector>,
+    /// In the scope's classes.
+    now: Vec<Portion>,
+    usual: Option<(Vec<Portion>, f32)>,
+    /// The traffic in other classes that must fit under the limit too.
+    outside: &'a [Portion],
+    pub(crate) work: usize,
+}
+
+impl<'a> Choice<'a> {
+    pub(crate) fn new(
+        scope: Scope<'a>,
+        now: &[Portion],
+        usual: Option<&[Portion]>,
+        outside: &'a [Portion],
+    ) -> Self {
+        let inside = |all: &[Portion]| all.iter().copied().filter(|it| scope.holds(it)).collect_vec();
+        let usual = usual.map(|all| (with_openings(inside(all)), all.iter().map(|it| it.amounts[0]).sum()));
+        Self { scope, bases: scope.coarse(), now: in_samples(inside(now)), usual, outside, work: 0 }
+    }
+
+    fn search(&self, measure: Measure) -> Search {
+        let usual = self.usual.as_ref().map(|(portions, packets)| (&portions[..], *packets));
+        let outside = measure.sum(self.outside.iter().filter(|it| !self.scope.holds(it)));
+        Search::new(&self.now, usual, &self.bases, measure, outside)
+    }
+
+    /// The measure that is highest in what some matches leave, of those that are not `done`, and that load.
+    fn tightest(&self, matches: &[Selector], done: &[Measure]) -> Option<(Measure, f32)> {
+        let left = self.now.iter().filter(|it| !is_hit(it, matches)).collect_vec();
+        let outside = self.outside.iter().filter(|it| !self.scope.holds(it));
+        let applies = |it: &Measure| !done.contains(it) && it.sum(&self.now) > 0.0;
+        Measure::highest(Measure::all(self.scope.limits).filter(applies), left.into_iter().chain(outside))
+    }
+
+    /// Those of a rule's selectors of which too few samples show why they are there. No replacement may drop them.
+    fn unexplained(&self, selectors: &[Selector]) -> Vec<Selector> {
+        let samples = |selector: &Selector| self.now.iter().filter(|it| is_hit(it, &[*selector])).count();
+        selectors.iter().copied().filter(|it| samples(it) < SUPPORT as usize).collect()
+    }
+
+    /// Matches that leave less than every limit. They add to `kept`, unless others do as well for less harm.
+    pub(crate) fn stop(&mut self, kept: &[Selector], need: Need) -> Vec<Selector> {
+        // A flood whose protocol the routers do not give may be in any of the classes.
+        let untold = self.now.iter().filter(|it| it.shape.headers().protocol.is_none());
+        if Measure::highest(Measure::all(self.scope.limits), untold).is_some_and(|(_, load)| load > 0.1) {
+            return self.bases.clone();
+        }
+        // The matches that complete an answer may need room too.
+        let tries = [(kept.to_vec(), MOST), (self.unexplained(kept), MOST - 2)];
+        let found = tries.into_iter().find_map(|(kept, most)| {
+            let matches = self.under_every_limit(kept, most, need);
+            self.complete(matches)
+        });
+        found.unwrap_or_else(|| self.bases.clone())
+    }
+
+    fn under_every_limit(&mut self, mut matches: Vec<Selector>, most: usize, need: Need) -> Vec<Selector> {
+        let mut done = Vec::new();
+        while let Some((measure, _)) =
+            self.tightest(&matches, &done).filter(|it| done.is_empty() || it.1 > 0.9)
+        {
+            let mut search = self.search(measure);
+            let mut wider = search.choose(&matches, most, need);
+            let is_dear = search.harm(&wider) > search.harm(&matches) + 0.01 || wider.len() > CROWDED;
+            if done.is_empty() && !matches.is_empty() && is_dear {
+                let afresh = search.choose(&self.unexplained(&matches), most, need);
+                wider = search.best([wider, afresh], need);
+            }
+            (matches, self.work) = (wider, self.work + search.work);
+            done.push(measure);
+        }
+        matches
+    }
+
+    /// Adds the matches that cost the service next to nothing. Fewer may then do as well as all of them.
+    pub(crate) fn add_cheap(&mut self, kept: &[Selector]) -> Option<Vec<Selector>> {
+        let mut search = self.search(self.tightest(kept, &[])?.0);
+        let mut matches = search.extend(kept, MOST, PRICES[1]);
+        if !kept.is_empty() && (matches != kept || kept.len() == MOST) && matches.len() > CROWDED / 2 {
+            let afresh = search.extend(&self.unexplained(kept), MOST, PRICES[1]);
+            let does_as_well = search.leak(&afresh) <= search.leak(&matches) + 0.01
+                && search.harm(&afresh) <= search.harm(&matches) + 0.005;
+            if afresh.len() < matches.len() && does_as_well && self.is_safe(&afresh, Need::Likely) {
+                matches = self.complete(afresh).unwrap_or(matches);
+            }
+        }
+        self.work += search.work;
+        Some(self.with_companions(matches)).filter(|matches| fits(matches))
+    }
+
+    fn is_safe(&self, matches: &[Selector], need: Need) -> bool {
+        Measure::all(self.scope.limits).all(|measure| self.search(measure).stops(matches, need))
+    }
+
+    /// Matches that are plainly better than a rule's, and as sure to leave less than every limit.
+    pub(crate) fn improve(&mut self, old: &[Selector]) -> Option<Vec<Selector>> {
+        let coarse = |matches: &[Selector]| matches.iter().filter(|it| self.bases.contains(it)).count();
+        let mut search = self.search(self.tightest(&[], &[])?.0);
+        let (harm, was_coarse, unexplained) = (search.harm(old), coarse(old), self.unexplained(old));
+        if harm < 0.005 && old.len() <= 2 && was_coarse == coarse(&unexplained) {
+            self.work += search.work;
+            return None;
+        }
+        let new = search.choose(&unexplained, MOST, Need::Likely);
+        self.work += search.work;
+        let new = self.complete(new)?;
+        let (saved, is_coarse) =
+            (harm - search.harm(&new), new.iter().filter(|it| self.bases.contains(it)).count());
+        let is_simpler = is_coarse < was_coarse || (is_coarse == was_coarse && 2 * new.len() <= old.len());
+        let is_better = saved >= (harm / 5.0).max(0.005) || (saved >= 0.0 && is_simpler);
+        // A leak that a later look would mend is worth only a large saving.
+        let leaks_no_more = search.leak(&new) <= search.leak(old).max(0.02 + saved.min(0.1) / 3.0);
+        (is_better && leaks_no_more && self.is_safe(&new, Need::Sure)).then_some(new)
+    }
+
+    /// Gives a match to each of the flood's classes that has none, however small a part of it that is. `None` if they then do
+    /// not fit a rule.
+    fn complete(&mut self, mut matches: Vec<Selector>) -> Option<Vec<Selector>> {
+        for base in self.bases.clone() {
+            if !matches.iter().any(|it| base.holds(*it)) {
+                matches.extend(self.match_for(base));
+            }
+        }
+        Some(self.with_companions(matches)).filter(|matches| fits(matches))
+    }
+
+    /// `None` if the base has the usual traffic, and no more.
+    fn match_for(&mut self, base: Selector) -> Option<Selector> {
+        let inside = |all: &[Portion]| all.iter().copied().filter(|it| is_hit(it, &[base])).collect_vec();
+        let (now, usual) =
+            (inside(&self.now), self.usual.as_ref().map(|(all, packets)| (inside(all), *packets)));
+        let Some((measure, load)) = Measure::highest(Measure::all(self.scope.limits), now.iter()) else {
+            return Some(base);
+        };
+        let usual = usual.as_ref().map(|(portions, packets)| (&portions[..], *packets));
+        if usual.is_some_and(|(usual, _)| load < 2.0 * measure.sum(usual)) {
+            return None;
+        }
+        let mut search = Search::new(&now, usual.or(Some((&[], 1.0))), &[base], measure, 0.0);
+        let found = search.choose(&[], 1, Need::Likely).pop();
+        self.work += search.work;
+        found.or(Some(base))
+    }
+
+    /// Adds the matches for what flow records cannot tell apart, unless samples of the packets themselves have: UDP from port
+    /// zero that passes for fragments, and later fragments that are reported under their datagram's ports.
+    fn with_companions(&self, mut matches: Vec<Selector>) -> Vec<Selector> {
+        let (udp, all) =
+            (Selector::whole(Protocol::Udp), self.now.iter().map(|it| it.shape.headers()).collect_vec());
+        let mut companions = Vec::new();
+        for selector in matches.iter().filter(|it| it.protocol == Protocol::Udp) {
+            let count = |is_so: fn(&Headers) -> bool| {
+                all.iter().filter(|it| it.seem_hit_by(selector) && is_so(it)).count() as u32
+            };
+            if selector.fragment
+                && count(|it| it.fragment == Fragment::Likely) > 0
+                && count(|it| it.fragment == Fragment::Yes) == 0
+            {
+                companions.push(Selector { fragment: false, src_port: Some((0, 0)), ..*selector });
+            }
+            // Half of a datagram's fragments or more are as large as its path allows.
+            let may_hide = count(|it| {
+                it.fragment == Fragment::Unknown
+                    && (it.blend == Blend::Uneven || it.length.is_none_or(|it| it >= LEAST_MTU))
+            });
+            if selector.src_port.or(selector.dst_port).is_some()
+                && may_hide >= SUPPORT.max(count(|it| it.fragment == Fragment::Unknown) / 3)
+                && count(|it| it.fragment == Fragment::No && it.length >= Some(LEAST_MTU / 2)) < SUPPORT
+            {
+                companions.push(Selector { src: selector.src, fragment: true, ..udp });
+            }
+        }
+        for companion in companions.into_iter().filter(|it| self.bases.iter().any(|base| base.holds(*it))) {
+            if !matches.iter().any(|it| it.holds(companion)) {
+                matches.retain(|it| !companion.holds(*it));
+                matches.push(companion);
+            }
+        }
+        matches
+    }
+}
+
+fn fits(matches: &[Selector]) -> bool {
+    (1..=MOST).contains(&matches.len()) && matches.iter().map(entries).sum::<u32>() <= MOST_ENTRIES
+}
+
+/// Cuts a heavy flow into equal portions, so that it can carry a match alone.
+fn in_samples(mut portions: Vec<Portion>) -> Vec<Portion> {
+    let usual = portions.iter().map(|it| it.amounts[0]).sum::<f32>() / 48.0;
+    for place in 0..portions.len() {
+        let whole = portions[place];
+        let parts = ((whole.amounts[0] / usual) as u8).clamp(1, worth(&whole));
+        portions[place] = Portion { samples: whole.samples / parts, ..whole.times(1.0 / f32::from(parts)) };
+        portions.extend(std::iter::repeat_n(portions[place], usize::from(parts) - 1));
+    }
+    thin(&mut portions, MOST_CELLS, |it| it);
+    portions
+}
+
+/// Every TCP connection began with a SYN of a common length, even if none was sampled.
+fn with_openings(mut usual: Vec<Portion>) -> Vec<Portion> {
+    let kinds = [0x02, 0x12].into_iter().cartesian_product(OPENING_LENGTHS).collect_vec();
+    thin(&mut usual, MOST_CELLS - kinds.len(), |it| it);
+    let tcp = usual.iter().copied().filter(|it| it.class.protocol() == Protocol::Tcp).collect_vec();
+    let packets = tcp.iter().map(|it| it.amounts[0]).sum::<f32>() / tcp.len() as f32 / 3.0;
+    usual.extend(tcp.iter().cycle().zip(kinds).map(|(like, (flags, length))| {
+        let headers = like.shape.headers();
+        let length = length + if headers.src.is_some_and(|src| src.is_ipv6()) { 20 } else { 0 };
+        let shape = Headers { tcp_flags: Some(flags), length: Some(length), ..headers }.into();
+        Portion { shape, amounts: [packets, packets * f32::from(length)], ..*like }
+    }));
+    usual
+}

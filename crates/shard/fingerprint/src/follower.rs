@@ -1,0 +1,325 @@
+//! Stays with one flood, and keeps its rule's matches fitted to it.
+//!
+//! Edges may hide what they drop from the export. So the samples that a match was chosen on are kept, and stand for its part of
+//! the flood whenever fewer of those are seen. A match that no samples explain is never taken away.
+
+use floodwall_model::{ClassSet, Portion, Selector, Time, chance};
+use itertools::Itertools;
+
+use crate::cells::MOST_CELLS;
+use crate::choice::{Answer, Choice, Scope, is_hit};
+use crate::leak::{self, Allowance};
+use crate::means::{Doubtful, resolve};
+use crate::measure::Measure;
+use crate::search::{Need, UNKNOWN_USUAL};
+use crate::{Timed, thin, vectors};
+
+/// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
+const OPEN_MS: i64 = 10_000;
+/// The log-likelihood ratio of a leak in that time that may cost the service.
+const URGENT: f32 = 12.0;
+/// The least time between two changes. It triples after each that was not urgent.
+const PATIENCE_MS: i64 = 200;
+/// When a flood has got through for this long, only matches that surely stop it will do,
+const SURE_MS: i64 = 1200;
+/// and after this long and so many choices only the coarse rule, which then stays.
+const DEADLINE: (i64, u8) = (2400, 2);
+/// The matches are first chosen afresh this long after a choice, or if they are coarse for want of one.
+const REFINED_MS: [i64; 2] = [1500, 150];
+/// Each try that comes sooner than this is followed by one after twice as long.
+const LAST_REFINED_MS: i64 = 1000;
+/// A proof's first samples may miss a vector. So every other class is looked at again for this long, and one that is rising
+/// for this long.
+const RISING_MS: [i64; 2] = [600, 2000];
+/// The samples that are kept of what is dropped, and of what passes.
+const KEPT: [usize; 2] = [MOST_CELLS * 5 / 8, MOST_CELLS * 3 / 8];
+
+pub struct Follower {
+    /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
+    usual: Option<Vec<Portion>>,
+    /// What the last choice was made on.
+    seen: Vec<Portion>,
+    proved_at: Time,
+    opened_at: Time,
+    changed_at: Time,
+    /// Since when the flood had been getting through, at the last urgent change.
+    over_since: Time,
+    /// How many choices have not stopped it since.
+    failures: u8,
+    /// The other classes that may have vectors of the last proof's flood, when that flood began, and when to look at them next.
+    rising: Option<(ClassSet, Time, Time)>,
+    /// No hint of a leak is followed before this, and the wait that led to it.
+    next_hint: (Time, i64),
+    next_refinement: Option<(Time, i64)>,
+    allowances: Vec<Allowance>,
+    /// For each of those, a leaky bucket of what has passed. They were last drained at the time beside them.
+    levels: (Vec<f32>, Time),
+    may_leak: bool,
+    work: usize,
+}
+
+impl Follower {
+    pub fn new(now: Time) -> Self {
+        Self {
+            usual: None,
+            seen: Vec::new(),
+            proved_at: now,
+            opened_at: now,
+            changed_at: now,
+            over_since: now,
+            failures: 0,
+            rising: None,
+            next_hint: (now, PATIENCE_MS),
+            next_refinement: None,
+            allowances: Vec::new(),
+            levels: (Vec::new(), now),
+            may_leak: false,
+            work: 0,
+        }
+    }
+
+    /// Takes the target's traffic before the flood, in amounts a second, if that is known.
+    pub fn set_usual(&mut self, usual: Option<Vec<Portion>>, scope: Scope<'_>) {
+        // Traffic that is over a limit is a flood, however long it has lasted.
+        self.usual = usual.filter(|usual| Measure::all(scope.limits).all(|measure| measure.sum(usual) < 1.0));
+        if let Some(usual) = &mut self.usual {
+            thin(usual, MOST_CELLS, |it| it);
+            resolve(usual, |it| it, Doubtful::Kept);
+            usual.shrink_to_fit();
+        }
+    }
+
+    /// The same follower with nothing to do until the next proof.
+    pub fn idle(self) -> Self {
+        Self { next_refinement: None, rising: None, may_leak: false, allowances: Vec::new(), ..self }
+    }
+
+    /// Whether more has passed than usual, so that a review cannot wait.
+    pub fn may_leak(&self) -> bool {
+        self.may_leak
+    }
+
+    /// Answers a proof that what `kept` leaves is a flood, which has lasted so long. `traffic` is the target's in that time, in
+    /// amounts a second. Without `has_time`, nothing is searched until later.
+    pub fn handle_proof(
+        &mut self,
+        (scope, kept): (Scope<'_>, &[Selector]),
+        (mut traffic, lasted_ms): (Vec<Portion>, i64),
+        has_time: bool,
+        now: Time,
+    ) -> Answer {
+        resolve(&mut traffic, |it| it, Doubtful::Unknown);
+        let was_known =
+            !kept.is_empty() && scope.coarse().iter().all(|base| kept.iter().any(|it| base.holds(*it)));
+        self.proved_at = now;
+        let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
+        let wider = self.with_vectors(scope, among, (&traffic, now.plus_ms(-lasted_ms)), now);
+        self.take_in(wider, kept, &traffic);
+        // Other classes count as they usually are, since one that has risen is about to be taken. But this proof takes none.
+        let is_leak = was_known && wider.classes == scope.classes;
+        self.failures = if is_leak { self.failures } else { 0 };
+        self.stop((wider, kept), is_leak.then_some(&traffic), lasted_ms, has_time, now)
+    }
+
+    /// The rule has got these selectors, from this replica or another.
+    pub fn handle_change(&mut self, scope: Scope<'_>, selectors: &[Selector], now: Time) {
+        self.changed_at = now;
+        self.allow(scope, selectors, now);
+    }
+
+    /// Notes traffic in the rule's classes that its selectors do not surely hit.
+    pub fn handle_passed(&mut self, portion: &Portion, now: Time) {
+        let (is_open, (levels, drained_at)) = (self.is_open(now), &mut self.levels);
+        let seconds = now.ms_since(std::mem::replace(drained_at, now)).max(0) as f32 / 1000.0;
+        for (level, Allowance { measure, expected, hint, room, .. }) in
+            levels.iter_mut().zip(&self.allowances)
+        {
+            let (drain, depth) = if is_open { (expected.min(*hint), 0.05) } else { (0.85 * room, 0.1) };
+            *level = (*level - drain * seconds).max(0.0) + measure.load(portion);
+            if *level >= depth {
+                (*level, self.may_leak) = (0.0, true);
+            }
+        }
+    }
+
+    /// When to call [`Self::review`].
+    pub fn due(&self) -> Option<Time> {
+        let leak = self.may_leak.then_some(self.changed_at.plus_ms(PATIENCE_MS));
+        [leak, self.next_refinement.map(|(at, _)| at), self.rising.map(|(.., at)| at)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Looks at the target's traffic of the last seconds, and gives other selectors if the rule should have them.
+    pub fn review(
+        &mut self,
+        (scope, selectors): (Scope<'_>, &[Selector]),
+        mut recent: Vec<Timed>,
+        has_time: bool,
+        now: Time,
+    ) -> Option<Answer> {
+        resolve(&mut recent, |it| &mut it.portion, Doubtful::Unknown);
+        self.work += 4 * recent.len();
+        if let Some((among, began, _)) = self.rising.take_if(|(.., at)| *at <= now).filter(|_| has_time) {
+            let ago = [(now.ms_since(began) as f32 / 1000.0).min(3.0), 0.0];
+            let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
+            let wider = self.with_vectors(scope, among, (&traffic, began), now);
+            if wider.classes != scope.classes {
+                self.take_in(wider, selectors, &traffic);
+                self.failures = 0;
+                return Some(self.stop((wider, selectors), None, now.ms_since(began), true, now));
+            }
+        }
+        recent.retain(|it| scope.holds(&it.portion));
+        self.allow(scope, selectors, now);
+        let whole = Selector::whole_classes(selectors.iter().copied());
+        let is_left = |it: &Portion| !whole.contains(it.class) && !is_hit(it, selectors);
+        let passed = recent.iter().copied().filter(|it| is_left(&it.portion)).collect_vec();
+        let leak =
+            std::mem::take(&mut self.may_leak).then(|| leak::find(&passed, &self.allowances)).flatten();
+        let leak = leak.filter(|it| it.is_urgent || (has_time && now >= self.next_hint.0));
+        let (refinement, age) =
+            (self.next_refinement.take_if(|(at, _)| *at <= now), now.ms_since(self.opened_at));
+        self.next_refinement =
+            self.next_refinement.or(refinement.and_then(|(_, wait)| match has_time && leak.is_none() {
+                true => (wait < LAST_REFINED_MS).then_some((now.plus_ms(2 * wait), 2 * wait)),
+                false => Some((now.plus_ms(2 * PATIENCE_MS), wait)),
+            }));
+        let ago = match leak {
+            Some(leak) => leak.ago,
+            None => refinement.filter(|_| has_time).map(|_| [(age as f32 / 1000.0).clamp(0.2, 2.0), 0.0])?,
+        };
+        let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
+        self.take_in(scope, selectors, &traffic);
+        let answer = match leak {
+            Some(leak) if leak.is_urgent => {
+                self.stop((scope, selectors), None, ((ago[0] - ago[1]) * 1000.0) as i64, has_time, now)
+            }
+            _ => {
+                let usual = self.usual.as_deref();
+                let mut choice = Choice::new(scope, &self.seen, usual, usual.unwrap_or_default());
+                let found =
+                    if leak.is_some() { choice.add_cheap(selectors) } else { choice.improve(selectors) };
+                self.work += choice.work;
+                if leak.is_some() {
+                    self.next_hint = (now.plus_ms(3 * self.next_hint.1), 3 * self.next_hint.1);
+                }
+                Answer::new(found?, usual, scope)
+            }
+        };
+        let is_same = answer.selectors.len() == selectors.len()
+            && selectors.iter().all(|it| answer.selectors.contains(it));
+        (!is_same).then_some(answer)
+    }
+
+    /// About how many matches it has tried since this was last asked. Each takes some tens of nanoseconds.
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.work)
+    }
+
+    pub fn usual(&self) -> Option<&[Portion]> {
+        self.usual.as_deref()
+    }
+
+    fn is_open(&self, now: Time) -> bool {
+        now.ms_since(self.opened_at) <= OPEN_MS
+    }
+
+    /// A scope with the other vectors that some traffic has among some classes. The flood began at the time beside it.
+    fn with_vectors<'a>(
+        &mut self,
+        scope: Scope<'a>,
+        among: ClassSet,
+        (traffic, began): (&[Portion], Time),
+        now: Time,
+    ) -> Scope<'a> {
+        let vectors = vectors::find(scope, among, traffic, self.usual.as_deref().unwrap_or_default());
+        let again = match now.ms_since(self.proved_at) {
+            age if age < RISING_MS[0] && self.usual.is_some() => among.without(scope.classes | vectors.found),
+            age if age < RISING_MS[1] => vectors.rising,
+            _ => ClassSet::NONE,
+        };
+        self.rising = (!again.is_empty()).then_some((again, began, now.plus_ms(PATIENCE_MS)));
+        self.work += vectors.work;
+        Scope { classes: scope.classes | vectors.found, ..scope }
+    }
+
+    /// Stops a flood that has got past `kept` for so long.
+    fn stop(
+        &mut self,
+        (scope, kept): (Scope<'_>, &[Selector]),
+        outside: Option<&[Portion]>,
+        lasted_ms: i64,
+        has_time: bool,
+        now: Time,
+    ) -> Answer {
+        let began = now.plus_ms(-lasted_ms);
+        let goes_on = !kept.is_empty() && began <= self.opened_at.plus_ms(PATIENCE_MS);
+        self.over_since = if goes_on { self.over_since } else { began.max(now.plus_ms(-SURE_MS)) };
+        self.failures = if goes_on { self.failures.saturating_add(1) } else { 0 };
+        let (over_ms, usual) = (now.ms_since(self.over_since), self.usual.as_deref());
+        let mut choice = Choice::new(scope, &self.seen, usual, outside.or(usual).unwrap_or_default());
+        let (is_overdue, coarse) = (over_ms >= DEADLINE.0 && self.failures >= DEADLINE.1, scope.coarse());
+        let selectors = match is_overdue || !has_time || self.seen.is_empty() {
+            true => coarse.clone(),
+            false => choice.stop(kept, if over_ms >= SURE_MS { Need::Sure } else { Need::Likely }),
+        };
+        let wait = REFINED_MS[usize::from(selectors == coarse)];
+        (self.opened_at, self.next_hint, self.work) = (now, (now, PATIENCE_MS), self.work + choice.work);
+        self.next_refinement = (!is_overdue).then_some((now.plus_ms(wait), wait));
+        Answer::new(selectors, usual, scope)
+    }
+
+    /// Renews what has been seen: all that passes, and each selector's traffic unless that has mostly left the export.
+    fn take_in(&mut self, scope: Scope<'_>, selectors: &[Selector], traffic: &[Portion]) {
+        let parts = |all: &[Portion]| {
+            let mut parts = vec![Vec::new(); selectors.len() + 1];
+            for portion in all.iter().filter(|it| scope.holds(it)) {
+                let first = selectors.iter().position(|selector| is_hit(portion, &[*selector]));
+                parts[first.unwrap_or(selectors.len())].push(*portion);
+            }
+            parts
+        };
+        let packets = |part: &[Portion]| part.iter().map(|it| it.amounts[0]).sum::<f32>();
+        let mut seen = Vec::new();
+        for (nth, (old, new)) in parts(&self.seen).into_iter().zip(parts(traffic)).enumerate() {
+            let is_passing = nth == selectors.len();
+            let is_renewed =
+                is_passing || (packets(&new) >= 0.6 * packets(&old) && 2 * new.len() >= old.len());
+            let mut part = if is_renewed { new } else { old };
+            let most =
+                if is_passing { (MOST_CELLS - seen.len()).max(KEPT[1]) } else { KEPT[0] / selectors.len() };
+            thin(&mut part, most, |it| it);
+            seen.append(&mut part);
+        }
+        seen.shrink_to_fit();
+        self.seen = seen;
+    }
+
+    /// Works out what may get past some selectors.
+    fn allow(&mut self, scope: Scope<'_>, selectors: &[Selector], now: Time) {
+        let (usual, is_open) = (self.usual.as_deref().unwrap_or_default(), self.is_open(now));
+        let left = usual.iter().filter(|it| scope.holds(it) && !is_hit(it, selectors)).collect_vec();
+        let each = Measure::all(scope.limits).map(|measure| {
+            let room = (1.0 - measure.sum(usual.iter().filter(|it| !scope.holds(it)))).max(0.1);
+            let (load, mean) =
+                (measure.sum(left.iter().copied()), measure.sum(usual) / usual.len().max(1) as f32);
+            let at_most = load + mean.max(0.002) * (1.0 + (left.len() as f32).sqrt());
+            let hint = load + (0.06 * measure.sum(&self.seen)).min(0.6 * (room - load)).max(0.03);
+            let (expected, hint, urgent) = match (is_open, self.usual.is_some()) {
+                (true, true) => (at_most, hint, (room - 0.1, URGENT)),
+                (true, false) => (UNKNOWN_USUAL, f32::MAX, (room, URGENT)),
+                // Luck has many tries in a long attack, and the service may have grown.
+                (false, _) => (
+                    at_most.max(room * chance::INNOCENT_LOAD as f32),
+                    f32::MAX,
+                    (room, chance::THRESHOLD as f32),
+                ),
+            };
+            Allowance { measure, expected, hint, urgent, room }
+        });
+        self.allowances = each.collect();
+        self.levels.0.resize(self.allowances.len(), 0.0);
+    }
+}

@@ -1,0 +1,58 @@
+//! Chooses the matches that stop a flood and spare its target's usual traffic.
+//!
+//! The detector proves a flood and names its classes. This crate picks the part of them that a rule matches, so no estimate
+//! here starts a rule. It goes by [`Portion`]s: a few hundred weighted shapes of the
+//! target's traffic, now and before the flood. Nothing says which of them are the flood's.
+//!
+//! A [`Follower`] stays with one flood. It answers each proof, widens its matches when too much gets past them, and narrows
+//! them when more samples allow. Nothing here does I/O or reads a clock. `journal/fingerprints.md` has the measurements.
+
+mod cells;
+mod choice;
+mod follower;
+mod leak;
+mod means;
+mod measure;
+mod search;
+mod terms;
+mod thin;
+mod vectors;
+
+pub use choice::{Answer, Scope};
+use floodwall_model::Portion;
+pub use follower::Follower;
+pub use thin::thin;
+
+/// The samples that a match, or a single value in one, needs.
+const SUPPORT: u32 = 4;
+/// The log-likelihood ratio for a hint of a rise, and for one that is plain enough to cost the service.
+const RISEN: f32 = 4.0;
+const PLAIN: f32 = 9.0;
+
+/// How many independent samples a portion counts as. The packets of one flow are alike and come in bursts, so four make one.
+fn worth(portion: &Portion) -> u8 {
+    (portion.samples / 4).max(1)
+}
+
+/// Some traffic, spread evenly over a time.
+#[derive(Clone, Copy, Debug)]
+pub struct Timed {
+    pub portion: Portion,
+    /// How many seconds ago it began, and ended.
+    pub ago: [f32; 2],
+    /// It has only just arrived, however long ago it passed.
+    pub is_new: bool,
+}
+
+impl Timed {
+    /// What it adds to the rate of a span, which is given as [`Self::ago`] is.
+    pub fn rate_in(&self, [start, end]: [f32; 2]) -> Option<Portion> {
+        let overlap = self.ago[0].min(start) - self.ago[1].max(end);
+        (overlap > 1e-4).then(|| self.portion.times(overlap / (self.ago[0] - self.ago[1]) / (start - end)))
+    }
+}
+
+/// The Poisson log-likelihood ratio of so many samples that add up to `seen`.
+fn surprise(samples: f32, seen: f32, expected: f32) -> f32 {
+    if seen > expected { samples * ((seen / expected).ln() - 1.0 + expected / seen) } else { 0.0 }
+}

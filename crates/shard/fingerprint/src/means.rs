@@ -1,0 +1,64 @@
+//! A flow's mean length and its union of flags may be no packet's, and a match on them would then drop nothing.
+
+use floodwall_model::{Blend, Headers, Portion};
+use itertools::Itertools;
+
+/// Flows are taken to have packets of one length if so many have the same whole mean, or if those have so many packets.
+const AGREEING: (usize, u32) = (3, 32);
+
+/// What becomes of a mean that nothing bears out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Doubtful {
+    /// For traffic that must be stopped: no match may count on it.
+    Unknown,
+    /// For the usual traffic: it is still the best guess.
+    Kept,
+}
+
+/// Gives each flow of several packets the length and the flags of a single packet like it, unless its own are borne out.
+pub(crate) fn resolve<T>(items: &mut [T], portion: impl Fn(&mut T) -> &mut Portion, doubtful: Doubtful) {
+    let all =
+        items.iter_mut().map(&portion).map(|it| (it.shape.headers(), u32::from(it.samples))).collect_vec();
+    if all.iter().all(|(it, _)| it.blend == Blend::Single) {
+        return;
+    }
+    let singles = all.iter().map(|(it, _)| it).filter(|it| it.blend == Blend::Single && it.length.is_some());
+    let (singles, key) = (singles.collect_vec(), |it: &Headers| (it.protocol, it.length, it.tcp_flags));
+    let mut whole = all.iter().filter(|(it, _)| it.blend != Blend::Uneven).collect_vec();
+    whole.sort_unstable_by_key(|(it, _)| key(it));
+    for (nth, (item, (own, _))) in items.iter_mut().zip(&all).enumerate() {
+        if own.blend == Blend::Single {
+            continue;
+        }
+        let same = &whole[whole.partition_point(|(it, _)| key(it) < key(own))..];
+        let same = &same[..same.partition_point(|(it, _)| key(it) == key(own))];
+        let is_borne_out = same.len() >= AGREEING.0 || same.iter().map(|it| it.1).sum::<u32>() >= AGREEING.1;
+        let (length, tcp_flags, blend) = match own.blend == Blend::Even && is_borne_out {
+            true => continue,
+            false => match (like(own, &singles, nth), doubtful) {
+                (Some(like), _) => (like.length, like.tcp_flags, Blend::Even),
+                (None, Doubtful::Kept) => continue,
+                (None, Doubtful::Unknown) => {
+                    (None, own.tcp_flags.filter(|flags| flags.is_power_of_two()), own.blend)
+                }
+            },
+        };
+        portion(item).shape = Headers { length, tcp_flags, blend, ..*own }.into();
+    }
+}
+
+/// One of the single packets that are most like a flow, if packets like those could have its mean.
+fn like<'a>(flow: &Headers, singles: &[&'a Headers], nth: usize) -> Option<&'a Headers> {
+    let likeness = |it: &&&Headers| {
+        let has_flags = flow.tcp_flags.zip(it.tcp_flags).is_none_or(|(union, own)| own & !union == 0);
+        (it.protocol == flow.protocol && it.is_fragment() == flow.is_fragment() && has_flags)
+            .then_some(it.dst_port == flow.dst_port || it.src_port == flow.src_port)
+    };
+    let best = singles.iter().map(|it| likeness(&it)).max()??;
+    let alike = singles.iter().filter(|it| likeness(it) == Some(best)).collect_vec();
+    let lengths = alike.iter().filter_map(|it| it.length).map(f32::from);
+    let mean = lengths.clone().sum::<f32>() / alike.len() as f32;
+    let variance = lengths.map(|length| (length - mean).powi(2)).sum::<f32>() / alike.len() as f32;
+    // A mean of two or more is within two of their standard deviations nearly always.
+    ((f32::from(flow.length?) - mean).powi(2) <= 4.0 * variance).then(|| *alike[nth % alike.len()])
+}

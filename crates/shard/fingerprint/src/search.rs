@@ -1,0 +1,271 @@
+//! Finds a few matches that take a rise out of some traffic, under one limit.
+//!
+//! It adds, one at a time, the match with the most rise less a price times its share of the usual traffic. If that leaves too
+//! much, it starts again at a lower price. All traffic is in loads, so the limit is one.
+
+use floodwall_model::{Fingerprint, Portion, Selector};
+use itertools::Itertools;
+
+use crate::cells::{Bits, Cells, Weights};
+use crate::measure::Measure;
+use crate::terms::{Base, Term, entries};
+use crate::{PLAIN, RISEN, SUPPORT, surprise};
+
+/// The shares of the flood that a share of the usual traffic is worth, in the order in which they are tried.
+pub(crate) const PRICES: [f32; 5] = [32.0, 8.0, 2.0, 0.5, 0.1];
+/// The most that a rule's matches take in a TCAM.
+pub(crate) const MOST_ENTRIES: u32 = 64;
+/// It is enough to leave this part of the rise.
+const LEFT_OF_RISE: f32 = 0.05;
+/// Where the usual traffic is not known, this much of what is left may be it.
+pub(crate) const UNKNOWN_USUAL: f32 = 0.7;
+/// A lost SYN is a lost connection, and so counts as this many packets.
+const OPENING: f32 = 10.0;
+/// What setting up a search costs for each portion and base, in tried matches.
+const SETTING_UP: usize = 8;
+
+/// How sure it must be that less than the limit is left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The samples say so. A leak can be mended in time.
+    Likely,
+    /// Chance hardly allows anything else.
+    Sure,
+}
+
+pub(crate) struct Search {
+    now: Cells,
+    usual: Cells,
+    is_usual_known: bool,
+    /// Shares of the usual traffic.
+    harms: Weights,
+    bases: Vec<Base>,
+    /// The load of other classes, which no match here can take out.
+    outside: f32,
+    rise: f32,
+    /// The load that counts as the whole flood. A hundredth of a large one still matters.
+    scale: f32,
+    /// The mean load of a sample now, and before.
+    means: [f32; 2],
+    /// How many matches have been tried.
+    pub(crate) work: usize,
+}
+
+/// The usual traffic in some classes, and the packets of all of it.
+pub(crate) type Usual<'a> = Option<(&'a [Portion], f32)>;
+
+impl Search {
+    pub(crate) fn new(
+        now: &[Portion],
+        usual: Usual<'_>,
+        bases: &[Selector],
+        measure: Measure,
+        outside: f32,
+    ) -> Self {
+        let (before, packets) = usual.unwrap_or_default();
+        let harm = |it: &Portion| {
+            let is_opening = it.shape.headers().tcp_flags.is_some_and(|flags| flags & 0x02 != 0);
+            it.amounts[0] / packets * if is_opening { OPENING } else { 1.0 }
+        };
+        let [cells, usual_cells] = [now, before].map(|portions| Cells::new(portions, |it| measure.load(it)));
+        let rise = (measure.sum(now) - measure.sum(before)).max(0.1);
+        let mean = |all: &[Portion]| {
+            measure.sum(all) / all.iter().filter(|it| measure.load(it) > 0.0).count().max(1) as f32
+        };
+        Self {
+            bases: bases.iter().map(|base| Base::new(*base, &cells, &usual_cells)).collect(),
+            now: cells,
+            usual: usual_cells,
+            is_usual_known: usual.is_some(),
+            harms: Weights::new(before.iter().map(harm)),
+            outside,
+            rise,
+            scale: rise.min(5.0),
+            means: [mean(now), mean(before).max(0.002)],
+            work: SETTING_UP * (now.len() + before.len()) * (1 + bases.len()),
+        }
+    }
+
+    /// Adds matches to `kept`, and values the usual traffic less until they are enough. Whole bases come last.
+    pub(crate) fn choose(&mut self, kept: &[Selector], most: usize, need: Need) -> Vec<Selector> {
+        let mut tried = Vec::new();
+        for price in PRICES {
+            let matches = self.extend(kept, most, price);
+            let is_done = !matches.is_empty() && self.is_enough(&matches) && self.stops(&matches, need);
+            tried.extend(Some(matches).filter(|it| !it.is_empty()));
+            if is_done {
+                return self.best(tried, need);
+            }
+        }
+        let is_used = |base: &&Term| {
+            self.has_risen(base.now, base.usual) || kept.iter().any(|it| base.selector.holds(*it))
+        };
+        let wholes = || self.bases.iter().map(|base| &base.whole);
+        for coarse in [wholes().filter(is_used).collect_vec(), wholes().collect()] {
+            let others = kept.iter().filter(|it| !coarse.iter().any(|base| base.selector.holds(**it)));
+            tried.push(others.copied().chain(coarse.iter().map(|base| base.selector)).collect());
+        }
+        self.best(tried, need)
+    }
+
+    /// Of answers that all leave too much, the best leaves the least.
+    pub(crate) fn best(&self, tried: impl IntoIterator<Item = Vec<Selector>>, need: Need) -> Vec<Selector> {
+        let rank = |it: &[Selector]| {
+            (if self.stops(it, need) { 0.0 } else { self.most_left(it, need) }, self.regret(it))
+        };
+        let ranked = tried.into_iter().filter(|it| !it.is_empty()).map(|it| (rank(&it), it));
+        let best =
+            ranked.min_by(|(one, _), (other, _)| one.0.total_cmp(&other.0).then(one.1.total_cmp(&other.1)));
+        best.map(|(_, matches)| matches).unwrap_or_default()
+    }
+
+    /// Adds the matches that are worth a price, until there are enough or `most`.
+    pub(crate) fn extend(&mut self, kept: &[Selector], most: usize, price: f32) -> Vec<Selector> {
+        let (mut matches, mut left) = (kept.to_vec(), self.left_by(kept));
+        while !self.leaves_little(left) && matches.len() < most {
+            let taken = matches.iter().map(entries).sum::<u32>()
+                + (Fingerprint::MOST_SELECTORS - matches.len() - 1) as u32;
+            let (room, mut work) = (MOST_ENTRIES.saturating_sub(taken), 0);
+            let open = self.bases.iter().filter(|base| (base.whole.now & left[0]).count() >= SUPPORT);
+            let starts = open.flat_map(|base| (0..base.groups.len().max(1)).map(move |first| (base, first)));
+            let found = starts.map(|(base, first)| self.climb(base, first, left, (price, room), &mut work));
+            let best = found.max_by(|one, other| one.0.total_cmp(&other.0)).filter(|(score, _)| *score > 0.0);
+            self.work += work;
+            let Some((_, selector)) = best else { break };
+            matches.retain(|it| !selector.holds(*it));
+            matches.push(selector);
+            left =
+                [left[0].without(self.now.hit_by(&selector)), left[1].without(self.usual.hit_by(&selector))];
+        }
+        matches
+    }
+
+    /// Improves a match one field at a time, starting with the group `first`. Returns its score too.
+    fn climb(
+        &self,
+        base: &Base,
+        first: usize,
+        left: [Bits; 2],
+        (price, room): (f32, u32),
+        work: &mut usize,
+    ) -> (f32, Selector) {
+        let whole = Term { now: base.whole.now & left[0], usual: base.whole.usual & left[1], ..base.whole };
+        // A fitted term misses about one sample's worth of the flood, so it must save at least that much.
+        let doubt = self.now.loads.sum(whole.now) / whole.now.count() as f32 / self.scale;
+        // By the rule of three, no usual sample need have shown this share, of which a match hits its breadth.
+        let unseen = 1.0 / (3 + self.usual.all.count()) as f32;
+        let (groups, any) = (base.groups.len().max(1), Term { breadth: 1.0, entries: 1, ..whole });
+        let (mut taken, mut score, mut unchanged) = (vec![None::<&Term>; groups], f32::MIN, 0);
+        for turn in (0..groups).cycle().skip(first) {
+            let (mut rest, mut terms) = (whole, 0.0);
+            for (_, other) in
+                taken.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?))).filter(|it| it.0 != turn)
+            {
+                (rest.now, rest.usual, terms) = (rest.now & other.now, rest.usual & other.usual, terms + 1.0);
+                (rest.breadth, rest.entries) = (rest.breadth * other.breadth, rest.entries * other.entries);
+            }
+            let (group, at_most) =
+                (base.groups.get(turn).map_or(&[][..], |it| it), self.now.loads.sum(rest.now) / self.scale);
+            unchanged += 1;
+            for option in [None].into_iter().chain(group.iter().map(Some)) {
+                let term = option.unwrap_or(&any);
+                let (now, usual, size) =
+                    (rest.now & term.now, rest.usual & term.usual, rest.entries * term.entries);
+                let cost = doubt * (terms + f32::from(option.is_some()))
+                    + 0.002 * size as f32
+                    + price * unseen * rest.breadth * term.breadth;
+                if size > room || at_most - cost <= score {
+                    continue;
+                }
+                *work += 1;
+                let value = self.now.loads.sum(now) / self.scale - cost;
+                if value <= score {
+                    continue;
+                }
+                let value = value - self.usual.loads.sum(usual) / self.scale - price * self.harms.sum(usual);
+                if value > score + 1e-6 && self.has_risen(now, usual) {
+                    (score, taken[turn], unchanged) = (value, option, 1);
+                }
+            }
+            if unchanged >= groups {
+                break;
+            }
+        }
+        let selector =
+            taken.into_iter().flatten().try_fold(whole.selector, |all, term| all.and(term.selector));
+        selector.map_or((f32::MIN, whole.selector), |selector| (score, selector))
+    }
+
+    /// The more that dropping it would cost the service, the plainer its rise must be.
+    fn has_risen(&self, now: Bits, usual: Bits) -> bool {
+        let at_most = self.usual.loads.sum(usual) + self.means[1] * (1.0 + (usual.count() as f32).sqrt());
+        let needed = (RISEN + 30.0 * self.harms.sum(usual)).min(PLAIN);
+        surprise(now.count() as f32, self.now.loads.sum(now), at_most) >= needed
+    }
+
+    fn left_by(&self, matches: &[Selector]) -> [Bits; 2] {
+        [self.now.left_by(matches), self.usual.left_by(matches)]
+    }
+
+    /// The load that passes, and how much of it is no flood.
+    fn loads(&self, [now, usual]: [Bits; 2]) -> (f32, f32) {
+        let left = self.outside + self.now.loads.sum(now);
+        (
+            left,
+            if self.is_usual_known {
+                self.outside + self.usual.loads.sum(usual)
+            } else {
+                left.min(UNKNOWN_USUAL)
+            },
+        )
+    }
+
+    fn leaves_little(&self, left: [Bits; 2]) -> bool {
+        let (load, expected) = self.loads(left);
+        load <= (expected + LEFT_OF_RISE * self.rise).min((1.0 + expected.min(0.9)) / 2.0)
+    }
+
+    fn is_enough(&self, matches: &[Selector]) -> bool {
+        self.leaves_little(self.left_by(matches))
+    }
+
+    /// The load that some matches leave. To be sure, it counts two errors more, and three samples that were never drawn.
+    fn most_left(&self, matches: &[Selector], need: Need) -> f32 {
+        let left = self.now.left_by(matches);
+        let (load, is_fine) = (self.now.loads.sum(left), matches.iter().any(|it| !self.is_base(it)));
+        let doubt =
+            2.0 * load / (left.count().max(1) as f32).sqrt() + 3.0 * self.means[0] * f32::from(is_fine);
+        self.outside + load + if need == Need::Sure { doubt } else { 0.0 }
+    }
+
+    pub(crate) fn stops(&self, matches: &[Selector], need: Need) -> bool {
+        self.most_left(matches, need) < 1.0
+    }
+
+    fn is_base(&self, selector: &Selector) -> bool {
+        self.bases.iter().any(|base| base.whole.selector == *selector)
+    }
+
+    /// The share of the usual traffic that some matches hit, with openings at their worth.
+    pub(crate) fn harm(&self, matches: &[Selector]) -> f32 {
+        self.harms.sum(self.usual.all.without(self.usual.left_by(matches)))
+    }
+
+    /// The share of the flood that they leave.
+    pub(crate) fn leak(&self, matches: &[Selector]) -> f32 {
+        let (load, expected) = self.loads(self.left_by(matches));
+        (load - expected) / self.scale
+    }
+
+    /// The harm, the leak, the risk that what is left is over the limit, and a little for each route.
+    fn regret(&self, matches: &[Selector]) -> f32 {
+        let left = self.now.left_by(matches);
+        let load = self.now.loads.sum(left);
+        let error = if load > 0.0 { load / left.count() as f32 } else { self.means[0] }.sqrt().max(1e-3);
+        let risk = (1.0 + (self.outside + load - 1.0) / error).max(0.0).powi(2);
+        self.harm(matches)
+            + 1.5 * (self.leak(matches) - 0.04).max(0.0)
+            + 0.1 * risk
+            + 0.001 * matches.len() as f32
+    }
+}

@@ -1,0 +1,76 @@
+//! Finds the vectors of a flood that its classes leave out.
+//!
+//! The detector takes a class only on long odds, since a coarse rule then drops all of it. Shapes show sooner that a part of
+//! a class is a flood: it has risen from nearly nothing, and a match on it costs the service nearly nothing.
+
+use floodwall_model::{Class, ClassSet, Fragment, Portion, Selector};
+use itertools::Itertools;
+
+use crate::choice::{Choice, Scope, is_hit};
+use crate::measure::Measure;
+use crate::{RISEN, surprise};
+
+/// A vector adds at least this load, with so many samples.
+const LEAST: (f32, usize) = (0.1, 6);
+/// The log-likelihood ratio at which a class may be rising, and at which its matched part has risen. That part is the best of
+/// thousands, so it needs much.
+const EVIDENCE: [f32; 2] = [2.0, 14.0];
+/// The most of the usual packets that its matches may hit.
+const CHEAP: f32 = 0.02;
+/// With fewer usual samples, only the detector's own comparison will do.
+const FEWEST_USUAL: usize = 10;
+
+#[derive(Default)]
+pub(crate) struct Vectors {
+    pub(crate) found: ClassSet,
+    /// The classes that more samples may show to be some.
+    pub(crate) rising: ClassSet,
+    pub(crate) work: usize,
+}
+
+/// Looks for them among some classes. The traffic is in amounts a second.
+pub(crate) fn find(scope: Scope<'_>, among: ClassSet, now: &[Portion], usual: &[Portion]) -> Vectors {
+    let (mut vectors, open) = (Vectors::default(), among.without(scope.classes));
+    if usual.len() < FEWEST_USUAL {
+        return vectors;
+    }
+    for class in open.iter() {
+        let own = |all: &[Portion]| all.iter().copied().filter(|it| it.class == class).collect_vec();
+        let (now, before) = (own(now), own(usual));
+        let Some((measure, _)) = Measure::highest(Measure::all(scope.limits), now.iter()) else { continue };
+        let mean =
+            measure.sum(usual) / usual.iter().filter(|it| measure.load(it) > 0.0).count().max(1) as f32;
+        let evidence = |now: &[Portion], before: &[Portion]| {
+            let (load, expected) = (measure.sum(now), measure.sum(before));
+            let at_most = expected + mean.max(0.01) * (1.0 + (before.len() as f32).sqrt());
+            if load - expected >= LEAST.0 { surprise(now.len() as f32, load, at_most) } else { 0.0 }
+        };
+        let of_class = evidence(&now, &before);
+        vectors.rising = vectors.rising | if of_class >= EVIDENCE[0] { class.into() } else { ClassSet::NONE };
+        if of_class < RISEN {
+            continue;
+        }
+        let mut choice = Choice::new(
+            Scope { classes: ClassSet::from(class).as_matched(), ..scope },
+            &now,
+            Some(usual),
+            &[],
+        );
+        let matches = choice.add_cheap(&[]).unwrap_or_default();
+        let hit = |all: &[Portion], matches: &[Selector]| {
+            all.iter().copied().filter(|it| is_hit(it, matches)).collect_vec()
+        };
+        let (flood, harmed) = (hit(&now, &matches), hit(usual, &matches));
+        let packets = |all: &[Portion]| all.iter().map(|it| it.amounts[0]).sum::<f32>();
+        if flood.len() >= LEAST.1
+            && evidence(&flood, &harmed) >= EVIDENCE[1]
+            && packets(&harmed) <= CHEAP * packets(usual)
+        {
+            let may_hide = flood.iter().any(|it| it.shape.headers().fragment == Fragment::Unknown);
+            let fragments = (may_hide && class.source_port().is_some()).then_some(Class::Fragment);
+            vectors.found = (vectors.found | [class].into_iter().chain(fragments).collect()).as_matched();
+        }
+        vectors.work += choice.work;
+    }
+    Vectors { rising: vectors.rising.without(vectors.found), ..vectors }
+}
