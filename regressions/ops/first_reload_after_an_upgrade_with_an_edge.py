@@ -2,7 +2,9 @@
 
 Input: its edge is not the default one, and it has had one reload. The old program is `floodwall-0.3.0` on the PATH.
 
-Right: files with an edit of no known base are refused, the unchanged ones are taken, and `plan pull` then works.
+The controllers note the base of the folder that they start from, so the reloads come from copies that 0.3.0 left.
+
+Right: a copy from before that reload is refused, one from after it is taken, and `plan pull` then works there.
 """
 
 import os
@@ -24,17 +26,21 @@ def main():
     cluster = Cluster(FIRST, program=old)
     config, customers = cluster.dir + "/floodwall.toml", cluster.dir + "/customers.csv"
     write(config, read(config).replace(ENFORCER, ENFORCER + 'edge.kind = "nftables"\n'))
+
+    def copy(name):
+        return shutil.copytree(cluster.dir, f"{cluster.dir}-{name}", ignore=shutil.ignore_patterns("data"))
+
     with cluster:
+        older = copy("older")
         write(customers, SECOND)
         cluster.must("reload")
         cluster.stop_all()
+        newer = copy("newer")
         cluster.program = os.path.abspath(sys.argv[1])
         cluster.start(*cluster.nodes)
         cluster.wait_ready()
-        write(customers, FIRST)
-        stale = cluster.cli("reload").returncode
-        write(customers, SECOND)
-        own, pull = cluster.cli("reload").returncode, cluster.cli("plan", "pull").returncode
+        stale, own = (cluster.cli("reload", dir=folder).returncode for folder in [older, newer])
+        pull = cluster.cli("plan", "pull", dir=newer).returncode
     return stale != 0 and own == pull == 0, f"exit codes: older files {stale}, its own files {own}, pull {pull}"
 
 
