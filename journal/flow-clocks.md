@@ -31,6 +31,22 @@ made to improve the prototype's.
 
 They went in together, so the last column is from reading the traces. On new seeds they gain little.
 
+## The second pass
+
+| cause | change | what it ended |
+| --- | --- | --- |
+| A drain, or the end of a delay, moved the front as a cache's early flow does. The front was then not asked for five seconds, and a coarse clock has no other witness to a step. | For ten seconds after a fault, a coarse stream's disorder must be greater than the fault to count. | 6 of the 8 false blocks in 20,000 mixes |
+| A backlog came in no order, so the front saw only its newest datagram, and not the step inside another. | An overtaken datagram's own disorder counts. | 2 known false blocks |
+| A step back shortened a cached flow, whose record came before the next tick could show it. | A heavy record that seems to have ended early waits for the tick or a fresh flow. | 3 of 3 traced false blocks |
+| A small step ahead left a gap in a burst's stamps. The gap was closed by arrival, which is the wrong place for flows that lag. | It is closed among the stamps. | 2 of 3 known missed bursts |
+| A scan was judged at whichever tick of the collector came, so one of 240 ms could be fenced. This had been known only from reading. | It is judged when all of it has come. | Scans of up to 0.9 s. One of 1.8 s still loses 2% of its evidence. |
+| Windows were partial for half a second before any step. | A fine header shows its step at once, so 50 ms is enough. | 14 of 50 known seeds |
+
+Applying the first rule to every stream delayed floods in real caches behind a queue. Counting a timer's early bursts as a fault ended no seed.
+
+A burst of 1.5 times at a worth of 145 or 150 is still missed if a step ahead of 65 to 99 ms falls inside it, and whole seconds hide
+the step. Its stamps then give a log-likelihood of about 17 where 19 is asked, and [the budget for chance](spans-under-slack.md) has no room.
+
 ## New seeds
 
 Failures in the mixes from 22,000,000 to 22,020,000, as **now / 0.5.0**. Two small later changes to stalls of agents with
@@ -60,6 +76,13 @@ WORLDS
 Records from 350 ms up are now remembered. Forgetting a first record of length a, before others of a second, puts
 a + 1 / (1 + a) seconds into one, which passes 1.11 at 390 ms.
 
-A record whose length nothing bounds could have had an interval of 30 minutes, which proves nothing. One packet of it is
-evidence instead, and its flow's next record is bounded by this one. A spoofed flood and a flood of a few long flows are both
-still blocked. A flood of many flows with several packets each needs `active_timeout_s`.
+A record whose length nothing bounds was at first evidence of one packet. That was wrong. Exporters that send only an end, a hundred times
+a second, had no flood blocked at all, and the project's own load scripts are such exporters.
+
+| option | verdict |
+| --- | --- |
+| Believe a flow that recurs within half a second, and its stream's like records | Built first. A spoofed flood has a new flow in each record, and was still missed. |
+| Make each record one heavy sample for the test of chance | Not built. By calculation, records of 50 packets at a worth of 200 need 7 s, and a scan that flushes a hundred flows still blocks. |
+| Believe a record once its destination has had a run of like ones, with ends in three slices of 25 ms | Kept. A flood loses about 75 ms of evidence. A scan that flushes its flows within 60 ms, or one heavy flow among light ones, proves nothing. |
+
+Parallel downloads whose records leave over a longer time send the same bytes as such a flood, and are blocked unless `active_timeout_s` is set.

@@ -20,17 +20,28 @@ A slower steady drain cannot lift 0.75 over a limit. Flow times in whole seconds
 
 ## What it gained and cost
 
-`ONLY=Sflow,Turns MIXES=0..300 cargo test -p floodwall-exporters worlds::table -- --ignored --nocapture`. Each cell is
-**now / 0.5.0**, on the same datagrams. These seeds were used while designing. "Crosses" asks for no test of chance, and most
-of the missed floods are not promised.
+`ONLY=Sflow,Turns MIXES=0..100 cargo test -p floodwall-exporters worlds::table -- --ignored --nocapture`. Each cell is
+**now / before [the second pass](#the-second-pass)**, in 100 runs on the same datagrams. These seeds were used while designing.
+"Crosses" asks for no test of chance, and most of the missed floods are not promised.
 
-TABLE
+| agent | trouble | 0.75 crosses | random 0.75 blocked | twice missed, worth 20 | worth 100 or more | wrong complete window | complete, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| prompt | none | 0/0 | 0/0 | 0/0 | 0/0 | 0/0 | 100/100 |
+| prompt | a stall | 0/0 | 0/0 | 28/26 | 5/4 | 0/0 | 85/88 |
+| prompt | a slow drain | 0/0 | 0/0 | 35/35 | 7/6 | 2/4 | 79/84 |
+| prompt | starved | 3/9 | 3/7 | 50/46 | 19/17 | 4/15 | 72/77 |
+| in turns | none | 0/0 | 0/0 | 15/16 | 0/1 | 0/0 | 99/99 |
+| in turns | a delay | 0/0 | 0/0 | 34/34 | 10/10 | 0/6 | 88/90 |
+| in turns | a stall | 0/0 | 0/0 | 65/65 | 18/19 | 1/3 | 72/77 |
+| in turns | a slow drain | 0/0 | 0/0 | 70/70 | 22/22 | 0/1 | 65/69 |
+| in turns | starved | 6/7 | 0/1 | 70/69 | 30/29 | 13/37 | 64/72 |
 
 The median time to block behind a steady prompt agent is 501 ms in both. That is simulated time, and neither the carrier's
 benchmark nor the cost in processor time was measured.
 
 Real pmacct and softflowd were recorded for 150 s each by [a script](../experiments/record_export.py), on a busy machine, and
 replayed by the test `recorded::recording`. Each has 32 innocent hosts and 213 floods of each kind. They too were used while designing.
+Each cell is **the first pass / 0.5.0**. The recordings were not kept, so the second pass was not run on them.
 
 | recording | 0.75 crosses | 0.9 crosses | twice missed, worth 20 | worth 100 | 1.5 times missed | complete of 130 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -46,7 +57,8 @@ replayed by the test `recorded::recording`. Each has 32 innocent hosts and 213 f
 So short floods are missed far more often in the seconds after a stall. That is the price of the first column.
 
 [The flow clocks' page](flow-clocks.md) has the runs on new seeds. The goal of no failure in them was missed. So was the aim
-of half the code: `exporters/src` went from 8,775 lines to about 8,400, and the queue has about 680 of them.
+of half the code: `exporters/src` had 8,775 lines and has about 8,900, with declared routers. The queue has about 750 and the
+clocks about 2,100, so deleting both would not have halved it.
 
 ## What was tried
 
@@ -83,10 +95,30 @@ that they are equal, and holds the answer.
 A flood of two seconds at a worth of 20 gives turns of 20, 40 and 20 samples. By calculation, random sampling at 0.75 gives
 80 samples in three turns some tens of times a year, so it cannot be blocked.
 
+## The second pass
+
+One starved stall in 15 crossed, and 77 of 20,000 mixes had a wrong complete window. Nearly all of those were sFlow.
+
+| what tracing showed | change | gain |
+| --- | --- | --- |
+| In five of nine crossings the doubt ended just as the drain sped up. A thin second and a fast one had averaged to a usual one. | Each second is judged by itself, and the pace must be kept for as long as the silence. Windows wait for that too. | From 16 crossings to 9 in 200, and from 52 wrong windows to 20. |
+| With traffic that swings, some second matches the old pace by luck. | An unpaid silence is believed to be a pause only if the agent resumed at its old pace, and has kept it. | From 13 to 10 in 200 other runs, before the pace had to be within a tenth. |
+| Rounding gave an agent with turns of 10 ms a gain of 30%. A drain at 125% was never enough at a time to show. | The gain is exact, and a surplus that lasts from the silence on is a backlog. | With the first change, from about 19 wrong windows in 5,000 mixes to 7, of which one is sFlow. |
+| A header from before a step ahead seemed an hour late, and the next datagram got an hour of slack. **A lasting flood was never blocked** (2 of 20,000 mixes). | Lateness cannot grow faster than time passes. | Both are blocked. |
+| A small step ahead looks like a silence, and a flood then looks like its drain. | With no pause in the arrivals, the doubt lasts 4.5 s at most. | One known seed was 6.5 s late, and is on time. |
+
+| not kept | result |
+| --- | --- |
+| Never believing a pause | Prompt agents crossed 3 times in 200 in place of 10. But traffic that only paused left windows partial, and short floods unprovable, for four times the pause. Both are promised behind an agent that is steady again. |
+| Doubting for eight times the silence | From 20 crossings to 15 in 400, but a steady agent's flood was missed after another had ended. |
+| The agent's own numbers | Sample numbers and pools are written as a sample is queued or sent, and say nothing of its age. This was reasoned, and not built. |
+
 ## What is left
 
-A starved agent breaks the assumption, since its queue can grow with no silence. About one such run in 15 still crosses at
-0.75. Those exports are not those of a promised flood, so it is a known issue.
+A starved agent breaks the assumption, since its queue can grow with no silence. About one such run in 20 still crosses at
+0.75. Of 23 crossings that were traced before the last change, most were of two kinds. A prompt agent had kept its old pace for as long as
+its silence, and `tests/routers/slack.rs` builds the promised flood that sends the same. An agent with slow turns had never been
+silent for a second. The others outlasted the doubt. No test sorts the generator's runs into these kinds, so it stays a known issue.
 
 Simulator seeds 45002171 and 45004172 had windows that were partial as if an agent had stalled. Both pass now, and the code
 that made those marks is gone. They were not traced, and other changes have since redrawn some of their faults.
