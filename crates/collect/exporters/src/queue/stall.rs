@@ -83,8 +83,6 @@ pub(super) struct Stall {
     speed: Rate,
     fastest: f32,
     late_until: Ms,
-    /// It has been faster than usual ever since the last silence.
-    is_draining: bool,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
     /// It is over by then, on the agent's clock, whatever the samples show.
@@ -117,7 +115,6 @@ impl Stall {
             speed,
             fastest: 0.0,
             late_until: LONG_AGO,
-            is_draining: false,
             has_wavered: false,
             ends_by: Ms::MAX,
         }
@@ -126,7 +123,7 @@ impl Stall {
     /// A silence `is_total` if not even counters came, for longer than a sample may be held.
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
         self.idle = if is_total { Tally::default() } else { self.idle };
-        (self.silences, self.is_draining) = (self.silences + 1, true);
+        self.silences += 1;
         (self.resumed, self.room) = (Tally::default(), silence);
         let length = silence.to - silence.from;
         // The gaps of a stream that has become thin are as long as this by chance.
@@ -228,7 +225,6 @@ impl Stall {
             self.hurry(turn, sent);
             return false;
         }
-        self.is_draining &= self.calm.time < LONG;
         let is_sure = Tally { turns: 1, samples: turn.samples, time: ran }.fewest()
             <= USUAL.1 * self.calm_pace * ran as f32
             && self.calm.samples + 2.0 * self.calm.samples.sqrt() <= USUAL.1 * self.calm.at(self.calm_pace);
@@ -259,7 +255,7 @@ impl Stall {
         // A slow drain is never much at a time, but it adds up.
         let repays = self.resumed.fewest().min(SLOW_DRAIN * samples) > self.resumed.at(self.pace);
         let is_behind = turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32;
-        if self.is_draining && repays && is_behind {
+        if repays && is_behind {
             self.backlog_at = self.backlog_at.max(Some(sent));
         }
         self.unsettle(sent);
