@@ -10,8 +10,8 @@ acme,198.18.0.0/16,200k,
 plain,198.19.0.0/24,200k,protocol
 `;
 
-const cluster = new Cluster(10);
-const [router] = cluster.routers;
+const cluster = new Cluster(10, 2);
+const [router, second] = cluster.routers;
 router.traffic.set("198.18.3.7", 1);
 const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
 
@@ -46,6 +46,40 @@ test("the form takes matches, a rate limit and an end, and the rule's page shows
     { protocol: "udp", src_port: [53, 53], length: [1024, 1535], rate_limit_bps: 2_500_000 },
     { protocol: "tcp", tcp_flags: { set: ["syn"], clear: ["ack"] }, rate_limit_bps: 2_500_000 },
   ]);
+});
+
+test("a review says how much of the flood and of the usual traffic a match would hit", async (t) => {
+  // The first router's UDP is the usual traffic, and the second one's SYNs are the flood.
+  await eventually("the usual traffic is known", async () => {
+    const { hits } = await cluster.get(SERVER, "rules/review", { target: "198.18.3.7", matches: ["udp"] });
+    return hits.usual === 1 && hits.now === 1 && hits.flood === null;
+  });
+  second.syns.add("198.18.3.7");
+  second.traffic.set("198.18.3.7", 60);
+  t.after(() => second.traffic.delete("198.18.3.7"));
+  /** @type {Rule} */
+  const rule = await eventually(
+    "it has a rule",
+    async () => (await cluster.get(SERVER, "rules?within=198.18.3.7")).rules[0],
+  );
+  assert.deepEqual([rule.protocols, rule.separable], [["tcp"], true]);
+  await see(await signedIn(`attack?id=${rule.id}`), /% of the usual traffic/, "dl");
+
+  await eventually("the samples have the flood", async () => {
+    const { hits } = await cluster.get(SERVER, "rules/review", { target: "198.18.3.7", matches: ["tcp"] });
+    return hits.now > 0.95;
+  });
+  const tryOut = (/** @type {string} */ match) =>
+    cluster.output("rules", "add", "198.18.3.7", "--match", match, "--dry-run");
+  assert.match(await tryOut("udp dst-port 443"), /hit \d\.\d% of the flood, 100.0% of the usual traffic/);
+  const page = await signedIn();
+  await press(page, "Block…");
+  await page.getByLabel("Address or network").fill("198.18.3.7");
+  await page.getByLabel("Or only these matches").fill("tcp flags syn");
+  await press(page, "Review…");
+  assert.match(`${await page.locator("dialog dd").first().textContent()}`, /^(9\d|100)\.\d%/);
+  assert.equal(await page.locator("dialog dd").nth(1).textContent(), "0.0% ");
+  assert.deepEqual((await cluster.get(SERVER, `rules/${rule.id}`)).orders, []);
 });
 
 test("a withdrawal does not end the block that another operator made while its dialog was open", async (t) => {

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use anyhow::Result;
+use floodwall_api::routes::hits::Hits;
 use floodwall_api::routes::new_rule::NewRule;
 use floodwall_api::routes::review::Review;
 use floodwall_api::routes::rule::Rule;
@@ -52,7 +53,7 @@ pub(crate) struct Add {
     /// Take the place of what operators have asked for on the target, even if that unblocks some traffic
     #[arg(long)]
     replace: bool,
-    /// Only say what the rule would match and spare, and whether it would be refused
+    /// Only say how much of the flood and of the usual traffic it would hit, and whether it would be refused
     #[arg(long)]
     dry_run: bool,
     /// Why, for the history
@@ -97,15 +98,27 @@ pub(crate) fn run(add: Add, client: &Client, by: Option<String>, json: bool) -> 
     print(json, client.send(Method::POST, Route::new("rules"), &new)?, |rule: Rule| table(&[rule]))
 }
 
-fn review(Review { target, owner, mitigation, matches_text, except, existing }: Review) -> Result<()> {
+fn review(Review { target, owner, mitigation, matches_text, except, existing, hits }: Review) -> Result<()> {
     output::line(format!("{target} belongs to {} by {}, and can be blocked.", owner.customer, owner.prefix))?;
     output::line(match mitigation {
         Mitigation::Filter => format!("The rule would match {matches_text}."),
         Mitigation::Divert => "The block would divert its traffic to a scrubbing centre.".into(),
         Mitigation::Blackhole => "The block would be a blackhole, which drops all of its traffic.".into(),
     })?;
+    hits.iter().try_for_each(|hits| output::line(in_words(hits)))?;
     spares(&except)?;
     existing.map_or(Ok(()), |rule| {
         output::line(format!("The block would take over rule {}, which matches {}.", rule.id, rule.matches()))
     })
+}
+
+fn in_words(Hits { now, flood, usual, doubt, .. }: &Hits) -> String {
+    let shares = [(flood, "the flood"), (usual, "the usual traffic"), (now, "what the routers export now")];
+    let known =
+        shares.iter().filter_map(|(share, what)| Some(format!("{:.1}% of {what}", 100.0 * (**share)?)));
+    let said = match Vec::from_iter(known).join(", ") {
+        shares if shares.is_empty() => "How much these matches would hit is not known".into(),
+        shares => format!("By the samples, these matches would hit {shares}"),
+    };
+    doubt.iter().fold(said, |said, doubt| format!("{said}; {doubt}")) + "."
 }

@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod customers;
 pub mod explain;
 pub mod history;
+pub mod hits;
 pub mod limits;
 pub(crate) mod live;
 pub mod new_rule;

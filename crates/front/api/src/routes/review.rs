@@ -4,13 +4,14 @@ use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use floodwall_config::words;
-use floodwall_model::{ClassSet, Mitigation, Privilege};
-use floodwall_rules::{Block, Context, Refusal};
+use floodwall_model::{ClassSet, Mitigation, Privilege, Selector};
+use floodwall_rules::{Block, Context, Measure, Refusal};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::customers::Prefix;
+use super::hits::Hits;
 use super::new_rule::NewRule;
 use super::rule::Rule;
 use super::{json, network};
@@ -39,6 +40,8 @@ pub struct Review {
     pub except: Vec<IpNet>,
     /// The rule that the target has now, which the block would take over.
     pub existing: Option<Rule>,
+    /// How much traffic the request's own matches would hit. Null for a diversion or a blackhole, and in answer to a `GET`.
+    pub hits: Option<Hits>,
 }
 
 /// Says whose a target is and what a block on it would spare. A target that `POST /rules` refuses is refused here too.
@@ -48,7 +51,7 @@ pub(super) async fn review(
     Query(query): Query<ReviewQuery>,
 ) -> Result<Json<Review>, Error> {
     let block = Block::new(network(&query.target)?, ClassSet::ALL, None, "");
-    Ok(Json(outcome(&api, block, true).await?))
+    Ok(Json(outcome(&api, &block, true).await?))
 }
 
 /// The same for a whole request to `POST /rules`, which is refused here if it would be there. It changes nothing.
@@ -60,12 +63,42 @@ pub(super) async fn try_out(
     body: Bytes,
 ) -> Result<Json<Review>, Error> {
     let new: NewRule = json(&body)?;
-    Ok(Json(outcome(&api, new.block(privilege)?, new.replace).await?))
+    let block = new.block(privilege)?;
+    let mut review = outcome(&api, &block, new.replace).await?;
+    if review.mitigation != Mitigation::Blackhole && new.mitigation == Mitigation::Filter {
+        let selectors = block.measures.iter().filter_map(|measure| match measure {
+            Measure::Match { selector, .. } => Some(*selector),
+            Measure::Step { .. } => None,
+        });
+        review.hits = Some(hits(&api, &review, &Vec::from_iter(selectors)).await?);
+    }
+    Ok(Json(review))
 }
 
-async fn outcome(api: &Api, block: Block, replaces: bool) -> Result<Review, Error> {
+/// A block must not wait for the aggregators, so a review does without them.
+async fn hits(
+    api: &Api,
+    Review { target, except, .. }: &Review,
+    selectors: &[Selector],
+) -> Result<Hits, Error> {
+    let hits = match api.traffic.shapes(*target).await {
+        Ok(shapes) => Hits::of(selectors, &shapes),
+        Err(error) => return Ok(Hits { doubt: Some(error.to_string()), ..Hits::default() }),
+    };
+    let plan = api.plan()?;
+    let is_taken = |row: IpNet| row != *target && !except.iter().any(|spared| spared.contains(&row));
+    let doubt = if plan.is_spread(*target) || plan.customers.inside(*target).any(|row| is_taken(row.prefix)) {
+        Some("the figures are of only a part of the target's addresses")
+    } else {
+        let is_too_fine = |it: &Selector| it.src.is_some_and(|src| src.prefix_len() > 48);
+        selectors.iter().any(is_too_fine).then_some("samples keep only the first 48 bits of an IPv6 source")
+    };
+    Ok(Hits { doubt: hits.doubt.or(doubt.map(String::from)), ..hits })
+}
+
+async fn outcome(api: &Api, block: &Block, replaces: bool) -> Result<Review, Error> {
     let review = api.controller.read(|_, Context { ledger, plan, now, .. }| {
-        let (permit, filter, _) = ledger.review(&block, replaces, now, plan)?;
+        let (permit, filter, _) = ledger.review(block, replaces, now, plan)?;
         Ok::<_, Refusal>(Review {
             target: permit.target,
             owner: Prefix::new(permit.row, plan),
@@ -73,6 +106,7 @@ async fn outcome(api: &Api, block: Block, replaces: bool) -> Result<Review, Erro
             matches_text: words::matches(&filter.shown_matches()),
             existing: ledger.rule(permit.target).map(|rule| Rule::recorded(rule)),
             except: permit.except,
+            hits: None,
         })
     });
     review.await?.map_err(|why| Error::Refused(why.to_string()))

@@ -5,13 +5,16 @@ mod report;
 mod series;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwall_controller::{Handle, Shards};
 use floodwall_model::{Epoch, Time};
-use floodwall_query::Reader;
+use floodwall_query::{Approach, Merit, Reader};
 pub use floodwall_query::{Period, View};
 pub use floodwall_sketch::Breakdown;
 use floodwall_sketch::Question;
+use floodwall_wire::query::{Reply, Request, Shapes};
+use tokio::time::{Instant, sleep};
 
 pub use self::history::Peak;
 pub use self::report::{Report, Row};
@@ -23,6 +26,9 @@ use crate::cache::{Cache, Life};
 const SHARED: usize = 16;
 const SHARED_FOR: Life = Life::millis(100, 100);
 const EPOCH_SHARED_FOR: Life = Life::millis(20, 20);
+
+const SHAPES_WITHIN: Duration = Duration::from_secs(4);
+const SHAPES_EVERY: Duration = Duration::from_millis(100);
 
 /// Answers every question about traffic.
 pub struct Traffic {
@@ -57,6 +63,26 @@ impl Traffic {
             async move { (traffic.reader.latest_epoch().await.map_err(Error::from), EPOCH_SHARED_FOR) }
         };
         self.latest_epoch.get(&(), load).await
+    }
+
+    /// What a target's traffic looks like. The replicas ask their collectors first, which takes a moment.
+    pub(crate) async fn shapes(&self, target: ipnet::IpNet) -> Result<Shapes, Error> {
+        let replicas = &self.reader.replicas;
+        let shard = replicas.plans()?.newest().shard_for(target).ok_or_else(Error::catching_up)?;
+        let judge = |reply| match reply {
+            Reply::Shapes(Some(shapes)) => Some((Merit::Enough, Some(shapes))),
+            Reply::Shapes(None) => Some((Merit::Fair(0), None)),
+            _ => None,
+        };
+        let give_up_at = Instant::now() + SHAPES_WITHIN;
+        while Instant::now() < give_up_at {
+            let answer = replicas.ask(shard, &Request::Shapes(target), Approach::AllAtOnce, judge).await?;
+            match answer.and_then(|(shapes, _)| shapes) {
+                Some(shapes) => return Ok(shapes),
+                None => sleep(SHAPES_EVERY).await,
+            }
+        }
+        Err(Error::Unavailable("the collectors have not described its traffic".into()))
     }
 
     pub async fn latest(&self, question: &Question) -> Result<View, Error> {

@@ -6,6 +6,7 @@ import { duration, si, target } from "../format.js";
 import { link } from "../route.js";
 import { PROTOCOLS } from "../series.js";
 import { confirm, reasonField } from "./actions.js";
+import { bar, facts } from "./parts.js";
 import { matched } from "./rules.js";
 
 /** @typedef {ReturnType<typeof request>} NewRule */
@@ -112,6 +113,7 @@ async function review(rule) {
         ? `. That ends after ${duration(1000 * rule.expires_in_s)}.`
         : ". The rule stays until it is withdrawn.",
     ),
+    reviewed.hits && hitShares(reviewed.hits),
     except.length > 0 &&
       h("p", null, `It spares ${spared.join(", ")}: other customers' or never-block ranges.`),
     existing && h("p.warn", null, `It takes over the rule that matches ${matched(existing)} there now.`),
@@ -126,6 +128,22 @@ async function review(rule) {
     const replacing = form.has("replace") && { replace: true, revision: existing?.revision };
     location.hash = link("attack", { id: (await call("POST", "rules", {}, { ...rule, ...replacing })).id });
   });
+}
+
+/** @param {NonNullable<Review["hits"]>} hits */
+function hitShares({ now, flood, usual, doubt }) {
+  /** @param {number | null} share @param {string} otherwise */
+  const show = (share, otherwise) =>
+    share === null ? otherwise : [`${(100 * share).toFixed(1)}% `, bar(share)];
+  return [
+    h("p", null, "By the samples that the routers export, it would hit this much:"),
+    facts([
+      ["Of the flood", show(flood, usual === null ? "not known" : "the export shows none")],
+      ["Of the usual traffic", show(usual, "not known")],
+      ["Of all traffic now", show(now, doubt ? "not known" : "there is none")],
+    ]),
+    doubt && h("p.warn", null, `Note that ${doubt}.`),
+  ];
 }
 
 /** @param {Review} review @param {NewRule} rule */

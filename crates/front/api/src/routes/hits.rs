@@ -1,0 +1,87 @@
+//! How much of a target's traffic some matches would hit, estimated from samples of its export.
+
+use floodwall_model::{Selector, Volume};
+use floodwall_wire::query::{ShapeRate, Shapes};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::schema;
+
+/// Traffic that is less than this many times the usual has no flood in it to speak of.
+const LEAST_RISE: f64 = 1.5;
+
+/// Each share is from 0 to 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hits {
+    /// A second of what the routers export now, which may lack what the edges drop. Null if it is not known.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub traffic: Option<Volume>,
+    /// The share of its packets. Null if there are none.
+    pub now: Option<f64>,
+    /// The share of what it has beyond the usual traffic, in packets or in bytes, whichever has risen more. Null if the
+    /// export shows no flood.
+    pub flood: Option<f64>,
+    /// The share of the usual traffic's packets. Null if that is not known.
+    pub usual: Option<f64>,
+    /// Why a figure is missing, or is not for all of the target.
+    pub doubt: Option<String>,
+}
+
+impl Hits {
+    pub(super) fn of(selectors: &[Selector], Shapes { now, usual }: &Shapes) -> Self {
+        let measure = |rates: &[ShapeRate]| -> [Volume; 2] {
+            let is_hit =
+                |it: &&ShapeRate| selectors.iter().any(|selector| it.shape.headers().seem_hit_by(selector));
+            [rates.iter().filter(is_hit).map(|it| it.volume).sum(), rates.iter().map(|it| it.volume).sum()]
+        };
+        let (now, usual) = (measure(now), usual.as_deref().map(measure));
+        let share = |[hit, all]: [Volume; 2]| hit.packets as f64 / all.packets.max(1) as f64;
+        Self {
+            traffic: Some(now[1]),
+            now: (now[1].packets > 0).then(|| share(now)),
+            flood: usual.and_then(|usual| share_of_rise(now, usual)),
+            usual: usual.map(share),
+            doubt: usual.is_none().then(|| "its traffic from before is not known".into()),
+        }
+    }
+}
+
+/// Each is what is hit, and all.
+fn share_of_rise(now: [Volume; 2], usual: [Volume; 2]) -> Option<f64> {
+    let units: [fn(Volume) -> f64; 2] = [|it| it.packets as f64, |it| it.bytes as f64];
+    let rise = |unit: &fn(Volume) -> f64| unit(now[1]) / unit(usual[1]).max(1.0);
+    let unit =
+        units.into_iter().max_by(|a, b| rise(a).total_cmp(&rise(b))).filter(|it| rise(it) >= LEAST_RISE)?;
+    Some((unit(now[0].less(usual[0])) / unit(now[1].less(usual[1]))).min(1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{Headers, Protocol};
+
+    use super::*;
+
+    fn udp(rates: &[(u16, u64)]) -> Vec<ShapeRate> {
+        let rate = |&(length, packets): &(u16, u64)| ShapeRate {
+            shape: Headers { protocol: Some(Protocol::Udp), length: Some(length), ..Headers::default() }
+                .into(),
+            exporter: None,
+            volume: Volume { packets, bytes: packets * u64::from(length) },
+        };
+        rates.iter().map(rate).collect()
+    }
+
+    #[test]
+    fn the_flood_is_what_has_risen_and_what_is_not_known_has_no_share() {
+        let shares = |text: &str, now, usual: Option<_>| {
+            let hits = Hits::of(&[text.parse().unwrap()], &Shapes { now: udp(now), usual: usual.map(udp) });
+            [hits.now, hits.flood, hits.usual]
+        };
+        let (usual, flooded) = (&[(100, 900), (1000, 100)][..], &[(100, 900), (1000, 100), (1400, 250)][..]);
+        assert_eq!(shares("udp length 1000-1500", flooded, Some(usual)), [Some(0.28), Some(1.0), Some(0.1)]);
+        assert_eq!(shares("udp length 100", flooded, Some(usual)), [Some(0.72), Some(0.0), Some(0.9)]);
+        assert_eq!(shares("udp", usual, Some(usual)), [Some(1.0), None, Some(1.0)]);
+        assert_eq!(shares("udp", flooded, None), [Some(1.0), None, None]);
+        assert_eq!(shares("udp", &[], Some(&[])), [None, None, Some(0.0)]);
+    }
+}
