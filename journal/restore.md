@@ -57,6 +57,8 @@ command. In the seconds before they find out, or alone, they cannot be told from
 A script's bans cannot be read back. Take two clusters with the same backup, where one banned a host afterwards and the other did
 not, and let both lose every data folder. Their restores have the same inputs, and only one needs an `unban`. So the procedure has the
 operator clear the bans, and every restored rule is banned again. The same holds for PagerDuty's incidents.
-For the same reason, a rollback of every disk at once cannot be told from a restart.
+Something was given up here. Where enforcers had kept their folders, 0.5.0 had them name the rules that a restore lost, and lifted those bans. That could be known,
+but only for some restores, so operators could not rely on it. They now clear the bans every time.
+For the same reason as the bans, a rollback of every disk at once cannot be told from a restart.
 
 Nothing here was measured, since none of it is on a hot path.

@@ -32,7 +32,7 @@ Raising the collector's bounds would have mended nothing by itself.
 | A new replica made no window older than 305 s. | Each delta says since when its collector keeps others, and the replica reaches back that far. A fixed hour would have had every restart search 3,600 seconds for each collector, ten times a second. |
 | A minute was forgotten 60 s after its last change, even in the middle of its replay. | It stays until the archive has had it. |
 | No minute was saved until the whole replay had ended. | Each is saved once it is whole, so an hour need not be in memory at once. |
-| A replica that came back alone took everything, saved nothing, forgot it, and then told its siblings that it had been there. | It says from when it has lost nothing. |
+| A replica that came back alone took everything, saved nothing, forgot it, and then told its siblings that it had been there. | It says from when it has lost nothing. That is reasoned: the test of this case passes without it too, as its replay takes only seconds. |
 | Counts under a plan that the controllers had forgotten were left out as strays. | Each plan lists the runs of versions that routed alike. The rows of such a minute are named by the oldest plan that is kept, and it is partial. |
 | Whose copy of a router had been counted was forgotten after six minutes. | It is remembered for as long as its windows can change. |
 | A minute that a shard lacked after five minutes was said never to come. | That also waits until no collector keeps anything of it, which is an hour beside a dead one. |

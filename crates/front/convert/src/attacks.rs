@@ -19,6 +19,8 @@ type Table<'t> = redb::Table<'t, Key<'static>, &'static [u8]>;
 
 /// The tables can outgrow the memory, so they are read this many values at a time.
 const BATCH: usize = 1000;
+/// The releases did not vouch for so many seconds before a rule's end, since they could lose its last drops.
+const UNREAD_SECONDS: Epoch = 6;
 
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     let open = |name| tables::open::<Key<'static>>(transaction, name);
@@ -98,6 +100,11 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
     let (judged_from, mut complete) = (old.began_at.epoch() + 1, RangeSet::from_iter(old.complete));
     let onset = old.flood.map(|(first, _)| first - 1..judged_from);
     complete.extend(onset.filter(|it| !it.is_empty() && complete.contains(&judged_from)));
+    if let Some((end, (_, flood_end))) = old.ended_at.map(|at| at.epoch()).zip(old.flood)
+        && flood_end > end - UNREAD_SECONDS
+    {
+        complete.remove(flood_end + 1..Epoch::MAX);
+    }
     assemble! {
         id: &old.id,
         target: old.target,
@@ -135,6 +142,32 @@ mod tests {
         (include_bytes!("tests/attacks-0.4.0.zst"), include_str!("tests/attacks-0.4.0.json")),
         (include_bytes!("tests/attacks-0.5.0.zst"), include_str!("tests/attacks-0.5.0.json")),
     ];
+
+    #[test]
+    fn a_record_whose_rule_was_withdrawn_just_after_its_flood_does_not_become_complete() {
+        let database =
+            Database::builder().create_with_backend(redb::backends::InMemoryBackend::new()).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let curves = tables::open::<Key<'static>>(&transaction, "curves").unwrap();
+        let is_complete = |quiet_seconds: Epoch| {
+            let ended_at = floodwall_model::Time::start_of(110 + quiet_seconds);
+            let old = old::Head {
+                id: "r".into(),
+                target: "192.0.2.1/32".parse().unwrap(),
+                customer: "acme".into(),
+                began_at: floodwall_model::Time::start_of(100),
+                ended_at: Some(ended_at),
+                updated_at: ended_at,
+                peak: Volume::ZERO,
+                seen: Volume::ZERO,
+                dropped: Volume::ZERO,
+                flood: Some((100, 110)),
+                complete: Vec::from_iter(Some(90..200)),
+            };
+            head(old, "", &curves).is_complete()
+        };
+        assert_eq!([1, 3, 5, 6, 60].map(is_complete), [false, false, false, true, true]);
+    }
 
     #[test]
     fn a_record_that_an_earlier_release_wrote_keeps_its_totals_and_has_a_checksum_on_every_value() {

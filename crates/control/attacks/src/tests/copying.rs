@@ -55,8 +55,8 @@ impl Cluster {
     }
 
     async fn start(&mut self, name: &'static str) {
-        let (controller, run) =
-            floodwall_controller::start(self.world.env(name), plan().into()).await.unwrap();
+        let env = floodwall_convert::attach(self.world.env(name));
+        let (controller, run) = floodwall_controller::start(env, plan().into()).await.unwrap();
         let ((attacks, keep), mut tasks) = (crate::keep(controller, TELL), JoinSet::new());
         tasks.spawn(async { panic!("{}", run.await) });
         tasks.spawn(keep);
@@ -205,6 +205,37 @@ async fn records_outlive_bad_pages_on_two_controllers_while_the_third_is_refille
         let after = cluster.records(name).await;
         assert_eq!(after.len(), before.len(), "records were lost");
         after.iter().zip(&before).for_each(|(after, before)| assert_eq!(after, before, "{name}"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_an_earlier_release_wrote_outlive_bad_pages_on_two_controllers_while_the_third_is_refilled()
+ {
+    for file in [
+        &include_bytes!("../../../../front/convert/src/tests/attacks-0.4.0.zst")[..],
+        include_bytes!("../../../../front/convert/src/tests/attacks-0.5.0.zst"),
+    ] {
+        let mut cluster = Cluster::holding(0).await;
+        for name in NAMES {
+            cluster.restart(name, |_| zstd::decode_all(file).ok()).await;
+        }
+        cluster.wait_ready().await;
+        let before = cluster.records(NAMES[0]).await;
+        assert_eq!(before.len(), 3);
+        cluster.restart(NAMES[0], |_| None).await;
+        for name in &NAMES[1..] {
+            cluster.restart(name, without_pages_of("only the header")).await;
+        }
+        cluster.wait_ready().await;
+        for name in NAMES {
+            let mut after = cluster.records(name).await;
+            // Only the head vouched for the second before the flood, and salvage goes by the curve.
+            for (after, before) in after.iter_mut().zip(&before) {
+                let onset = before.head.totals.flood.unwrap().0;
+                after.head.totals.sums.complete.insert(onset - 1..onset);
+            }
+            assert_eq!(after, before, "{name}");
+        }
     }
 }
 
