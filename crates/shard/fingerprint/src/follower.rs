@@ -268,7 +268,9 @@ impl Follower {
         let wait = REFINED_MS[usize::from(selectors == coarse)];
         (self.opened_at, self.next_hint, self.work) = (now, (now, PATIENCE_MS), self.work + choice.work);
         self.next_refinement = (!is_overdue).then_some((now.plus_ms(wait), wait));
-        Answer::new(selectors, usual, scope)
+        // Only a search can show that a flood imitates the service.
+        let answer = Answer::new(selectors, usual, scope);
+        Answer { is_separable: answer.is_separable || !has_time || self.seen.is_empty(), ..answer }
     }
 
     /// Renews what has been seen: all that passes, and each selector's traffic unless that has mostly left the export.

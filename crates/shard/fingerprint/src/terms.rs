@@ -115,7 +115,8 @@ impl Maker<'_> {
                 }
             };
             let selector = Selector { src: Some(src), ..Selector::whole(self.whole.selector.protocol) };
-            self.term(selector, 0.01 * f32::from(1 + shift), Field::Network, |value| value >> shift == number)
+            // Nothing is easier for a flood to change than its source, so that is matched only to spare traffic that was seen.
+            self.term(selector, 1.0, Field::Network, |value| value >> shift == number)
         });
         terms.collect()
     }

@@ -32,6 +32,8 @@ pub fn thin<T>(items: &mut Vec<T>, most: usize, portion: impl Fn(&mut T) -> &mut
         *portion = portion.drawn(scale);
         scale > 0.0
     });
+    // Rounding can let in some that weigh next to nothing.
+    items.truncate(most);
 }
 
 /// The weight at which the chances of being drawn add up to `most`.

@@ -198,7 +198,8 @@ impl Detector {
         let Some(track) = self.tree.track(target) else { return };
         let matched = track.matched;
         track.partly_ruled = touched.without(matched);
-        track.proved[Test::Chosen as usize].take_if(|it| !is_ahead && it.crossing.classes == matched);
+        track.proved[Test::Chosen as usize]
+            .take_if(|it| theirs.is_none() || (!is_ahead && it.crossing.classes == matched));
         track.unjudged_from = Slice::MIN / 2;
         self.agenda.add(target, track, now);
 

@@ -63,7 +63,9 @@ impl Detector {
 
     /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.
     pub(super) fn tidy_shapes(&mut self) {
+        let present = self.slice(self.now);
         self.described.retain(|target, described| {
+            described.summary.forget_old(present);
             let track = self.tree.track(*target);
             described
                 .fitting

@@ -51,8 +51,10 @@ impl Specimen {
 #[derive(Default)]
 pub(super) struct Summary {
     specimens: Vec<Specimen>,
-    /// They are thinned when they are this many.
-    room: usize,
+    /// They are thinned when they are this many, or in this slice.
+    room: (usize, Slice),
+    /// None is wanted after this slice.
+    until: Slice,
     /// By collector, the slice of arrival from which nothing is missing.
     known_from: Vec<Option<Slice>>,
 }
@@ -82,7 +84,9 @@ impl Summary {
                 ((read - Slice::from(it.age)).min(present), *it);
             Specimen { portion, host, tag, collector, source, arrived, lag, length }
         }));
-        if self.specimens.len() > self.room.max(2 * FRESH.1) {
+        let longest = description.specimens.iter().map(|it| Slice::from(it.length)).fold(KEPT, Slice::max);
+        self.until = self.until.max(present + longest);
+        if self.specimens.len() > self.room.0.max(2 * FRESH.1) || present >= self.room.1 {
             self.shrink(present);
         }
     }
@@ -101,7 +105,14 @@ impl Summary {
             kept.append(&mut alike);
         }
         kept.shrink_to_fit();
-        (self.room, self.specimens) = (kept.len() * 3 / 2, kept);
+        (self.room, self.specimens) = ((kept.len() * 3 / 2, present + KEPT / 3), kept);
+    }
+
+    /// Frees the memory of a target whose traffic has stopped.
+    pub(super) fn forget_old(&mut self, present: Slice) {
+        if present > self.until {
+            self.specimens = Vec::new();
+        }
     }
 
     /// Whether any collector has described its past.
