@@ -1,7 +1,7 @@
 //! Makes a whole answer of the searches under each limit: one that has a match for every class of the flood, and fits a rule.
 
 use floodwall_model::{
-    Blend, ClassLimit, ClassSet, Fingerprint, Fragment, Headers, Portion, Protocol, Selector,
+    Blend, Class, ClassLimit, ClassSet, Fingerprint, Fragment, Headers, Portion, Protocol, Selector,
 };
 use itertools::Itertools;
 
@@ -103,7 +103,8 @@ impl<'a> Choice<'a> {
         outside: &'a [Portion],
     ) -> Self {
         let inside = |all: &[Portion]| all.iter().copied().filter(|it| scope.holds(it)).collect_vec();
-        let usual = usual.map(|all| (with_openings(inside(all)), all.iter().map(|it| it.amounts[0]).sum()));
+        let usual =
+            usual.map(|all| (inside(&with_openings(all.to_vec())), all.iter().map(|it| it.amounts[0]).sum()));
         Self { scope, bases: scope.coarse(), now: in_samples(inside(now)), usual, outside, work: 0 }
     }
 
@@ -296,7 +297,12 @@ fn with_openings(mut usual: Vec<Portion>) -> Vec<Portion> {
         let headers = like.shape.headers();
         let length = length + if headers.src.is_some_and(|src| src.is_ipv6()) { 20 } else { 0 };
         let shape = Headers { tcp_flags: Some(flags), length: Some(length), ..headers }.into();
-        Portion { shape, amounts: [packets, packets * f32::from(length)], ..*like }
+        Portion {
+            shape,
+            class: Class::of(6, 0, flags, false),
+            samples: 1,
+            amounts: [packets, packets * f32::from(length)],
+        }
     }));
     usual
 }

@@ -174,7 +174,9 @@ impl Search {
                 let cost = doubt * (terms + f32::from(option.is_some()))
                     + 0.002 * size as f32
                     + price * unseen * rest.breadth * term.breadth;
-                if size > room || at_most - cost <= score {
+                // Nothing is easier for a flood to change than its source, so that is matched only to spare what was seen.
+                let is_idle = term.selector.src.is_some() && usual == rest.usual;
+                if size > room || at_most - cost <= score || is_idle {
                     continue;
                 }
                 *work += 1;

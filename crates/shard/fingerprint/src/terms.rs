@@ -19,6 +19,9 @@ const PORTS: [u64; 7] = [0, 1024, 8192, 16384, 32768, 49152, 65536];
 /// Masks with the values that they must give: SYN alone, SYN with ACK, RST, and ACK with neither.
 const FLAGS: [(u8, u8); 4] = [(0x12, 0x02), (0x12, 0x12), (0x04, 0x04), (0x16, 0x10)];
 
+/// The breadth of later fragments, which few services have.
+const FRAGMENTS: f32 = 0.02;
+
 /// A match or one of its conditions, with what it hits.
 #[derive(Clone, Copy)]
 pub(crate) struct Term {
@@ -51,8 +54,7 @@ pub(crate) fn entries(selector: &Selector) -> u32 {
 
 impl Base {
     pub(crate) fn new(selector: Selector, now: &Cells, usual: &Cells) -> Self {
-        let (breadth, entries) =
-            (if selector == Selector::whole(selector.protocol) { 1.0 } else { 0.05 }, entries(&selector));
+        let (breadth, entries) = (if selector.fragment { FRAGMENTS } else { 1.0 }, entries(&selector));
         let whole =
             Term { selector, now: now.hit_by(&selector), usual: usual.hit_by(&selector), breadth, entries };
         let maker = Maker { whole, now, usual };
@@ -80,7 +82,9 @@ impl Maker<'_> {
             return Vec::new();
         }
         let mut terms = match field {
-            Field::Fragment => vec![self.term(Selector { fragment: true, ..any }, 0.05, field, |_| true)],
+            Field::Fragment => {
+                vec![self.term(Selector { fragment: true, ..any }, FRAGMENTS, field, |_| true)]
+            }
             Field::Flags => {
                 let exact = common(&values, 0, 8).map(|flags| ((0x3f, flags as u8), 0.3));
                 let each = exact.chain(FLAGS.map(|it| (it, 0.4))).map(|((mask, set), breadth)| {
@@ -115,8 +119,7 @@ impl Maker<'_> {
                 }
             };
             let selector = Selector { src: Some(src), ..Selector::whole(self.whole.selector.protocol) };
-            // Nothing is easier for a flood to change than its source, so that is matched only to spare traffic that was seen.
-            self.term(selector, 1.0, Field::Network, |value| value >> shift == number)
+            self.term(selector, 0.01 * f32::from(1 + shift), Field::Network, |value| value >> shift == number)
         });
         terms.collect()
     }
@@ -131,22 +134,29 @@ impl Maker<'_> {
                 _ => Selector { length: range, ..any },
             }
         };
-        let exact =
-            common(values, 0, 8).map(|value| self.term(within(value, value), 0.05, field, |it| it == value));
+        // A flood on one port is likely to aim at a service there.
+        let breadth = if field == Field::DstPort { 0.5 } else { 0.05 };
+        let exact = common(values, 0, 8)
+            .map(|value| self.term(within(value, value), breadth, field, |it| it == value));
         let (mut terms, edges) = (exact.collect_vec(), self.edges(field));
         let under = |edge: &u64| [self.now, self.usual].map(|cells| cells.with(field, |value| value < *edge));
         let under = edges.iter().map(under).map(|[now, usual]| (now & self.whole.now, usual)).collect_vec();
         for (low, high) in (0..edges.len()).tuple_combinations() {
             let (now, usual) = (under[high].0.without(under[low].0), under[high].1.without(under[low].1));
             let (selector, breadth) =
-                (within(edges[low], edges[high] - 1), (high - low + 1) as f32 / edges.len() as f32);
+                (within(edges[low], edges[high] - 1), ((high - low + 1) as f32 / edges.len() as f32).sqrt());
             terms.push(Term { selector, now, usual, breadth, entries: entries(&selector) });
         }
         // Of those that hit the same samples, a wider one is of use only if it takes fewer entries.
-        terms.sort_by(|one, other| one.breadth.total_cmp(&other.breadth));
+        terms.sort_by_key(|it| {
+            [it.selector.src_port, it.selector.dst_port, it.selector.length]
+                .map(|it| it.map(|(first, last)| last - first))
+        });
         let mut kept = Vec::<Term>::new();
         for term in terms {
-            if !kept.iter().any(|it| it.now == term.now && it.entries <= term.entries) {
+            if !kept.iter().any(|it| {
+                it.now == term.now && it.entries <= term.entries && it.usual.without(term.usual).count() == 0
+            }) {
                 kept.push(term);
             }
         }
