@@ -45,15 +45,26 @@ fn amounts(volume: Volume) -> String {
     format!("{}, {} packets", scaled(volume.bytes as f64, "B"), scaled(packets(volume), "").trim_end())
 }
 
-/// Leaves out the source networks that overlap another customer's row.
+/// Leaves out the source networks that overlap another customer's row, from the matches too.
 pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
-    let customer = &record.attack.rule.customer;
-    record.source_networks.retain(|share| {
-        share.key.parse().is_ok_and(|network| {
+    let customer = record.attack.rule.customer.clone();
+    let may_show = |network: &str| {
+        network.parse().is_ok_and(|network| {
             let around = customers.row_around(network);
-            around.into_iter().chain(customers.inside(network)).all(|row| row.customer == *customer)
+            around.into_iter().chain(customers.inside(network)).all(|row| row.customer == customer)
         })
-    });
+    };
+    record.source_networks.retain(|share| may_show(&share.key));
+    let answers = record.attack.answers.iter_mut().map(|answer| &mut answer.stopped);
+    let steps = record.timeline.iter_mut().map(|step| &mut step.what);
+    for text in answers.chain(steps).chain([&mut record.attack.rule.matches_text]) {
+        let mut parts = text.split(" src ");
+        let first = parts.next().unwrap_or_default().to_owned();
+        *text = parts.fold(first, |shown, part| {
+            let (network, rest) = part.split_at(part.find([' ', ';']).unwrap_or(part.len()));
+            format!("{shown} src {}{rest}", if may_show(network) { network } else { "(withheld)" })
+        });
+    }
 }
 
 /// One period of what was done.

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { SERVER, agree, press, see, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
@@ -9,6 +10,9 @@ const CUSTOMERS = `customer,prefix,host_pps,filter
 acme,198.18.0.0/16,200k,
 plain,198.19.0.0/24,200k,protocol
 `;
+
+/** The usual traffic is that of about so long before a flood. */
+const USUAL_MS = 12_000;
 
 const cluster = new Cluster(10, 2);
 const [router, second] = cluster.routers;
@@ -50,6 +54,7 @@ test("the form takes matches, a rate limit and an end, and the rule's page shows
 
 test("a review says how much of the flood and of the usual traffic a match would hit", async (t) => {
   // The first router's UDP is the usual traffic, and the second one's SYNs are the flood.
+  await sleep(USUAL_MS);
   await eventually("the usual traffic is known", async () => {
     const { hits } = await cluster.get(SERVER, "rules/review", { target: "198.18.3.7", matches: ["udp"] });
     return hits.usual === 1 && hits.now === 1 && hits.flood === null;
@@ -139,6 +144,18 @@ test("the API takes matches as rules show them, and an admin's blackhole needs n
     "198.18.0.11",
     ["tcp", "udp", "icmp", "gre", "esp", "other"].map((protocol) => ({ protocol })),
   );
+});
+
+test("a customer's report names no other customer's network in a match", async () => {
+  const matches = ["udp src 198.19.0.0/24 length 90", "tcp src 192.0.2.0/24"];
+  const { id } = await cluster.get(SERVER, "rules", { target: "198.18.0.13", matches });
+  const report = await eventually("it has a report", async () => {
+    const headers = { authorization: `Bearer ${cluster.token}` };
+    const answer = await fetch(`${cluster.url(SERVER)}api/v1/attacks/${id}/report`, { headers });
+    return answer.ok ? answer.text() : undefined;
+  });
+  assert.match(report, /udp src \(withheld\) length 90; tcp src 192\.0\.2\.0\/24/);
+  assert.doesNotMatch(report, /198\.19\./);
 });
 
 test("what would only pretend to block, or could mean two things, is refused", async () => {

@@ -202,3 +202,22 @@ fn usual_traffic_that_a_fingerprint_drops_and_the_routers_export_counts_once() {
     rig.hear(proof(&rig, 1, "udp length 1400"));
     assert_eq!(sent(&mut rig), [["udp length 1400"]]);
 }
+
+/// The second replica judges leaks against its own choice, which holds a length that the edges' does not.
+#[test]
+#[should_panic(expected = "the edges lack")]
+fn known_issue_a_surviving_replicas_fingerprint_reaches_the_edges_while_nothing_can_be_committed() {
+    let mut rig = Rig::new();
+    rig.hear(proof(&rig, 1, "udp length 90"));
+    let mut at_edges = rig.provisional().remove(0);
+    for _ in 0..8 {
+        rig.stall(1000);
+        rig.hear(proof(&rig, 1, "udp length 64-127"));
+        at_edges = rig.provisional().pop().unwrap_or(at_edges);
+    }
+    let moved = "udp length 100".parse().unwrap();
+    assert!(
+        at_edges.matches().any(|it| it.selector.holds(moved)),
+        "the edges lack the only choice that is checked"
+    );
+}
