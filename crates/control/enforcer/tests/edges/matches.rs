@@ -100,7 +100,7 @@ async fn bird_holds_the_same_matches_and_a_short_edge_lists_what_it_has_in_their
     let flood = fine(
         HOST,
         1,
-        &["udp src 192.0.2.0/24 src-port 53 dst-port 1024-65535 length 1024-1535", "udp fragment"],
+        &["udp src 192.0.2.0/24 src-port 50-53 dst-port 1024-65535 length 1024-1535", "udp fragment"],
     );
     let v6 = fine("2001:db8::7/128", 1, &["tcp dst-port 443 length 60 flags syn,!ack"]);
     let filters = [ordered(flood, &[("icmp length 84", Action::Drop)]), v6];
@@ -112,7 +112,7 @@ async fn bird_holds_the_same_matches_and_a_short_edge_lists_what_it_has_in_their
         ),
         ("flow4 { dst 10.0.0.7/32; proto 1; length 84; }", DISCARD),
         (
-            "flow4 { dst 10.0.0.7/32; src 192.0.2.0/24; proto 17; dport 1024..65535; sport 53; length 1024..1535; }",
+            "flow4 { dst 10.0.0.7/32; src 192.0.2.0/24; proto 17; dport 1024..65535; sport 50..53; length 1024..1535; }",
             DISCARD,
         ),
         ("flow4 { dst 10.0.0.7/32; proto 17; fragment is_fragment; }", DISCARD),
