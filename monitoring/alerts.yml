@@ -33,7 +33,7 @@ groups:
           summary: "No collector receives any flow export"
           runbook: docs/monitoring.md#floodwallnoflows
       - alert: FloodwallCollectorDropping
-        expr: rate(floodwall_collector_socket_drops_total[1m]) > 0
+        expr: rate(floodwall_collector_socket_drops_total[1m]) > 0 or max_over_time(floodwall_collector_behind[1m]) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

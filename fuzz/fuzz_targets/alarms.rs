@@ -16,7 +16,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut rules = BTreeMap::new();
     for (control, frame) in steps(input).take(16) {
         let collector = u16::from(control & 1);
-        detector.set_dual_export(control & 2 != 0, Default::default());
+        if control & 2 != 0 {
+            detector.handle_doubled(collector, now);
+            detector.handle_lacking_totals(now.epoch() - 1..now.epoch());
+            detector.count_spare_signs(collector);
+        }
         if let Ok(alarm) = postcard::from_bytes::<Alarm>(frame) {
             detector.handle_alarm(collector, &alarm, alarm.answered.first().map(|(_, number)| *number));
         }

@@ -34,6 +34,8 @@ const BLOCKING_THREADS: usize = 16;
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that an aggregator delays a message to read it together with others.
 const NAP: Duration = Duration::from_millis(2);
+/// An aggregator that is short of time starts no long work, and its threads for that end this soon.
+const IDLE_THREAD: Duration = Duration::from_secs(1);
 /// Log lines that may wait to be written.
 const LOG_LINES: usize = 2048;
 const DEFAULT_LOG: &str = "info,openraft=error";
@@ -119,7 +121,10 @@ pub fn block_on<E: From<io::Error>>(role: Role, node: impl Future<Output = Resul
         builder.worker_threads(CONTROLLER_THREADS);
     }
     if role == Role::Aggregator {
-        builder.on_thread_park(nap_between_polls());
+        // Its connections have a thread of their own, so that no long step of the replica makes it seem dead.
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1);
+        builder.on_thread_park(nap_between_polls()).thread_keep_alive(IDLE_THREAD);
     }
     let runtime = builder.max_blocking_threads(BLOCKING_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(async {

@@ -64,6 +64,10 @@ impl Dialler {
 }
 
 impl Dial for Dialler {
+    fn has_threads(&self) -> bool {
+        true
+    }
+
     fn dial<'a>(&'a self, peer: &'a Peer, address: &'a str) -> Dialling<'a> {
         Box::pin(async move {
             let tcp = self.connect(address).await?;

@@ -27,11 +27,18 @@ pub struct Alarm {
     pub kept_seconds: u8,
     /// For the first shard only: how many records have come since the last alarm whose time the collector no longer keeps.
     pub too_late: u32,
+    /// The longest that any record of this tick took from its last packet to the collector, in whole seconds.
+    pub late_seconds: u8,
     /// The [`Watch`]es that have been carried out since the last alarm, by replica and number.
     pub answered: Vec<(NodeName, u32)>,
     /// Of the traffic that no rule matches and no doubt lies on.
     #[serde(with = "unless_empty")]
     pub signs: Box<(Signs<4>, Signs<16>)>,
+    /// The sources whose records are in no total, since another collector's copy of them counts.
+    pub spare: Vec<Source>,
+    /// Their signs, which are not among the others.
+    #[serde(with = "unless_empty")]
+    pub spare_signs: Box<(Signs<4>, Signs<16>)>,
     /// All of the watched traffic that is in no total.
     pub runs: Vec<Run>,
     pub totals: Vec<Total>,
@@ -43,7 +50,7 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn sign_count(&self) -> usize {
-        self.signs.0.len() + self.signs.1.len()
+        [&self.signs, &self.spare_signs].iter().map(|signs| signs.0.len() + signs.1.len()).sum()
     }
 
     pub fn sum_count(&self) -> usize {
@@ -345,6 +352,8 @@ pub struct Watch {
     pub totalled: Vec<(IpNet, ClassSet)>,
     /// Prefixes, watched or not, of whose last seconds it wants one [`Description`]. Each in `start` gets one too.
     pub describe: Vec<IpNet>,
+    /// Records have lately come this late at some collector, so all should keep theirs for as long.
+    pub late_seconds: u8,
 }
 
 #[cfg(test)]

@@ -120,4 +120,6 @@ pub struct Ack {
     pub wanted: RangeSet<u64>,
     /// Deltas older than this hold nothing of a minute that has yet to be saved.
     pub keep_for: Duration,
+    /// The replica gets too little processor time, so fewer and larger alarms would help it.
+    pub is_rationed: bool,
 }

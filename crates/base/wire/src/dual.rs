@@ -126,6 +126,8 @@ pub struct Shared {
     pub group: Option<Source>,
     /// It has stopped here and goes on at another collector, so no window need wait for it.
     pub has_moved: bool,
+    /// Another copy of it counts.
+    pub is_spare: bool,
 }
 
 /// What else a copy would have in common with the last record of a series.

@@ -55,15 +55,25 @@ pub enum Reason {
     /// A sequence gap in a stream that has had no record since. A replica may not know of that stream, so it cannot tell
     /// whether another collector has a copy.
     IdleSequenceGap,
+    Overload,
 }
 
 impl Reason {
     /// Whether nothing can mend it: no later datagram, and no other collector's copy.
     pub const fn is_lasting(self) -> bool {
-        use Reason::{Impossible, SocketDrop, TimeDoubt, TimeStep, TooManyExporters, Unusable, WarmingUp};
+        use Reason::{
+            Impossible, Overload, SocketDrop, TimeDoubt, TimeStep, TooManyExporters, Unusable, WarmingUp,
+        };
         matches!(
             self,
-            WarmingUp | Unusable | Impossible | SocketDrop | TooManyExporters | TimeStep | TimeDoubt
+            WarmingUp
+                | Unusable
+                | Impossible
+                | SocketDrop
+                | Overload
+                | TooManyExporters
+                | TimeStep
+                | TimeDoubt
         )
     }
 
@@ -89,6 +99,7 @@ impl Reason {
             Self::AmbiguousRate => "its sampling rate can be read in two ways, and the lower is applied",
             Self::AgentDrops => "the sFlow agent dropped samples",
             Self::SocketDrop => "socket drop",
+            Self::Overload => "short of processor time",
             Self::TooManyExporters => "too many exporters",
             Self::HandedOver => "handed over between two collectors",
             Self::BeforeUpgrade => "reported by its collector before an upgrade",

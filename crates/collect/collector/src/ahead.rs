@@ -21,8 +21,6 @@ const CHUNK_BYTES: usize = 128 << 10;
 const CHUNKS: usize = 768;
 /// No chunk is added while one that has waited this long is still queued, since a longer queue only delays blocks.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
-/// How long the thread leaves an empty socket alone.
-const NAP: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 struct Chunk {
@@ -78,10 +76,13 @@ pub(crate) struct Ahead {
 }
 
 impl Ahead {
-    pub(crate) fn start(receiver: &Receiver) -> io::Result<Self> {
+    /// The thread leaves an empty socket alone for `nap`.
+    pub(crate) fn start(receiver: &Receiver, nap: Duration) -> io::Result<Self> {
         let (turn, (queue, queued)) = (Arc::new(Mutex::new(Turn { is_last: false })), channel());
         let (receiver, shared) = (receiver.try_clone()?, turn.clone());
-        std::thread::Builder::new().name("receive".into()).spawn(move || read(receiver, &shared, &queue))?;
+        std::thread::Builder::new()
+            .name("receive".into())
+            .spawn(move || read(receiver, &shared, &queue, nap))?;
         Ok(Self { turn, queued })
     }
 
@@ -97,7 +98,7 @@ impl Ahead {
     }
 }
 
-fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>) {
+fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>, nap: Duration) {
     let (free, freed) = channel();
     // When each chunk that has not come back was queued.
     let mut queued_at = VecDeque::<Instant>::new();
@@ -117,7 +118,7 @@ fn read(mut receiver: Receiver, turn: &Mutex<Turn>, queue: &Sender<Queued>) {
         }
         drop(turn);
         if !more {
-            std::thread::sleep(NAP);
+            std::thread::sleep(nap);
         }
     }
 }

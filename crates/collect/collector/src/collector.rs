@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwall_alarm::Forwarder;
 use floodwall_exporters::{Exporters, Refusal, Roster};
 use floodwall_flow::Decoder;
-use floodwall_model::{ClassSet, Instant, Plans, ShardId, Time};
+use floodwall_model::{ClassSet, Instant, NodeName, Plans, ShardId, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::delta::{Delta, Incarnation};
 use floodwall_wire::dual::{Clues, Shared};
@@ -18,10 +18,13 @@ use crate::attributions::Attributions;
 use crate::counting::Counting;
 use crate::intake::{Intake, Moment};
 use crate::samples::Samples;
+use crate::shortage::Shortage;
 
 /// A delta tells when its newest datagram arrived, and old evidence must not pass for new. So when a backlog
 /// is read, as after a pause, no delta covers more than this much of it.
 const LONGEST_DELTA: Duration = Duration::from_millis(250);
+/// A collector that is short of time gives up the counts of this much at a time.
+const UNCOUNTED_AHEAD: Duration = Duration::from_millis(400);
 /// Samples go to the lanes in batches of this many, which stay in the processor's nearest cache.
 const BATCH: usize = 128;
 /// Room for this many is kept while the load is light, and while it is heavy.
@@ -51,6 +54,10 @@ pub(crate) struct Collector {
     spare: Samples,
     /// When [`Self::read_beside_lanes`] was last needed.
     heavy_at: Instant,
+    shortage: Shortage,
+    /// The times of sending whose samples go only to the alarm lane. Their windows have been made partial.
+    uncounted: Range<Time>,
+    marked_through: Instant,
     /// How far the socket had been read at the last tick.
     ticked_through: Instant,
     /// When to believe the saved rates that no replica has vouched for.
@@ -77,6 +84,9 @@ impl Collector {
             plans,
             spare: Samples::default(),
             heavy_at: Instant(i64::MIN),
+            shortage: Shortage::default(),
+            uncounted: Range::default(),
+            marked_through: since.instant,
             ticked_through: since.instant,
             believes_at: Some(since.instant + VOUCHING[0]),
             saved_at: learned.saved_at,
@@ -116,7 +126,9 @@ impl Collector {
         self.attributions.set_targets(targets, self.plans.newest(), now, time);
     }
 
-    pub(crate) fn handle_shared(&mut self, shared: &[Shared]) {
+    pub(crate) fn handle_shared(&mut self, replica: &NodeName, shared: &[Shared]) {
+        self.forwarder
+            .handle_spares(replica, shared.iter().filter(|it| it.is_spare).map(|it| it.source).collect());
         let sink = &mut self.intake.sink;
         sink.apart.handle_ack(shared.iter().map(|it| it.source), sink.now.instant);
         sink.printer.handle_ack(shared, sink.now.instant);
@@ -165,7 +177,7 @@ impl Collector {
         let result = std::thread::scope(|scope| {
             let lanes = [
                 scope.spawn(|| self.spare.forward(&mut self.forwarder)),
-                scope.spawn(|| self.spare.count(&mut self.counting, &mut self.attributions)),
+                scope.spawn(|| self.spare.count(&mut self.counting, &mut self.attributions, &self.uncounted)),
             ];
             other_work(&mut self.intake, &|| lanes.iter().any(|lane| !lane.is_finished()))
         });
@@ -180,7 +192,7 @@ impl Collector {
             return self.feed_lanes_beside(|_, _| ());
         }
         samples.forward(&mut self.forwarder);
-        samples.count(&mut self.counting, &mut self.attributions);
+        samples.count(&mut self.counting, &mut self.attributions, &self.uncounted);
         [samples, &mut self.spare].into_iter().for_each(|samples| samples.clear(ROOM[usize::from(is_heavy)]));
     }
 
@@ -195,6 +207,38 @@ impl Collector {
     /// See [`Intake::handle_empty`].
     pub(crate) fn handle_empty(&mut self, asked: Range<Instant>, drops: u32) {
         self.intake.handle_empty(asked, drops);
+    }
+
+    /// Ends a round of reading. A collector that cannot keep up stops counting, and then skips datagrams.
+    pub(crate) fn handle_read(&mut self, now: Moment, is_empty: bool) {
+        let skip = self.shortage.handle_read(now, self.intake.read_through, is_empty);
+        if !self.shortage.is_on() {
+            self.uncounted = Range::default();
+            return;
+        }
+        if let Some(until) = skip {
+            self.handle_tick();
+            self.forwarder.handle_break();
+            self.intake.skip(until);
+        }
+        let through = self.intake.read_through;
+        if self.uncounted.is_empty() {
+            (self.uncounted.start, self.marked_through) = (now.time_at(through), through);
+        }
+        if self.marked_through - through < UNCOUNTED_AHEAD / 2 {
+            let marked = self.marked_through..through + UNCOUNTED_AHEAD;
+            (self.uncounted.end, self.marked_through) = (now.time_at(marked.end), marked.end);
+            self.intake.exporters.handle_overload(marked);
+        }
+    }
+
+    pub(crate) fn is_short_of_time(&self) -> bool {
+        self.shortage.is_on()
+    }
+
+    /// How many datagrams it has skipped since this was last asked.
+    pub(crate) fn take_skipped(&mut self) -> u64 {
+        std::mem::take(&mut self.intake.skipped)
     }
 
     /// Makes alarms of everything since the last tick.

@@ -1,9 +1,10 @@
 //! Joins the core to the socket, the cluster and the disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwall_exporters::Refusal;
-use floodwall_model::{Instant, Plan, Role};
+use floodwall_model::{Instant, NodeName, Plan, Role};
 use floodwall_node::{Clock, Env, Frame, Input, Uplink};
 use floodwall_wire::Message;
 use floodwall_wire::alarm::SLICE_MS;
@@ -69,6 +70,7 @@ pub async fn run(env: Env, socket: impl Socket) {
         next_tick,
         next_report,
         targets_due,
+        rationed: BTreeMap::new(),
     }
     .run()
     .await
@@ -89,6 +91,8 @@ struct Driver<S> {
     next_report: Instant,
     /// When to tell the collector of rules that have changed.
     targets_due: Option<Instant>,
+    /// Whether each replica in reach has said that it is.
+    rationed: BTreeMap<NodeName, bool>,
 }
 
 impl<S: Socket> Driver<S> {
@@ -98,16 +102,25 @@ impl<S: Socket> Driver<S> {
         loop {
             emptied = self.read(&clock, !emptied);
             let now = moment(&clock);
+            self.collector.handle_read(now, emptied);
+            self.metrics.handle_shortage(self.collector.is_short_of_time(), self.collector.take_skipped());
             // What is still in the queue at a tick waits for the next one, so the tick waits for the queue.
-            let patience = if emptied { Duration::ZERO } else { self.between_ticks / 2 };
+            let patience = if emptied { Duration::ZERO } else { self.period() / 2 };
             if now.instant >= self.next_tick + patience {
-                self.next_tick = tick_after(now, self.between_ticks, self.phase);
+                self.next_tick = tick_after(now, self.period(), self.phase);
                 self.tick(now).await;
             }
             self.send_alarms();
             self.send_deltas(now.instant);
             self.wait(&clock, emptied).await;
         }
+    }
+
+    /// Much of an alarm's cost is the same however little it holds. So ticks are long while this node is short of time, or most
+    /// replicas are.
+    fn period(&self) -> Duration {
+        let are_most_rationed = 2 * self.rationed.values().filter(|it| **it).count() > self.rationed.len();
+        if are_most_rationed || self.collector.is_short_of_time() { LONGEST_TICK } else { self.between_ticks }
     }
 
     /// Handles the cluster's messages and the disk's answers until it is time to read again.
@@ -131,7 +144,8 @@ impl<S: Socket> Driver<S> {
                     Input::Up(peer) => self.outbox.handle_up(&peer.name),
                     Input::Message(peer, Message::Ack(ack)) => {
                         self.outbox.handle_ack(&peer.name, &ack, clock.instant());
-                        self.collector.handle_shared(&ack.shared);
+                        self.rationed.insert(peer.name.clone(), ack.is_rationed);
+                        self.collector.handle_shared(&peer.name, &ack.shared);
                     }
                     Input::Plans(plans) => {
                         self.between_ticks = between_ticks(plans.newest());
@@ -142,7 +156,10 @@ impl<S: Socket> Driver<S> {
                     }
                     Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
                     Input::Message(peer, Message::Watch(watch)) => self.collector.forwarder().handle_watch(&peer.name, &watch),
-                    Input::Down(peer) => self.collector.forwarder().handle_lost(&peer.name, clock.instant()),
+                    Input::Down(peer) => {
+                        self.rationed.remove(&peer.name);
+                        self.collector.forwarder().handle_lost(&peer.name, clock.instant());
+                    }
                     Input::Message(peer, Message::Roster(roster)) => {
                         self.keepers.handle_roster(peer.name, &roster, &mut self.collector);
                     }

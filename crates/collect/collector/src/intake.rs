@@ -37,6 +37,9 @@ pub(crate) struct Intake {
     pub(crate) read_through: Instant,
     /// The socket's drop count, as far as it has been accounted for.
     drops: u32,
+    /// What arrived before this is not decoded, and so many datagrams have not been.
+    skips_until: Instant,
+    pub(crate) skipped: u64,
     plans: Plans,
     /// The times of arrival for which the settings in hand hold.
     settled: Range<Time>,
@@ -121,6 +124,8 @@ impl Intake {
             },
             read_through: since.instant,
             drops: 0,
+            skips_until: Instant(i64::MIN),
+            skipped: 0,
             plans,
             settled: Range::default(),
         }
@@ -152,11 +157,21 @@ impl Intake {
 
     pub(crate) fn handle_datagram(&mut self, datagram: Received) -> Result<(), Refusal> {
         let Received { source, payload, arrived, drops } = datagram;
+        if arrived < self.skips_until {
+            self.skipped += 1;
+            return Ok(());
+        }
         self.handle_drops(drops, arrived);
         self.read_through = self.read_through.max(arrived);
         self.follow_plan();
         self.exporters
             .handle_datagram(source, payload, arrived, &mut |flows: &Flows| self.sink.add(flows, arrived))
+    }
+
+    /// Gives up all that arrived before `until`.
+    pub(crate) fn skip(&mut self, until: Instant) {
+        self.exporters.handle_overload(self.read_through..until);
+        (self.read_through, self.skips_until) = (until, until);
     }
 
     /// The socket has been read to its end. Before that reading began, at some point in `asked`, it said that

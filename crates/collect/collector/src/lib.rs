@@ -29,6 +29,7 @@ mod samples;
 mod saver;
 mod shapes;
 mod shelf;
+mod shortage;
 mod socket;
 mod store;
 mod streams;

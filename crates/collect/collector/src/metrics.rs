@@ -35,6 +35,8 @@ pub(crate) struct Metrics {
     refused: ByReason,
     skipped: ByReason,
     socket_drops: Counter,
+    behind: Gauge,
+    shed: Counter,
     socket_capacity: Gauge,
     templates: Gauge,
     unacknowledged: Gauge,
@@ -52,6 +54,7 @@ struct Detail<'a> {
     exporters: &'a [ExporterHealth],
     datagrams: u64,
     socket_drops: u64,
+    behind: bool,
     unacknowledged_bytes: usize,
 }
 
@@ -74,6 +77,8 @@ impl Metrics {
             refused: add(on, "refused_datagrams", "Datagrams refused whole"),
             skipped: add(on, "skipped", "Sets, samples and records that the decoder could not use"),
             socket_drops: add(on, "socket_drops", "Datagrams that the kernel dropped at the socket"),
+            behind: add(on, "behind", "1 while it is short of processor time, and counts nothing"),
+            shed: add(on, "shed_datagrams", "Datagrams left undecoded for lack of processor time"),
             socket_capacity: add(on, "socket_capacity_bytes", "The size of the socket's receive queue"),
             templates: add(on, "templates", "NetFlow v9 and IPFIX templates held"),
             unacknowledged: add(on, "unacknowledged_bytes", "Bytes of deltas that some replica lacks"),
@@ -94,6 +99,13 @@ impl Metrics {
     pub(crate) fn handle_queue(&self, queue: Queue) {
         self.socket_capacity.set(queue.capacity_bytes.into());
         self.socket_drops.inc_by(queue.drops.wrapping_sub(self.socket_drops.get() as u32).into());
+    }
+
+    pub(crate) fn handle_shortage(&self, is_short: bool, skipped: u64) {
+        self.shed.inc_by(skipped);
+        if self.behind.set(is_short.into()) == 0 && is_short {
+            tracing::warn!("short of processor time; looking only for floods, so windows are partial");
+        }
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: Refusal, source: SocketAddr, now: Instant) {
@@ -122,6 +134,7 @@ impl Metrics {
             exporters: &health,
             datagrams: self.datagrams.get(),
             socket_drops: self.socket_drops.get(),
+            behind: self.behind.get() > 0,
             unacknowledged_bytes: outbox.owed_bytes,
         });
         *self.exporters.0.lock().unwrap() = health;

@@ -18,6 +18,9 @@ const FILTER_BITS: u32 = 15;
 /// traffic came later, one second in so many is described too.
 const FIRST_SECONDS: Epoch = 4;
 const BETWEEN_DESCRIPTIONS: Epoch = 8;
+/// With more rules than this, a replica would spend more on descriptions than on floods. They then end with the second in which
+/// a rule came, and are so far apart.
+const STORM: (usize, Epoch) = (4000, 64);
 
 /// A ruled target, as its records find it.
 #[derive(Clone, Copy, Default)]
@@ -35,9 +38,9 @@ pub(crate) struct Target {
 impl Target {
     /// Whether its ports and sources are wanted for this second.
     #[inline]
-    pub(crate) fn is_described(&self, epoch: Epoch) -> bool {
-        (epoch <= self.ruled_at + FIRST_SECONDS)
-            | ((epoch + Epoch::from(self.phase)) % BETWEEN_DESCRIPTIONS == 0)
+    pub(crate) fn is_described(&self, epoch: Epoch, is_storm: bool) -> bool {
+        let (first, between) = if is_storm { (0, STORM.1) } else { (FIRST_SECONDS, BETWEEN_DESCRIPTIONS) };
+        (epoch <= self.ruled_at + first) | ((epoch + Epoch::from(self.phase)) % between == 0)
     }
 }
 
@@ -66,6 +69,10 @@ pub(crate) struct Ruled {
 impl Ruled {
     pub(crate) fn is_empty(&self) -> bool {
         self.by_net.is_empty()
+    }
+
+    pub(crate) fn is_storm(&self) -> bool {
+        self.by_net.len() > STORM.0
     }
 
     pub(crate) fn get(&self, number: u32) -> Option<(IpNet, ShardId)> {

@@ -70,8 +70,14 @@ impl Samples {
         }
     }
 
-    pub(crate) fn count(&self, counting: &mut Counting, attributions: &mut Attributions) {
-        for (run, samples) in self.by_run() {
+    /// Leaves out what was sent in the time that is `uncounted`.
+    pub(crate) fn count(
+        &self,
+        counting: &mut Counting,
+        attributions: &mut Attributions,
+        uncounted: &Range<Time>,
+    ) {
+        for (run, samples) in self.by_run().filter(|(run, _)| !uncounted.contains(&run.sent)) {
             attributions.begin(run.exporter, run.arrived.0, run.arrived.1);
             counting.add(run.place, samples.iter());
             for sample in samples {

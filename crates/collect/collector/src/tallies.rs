@@ -22,8 +22,8 @@ const MOST_SUMS: usize = 1 << 16;
 const MOST_DESCRIPTIONS: usize = 1 << 14;
 /// Past so many exporters of targets, those that have been named are forgotten, and so named again.
 const MOST_NAMED: usize = 1 << 18;
-/// A second that is so many times the last attribution has one of its own.
-const RISE: f64 = 1.1;
+/// A second that is so many times the last attribution has one of its own: as a rule, and in a storm of rules.
+const RISE: [f64; 2] = [1.1, 2.0];
 
 /// A target's number, and an exporter's.
 type TallyKey = (u32, u32);
@@ -59,9 +59,10 @@ impl Tallies {
     }
 
     pub(crate) fn add(&mut self, page: &Page) {
+        let is_storm = self.ruled.is_storm();
         self.ruled.find(page, |Hit { target, exporter, epoch, seen }| {
             self.sums.entry(((target.number, exporter), epoch)).or_default().add(&seen);
-            if target.is_described(epoch) {
+            if target.is_described(epoch, is_storm) {
                 self.descriptions.entry((target.number, epoch)).or_default().add(seen);
             }
         });
@@ -82,7 +83,7 @@ impl Tallies {
             .map(|(((number, exporter), epoch), sum)| ((number, epoch), exporter, sum.volume(1.0)))
             .collect();
         news.sort_unstable_by_key(|(second, exporter, _)| (*second, *exporter));
-        let mut scratch = Vec::new();
+        let (mut scratch, rise) = (Vec::new(), RISE[usize::from(self.ruled.is_storm())]);
         for shares in news.chunk_by(|one, other| one.0 == other.0) {
             let (second @ (number, epoch), ..) = shares[0];
             let description = self.descriptions.remove(&second);
@@ -90,7 +91,7 @@ impl Tallies {
             let sum: Volume = shares.iter().map(|(.., volume)| *volume).sum();
             let new = shares.iter().filter(|(_, exporter, _)| self.named.insert((number, *exporter))).count();
             let stands = |(at, told): &(Epoch, Volume)| {
-                (1..ATTRIBUTION_STANDS).contains(&(epoch - at)) && sum.within(told.times(RISE))
+                (1..ATTRIBUTION_STANDS).contains(&(epoch - at)) && sum.within(told.times(rise))
             };
             if description.is_none() && new == 0 && self.told.get(&number).is_some_and(stands) {
                 continue;

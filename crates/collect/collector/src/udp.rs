@@ -23,10 +23,16 @@ const WANTED_QUEUE_BYTES: u32 = 64 << 20;
 /// of 8 MiB then lasts a tick of 25 ms.
 const BURST_BYTES_PER_MS: u32 = 320_000;
 const SHORTEST_NAP: Duration = Duration::from_millis(1);
+/// How long the thread that reads ahead leaves an empty socket alone.
+const READER_NAP: Duration = Duration::from_micros(500);
 /// The longest that what was read ahead is left alone.
 const AHEAD_NAP: Duration = Duration::from_millis(2);
 /// Reading ahead ends when fewer datagrams than this have come in so long.
 const LIGHT: (usize, Duration) = (50_000, Duration::from_secs(1));
+
+/// A thread that has had under this part of a core, over so long with datagrams waiting, is rationed. More threads would only
+/// share that ration, and copying for them would use it up.
+const RATIONED: (f64, Duration) = (0.35, Duration::from_millis(200));
 
 /// A UDP socket that takes every flow format.
 pub struct UdpSocket {
@@ -43,6 +49,11 @@ pub struct UdpSocket {
     looked_at: Instant,
     /// The queue was empty when it was last looked at.
     idle: bool,
+    /// Since when datagrams have been waiting, and the processor time that this thread had had by then.
+    backlog: Option<(Instant, Duration)>,
+    is_rationed: bool,
+    /// The last read did not reach the end.
+    has_more: bool,
 }
 
 impl UdpSocket {
@@ -71,7 +82,23 @@ impl UdpSocket {
             longest_nap,
             looked_at: now,
             idle: true,
+            backlog: None,
+            is_rationed: false,
+            has_more: false,
         })
+    }
+
+    fn measure_ration(&mut self, now: Instant) {
+        match self.backlog {
+            _ if !self.has_more => self.backlog = None,
+            Some((since, _)) if now - since < RATIONED.1 => {}
+            before => {
+                let (_, worked) = *self.backlog.insert((now, self.clock.worked()));
+                if let Some((since, had)) = before {
+                    self.is_rationed = worked.saturating_sub(had) < (now - since).mul_f64(RATIONED.0);
+                }
+            }
+        }
     }
 
     /// Watches the socket through a second handle, and only until one datagram has come.
@@ -92,8 +119,12 @@ impl Socket for UdpSocket {
         let to_quarter = filled_in.min(LONGEST_TICK) * quarter / queue.used_bytes.max(1);
         self.nap = to_quarter.min(longest).max(SHORTEST_NAP);
 
-        if queue.used_bytes > quarter && self.ahead.is_none() {
-            let started = Ahead::start(&self.receiver);
+        self.measure_ration(now);
+        // A small queue needs the thread's room even so.
+        let is_wanted = !self.is_rationed || queue.capacity_bytes < WANTED_QUEUE_BYTES / 2;
+        if queue.used_bytes > quarter && self.ahead.is_none() && is_wanted {
+            let started =
+                Ahead::start(&self.receiver, if self.is_rationed { self.longest_nap } else { READER_NAP });
             self.ahead = started.inspect_err(|error| tracing::debug!(%error, "cannot read ahead")).ok();
             self.quota.0 = 0;
         }
@@ -103,7 +134,7 @@ impl Socket for UdpSocket {
         Queue {
             capacity_bytes: queue.capacity_bytes,
             drops: queue.drops,
-            is_heavy: self.ahead.is_some() && self.has_spare_cores,
+            is_heavy: self.ahead.is_some() && self.has_spare_cores && !self.is_rationed,
         }
     }
 
@@ -116,6 +147,7 @@ impl Socket for UdpSocket {
             Some(Next::Queued(queued)) => {
                 self.arrivals.refresh();
                 queued.datagrams().for_each(|datagram| hand_over(&self.arrivals, datagram));
+                self.has_more = true;
                 return true;
             }
             Some(Next::Turn(turn)) => Some(turn),
@@ -123,6 +155,7 @@ impl Socket for UdpSocket {
         };
         // After an error the socket is not known to be empty, so no window may close on that ground.
         let more = self.receiver.receive().unwrap_or(true);
+        self.has_more = more;
         let is_last = self.looked_at >= self.quota.1;
         turn.iter_mut().for_each(|turn| turn.is_last = is_last);
         drop(turn);

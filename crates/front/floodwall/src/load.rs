@@ -33,6 +33,8 @@ enum Preset {
     Tidy,
     /// 50,000 victims that each get a rule, and 100 other floods during the storm and in the 75 s after it
     Storm,
+    /// 20,000 victims of 200 records a second each on one shard, and 150 other floods, for 45 s
+    Crowd,
 }
 
 impl Preset {
@@ -41,6 +43,7 @@ impl Preset {
             Self::Small => include_str!("../../../../scenarios/small.toml"),
             Self::Carrier | Self::Caches => include_str!("../../../../scenarios/carrier.toml"),
             Self::Storm => include_str!("../../../../scenarios/storm.toml"),
+            Self::Crowd => include_str!("../../../../scenarios/crowd.toml"),
             Self::Tidy => include_str!("../../../../scenarios/tidy.toml"),
         })?;
         if let Self::Caches = self {

@@ -21,6 +21,8 @@ use crate::{Metrics, Now, Output, Replica};
 
 /// How often detection runs when nothing arrives. Deltas that come every 25 ms leave no need to wake for it.
 const DETECT: Duration = Duration::from_millis(30);
+/// The same while alarms wait and it gets little of a core. To judge a target after each of them would leave no time for the next.
+const DETECT_RATIONED: Duration = Duration::from_millis(200);
 /// How often the slower work is done.
 const TICK: Duration = Duration::from_millis(100);
 /// A replica that has had no moment to spare for this long is behind.
@@ -168,7 +170,7 @@ impl Driver {
 
     async fn run(&mut self) {
         let (mut next_tick, mut wait) = (self.now().instant, Duration::ZERO);
-        let mut idle_at = next_tick;
+        let (mut idle_at, mut detected_at) = (next_tick, next_tick);
         loop {
             let busy_for = self.now().instant - idle_at;
             let is_probing = busy_for >= TICK;
@@ -181,7 +183,13 @@ impl Driver {
                 () = tokio::time::sleep(wait) => {}
             }
             let is_drained = self.drain();
-            let due = self.replica.detect(self.now());
+            let is_rationed = self.turns.is_rationed(self.now().instant);
+            self.replica.set_rationed(is_rationed);
+            let mut due = None;
+            if is_drained || !is_rationed || self.now().instant - detected_at >= DETECT_RATIONED {
+                due = self.replica.detect(self.now());
+                detected_at = self.now().instant;
+            }
             self.flush();
             let now = self.now();
             wait = due.map_or(DETECT, |due| {
@@ -193,7 +201,7 @@ impl Driver {
                 self.tick();
                 next_tick = now.instant + TICK;
             }
-            // The connections share this thread. Until they run, no evidence, answer or keepalive leaves.
+            // The archive shares this thread, and in a simulation so do the connections.
             if !is_drained {
                 tokio::task::yield_now().await;
             }
@@ -211,6 +219,7 @@ impl Driver {
     }
 
     fn tick(&mut self) {
+        floodwall_alarm::tend_helpers(self.turns.is_rationed(self.now().instant));
         self.replica.set_saved(self.archive.recently_saved());
         self.replica.handle_tick(self.now());
         self.flush();

@@ -321,7 +321,15 @@ impl Streams {
                 let keep_for = stream.keep_for(done, now);
                 (
                     name.clone(),
-                    Ack { incarnation, merged, shared: shared.clone(), credit_bytes, wanted, keep_for },
+                    Ack {
+                        incarnation,
+                        merged,
+                        shared: shared.clone(),
+                        credit_bytes,
+                        wanted,
+                        keep_for,
+                        is_rationed: false,
+                    },
                 )
             })
         })

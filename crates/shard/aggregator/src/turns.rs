@@ -13,6 +13,8 @@ use floodwall_model::Instant;
 const MEASURED_OVER: Duration = Duration::from_millis(200);
 /// If it is behind with less than this part, it is starved.
 const OWN_CORE: f64 = 0.75;
+/// With less than this, it is not merely waiting for its helpers, and they would have no more. That is believed for so long.
+const RATIONED: (f64, Duration) = (0.35, Duration::from_secs(3));
 /// A controller has turned to another replica by then.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -24,14 +26,23 @@ pub(crate) struct Turns<Q> {
     at_work: Turn,
     /// When the present measurement began, and the thread's processor time until then.
     measured_from: (Instant, Duration),
-    has_own_core: bool,
+    /// Its last two. One alone may be low for a pause.
+    parts: [f64; 2],
+    rationed_at: Option<Instant>,
     starved_at: Option<Instant>,
 }
 
 impl<Q> Turns<Q> {
     pub(crate) fn new(now: Instant, worked: Duration) -> Self {
         let (waiting, at_work, starved_at) = Default::default();
-        Self { waiting, at_work, measured_from: (now, worked), has_own_core: true, starved_at }
+        Self {
+            waiting,
+            at_work,
+            measured_from: (now, worked),
+            parts: [1.0; 2],
+            rationed_at: None,
+            starved_at,
+        }
     }
 
     /// `worked` tells the detecting thread's processor time so far.
@@ -39,11 +50,19 @@ impl<Q> Turns<Q> {
         let (from, before) = self.measured_from;
         if now - from >= MEASURED_OVER {
             self.measured_from = (now, worked());
-            self.has_own_core = self.measured_from.1.saturating_sub(before) >= (now - from).mul_f64(OWN_CORE);
+            self.parts =
+                [self.measured_from.1.saturating_sub(before).div_duration_f64(now - from), self.parts[0]];
         }
-        if is_behind && !self.has_own_core {
+        if is_behind && self.parts[0] < OWN_CORE {
             self.starved_at = Some(now);
         }
+        if is_behind {
+            self.rationed_at = self.parts.iter().all(|part| *part < RATIONED.0).then_some(now);
+        }
+    }
+
+    pub(crate) fn is_rationed(&self, now: Instant) -> bool {
+        self.rationed_at.is_some_and(|at| now - at < RATIONED.1)
     }
 
     pub(crate) fn push(&mut self, question: Q, now: Instant) {
@@ -95,13 +114,16 @@ mod tests {
         assert_eq!(poll_all(&mut turns, 1500), [None, None, None, None, None]);
     }
 
-    /// Answering would take the time that its floods need.
     #[test]
-    #[should_panic(expected = "refused")]
-    fn known_issue_a_starved_replica_answers_questions_about_counts() {
-        let mut turns = asked(0.5, true);
-        turns.handle_time(at(1500), true, || Duration::from_millis(750));
-        assert!(poll_all(&mut turns, 1500).iter().any(Option::is_some), "refused");
+    fn a_replica_is_rationed_only_while_it_is_behind_with_a_small_part_of_a_core_and_for_a_while_after() {
+        let is_rationed = |(first, next, is_behind, ms): (f64, f64, bool, u64)| {
+            let mut turns = asked(first, is_behind);
+            turns.handle_time(at(1000), is_behind, || Duration::from_millis(500).mul_f64(first + next));
+            turns.is_rationed(at(ms))
+        };
+        let cases =
+            [(0.1, 0.1, true, 3500), (0.1, 0.1, true, 4500), (0.1, 0.1, false, 1000), (1.0, 0.0, true, 1000)];
+        assert_eq!(cases.map(is_rationed), [true, false, false, false]);
     }
 
     #[test]

@@ -23,7 +23,7 @@ mod sieves;
 
 use std::net::IpAddr;
 
-pub use crew::spread;
+pub use crew::{TARGETS, spread, tend_helpers};
 pub use detector::{CollectorId, Detector, Feed, Relation, Relations, Seen, Shapes};
 use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;

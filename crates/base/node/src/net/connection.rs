@@ -23,6 +23,9 @@ use super::{Event, Frame, InboxSender, Peer};
 /// A write buffer that has grown past this is freed once it is empty.
 const KEPT_BUFFER: usize = 8 << 10;
 
+/// A message of this length takes a few hundred microseconds to decode.
+const LONG_MESSAGE: usize = 64 << 10;
+
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum End {
@@ -80,6 +83,8 @@ pub(super) struct Destination<'a> {
     pub(super) role: Role,
     pub(super) inbox: &'a InboxSender,
     pub(super) metrics: &'a Metrics,
+    /// A storm brings it more than one thread can decode, so long messages go to others.
+    pub(super) decodes_apart: bool,
 }
 
 pub(super) struct Connection<'a> {
@@ -129,7 +134,12 @@ impl<'a> Connection<'a> {
         .await?;
         node.metrics.received_messages.inc();
         node.metrics.received_bytes.inc_by(bytes.len() as u64);
-        let message = Frame(bytes).decode()?;
+        let message = match node.decodes_apart && bytes.len() >= LONG_MESSAGE {
+            true => {
+                tokio::task::spawn_blocking(|| Frame(bytes).decode()).await.map_err(io::Error::other)??
+            }
+            false => Frame(bytes).decode()?,
+        };
         if !message.allowed(peer.role, node.role) {
             return Err(End::Forbidden(peer.role));
         }

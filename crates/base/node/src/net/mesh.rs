@@ -62,6 +62,11 @@ pub trait Dial: Send + Sync {
     fn host(&self, task: Task) -> Task {
         task
     }
+
+    /// Whether work may go to other threads. A simulation has only one.
+    fn has_threads(&self) -> bool {
+        false
+    }
 }
 
 /// Whether `from` opens the connection to `to`. Of two nodes that talk, exactly one does.
@@ -329,6 +334,9 @@ impl Mesh {
             let retired = |member: &Option<Member>| {
                 member.as_ref().is_none_or(|member| !is_holder(member, peer.role, key_generation))
             };
+            let decodes_apart = self.me.role == Role::Aggregator && self.dial.has_threads();
+            let node =
+                Destination { role: self.me.role, inbox: &self.inbox, metrics: &self.metrics, decodes_apart };
             let end = tokio::select! {
                 biased;
                 _ = membership.wait_for(retired) => End::Retired,
@@ -336,7 +344,7 @@ impl Mesh {
                     replacement = Some(stream);
                     End::Replaced
                 }
-                end = connection.run(Destination { role: self.me.role, inbox: &self.inbox, metrics: &self.metrics }, &peer) => end,
+                end = connection.run(node, &peer) => end,
             };
             drop(connection);
             self.close(&link, peer, &end).await;

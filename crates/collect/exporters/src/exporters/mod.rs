@@ -192,6 +192,11 @@ impl Exporters {
         self.marks.add(Reason::SocketDrop, Span::between(since, ms(noticed)), part);
     }
 
+    /// What was sent in this time may go uncounted, all of it.
+    pub fn handle_overload(&mut self, during: std::ops::Range<Instant>) {
+        self.marks.add(Reason::Overload, Span::between(ms(during.start), ms(during.end)), 1.0);
+    }
+
     /// Every datagram that arrived up to `read_through`, which is `time` in true time, has been handled.
     pub fn handle_tick(&mut self, read_through: Instant, time: Time, count: &mut impl FnMut(&Flows<'_>)) {
         self.windows.handle_time(ms(read_through), time);

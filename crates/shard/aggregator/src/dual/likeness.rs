@@ -201,6 +201,11 @@ impl Votes {
         }
     }
 
+    /// Whether the other collector has lately lacked many of ours.
+    pub(super) fn is_often_missed(self) -> bool {
+        8 * self.missed > self.found
+    }
+
     /// Whether the other collector lacks most of ours, and is not known to have anything that we lack.
     pub(super) fn is_fuller(self, other_way: Self) -> bool {
         self.missed >= SETTLED.0 / 2 + 3 * self.found && other_way.missed <= other_way.found

@@ -20,6 +20,7 @@ mod links;
 mod newcomers;
 mod order;
 mod receivers;
+mod spares;
 mod suspects;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
+use self::spares::Spares;
 use crate::streams::{CollectorId, StreamId};
 
 /// More than two collectors' estimates of one sending time differ by.
@@ -91,6 +93,7 @@ pub(crate) struct Arbiter {
     exporters: BTreeSet<(CollectorId, IpAddr, Source)>,
     waiting: VecDeque<(Instant, Delivery)>,
     rulings: VecDeque<Ruling>,
+    pub(crate) spares: Spares,
     next_review: Instant,
     /// As of the last [`Self::tidy`].
     pub(crate) suspicions: Vec<Suspicion>,
@@ -130,7 +133,7 @@ impl Arbiter {
         is_clear
     }
 
-    /// Takes the clues in an alarm. Returns whether [`Self::relations`] or [`Self::has_shared`] may have changed.
+    /// Takes the clues in an alarm. Returns whether [`Self::relations`] may have changed.
     pub(crate) fn handle_clues(
         &mut self,
         id: CollectorId,
@@ -138,7 +141,7 @@ impl Arbiter {
         clues: &[Clues],
         now: Instant,
     ) -> bool {
-        let (had_shared, mut is_news) = (self.has_shared(), false);
+        let mut is_news = false;
         for clues in clues {
             let feed = Feed::new(clues.source, id);
             self.hear(feed, name, now);
@@ -148,7 +151,7 @@ impl Arbiter {
                 self.shared.extend(self.receivers.elders(feed).next().map(|_| feed));
             }
         }
-        is_news || had_shared != self.has_shared()
+        is_news
     }
 
     fn hear(&mut self, feed: Feed, name: &NodeName, now: Instant) -> &mut Receiver {
@@ -210,6 +213,9 @@ impl Arbiter {
     }
 
     fn rule(&mut self, delivery: Delivery, decision: Decision) {
+        if decision != Decision::Copy {
+            self.handle_needed(&delivery);
+        }
         let (stream, Parcel { exporter, sent, .. }) = (delivery.stream, &delivery.parcel);
         let (exporter, sent) = (*exporter, *sent);
         let receiver = self.receivers.all.get_mut(&delivery.feed());
@@ -278,10 +284,6 @@ impl Arbiter {
         })
     }
 
-    pub(crate) fn has_shared(&self) -> bool {
-        !self.shared.is_empty()
-    }
-
     /// What detection must know beyond what it presumes.
     pub(crate) fn relations(&self) -> Relations {
         let all = self.shared.iter().flat_map(|feed| {
@@ -306,6 +308,7 @@ impl Arbiter {
                 source: feed.source(),
                 group,
                 has_moved,
+                is_spare: self.is_spare(*feed),
             });
         }
         shared
@@ -324,6 +327,7 @@ impl Arbiter {
         );
         let all = &self.receivers.all;
         self.shared = all.keys().copied().filter(|feed| self.receivers.is_shared(*feed, now)).collect();
+        self.spares.tidy(&forgotten, |feed| self.shared.contains(feed));
         self.exporters.retain(|(id, _, source)| all.contains_key(&Feed::new(*source, *id)));
         self.suspicions = self.receivers.suspicions(now);
     }

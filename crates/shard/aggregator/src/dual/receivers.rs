@@ -362,6 +362,21 @@ impl Receivers {
                 .any(|(_, rival, likeness)| likeness == Likeness::Copies && spans(&rival.counted))
     }
 
+    /// Whether a feed is being left out for another.
+    pub(super) fn stands_by(&self, feed: Feed) -> bool {
+        self.all.get(&feed).is_some_and(|own| own.stands_by)
+            && self.rivals(feed).any(|(_, it, _)| !it.stands_by)
+    }
+
+    pub(super) fn is_spare_and_fuller(&self, feed: Feed) -> bool {
+        self.all
+            .get(&feed)
+            .is_some_and(|own| own.stands_by && own.votes.values().any(|it| it.is_often_missed()))
+            && self
+                .rivals(feed)
+                .any(|(other, it, _)| !it.stands_by && self.votes(feed, other).is_often_missed())
+    }
+
     /// Tries a feed's parcels among its peers'.
     pub(super) fn compare(&mut self, feed: Feed, progress: &Progress, now: Instant) {
         for other in self.peers(feed).map(|(other, _)| other).collect::<Vec<_>>() {

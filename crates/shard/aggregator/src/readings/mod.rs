@@ -16,7 +16,7 @@ use std::net::IpAddr;
 use std::ops::Bound::{self, Excluded, Unbounded};
 use std::time::Duration;
 
-use floodwall_alarm::Detector;
+use floodwall_alarm::{Detector, TARGETS, spread};
 use floodwall_model::{Epoch, Instant, Plan, Plans, ShardId};
 use floodwall_wire::delta::{ATTRIBUTION_STANDS, Attribution};
 use floodwall_wire::evidence::Evidence;
@@ -24,6 +24,7 @@ use ipnet::IpNet;
 
 use self::absences::Absences;
 use self::doubt::weigh;
+use self::flood::Flood;
 use self::floods::Floods;
 pub use self::mending::Mending;
 use self::sheet::Sheet;
@@ -93,25 +94,37 @@ impl Readings {
     }
 
     /// `counted_part` tells how much of each exporter's records are no copies.
-    pub(crate) fn handle_attribution(
+    pub(crate) fn handle_attributions(
         &mut self,
         collector: CollectorId,
-        attribution @ Attribution { target, epoch, .. }: Attribution,
-        counted_part: impl Fn(IpAddr) -> f64,
+        mut attributions: Vec<Attribution>,
+        counted_part: impl Fn(IpAddr) -> f64 + Sync,
         sources: &Sources,
     ) {
-        let Some(flood) = self.floods.by_target.get_mut(&target).filter(|it| it.from <= epoch) else {
-            return;
-        };
-        let is_unheard = sources.detector.has_heard(collector, epoch) != Some(true);
-        flood.handle_attribution(collector, attribution, counted_part, sources);
+        attributions.sort_by_cached_key(|attribution| attribution.target);
+        let mut lent = lend(&mut self.floods.by_target, &mut attributions);
         // The windows of a cut may have been mended and read before this was resent.
         // A second that has yet to have its turn, or is to have another, needs no look.
         let is_done = |epoch: &Epoch| {
             self.read.get(epoch).is_some_and(|(_, version)| *version > 0 || !sources.is_behind)
         };
-        let stands = (epoch..epoch + ATTRIBUTION_STANDS).filter(|epoch| is_unheard && is_done(epoch));
-        self.floods.looks.extend(stands.map(|epoch| (epoch, target)));
+        for (flood, attributions) in &lent {
+            for &Attribution { target, epoch, .. } in attributions.iter() {
+                if sources.detector.has_heard(collector, epoch) != Some(true) && flood.from <= epoch {
+                    let stands = (epoch..epoch + ATTRIBUTION_STANDS).filter(is_done);
+                    self.floods.looks.extend(stands.map(|epoch| (epoch, target)));
+                }
+            }
+        }
+        spread(&mut lent, 4 * TARGETS, |(flood, attributions)| {
+            for attribution in attributions.iter_mut() {
+                if flood.from <= attribution.epoch {
+                    let taken =
+                        Attribution { detail: std::mem::take(&mut attribution.detail), ..*attribution };
+                    flood.handle_attribution(collector, taken, &counted_part, sources);
+                }
+            }
+        });
     }
 
     pub(crate) fn poll(&mut self, windows: &Windows, sources: &Sources) -> Read {
@@ -225,4 +238,20 @@ impl Readings {
             }
         }
     }
+}
+
+/// Pairs each flood with its attributions, which are in order. A delta has them for a good part of all floods, or for none.
+fn lend<'a>(
+    floods: &'a mut BTreeMap<IpNet, Flood>,
+    attributions: &'a mut [Attribution],
+) -> Vec<(&'a mut Flood, &'a mut [Attribution])> {
+    let Some(range) = attributions.first().zip(attributions.last()).map(|(a, b)| a.target..=b.target) else {
+        return Vec::new();
+    };
+    let mut floods = floods.range_mut(range).peekable();
+    let pair = |own: &'a mut [Attribution]| {
+        while floods.next_if(|(target, _)| **target < own[0].target).is_some() {}
+        Some((floods.next_if(|(target, _)| **target == own[0].target)?.1, own))
+    };
+    attributions.chunk_by_mut(|one, next| one.target == next.target).filter_map(pair).collect()
 }

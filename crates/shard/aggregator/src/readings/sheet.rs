@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwall_account::cells::Cells;
-use floodwall_alarm::{Seen, spread};
+use floodwall_alarm::{Seen, TARGETS, spread};
 use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
@@ -53,12 +53,14 @@ impl<'a> Sheet<'a> {
     /// Reads some targets side by side, each with its flood taken out of the others.
     pub(super) fn add(&mut self, targets: &[IpNet], floods: &mut Floods) {
         let mut cells = Vec::from_iter(targets.iter().map(|target| (*target, None)));
-        spread(&mut cells, |(target, cells)| *cells = self.cells(*target, floods));
+        spread(&mut cells, 4 * TARGETS, |(target, cells)| *cells = self.cells(*target, floods));
         let lend = |(target, cells): (IpNet, Option<Cells>)| {
             Some((target, cells?, std::mem::take(floods.by_target.get_mut(&target)?), None))
         };
         let mut lent = Vec::from_iter(cells.into_iter().filter_map(lend));
-        spread(&mut lent, |(target, cells, flood, entry)| *entry = Some(self.read(*target, cells, flood)));
+        spread(&mut lent, TARGETS, |(target, cells, flood, entry)| {
+            *entry = Some(self.read(*target, cells, flood))
+        });
         for (target, _, flood, entry) in lent {
             floods.by_target.insert(target, flood);
             let Entry { reading, causes, to_mend, is_flooded } = entry.expect("each has been read");

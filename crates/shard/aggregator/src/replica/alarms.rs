@@ -15,12 +15,16 @@ impl Replica {
         let answered =
             alarm.answered.iter().find(|(replica, _)| *replica == self.me).map(|(_, number)| *number);
         self.detector.handle_time(now.time);
-        self.detector.set_behind(self.is_behind());
+        self.arbiter.spares.is_behind = self.is_short_of_time(now);
+        self.detector.set_behind(self.is_short_of_time(now));
         if self.arbiter.handle_clues(self.streams.id(from), from, &alarm.clues, now.instant) {
-            self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
+            self.detector.set_relations(self.arbiter.relations());
         }
         let collector = self.streams.id(from);
         self.streams.name_sources(collector, &alarm.clues);
+        if self.arbiter.handle_spares(collector, alarm, now.instant) {
+            self.detector.handle_doubled(collector, alarm.read_at);
+        }
         self.detector.handle_alarm(collector, alarm, answered);
         self.metrics.alarm_bytes.inc_by(alarm.size() as u64);
         self.metrics.too_late_records.inc_by(alarm.too_late.into());
@@ -68,6 +72,12 @@ impl Replica {
     pub fn detect(&mut self, now: Now) -> Option<Time> {
         self.review_parcels(now);
         self.detector.handle_time(now.time);
+        for (collector, epochs, wants_signs) in self.arbiter.take_needed_spares() {
+            self.detector.handle_lacking_totals(epochs);
+            if wants_signs {
+                self.detector.count_spare_signs(collector);
+            }
+        }
         let crossings = self.detector.poll_crossings();
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(self.detector.take_new_proofs());

@@ -146,6 +146,12 @@ impl Replica {
         }
     }
 
+    /// Says whether it is behind with only a small part of a core. It then spends nearly nothing on the floods that it has proved.
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        self.is_rationed = is_rationed;
+        self.detector.set_rationed(is_rationed);
+    }
+
     pub(super) fn is_short_of_time(&self, now: Now) -> bool {
         self.is_behind || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
     }

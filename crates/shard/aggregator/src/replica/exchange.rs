@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwall_model::{Epoch, NodeName};
 use floodwall_sketch::Sketch;
+use floodwall_wire::delta::Ack;
 use floodwall_wire::query::{Backing, Status};
 use floodwall_wire::replica::{Beat, Exchange, WindowCopy};
 use rangemap::RangeSet;
@@ -113,7 +114,8 @@ impl Replica {
         }
         let done = self.minutes_done(now);
         let acks = self.streams.take_acks(self.arbiter.shared(), credit_bytes, replays, &done, now);
-        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, ack)));
+        let is_rationed = self.is_rationed;
+        self.outputs.extend(acks.map(|(collector, ack)| Output::Ack(collector, Ack { is_rationed, ..ack })));
         let silent = collectors.iter().filter(|id| self.streams.is_silent(**id, now.instant));
         let silent: Vec<_> = silent.map(|id| self.streams.name(*id).clone()).collect();
         self.metrics.silent_collectors.set(silent.len() as i64);

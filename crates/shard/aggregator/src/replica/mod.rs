@@ -77,6 +77,7 @@ pub struct Replica {
     detector: Detector,
     arbiter: Arbiter,
     is_behind: bool,
+    is_rationed: bool,
     /// When it was last behind, and when it last handed out windows to be added up.
     behind_at: Option<Instant>,
     summed_at: Instant,
@@ -115,6 +116,7 @@ impl Replica {
             detector: Detector::new(plans.clone(), now.time),
             arbiter: Arbiter::default(),
             is_behind: false,
+            is_rationed: false,
             behind_at: None,
             summed_at: now.instant,
             drafted: BTreeMap::new(),

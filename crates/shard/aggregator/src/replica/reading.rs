@@ -56,10 +56,10 @@ impl Replica {
         now: Now,
     ) {
         let (readings, sources, _, arbiter) = self.for_reading(now);
-        for attribution in attributions {
-            let counted_part = |exporter| arbiter.counted_part(collector, exporter);
-            readings.handle_attribution(collector, attribution, counted_part, &sources);
-        }
+        let exporters = attributions.iter().flat_map(|it| &it.detail.exporters).map(|(address, _)| *address);
+        let mut parts = BTreeMap::new();
+        exporters.for_each(|it| _ = parts.entry(it).or_insert_with(|| arbiter.counted_part(collector, it)));
+        readings.handle_attributions(collector, attributions, |exporter| parts[&exporter], &sources);
     }
 
     /// Reads the seconds that are due.
@@ -70,6 +70,9 @@ impl Replica {
             let evidence = (!crossings.is_empty())
                 .then_some(Evidence::Crossings { rules_version: self.rules_version, crossings });
             self.outputs.extend(evidence.map(Output::Evidence));
+        }
+        if self.is_rationed {
+            return;
         }
         let (readings, sources, windows, _) = self.for_reading(now);
         let read = readings.poll(windows, &sources);
@@ -97,6 +100,7 @@ impl Replica {
     }
 
     fn for_reading(&mut self, now: Now) -> (&mut Readings, Sources<'_>, &Windows, &Arbiter) {
+        let is_behind = self.is_short_of_time(now);
         let sources = Sources {
             shard: self.shard,
             plans: &self.plans,
@@ -106,7 +110,7 @@ impl Replica {
             siblings: &self.siblings,
             now: now.instant,
             epoch: now.time.epoch(),
-            is_behind: self.is_behind,
+            is_behind,
         };
         (&mut self.readings, sources, &self.windows, &self.arbiter)
     }

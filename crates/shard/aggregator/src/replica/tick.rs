@@ -22,7 +22,8 @@ impl Replica {
     pub fn handle_tick(&mut self, now: Now) {
         self.follow_time(now);
         self.judge(Epoch::MIN..=Epoch::MAX, now);
-        self.detector.set_dual_export(self.arbiter.has_shared(), self.arbiter.relations());
+        self.detector.set_relations(self.arbiter.relations());
+        self.arbiter.fuller_spares().for_each(|collector| self.detector.count_spare_signs(collector));
         self.metrics.behind.set(self.is_short_of_time(now).into());
         self.metrics.watched.set(self.detector.watched() as i64);
         if now.instant >= self.next_beat {

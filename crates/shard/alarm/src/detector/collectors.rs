@@ -9,9 +9,12 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use super::CollectorId;
 use super::repeat::FRESH_MS;
+use super::warmth::LATENESS_MS;
 
 /// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
 const KEPT_MS: i64 = 3000;
+/// One that is rationed would never catch up, so it gives them up when they are this old, and keeps so much.
+const RATIONED_MS: (i64, i64) = (1500, 100);
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
 /// A collector whose reading jumps this far was held up, and its socket may have overflowed meanwhile.
@@ -21,10 +24,12 @@ const BREAKS: (i64, usize) = (180_000, 16);
 /// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
 const MOST_TARGETS: usize = 1 << 17;
 /// The least time between two requests, by a replica's place in its shard. A request wakes every collector, and what any
-/// replica asks for is sent to all, so only one of them needs to be quick.
+/// replica asks for is sent to all, so only one of them needs to be quick, and none is while it is rationed.
 const BETWEEN_WATCHES_MS: [i64; 3] = [40, 120, 200];
 /// The longest that the end of a watch waits for a request.
 const UNHURRIED_MS: i64 = 1000;
+/// New totals wait as long, unless they are this many.
+const MANY_TOTALS: usize = 200;
 
 /// A watch from this time gets the last few seconds, as every watch does.
 const USUAL_BACKFILL: Time = Time(i64::MAX);
@@ -96,17 +101,13 @@ impl Collectors {
         stream.answered = answered.unwrap_or(stream.answered);
     }
 
-    /// Some of what a collector read in this time has been left out.
-    pub(super) fn skip(&mut self, id: CollectorId, times: Range<Time>, now: Time) {
-        note_break(&mut self.streams[usize::from(id)].skipped, times, now);
-    }
-
     /// Whether a replica that is behind leaves out a collector's newest alarm. Once they are too old to start a rule, it
     /// leaves out all but the last few seconds, since only an unbroken stretch proves a flood.
-    pub(super) fn gives_up(&mut self, id: CollectorId, now: Time) -> bool {
-        let stream = &mut self.streams[usize::from(id)];
-        if stream.read_at >= stream.given_up_until && now.ms_since(stream.read_at) > FRESH_MS {
-            stream.given_up_until = now.plus_ms(-KEPT_MS);
+    pub(super) fn gives_up(&mut self, id: CollectorId, is_rationed: bool, now: Time) -> bool {
+        let (stream, (oldest_ms, kept_ms)) =
+            (&mut self.streams[usize::from(id)], if is_rationed { RATIONED_MS } else { (FRESH_MS, KEPT_MS) });
+        if stream.read_at >= stream.given_up_until && now.ms_since(stream.read_at) > oldest_ms {
+            stream.given_up_until = now.plus_ms(-kept_ms);
         }
         let gives_up = stream.read_at < stream.given_up_until;
         if gives_up {
@@ -152,8 +153,11 @@ pub(super) struct Watchlist {
     undescribed: Vec<IpNet>,
     /// This replica's, among those of its shard.
     pub(super) place: usize,
+    pub(super) is_rationed: bool,
     is_urgent: bool,
     is_everything: bool,
+    /// How late records have come, in this stretch of time and in the one before, and when this one began.
+    late_seconds: ([u8; 2], Time),
     number: u32,
     asked_at: Time,
 }
@@ -207,6 +211,19 @@ impl Watchlist {
         }
     }
 
+    pub(super) fn handle_lateness(&mut self, seconds: u8, now: Time) {
+        let (before, (late, since)) = (self.late_seconds(), &mut self.late_seconds);
+        if now.ms_since(*since).abs() >= LATENESS_MS {
+            (*late, *since) = ([0, late[0]], now);
+        }
+        late[0] = late[0].max(seconds);
+        self.is_urgent |= self.late_seconds() != before;
+    }
+
+    fn late_seconds(&self) -> u8 {
+        self.late_seconds.0[0].max(self.late_seconds.0[1])
+    }
+
     pub(super) fn clear(&mut self) {
         self.retotalled.extend(std::mem::take(&mut self.totalled).into_keys());
         self.changed.extend(std::mem::take(&mut self.wanted).into_keys().map(|it| (it, USUAL_BACKFILL)));
@@ -229,12 +246,15 @@ impl Watchlist {
             stop: Vec::new(),
             describe: Vec::new(),
             totalled: self.totalled.clone().into_iter().collect(),
+            late_seconds: self.late_seconds(),
         }
     }
 
     /// When the next request is due.
     pub(super) fn due(&self) -> Option<Time> {
-        let wait_ms = if self.is_urgent { BETWEEN_WATCHES_MS[self.place.min(2)] } else { UNHURRIED_MS };
+        let is_pressing = self.is_urgent || self.retotalled.len() >= MANY_TOTALS;
+        let pace = self.place.clamp(self.is_rationed.into(), 2);
+        let wait_ms = if is_pressing { BETWEEN_WATCHES_MS[pace] } else { UNHURRIED_MS };
         (self.is_urgent || !self.changed.is_empty() || !self.retotalled.is_empty())
             .then(|| self.asked_at.plus_ms(wait_ms))
     }
@@ -259,7 +279,15 @@ impl Watchlist {
             self.whole()
         } else {
             let describe = std::mem::take(&mut self.undescribed);
-            Watch { number: self.number, replaces: false, start, stop, totalled, describe }
+            Watch {
+                number: self.number,
+                replaces: false,
+                start,
+                stop,
+                totalled,
+                describe,
+                late_seconds: self.late_seconds(),
+            }
         })
     }
 }

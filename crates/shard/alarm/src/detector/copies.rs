@@ -11,6 +11,7 @@ use floodwall_model::routers::ExportKind;
 use floodwall_wire::alarm::SLICE_MS;
 use floodwall_wire::dual::{COPIES, PARTS, Source};
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::CollectorId;
@@ -180,6 +181,11 @@ impl Copies {
         !self.shared.is_empty() && self.rivals(feed).any(|(rival, _)| rival < feed && is_heard(rival))
     }
 
+    /// How much later than any other feed its own may have a piece's records.
+    pub(super) fn longest_guard(&self, piece: &Piece) -> Slice {
+        self.rivals(feed_of(piece)).map(|(_, guard)| guard).fold(GUARD, Slice::max)
+    }
+
     /// Notes the newest slice in which a run's sums were sent. Returns the last in which sums were sent that a rival had
     /// seconds ago, and may have been folded.
     pub(super) fn note(&mut self, source: Source, collector: CollectorId, sent: Slice) -> Option<Slice> {
@@ -214,7 +220,10 @@ impl Copies {
         }
         let mut packets = HashMap::<_, f32>::default();
         packets.reserve(pieces.len().min(self.feeds.len()));
-        pieces.iter().for_each(|piece| *packets.entry(feed_of(piece)).or_default() += worth(piece));
+        let sums = pieces.iter().filter(|piece| piece.source != Piece::TOTAL);
+        for (feed, run) in &sums.chunk_by(|piece| feed_of(piece)) {
+            *packets.entry(feed).or_default() += run.map(worth).sum::<f32>();
+        }
         let (mut left_out, mut newcomers) = (HashSet::default(), BTreeMap::new());
         left_out.reserve(packets.len() / 2);
         for (feed, own) in &packets {
@@ -246,8 +255,14 @@ impl Copies {
 
     /// The pieces that count.
     pub(super) fn once<'a>(&self, pieces: &'a VecDeque<Piece>) -> impl Iterator<Item = &'a Piece> + use<'a> {
-        let left_out = self.left_out(pieces);
-        pieces.iter().filter(move |piece| left_out.is_empty() || !left_out.contains(&feed_of(piece)))
+        // A feed's pieces come in runs.
+        let (left_out, mut last) = (self.left_out(pieces), None);
+        pieces.iter().filter(move |piece| {
+            left_out.is_empty() || {
+                last.take_if(|(feed, _)| *feed != feed_of(piece));
+                !last.get_or_insert_with(|| (feed_of(piece), left_out.contains(&feed_of(piece)))).1
+            }
+        })
     }
 
     /// Picks the pieces that must go before the first `due` are folded, if any must: all other copies of those.

@@ -7,7 +7,7 @@ use super::log::Log;
 use super::repeat::FRESH_MS;
 use super::track::{Test, Track, WARM_MS};
 use super::{Detector, WORK_PER_POLL};
-use crate::{HORIZON, spread};
+use crate::{HORIZON, TARGETS, spread};
 
 /// The time between two foldings of a log.
 const FOLD_MS: i64 = 2000;
@@ -17,7 +17,7 @@ const QUIET_MS: i64 = 7000;
 impl Detector {
     pub(super) fn fold_logs(&mut self) {
         let (mut logs, present) = (self.take_due_logs(), self.slice(self.now));
-        spread(&mut logs, |(prefix, log)| {
+        spread(&mut logs, TARGETS, |(prefix, log)| {
             self.tree.fold((*prefix, log), self.plan.customers.row_around(*prefix), present)
         });
         for (prefix, log) in logs {

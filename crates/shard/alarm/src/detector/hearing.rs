@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::track::Track;
 use super::{Detector, WORK_PER_POLL};
-use crate::spread;
+use crate::{TARGETS, spread};
 
 /// A batch has this many hosts at most.
 const BATCH: usize = 384;
@@ -54,7 +54,7 @@ impl Detector {
             batch.sort_by_key(|target| Reverse(target.prefix_len()));
             for alike in batch.chunk_by(|one, next| one.prefix_len() == next.prefix_len()) {
                 let mut hearings = alike.iter().filter_map(|target| self.open(*target)).collect_vec();
-                spread(&mut hearings, |hearing| self.judge(hearing));
+                spread(&mut hearings, TARGETS, |hearing| self.judge(hearing));
                 work += hearings.into_iter().map(|hearing| self.close(hearing, &mut found)).sum::<usize>();
             }
         }

@@ -3,25 +3,22 @@
 use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
-use floodwall_model::{ClassSet, FURTHEST_AHEAD_MS, Level, Plan, Time};
+use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
-use ipnet::IpNet;
 
+use super::filing::Arrival;
 use super::log::HORIZON;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
-use super::track::{TRIAL_MS, Test, Track};
-use super::tree::{Tree, wider};
+use super::track::TRIAL_MS;
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
-use crate::{BACKFILL_MS, QUARTER, backfill_ms, is_wide, likely_place, slice_of};
+use crate::{BACKFILL_MS, QUARTER, backfill_ms, likely_place, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
-/// Sums are taken this many at a time, so that their cache misses overlap.
-const BATCH: usize = 64;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
@@ -30,11 +27,13 @@ impl Detector {
         self.marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
-        if self.is_skipping && self.collectors.gives_up(collector, self.now) {
+        self.watchlist.handle_lateness(alarm.late_seconds, self.now);
+        if self.is_skipping && self.collectors.gives_up(collector, self.is_rationed, self.now) {
             return;
         }
-        self.add_signs(&plan, collector, &alarm.signs.0);
-        self.add_signs(&plan, collector, &alarm.signs.1);
+        self.add_or_postpone_signs(collector, alarm);
+        self.add_spare_signs(collector, alarm);
+        let is_doubled = self.spares.is_doubled(collector, alarm.read_at);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));
@@ -51,49 +50,25 @@ impl Detector {
                     let row = plan.customers.owner(piece.host).map(|id| plan.customers.row(id));
                     run.is_backfill && row.is_some_and(|row| !self.tree.has_folded(piece, row))
                 };
-                pieces.extract_if(first.., |(piece, _)| piece.sent() <= had && !is_new(piece)).for_each(drop);
+                pieces
+                    .extract_if(first.., |Arrival { piece, .. }| piece.sent() <= had && !is_new(piece))
+                    .for_each(drop);
             }
         }
-        let mut places = [None; BATCH];
-        for pieces in pieces.chunks(BATCH) {
-            pieces
-                .iter()
-                .zip(&mut places)
-                .for_each(|((piece, _), place)| *place = self.tree.find(piece.host.into()));
-            for ((piece, is_backfill), place) in pieces.iter().zip(places) {
-                self.add_piece(&plan, piece, place, *is_backfill);
-            }
-        }
+        pieces.extend(alarm.totals.iter().filter_map(|total| self.total((collector, read), total)));
+        self.file(&mut pieces, &alarm.spare, is_doubled);
         pieces.clear();
         self.pieces = pieces;
         alarm.looks.iter().for_each(|looks| self.add_descriptions(collector, read, &looks.descriptions));
-        if self.has_dual_export && self.mutes_until.is_none() {
-            self.refuse_totals(collector, alarm);
-        }
-        for totals in alarm.totals.chunks(BATCH) {
-            totals.iter().zip(&mut places).for_each(|(total, place)| *place = self.tree.find(total.target));
-            for (total, place) in totals.iter().zip(places) {
-                place.into_iter().for_each(|place| self.add_total((collector, read), total, place));
-            }
-        }
     }
 
-    /// A total names no router, so one that was on its way as a second export began may hold a copy of another's packets.
-    /// Its time counts as unheard, and is then read from the windows, which count each router once.
-    fn refuse_totals(&mut self, collector: CollectorId, alarm: &Alarm) {
-        let ages = alarm.totals.iter().map(|total| i64::from(total.lag) + i64::from(total.length) + 1);
-        if let Some(oldest) = ages.max() {
-            self.is_skipping = true;
-            self.collectors.skip(
-                collector,
-                alarm.read_at.plus_ms(-oldest * SLICE_MS)..alarm.read_at,
-                self.now,
-            );
-            alarm.totals.iter().for_each(|total| self.watchlist.total(total.target, ClassSet::NONE));
-        }
+    pub(super) fn add_signs(&mut self, collector: CollectorId, (v4, v6): &(Signs<4>, Signs<16>)) {
+        let plan = self.plan.clone();
+        self.add_family_signs(&plan, collector, v4);
+        self.add_family_signs(&plan, collector, v6);
     }
 
-    fn add_signs<const N: usize>(&mut self, plan: &Plan, collector: CollectorId, signs: &Signs<N>)
+    fn add_family_signs<const N: usize>(&mut self, plan: &Plan, collector: CollectorId, signs: &Signs<N>)
     where
         IpAddr: From<[u8; N]>,
     {
@@ -145,7 +120,7 @@ impl Detector {
         &self,
         (collector, run, read): (CollectorId, &Run, Slice),
         sums: &[Sum<A>],
-        pieces: &mut Vec<(Piece, bool)>,
+        pieces: &mut Vec<Arrival>,
     ) {
         let (present, rate, source, delay) =
             (self.slice(self.now), f64::from(run.rate), run.source, run.delay);
@@ -167,72 +142,18 @@ impl Detector {
             (share.slack, share.margin) = (slack[0] + slack[1], share.length.min(slack[0] + slack[1]));
             (share.last, share.length) = (last + later, length);
             let lag = lag.saturating_sub(later as i16);
-            pieces.push((Piece { share, host: host.into(), collector, source, lag, delay }, is_backfill));
+            let piece = Piece { share, host: host.into(), collector, source, lag, delay };
+            pieces.push(Arrival::new(piece, piece.host.into(), is_backfill));
         }
     }
 
-    fn add_total(&mut self, (collector, read): (CollectorId, Slice), total: &Total, place: usize) {
+    fn total(&self, (collector, read): (CollectorId, Slice), total: &Total) -> Option<Arrival> {
         let Total { target, tag, lag, length, packets, bytes } = *total;
         let amount =
             Amount([Samples::of_packets(packets as f64, 1.0), Samples::of_packets(bytes as f64, 1.0)]);
-        let last = read - Slice::from(lag);
-        if let Some(share) =
-            self.share(self.slice(self.now), (last, length), (tag.doubted(), Grade::default()), amount)
-        {
-            let node = &mut self.tree.nodes[place];
-            node.track.as_mut().and_then(|track| track.add(&share, false, self.now));
-            if self.has_dual_export || is_wide(target) {
-                node.muted = node.muted.start.min(share.first())..node.muted.end.max(share.last + 1);
-                self.tree.muted_until = self.tree.muted_until.max(node.muted.end);
-            }
-            if self.is_skipping || self.has_dual_export {
-                return;
-            }
-            self.totalled_through = self.totalled_through.max(Some(share.last));
-            node.log.push(Piece {
-                share,
-                host: target.addr(),
-                collector,
-                source: Piece::TOTAL,
-                lag,
-                delay: 0,
-            });
-        }
-    }
-
-    /// `place` is that of the host's own node, if it has one.
-    #[inline]
-    fn add_piece(&mut self, plan: &Plan, piece: &Piece, place: Option<usize>, is_backfill: bool) {
-        let around = |tree: &mut Tree| {
-            Some(tree.place_around(piece.host, plan.customers.row(plan.customers.owner(piece.host)?)))
-        };
-        let Some(place) = place.or_else(|| around(&mut self.tree)) else { return };
-        // What has got past a rule's earlier matches need not get past its present ones.
-        let (mut piece, is_outdated) = (*piece, self.marked_by < self.tree.nodes[place].marked_from);
-        piece.share.tag =
-            piece.share.tag.marked(piece.share.tag.passes() && !is_outdated, piece.share.tag.is_hit());
-        // A second export's first records can be old enough for their copies to be in a total.
-        let may_be_totalled = self.has_dual_export && Some(piece.share.first()) <= self.totalled_through;
-        let is_skipped =
-            (self.is_skipping || may_be_totalled) && self.tree.is_covered(place, piece.share.tag);
-        if is_skipped && may_be_totalled {
-            self.collectors.skip(piece.collector, self.time(piece.share.first())..self.now, self.now);
-        }
-        let Some((prefix, node)) = self.tree.nodes.get_index_mut(place) else { return };
-        if !is_skipped {
-            node.log.push(piece);
-        }
-        // Returns whether the piece is no part of any wider target's traffic.
-        let mut note = |target: IpNet, track: &mut Track| {
-            if let Some(due) = track.add(&piece.share, is_backfill, self.now) {
-                self.agenda.add(target, track, due);
-            }
-            piece.share.tag.is_answered_by(track.covered(Test::Chosen))
-        };
-        if node.track.as_mut().is_some_and(|track| note(*prefix, track)) || !node.has_wider {
-            return;
-        }
-        _ = wider(*prefix, node.row)
-            .any(|target| self.tree.track(target).is_some_and(|track| note(target, track)));
+        let (last, kind) = (read - Slice::from(lag), (tag.doubted(), Grade::default()));
+        let share = self.share(self.slice(self.now), (last, length), kind, amount)?;
+        let piece = Piece { share, host: target.addr(), collector, source: Piece::TOTAL, lag, delay: 0 };
+        Some(Arrival::new(piece, target, false))
     }
 }

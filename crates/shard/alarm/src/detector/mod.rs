@@ -7,6 +7,7 @@ mod carriers;
 mod choice;
 mod collectors;
 mod copies;
+mod filing;
 mod folding;
 mod gather;
 mod hearing;
@@ -15,11 +16,13 @@ mod log;
 mod matches;
 mod merge;
 mod plans;
+mod postponed;
 mod proof;
 mod reading;
 mod repeat;
 mod series;
 mod shapes;
+mod spares;
 mod summary;
 mod sure;
 mod totals;
@@ -43,6 +46,7 @@ pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
 use self::series::Slice;
 pub use self::shapes::Shapes;
+use self::spares::Spares;
 use self::track::{Test, Track};
 use self::tree::Tree;
 use self::warmth::Warmth;
@@ -97,12 +101,12 @@ pub struct Detector {
     /// The ruled prefixes that stay watched however quiet they are.
     read: BTreeSet<IpNet>,
     /// Kept from one alarm to the next for their memory.
-    pieces: Vec<(series::Piece, bool)>,
+    pieces: Vec<filing::Arrival>,
     warm: Vec<warmth::Warm>,
-    has_dual_export: bool,
-    /// The last slice of any total that has been taken in.
-    totalled_through: Option<Slice>,
+    spares: Spares,
+    postponed: postponed::Postponed,
     is_behind: bool,
+    is_rationed: bool,
     /// Since it was last behind, it mutes blocked floods until then.
     mutes_until: Option<Time>,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
@@ -138,9 +142,10 @@ impl Detector {
             read: BTreeSet::new(),
             pieces: Vec::new(),
             warm: Vec::new(),
-            has_dual_export: false,
-            totalled_through: None,
+            spares: Spares::default(),
+            postponed: Default::default(),
             is_behind: false,
+            is_rationed: false,
             mutes_until: None,
             is_skipping: false,
             marked_by: 0,
@@ -169,6 +174,11 @@ impl Detector {
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
         self.review_muting();
+    }
+
+    /// Says whether it is behind with only a small part of a core.
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        (self.is_rationed, self.watchlist.is_rationed) = (is_rationed, is_rationed);
     }
 
     pub fn handle_time(&mut self, now: Time) {
@@ -249,9 +259,8 @@ impl Detector {
         }
     }
 
-    /// Says whether any source may be a copy of another, and what is known of which are.
-    pub fn set_dual_export(&mut self, is_any: bool, relations: Relations) {
-        self.has_dual_export = is_any;
+    /// Says what is known of which sources are copies.
+    pub fn set_relations(&mut self, relations: Relations) {
         if self.tree.copies.set_relations(relations) {
             // The seconds of the hold have only been judged in parts.
             let from = self.slice(self.now.plus_ms(-HELD_MS));
@@ -319,6 +328,7 @@ impl Detector {
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
         let mut found = self.judge_due();
         self.fit(&mut found);
+        self.add_postponed_signs();
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
             self.review_muting();

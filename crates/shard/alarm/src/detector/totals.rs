@@ -1,8 +1,7 @@
 //! Chooses the proved floods that travel as totals, so that they cannot crowd out a new one.
 //!
-//! A total of a host or a subnet is as good as its sums. But one of a whole row hides its hosts, and under dual export
-//! a total may hold a record twice. A replica that has been behind asks for those too, and takes the latter only as a sign that the
-//! flood goes on. That flood is then *muted*: its readings are lower bounds, and none of them is quiet.
+//! A total of a host or a subnet is as good as its sums, but one of a whole row hides its hosts. A replica that has been behind
+//! asks for those too. That flood is then *muted*: its readings are lower bounds, and none of them is quiet.
 
 use std::ops::Range;
 
@@ -13,10 +12,13 @@ use super::Detector;
 use super::aside::inside;
 use super::series::Slice;
 use super::track::{Test, Track};
+use super::tree::Node;
 use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
 const STORM: usize = 2000;
+/// The collectors have stopped a total this long after it was given up.
+const ANSWERED: Slice = SECOND / 2;
 /// For how long floods stay muted once the replica has caught up.
 const MUTED_MS: i64 = 60_000;
 
@@ -26,10 +28,8 @@ impl Detector {
     pub(super) fn choose_totals(&mut self, target: IpNet) {
         let is_plain = |prefix: IpNet| prefix == subnet_of(prefix.addr()) || prefix == prefix.addr().into();
         let is_row = || self.plan.customers.row_around(target).is_some_and(|row| row.prefix == target);
-        let has_totals = match self.mutes_until {
-            Some(_) => is_plain(target) || (is_wide(target) && is_row()),
-            None => is_plain(target) && !self.has_dual_export,
-        };
+        let has_totals = is_plain(target) || (is_wide(target) && is_row());
+        let is_carpet = !is_plain(target) && self.mutes_until.is_none();
         let holds_no_other = || {
             [&self.plan, self.plans.newest()]
                 .iter()
@@ -37,18 +37,30 @@ impl Detector {
                 && inside(&self.tree.spared, target).next().is_none()
                 && inside(&self.tree.rules, target).all(|(ruled, _)| is_plain(ruled))
         };
-        let may = has_totals && (target == target.addr().into() || holds_no_other());
+        let have_begun = self.tree.nodes.get(&target).is_some_and(|node| node.totalled.1 == Slice::MAX);
+        let is_allowed = self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
+        let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let is_storm = self.repeats.len() > STORM;
         let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
-        self.watchlist.total(target, track.map_or(ClassSet::NONE, classes));
+        let (classes, present) = (track.map_or(ClassSet::NONE, classes), self.slice(self.now));
+        self.watchlist.total(target, if is_carpet { ClassSet::NONE } else { classes });
+        if let Some(node) = self.tree.nodes.get_mut(&target) {
+            let (asked, until) = &mut node.totalled;
+            node.is_carpet = is_carpet;
+            (*asked, *until) = match classes.is_empty() {
+                true => (*asked, (present + ANSWERED).min(*until)),
+                false => (classes, Slice::MAX),
+            };
+        }
     }
 
     pub(super) fn review_muting(&mut self) {
         let until = if self.is_behind { Some(self.now.plus_ms(MUTED_MS)) } else { self.mutes_until };
         let was = std::mem::replace(&mut self.mutes_until, until.filter(|until| self.now < *until));
         if was.is_some() != self.mutes_until.is_some() {
-            self.read.clone().into_iter().for_each(|target| self.choose_totals(target));
+            let wide = Vec::from_iter(self.read.iter().copied().filter(|target| is_wide(*target)));
+            wide.into_iter().for_each(|target| self.choose_totals(target));
         }
     }
 
@@ -56,6 +68,8 @@ impl Detector {
     pub fn is_muted(&self, target: IpNet, epoch: Epoch) -> bool {
         let start = self.slice(Time::start_of(epoch));
         let overlaps = |muted: &Range<Slice>| muted.start < start + SECOND && start < muted.end;
-        start < self.tree.muted_until && self.tree.inside(target).any(|node| overlaps(&node.muted))
+        let is_lacking = self.spares.lacking.overlaps(&(start..start + SECOND));
+        let is_muted = |node: &Node| overlaps(&node.muted) || (is_lacking && start < node.totalled.1);
+        (is_lacking || start < self.tree.muted_until) && self.tree.inside(target).any(is_muted)
     }
 }

@@ -39,6 +39,10 @@ pub(super) struct Node {
     pub(super) muted: Range<Slice>,
     /// The first version of the rule set whose marks hold for its traffic.
     pub(super) marked_from: u64,
+    /// The classes that have been asked for as totals, and a slice from which no more are.
+    pub(super) totalled: (ClassSet, Slice),
+    /// Those still come as sums, of which only the spare copies are left out.
+    pub(super) is_carpet: bool,
 }
 
 #[derive(Default)]
@@ -105,6 +109,8 @@ impl Tree {
                         has_wider,
                         marked_from: self.rules_version,
                         muted: Range { start: Slice::MAX, end: Slice::MIN },
+                        totalled: (ClassSet::NONE, Slice::MIN),
+                        is_carpet: false,
                     },
                 )
                 .0
@@ -124,6 +130,13 @@ impl Tree {
     pub(super) fn place_around(&mut self, host: IpAddr, row: &Row) -> usize {
         let subnet = self.nodes.get_index_of(&row.target(Level::Subnet, host));
         subnet.unwrap_or_else(|| self.place(cell_of(row, host), row))
+    }
+
+    /// Some of a share is missing from the log at a place.
+    pub(super) fn mute(&mut self, place: usize, share: &Share) {
+        let muted = &mut self.nodes[place].muted;
+        *muted = muted.start.min(share.first())..muted.end.max(share.last + 1);
+        self.muted_until = self.muted_until.max(muted.end);
     }
 
     /// Whether such traffic is part of a proved flood, for the narrowest target that is tracked at a place or around it.

@@ -32,7 +32,7 @@ const MOST_CELLS: usize = 1 << 20;
 const BATCH: usize = 32;
 const REPORTS: usize = 1 << 14;
 /// Signs are expected to come as late as any has in this time.
-const LATENESS_MS: i64 = 600_000;
+pub(super) const LATENESS_MS: i64 = 600_000;
 
 /// The prefix of some length around a host was warm in a quarter second, counted from 1970.
 pub(super) struct Warm {

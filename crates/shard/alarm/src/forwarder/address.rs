@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use floodwall_wire::alarm::{Alarm, Families, Sign, Sum};
+use floodwall_wire::alarm::{Families, Sign, Signs, Sum};
 use ipnet::IpNet;
 
 use crate::QUARTER;
@@ -22,7 +22,7 @@ pub(super) trait Address: Copy + Ord + Hash + Into<IpAddr> {
     fn subnet(self) -> Self;
 
     /// Adds a sign of traffic to the address.
-    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8);
+    fn sign(self, signs: &mut (Signs<4>, Signs<16>), slice: u64, weights: [u8; 3], row_length: u8);
 
     fn sums(of: &mut Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>) -> &mut Vec<Sum<Self>>;
 
@@ -51,8 +51,8 @@ impl Address for Ipv4Addr {
     }
 
     #[inline(always)]
-    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8) {
-        alarm.signs.0.push(Sign {
+    fn sign(self, signs: &mut (Signs<4>, Signs<16>), slice: u64, weights: [u8; 3], row_length: u8) {
+        signs.0.push(Sign {
             host: self.octets(),
             quarter: (slice / QUARTER as u64) as u16,
             weights,
@@ -84,8 +84,8 @@ impl Address for Ipv6Addr {
     }
 
     #[inline(always)]
-    fn sign(self, alarm: &mut Alarm, slice: u64, weights: [u8; 3], row_length: u8) {
-        alarm.signs.1.push(Sign {
+    fn sign(self, signs: &mut (Signs<4>, Signs<16>), slice: u64, weights: [u8; 3], row_length: u8) {
+        signs.1.push(Sign {
             host: self.octets(),
             quarter: (slice / QUARTER as u64) as u16,
             weights,

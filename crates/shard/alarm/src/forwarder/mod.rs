@@ -11,6 +11,7 @@ mod record;
 mod routes;
 mod rules;
 mod signs;
+mod spares;
 mod specimens;
 mod sums;
 mod totals;
@@ -33,6 +34,7 @@ use self::recent::Tick;
 use self::record::{DatagramOrigin, Record};
 use self::routes::Routes;
 use self::rules::Rules;
+use self::spares::Spares;
 use self::watched::Watched;
 use crate::sieves::Sieves;
 use crate::{HORIZON, slice_of};
@@ -62,6 +64,7 @@ pub struct Forwarder {
     watched: Watched,
     rules: Rules,
     describer: Describer,
+    spares: Spares,
     v4: Family<Ipv4Addr>,
     v6: Family<Ipv6Addr>,
     out: Outgoing,
@@ -79,6 +82,9 @@ pub struct Forwarder {
     /// For how many slices its records are kept, and how many have lately come later than that.
     kept: i64,
     too_late: u32,
+    /// The longest lag in this tick, and how many seconds each replica has lately seen.
+    longest_lag: i64,
+    late_seconds: BTreeMap<NodeName, u8>,
     filtered_at: Instant,
     seed: u64,
 }
@@ -94,6 +100,7 @@ impl Forwarder {
             watched: Watched::default(),
             rules: Rules::default(),
             describer: Describer::default(),
+            spares: Spares::default(),
             v4: Family::new(),
             v6: Family::new(),
             origin: DatagramOrigin::default(),
@@ -106,6 +113,8 @@ impl Forwarder {
             filtered_at: Instant(i64::MIN),
             kept: HORIZON.into(),
             too_late: 0,
+            longest_lag: 0,
+            late_seconds: BTreeMap::new(),
             seed,
         }
     }
@@ -129,11 +138,23 @@ impl Forwarder {
         self.watched.handle(replica, watch);
         self.asked.insert(replica.clone(), watch.number);
         self.lost.remove(replica);
+        self.late_seconds.insert(replica.clone(), watch.late_seconds);
+    }
+
+    /// Takes the sources of which a replica counts another copy.
+    pub fn handle_spares(&mut self, replica: &NodeName, sources: Vec<Source>) {
+        self.spares.handle(replica, Some(sources));
+    }
+
+    /// Some of what has arrived since the last tick is in no alarm. To the replicas it is as if one had been lost.
+    pub fn handle_break(&mut self) {
+        self.streams.iter_mut().for_each(|(sequence, _)| *sequence = sequence.wrapping_add(1));
     }
 
     /// The connection to a replica has ended.
     pub fn handle_lost(&mut self, replica: &NodeName, now: Instant) {
         self.watched.handle_lost(replica);
+        self.spares.handle(replica, None);
         self.lost.insert(replica.clone(), now);
     }
 
@@ -142,7 +163,8 @@ impl Forwarder {
     pub fn begin(&mut self, source: Source, sent: Time, arrived: Time) {
         let (sieve, arrived) = (self.sieves.at(arrived), slice_of(arrived));
         let delay = ((arrived - slice_of(sent)) / DELAY_STEP * DELAY_STEP).clamp(0, u16::MAX.into()) as u16;
-        let origin = DatagramOrigin { source, sieve, arrived, delay, ..self.origin };
+        let is_spare = self.spares.sources.binary_search(&source).is_ok();
+        let origin = DatagramOrigin { source, is_spare, sieve, arrived, delay, ..self.origin };
         if origin != self.origin {
             self.origin = DatagramOrigin { rate: 0, ..origin };
         }
@@ -176,6 +198,7 @@ impl Forwarder {
             (self.origin, self.origin_number) = (origin, number);
         }
         self.too_late = self.too_late.saturating_add((self.origin.arrived - last >= self.kept).into());
+        self.longest_lag = self.longest_lag.max(self.origin.arrived - last);
         let Ok(lag) = (self.origin.arrived - last).try_into() else { return };
         let mut amounts = [sample.packets.min(MOST) as i64, sample.bytes.min(MOST) as i64];
         let length = (last - first).try_into().unwrap_or_else(|_| {
@@ -209,7 +232,10 @@ impl Forwarder {
         self.origin.rate = 0;
         // A pause does not count, since the watches that were asked for during it have yet to be read.
         self.running += (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT);
-        let tick = Tick { running: self.running, read_at, origins: self.out.origins() };
+        let late = Duration::from_secs(self.late_seconds.values().copied().max().unwrap_or(0).into());
+        let late_seconds =
+            (std::mem::take(&mut self.longest_lag).min(HORIZON.into()) * SLICE_MS / 1000) as u8;
+        let tick = Tick { running: self.running, read_at, late, origins: self.out.origins() };
         self.v4.end_tick(&tick, &self.watched, &mut self.out);
         self.v6.end_tick(&tick, &self.watched, &mut self.out);
         self.watched.new.clear();
@@ -240,6 +266,8 @@ impl Forwarder {
         let shards = plan.shards.max(self.plans.newest().shards);
         alarms.resize_with(alarms.len().max(shards.into()), Alarm::default);
         self.streams.resize(self.streams.len().max(alarms.len()), (self.seed as u32, Instant(i64::MIN)));
+        // Clues wait for a shard's next alarm, which must name the spares of their time.
+        let (spare, spares_change) = self.spares.end_tick();
         for ((shard, mut alarm), (sequence, sent_at)) in (0..).zip(alarms).zip(&mut self.streams) {
             if !self.asked.is_empty() {
                 let replicas = self.plans.newest().replicas(shard);
@@ -253,11 +281,16 @@ impl Forwarder {
                 && alarm.runs.is_empty()
                 && alarm.totals.is_empty()
                 && alarm.looks.is_none()
+                && late_seconds == 0
                 && alarm.answered.is_empty();
-            if !is_empty || (now - *sent_at >= HEARTBEAT && shard < shards) {
+            if !is_empty || ((spares_change || now - *sent_at >= HEARTBEAT) && shard < shards) {
                 (*sequence, *sent_at) = (sequence.wrapping_add(1), now);
                 let too_late = if shard == 0 { std::mem::take(&mut self.too_late) } else { 0 };
-                send(shard, Alarm { sequence: *sequence, read_at, kept_seconds, too_late, ..alarm });
+                alarm.spare.clone_from(&spare);
+                send(
+                    shard,
+                    Alarm { sequence: *sequence, read_at, kept_seconds, too_late, late_seconds, ..alarm },
+                );
             }
         }
 
@@ -278,6 +311,7 @@ impl Forwarder {
         for (replica, _) in self.lost.extract_if(.., |_, at| now - *at >= WATCH_AFTER_LOSS) {
             self.watched.handle(&replica, &Watch { replaces: true, ..Watch::default() });
             self.watched.handle_lost(&replica);
+            self.late_seconds.remove(&replica);
         }
         if now - self.filtered_at >= BETWEEN_FILTERS && std::mem::take(&mut self.watched.has_shrunk) {
             self.filtered_at = now;

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_model::{Epoch, ShardId, Time};
-use floodwall_wire::alarm::{Alarm, Description, Run, Sum, Total};
+use floodwall_wire::alarm::{Alarm, Description, Run, Signs, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use smallvec::SmallVec;
@@ -66,22 +66,32 @@ impl Outgoing {
             .get_mut(usize::from(kind.home))
             .filter(|_| is_instant & kind.is_whole() & self.former.is_empty())
         {
-            Some(alarm) => {
-                record.host.sign(alarm, traffic.last, weights.round(1.0, self.random.f32()), kind.row_length)
-            }
-            None => self.spread_signs(record, traffic.last, route, weights),
+            Some(alarm) => record.host.sign(
+                signs_of(alarm, traffic),
+                traffic.last,
+                weights.round(1.0, self.random.f32()),
+                kind.row_length,
+            ),
+            None => self.spread_signs(record, traffic, route, weights),
         }
     }
 
     /// The same for a flow that lasts, or whose signs go to several shards.
     #[inline(never)]
-    fn spread_signs<A: Address>(&mut self, record: &Record<A>, last: u64, route: Route, weights: Weights) {
+    fn spread_signs<A: Address>(
+        &mut self,
+        record: &Record<A>,
+        traffic: Traffic,
+        route: Route,
+        weights: Weights,
+    ) {
         let (host, Some(kind)) = (record.host.into(), self.routes.kind(route)) else { return };
         let (own, former) = (self.routes.shard(kind, host, u8::MAX), &self.former);
-        weights.spread((record, last), &mut self.random, |slice, [of_host, of_subnet, of_row]| {
+        weights.spread((record, traffic.last), &mut self.random, |slice, [of_host, of_subnet, of_row]| {
             let mut send = |shard, weights: [u8; 3]| {
                 if weights != [0; 3] {
-                    record.host.sign(alarm_for(&mut self.alarms, shard), slice, weights, kind.row_length);
+                    let signs = signs_of(alarm_for(&mut self.alarms, shard), traffic);
+                    record.host.sign(signs, slice, weights, kind.row_length);
                 }
             };
             if own == kind.home && former.is_empty() {
@@ -149,9 +159,10 @@ impl Outgoing {
         self.places.iter_mut().for_each(Vec::clear);
         alarm_for(&mut self.alarms, self.routes.plan.shards.saturating_sub(1));
         let present = (slice_of(read_at) / QUARTER) as u16;
-        let next = |Alarm { signs, .. }: &Alarm| Alarm {
-            signs: Box::new((signs.0.successor(present), signs.1.successor(present))),
-            ..Alarm::default()
+        let next = |alarm: &Alarm| {
+            let [signs, spare_signs] = [&alarm.signs, &alarm.spare_signs]
+                .map(|signs| Box::new((signs.0.successor(present), signs.1.successor(present))));
+            Alarm { signs, spare_signs, ..Alarm::default() }
         };
         let next = self.alarms.iter().take(self.routes.plan.shards.into()).map(next).collect();
         std::mem::replace(&mut self.alarms, next)
@@ -181,4 +192,9 @@ fn alarm_for(alarms: &mut Vec<Alarm>, shard: ShardId) -> &mut Alarm {
         alarms.resize_with(usize::from(shard) + 1, Alarm::default);
     }
     &mut alarms[usize::from(shard)]
+}
+
+#[inline(always)]
+fn signs_of(alarm: &mut Alarm, traffic: Traffic) -> &mut (Signs<4>, Signs<16>) {
+    if traffic.is_spare { &mut alarm.spare_signs } else { &mut alarm.signs }
 }

@@ -20,6 +20,10 @@ use super::record::{DatagramOrigin, Record};
 use crate::{HORIZON, KEPT_BYTES, SECOND};
 
 const LONGEST: Duration = Duration::from_secs((HORIZON / SECOND) as u64);
+/// While records come late, those that they may yet meet are kept in up to this many bytes, which is 22 million IPv4 records.
+const MOST_BYTES: usize = 256 << 20;
+/// A burst takes a second, its lateness is rounded down, and a watch takes time.
+const MARGIN: Duration = Duration::from_secs(4);
 /// A tick has a group for about this many records, and at most two to the power of `GROUP_BITS`.
 const GROUP_SIZE: usize = 8;
 const GROUP_BITS: u8 = 10;
@@ -32,6 +36,8 @@ pub(super) struct Tick {
     /// How long the collector had been running.
     pub(super) running: Duration,
     pub(super) read_at: Time,
+    /// How late records have lately come, at any collector.
+    pub(super) late: Duration,
     pub(super) origins: Arc<[DatagramOrigin]>,
 }
 
@@ -111,10 +117,12 @@ impl<A: Address> Recent<A> {
 
     /// Puts this tick's records with the earlier ones, and forgets those that are too old or have no room.
     pub(super) fn end_tick(&mut self, tick: &Tick) {
-        while let Some(block) = self
-            .blocks
-            .pop_front_if(|block| tick.running - block.tick.running >= LONGEST || self.bytes > KEPT_BYTES)
-        {
+        let is_over = |block: &Block<A>, bytes: usize| {
+            let age = tick.running - block.tick.running;
+            let is_awaited = !tick.late.is_zero() && age < tick.late + MARGIN;
+            age >= LONGEST || bytes > if is_awaited { MOST_BYTES } else { KEPT_BYTES }
+        };
+        while let Some(block) = self.blocks.pop_front_if(|block| is_over(block, self.bytes)) {
             self.bytes -= block.bytes();
             self.kept_from = block.tick.read_at;
         }
@@ -232,7 +240,7 @@ mod tests {
         let mut recent = Recent::new();
         records.iter().for_each(|record| recent.push(record));
         let origins = vec![DatagramOrigin::default(); 256].into();
-        recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), origins });
+        recent.end_tick(&Tick { running: Duration::ZERO, read_at: Time(0), late: Duration::ZERO, origins });
 
         let subnet: IpNet = "10.0.1.0/24".parse().unwrap();
         let (is_inside, mut taken) = (|host: Ipv4Addr| host.octets()[2] == 1, Vec::new());

@@ -8,6 +8,8 @@ use floodwall_wire::dual::Source;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct DatagramOrigin {
     pub(super) source: Source,
+    /// Another copy of its source counts.
+    pub(super) is_spare: bool,
     pub(super) rate: u32,
     pub(super) sieve: Sieve,
     /// The slice in which they arrived.

@@ -87,13 +87,17 @@ pub(super) struct Traffic {
     pub(super) amounts: [f32; 2],
     /// Its last slice.
     pub(super) last: u64,
+    pub(super) is_spare: bool,
 }
 
 impl Traffic {
     #[inline(always)]
-    pub(super) fn of<A>(record: &Record<A>, DatagramOrigin { rate, arrived, .. }: &DatagramOrigin) -> Self {
+    pub(super) fn of<A>(
+        record: &Record<A>,
+        DatagramOrigin { rate, arrived, is_spare, .. }: &DatagramOrigin,
+    ) -> Self {
         let amounts = [record.amounts[0] as f32 * *rate as f32, record.amounts[1] as f32 * *rate as f32];
-        Self { amounts, last: (arrived - i64::from(record.lag)) as u64 }
+        Self { amounts, last: (arrived - i64::from(record.lag)) as u64, is_spare: *is_spare }
     }
 }
 

@@ -88,6 +88,9 @@ impl<A: Address> Totals<A> {
         if !record.tag.is_answered_by(*classes) {
             return None;
         }
+        if origin.is_spare {
+            return Some(owner);
+        }
         let (later, length) = likely_place(record.length, origin.slack);
         let end = origin.arrived - i64::from(record.lag) + i64::from(later) + 1;
         let start = end - 1 - i64::from(length);

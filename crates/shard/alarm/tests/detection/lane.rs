@@ -179,7 +179,7 @@ fn different_records_from_one_address_add_up_once_that_is_known() {
     let mut shard = shard();
     let [one, other] = [0, 1].map(|collector| floodwall_alarm::Feed::new(0, collector));
     let distinct = [(one, other), (other, one)].map(|pair| (pair, floodwall_alarm::Relation::Distinct));
-    shard.detector.set_dual_export(true, distinct.into());
+    shard.detector.set_relations(distinct.into());
     (0..2).for_each(|collector| copy(&mut shard, collector, 85, 0..3000, 0));
     assert_eq!(targets(&shard.play()), ["10.1.2.3/32"]);
 }
@@ -322,7 +322,7 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
         shard.play_until(8000);
         let totalled = shard.bytes - bytes;
         assert!(
-            totalled < if flooded.len() == 1 { 4000 } else { 260_000 },
+            totalled < if flooded.len() == 1 { 4540 } else { 260_000 },
             "{totalled} bytes for 20,000 records"
         );
         let seen = shard.detector.reading(target, START.epoch() + 6);
@@ -339,20 +339,6 @@ fn a_blocked_flood_goes_as_totals_that_read_the_same_and_hide_no_new_vector_or_n
             "{next:?}"
         );
     }
-}
-
-#[test]
-fn totals_that_may_hold_a_second_export_are_not_read_and_their_second_counts_as_unheard() {
-    let (mut shard, target) = (shard(), "10.1.2.3/32".parse().unwrap());
-    shard.send(&victim(), Ntp, 4000, 0..12_000);
-    shard.play_until(6300);
-    shard.detector.set_dual_export(true, Default::default());
-    shard.play_until(10_500);
-    let read = |second| {
-        let seen = shard.detector.reading(target, START.epoch() + second).in_second;
-        (seen[0].1.packets == 4_000_000, shard.detector.has_heard(0, START.epoch() + second))
-    };
-    assert_eq!([3, 5, 8].map(read), [(true, Some(true)), (false, Some(false)), (true, Some(true))]);
 }
 
 #[test]

@@ -141,30 +141,25 @@ fn a_storm_that_a_replica_has_no_time_to_judge_is_blocked_whole() {
 }
 
 #[test]
-fn a_replica_that_has_been_behind_mutes_blocked_carpets_and_copies_and_still_finds_what_is_new() {
+fn a_replica_that_has_been_behind_mutes_blocked_carpets_and_still_finds_what_is_new() {
     let all = hosts("10.1.0.0/16");
     let scattered: Vec<_> = (0..all.len()).map(|n| all[n * 7919 % all.len()]).collect();
-    for (flooded, target, is_dual) in
-        [(scattered, "10.1.0.0/16", false), (hosts("10.1.2.0/24"), "10.1.2.0/24", true)]
-    {
-        let (mut shard, target) =
-            (Shard::new(vec![row("10.1.0.0/16", [100, 1000, 2000])]), target.parse().unwrap());
-        shard.detector.set_dual_export(is_dual, Default::default());
-        shard.send(&flooded, Udp, 4000, 0..70_000);
-        shard.send(&victim(), Udp, 200, 8000..10_000);
-        shard.send(&flooded, Icmp, 4000, 12_000..14_000);
-        shard.play_until(3000);
-        [true, false].into_iter().for_each(|is_behind| shard.detector.set_behind(is_behind));
-        shard.play_until(4100);
-        let sums = shard.sums;
-        shard.play_until(8000);
-        assert_eq!(shard.sums, sums);
-        assert_eq!(targets(&shard.play_until(9000)), ["10.1.2.3/32"]);
-        assert!(shard.play_until(13_000).iter().any(|it| it.target == target && it.classes.contains(Icmp)));
-        shard.play_until(69_000);
-        let muted = [1, 6, 60, 67].map(|second| shard.detector.is_muted(target, START.epoch() + second));
-        assert_eq!(muted, [false, true, true, false]);
-    }
+    let (flooded, target) = (scattered, "10.1.0.0/16".parse().unwrap());
+    let mut shard = Shard::new(vec![row("10.1.0.0/16", [100, 1000, 2000])]);
+    shard.send(&flooded, Udp, 4000, 0..70_000);
+    shard.send(&victim(), Udp, 200, 8000..10_000);
+    shard.send(&flooded, Icmp, 4000, 12_000..14_000);
+    shard.play_until(3000);
+    [true, false].into_iter().for_each(|is_behind| shard.detector.set_behind(is_behind));
+    shard.play_until(4100);
+    let sums = shard.sums;
+    shard.play_until(8000);
+    assert_eq!(shard.sums, sums);
+    assert_eq!(targets(&shard.play_until(9000)), ["10.1.2.3/32"]);
+    assert!(shard.play_until(13_000).iter().any(|it| it.target == target && it.classes.contains(Icmp)));
+    shard.play_until(69_000);
+    let muted = [1, 6, 60, 67].map(|second| shard.detector.is_muted(target, START.epoch() + second));
+    assert_eq!(muted, [false, true, true, false]);
 }
 
 #[test]
@@ -184,12 +179,41 @@ fn a_replica_that_is_ten_seconds_behind_gives_up_all_but_the_last_three() {
 }
 
 #[test]
-#[should_panic(expected = "missed")]
-fn known_issue_a_busy_collector_adds_up_a_burst_whose_halves_arrive_five_million_records_apart() {
+fn a_busy_collector_adds_up_a_burst_whose_halves_arrive_five_million_records_apart_from_a_router_that_is_always_late()
+ {
     let rows = vec![row("10.1.0.0/16", [100, 1000, 20_000]), row("10.64.0.0/12", [100, 1000, 1 << 20])];
     let mut shard = Shard::with_collectors(rows, 1);
     shard.sample_at_random(&hosts("10.64.0.0/14"), sample(victim()[0], Tcp, START), 250e6, 0..22_000);
+    shard.send_late(&hosts("10.1.9.9/32"), Udp, 1, -20_000..2000, 20_000);
     shard.send(&victim(), Udp, 75, 1000..2000);
     shard.send_late(&victim(), Udp, 75, 1000..2000, 20_000);
-    assert!(!shard.play().is_empty(), "missed");
+    assert!(!shard.play().is_empty() && shard.too_late == 0, "missed");
+}
+
+#[test]
+fn each_of_three_rationed_replicas_proves_a_flood_of_two_seconds_from_a_part_of_the_signs() {
+    for (onset, place) in (1000..2000).step_by(50).flat_map(|onset| [0, 1, 2].map(|place| (onset, place))) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.stale_ms = 400;
+        shard.detector.set_place(0, place);
+        shard.detector.set_behind(true);
+        shard.detector.set_rationed(true);
+        shard.send(&victim(), Udp, 200, onset..onset + 2000);
+        assert!(shard.play().first().is_some_and(|it| delay(it, onset) < 2500), "{place} from {onset}");
+    }
+}
+
+#[test]
+fn a_replica_that_works_off_a_pause_finds_every_burst_in_it() {
+    for onset in (1000..2000).step_by(50) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.send(&victim(), Udp, 150, onset..onset + 1000);
+        shard.detector.set_behind(true);
+        let mut blocked = Vec::new();
+        for ms in (0..=6000).step_by(20) {
+            shard.stale_ms = (5000 - ms).max(0);
+            blocked.extend(shard.play_until(ms));
+        }
+        assert_eq!(targets(&blocked), ["10.1.2.3/32"], "from {onset}");
+    }
 }

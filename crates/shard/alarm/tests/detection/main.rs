@@ -20,4 +20,5 @@ mod rig;
 mod routers;
 mod services;
 mod slack;
+mod spares;
 mod width;
