@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
 use crate::measure::Measure;
-use crate::search::{MOST_ENTRIES, Need, PRICES, Search};
+use crate::search::{MOST_ENTRIES, Need, PRICES, Search, cost_of_leak};
 use crate::terms::entries;
 use crate::{SUPPORT, thin, worth};
 
@@ -137,9 +137,9 @@ impl<'a> Choice<'a> {
         }
         // The matches that complete an answer may need room too.
         let tries = [(kept.to_vec(), MOST), (self.unexplained(kept), MOST - 2)];
-        let found = tries.into_iter().find_map(|(kept, most)| {
-            let matches = self.under_every_limit(kept, most, need);
-            self.complete(matches)
+        let found = tries.into_iter().enumerate().find_map(|(nth, (start, most))| {
+            let matches = self.under_every_limit(start, most, need);
+            self.complete(matches).filter(|matches| nth == 0 || self.may_replace(kept, matches))
         });
         found.unwrap_or_else(|| self.bases.clone())
     }
@@ -154,7 +154,8 @@ impl<'a> Choice<'a> {
             let is_dear = search.harm(&wider) > search.harm(&matches) + 0.01 || wider.len() > CROWDED;
             if done.is_empty() && !matches.is_empty() && is_dear {
                 let afresh = search.choose(&self.unexplained(&matches), most, need);
-                wider = search.best([wider, afresh], need);
+                let afresh = Some(afresh).filter(|afresh| search.may_replace(&matches, afresh));
+                wider = search.best([wider].into_iter().chain(afresh), need);
             }
             (matches, self.work) = (wider, self.work + search.work);
             done.push(measure);
@@ -162,15 +163,22 @@ impl<'a> Choice<'a> {
         matches
     }
 
-    /// Adds the matches that cost the service next to nothing. Fewer may then do as well as all of them.
+    /// Adds the matches that cost the service next to nothing, or plainly less than the leak is worth. Fewer may then do as well.
     pub(crate) fn add_cheap(&mut self, kept: &[Selector]) -> Option<Vec<Selector>> {
         let mut search = self.search(self.tightest(kept, &[])?.0);
         let mut matches = search.extend(kept, MOST, PRICES[1]);
+        let at_stake = cost_of_leak(search.leak(&matches) - 2.0 * search.leak_error(&matches));
+        if !kept.is_empty() && at_stake > 0.0 {
+            let wider = search.choose(&matches, MOST, Need::Likely);
+            if search.harm(&wider) + cost_of_leak(search.leak(&wider)) < search.harm(&matches) + at_stake {
+                matches = wider;
+            }
+        }
         if !kept.is_empty() && (matches != kept || kept.len() == MOST) && matches.len() > CROWDED / 2 {
             let afresh = search.extend(&self.unexplained(kept), MOST, PRICES[1]);
             let does_as_well = search.leak(&afresh) <= search.leak(&matches) + 0.01
                 && search.harm(&afresh) <= search.harm(&matches) + 0.005;
-            if afresh.len() < matches.len() && does_as_well && self.is_safe(&afresh, Need::Likely) {
+            if afresh.len() < matches.len() && does_as_well && self.may_replace(kept, &afresh) {
                 matches = self.complete(afresh).unwrap_or(matches);
             }
         }
@@ -178,8 +186,8 @@ impl<'a> Choice<'a> {
         Some(self.with_companions(matches)).filter(|matches| fits(matches))
     }
 
-    fn is_safe(&self, matches: &[Selector], need: Need) -> bool {
-        Measure::all(self.scope.limits).all(|measure| self.search(measure).stops(matches, need))
+    fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
+        Measure::all(self.scope.limits).all(|measure| self.search(measure).may_replace(old, new))
     }
 
     /// Matches that are plainly better than a rule's, and as sure to leave less than every limit.
@@ -199,8 +207,9 @@ impl<'a> Choice<'a> {
         let is_simpler = is_coarse < was_coarse || (is_coarse == was_coarse && 2 * new.len() <= old.len());
         let is_better = saved >= (harm / 5.0).max(0.005) || (saved >= 0.0 && is_simpler);
         // A leak that a later look would mend is worth only a large saving.
-        let leaks_no_more = search.leak(&new) <= search.leak(old).max(0.02 + saved.min(0.1) / 3.0);
-        (is_better && leaks_no_more && self.is_safe(&new, Need::Sure)).then_some(new)
+        let leaks_no_more = search.leak(&new)
+            <= search.leak(old).max(0.02 + saved.min(0.1) * (0.3 + 10.0 * search.usual_error(&new)));
+        (is_better && leaks_no_more && self.may_replace(old, &new)).then_some(new)
     }
 
     /// Gives a match to each of the flood's classes that has none, however small a part of it that is. `None` if they then do

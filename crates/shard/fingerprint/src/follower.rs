@@ -26,13 +26,17 @@ const SURE_MS: i64 = 1200;
 const DEADLINE: (i64, u8) = (2400, 2);
 /// The matches are first chosen afresh this long after a choice, or if they are coarse for want of one.
 const REFINED_MS: [i64; 2] = [1500, 150];
+/// That is done on the traffic of at most so many seconds after the choice, since later specimens are only of what passes.
+const REFINED_ON: f32 = 2.0;
 /// Each try that comes sooner than this is followed by one after twice as long.
 const LAST_REFINED_MS: i64 = 1000;
 /// A proof's first samples may miss a vector. So every other class is looked at again for this long, and one that is rising
 /// for this long.
 const RISING_MS: [i64; 2] = [600, 2000];
-/// The samples that are kept of what is dropped, and of what passes.
-const KEPT: [usize; 2] = [MOST_CELLS * 5 / 8, MOST_CELLS * 3 / 8];
+/// However large the flood that is dropped, so many samples are kept of what passes.
+const PASSING: usize = MOST_CELLS * 3 / 8;
+/// Fewer samples cannot show that a flood imitates the service.
+const FEWEST_ALIKE: usize = 24;
 
 pub struct Follower {
     /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
@@ -151,7 +155,7 @@ impl Follower {
             .min()
     }
 
-    /// Looks at the target's traffic of the last seconds, and gives other selectors if the rule should have them.
+    /// Looks at the target's traffic of the last seconds, and gives the selectors that the rule should have if it has searched.
     pub fn review(
         &mut self,
         (scope, selectors): (Scope<'_>, &[Selector]),
@@ -179,8 +183,10 @@ impl Follower {
         let leak =
             std::mem::take(&mut self.may_leak).then(|| leak::find(&passed, &self.allowances)).flatten();
         let leak = leak.filter(|it| it.is_urgent || (has_time && now >= self.next_hint.0));
-        let (refinement, age) =
-            (self.next_refinement.take_if(|(at, _)| *at <= now), now.ms_since(self.opened_at));
+        let (refinement, age) = (
+            self.next_refinement.take_if(|(at, _)| *at <= now),
+            now.ms_since(self.opened_at) as f32 / 1000.0,
+        );
         self.next_refinement =
             self.next_refinement.or(refinement.and_then(|(_, wait)| match has_time && leak.is_none() {
                 true => (wait < LAST_REFINED_MS).then_some((now.plus_ms(2 * wait), 2 * wait)),
@@ -188,7 +194,7 @@ impl Follower {
             }));
         let ago = match leak {
             Some(leak) => leak.ago,
-            None => refinement.filter(|_| has_time).map(|_| [(age as f32 / 1000.0).clamp(0.2, 2.0), 0.0])?,
+            None => refinement.filter(|_| has_time).map(|_| [age.max(0.2), (age - REFINED_ON).max(0.0)])?,
         };
         let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
         self.take_in(scope, selectors, &traffic);
@@ -205,12 +211,19 @@ impl Follower {
                 if leak.is_some() {
                     self.next_hint = (now.plus_ms(3 * self.next_hint.1), 3 * self.next_hint.1);
                 }
-                Answer::new(found?, usual, scope)
+                self.answer(found.unwrap_or_else(|| selectors.to_vec()), scope, true)
             }
         };
-        let is_same = answer.selectors.len() == selectors.len()
-            && selectors.iter().all(|it| answer.selectors.contains(it));
-        (!is_same).then_some(answer)
+        Some(answer)
+    }
+
+    /// Only a search on enough samples can show that a flood imitates the service.
+    fn answer(&self, selectors: Vec<Selector>, scope: Scope<'_>, was_searched: bool) -> Answer {
+        let answer = Answer::new(selectors, self.usual.as_deref(), scope);
+        Answer {
+            is_separable: answer.is_separable || !was_searched || self.seen.len() < FEWEST_ALIKE,
+            ..answer
+        }
     }
 
     /// About how many matches it has tried since this was last asked. Each takes some tens of nanoseconds.
@@ -268,9 +281,8 @@ impl Follower {
         let wait = REFINED_MS[usize::from(selectors == coarse)];
         (self.opened_at, self.next_hint, self.work) = (now, (now, PATIENCE_MS), self.work + choice.work);
         self.next_refinement = (!is_overdue).then_some((now.plus_ms(wait), wait));
-        // Only a search can show that a flood imitates the service.
-        let answer = Answer::new(selectors, usual, scope);
-        Answer { is_separable: answer.is_separable || !has_time || self.seen.is_empty(), ..answer }
+        // Matches for a flood's first samples are soon chosen again, and a diversion is not taken back.
+        self.answer(selectors, scope, has_time && (is_overdue || !kept.is_empty()))
     }
 
     /// Renews what has been seen: all that passes, and each selector's traffic unless that has mostly left the export.
@@ -284,17 +296,16 @@ impl Follower {
             parts
         };
         let packets = |part: &[Portion]| part.iter().map(|it| it.amounts[0]).sum::<f32>();
-        let mut seen = Vec::new();
-        for (nth, (old, new)) in parts(&self.seen).into_iter().zip(parts(traffic)).enumerate() {
-            let is_passing = nth == selectors.len();
-            let is_renewed =
-                is_passing || (packets(&new) >= 0.6 * packets(&old) && 2 * new.len() >= old.len());
+        let (mut seen, mut renewed) = (Vec::new(), parts(traffic));
+        let mut passing = renewed.pop().unwrap_or_default();
+        for (old, new) in parts(&self.seen).into_iter().zip(renewed) {
+            let is_renewed = packets(&new) >= 0.6 * packets(&old) && 2 * new.len() >= old.len();
             let mut part = if is_renewed { new } else { old };
-            let most =
-                if is_passing { (MOST_CELLS - seen.len()).max(KEPT[1]) } else { KEPT[0] / selectors.len() };
-            thin(&mut part, most, |it| it);
+            thin(&mut part, (MOST_CELLS - passing.len().min(PASSING)) / selectors.len(), |it| it);
             seen.append(&mut part);
         }
+        thin(&mut passing, MOST_CELLS - seen.len(), |it| it);
+        seen.append(&mut passing);
         seen.shrink_to_fit();
         self.seen = seen;
     }

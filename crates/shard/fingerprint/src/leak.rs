@@ -12,6 +12,8 @@ const BINS_PER_SECOND: usize = 20;
 /// The lengths of the spans that are tested, in bins.
 const LENGTHS: [usize; 10] = [4, 6, 8, 11, 15, 20, 28, 36, 48, 60];
 const BINS: usize = 60 + BINS_PER_SECOND;
+/// A few samples may understate the usual traffic. So an urgent leak must be plainly over this part of the limit too.
+const DOUBTED_USUAL: f32 = 0.55;
 /// New samples are looked at in so many different seconds at most.
 const SECONDS: usize = 4;
 
@@ -81,8 +83,9 @@ fn ending_in(second: f32, passed: &[Timed], allowance: &Allowance) -> Option<Lea
             continue;
         }
         let evidence = surprise(samples, rate, expected);
-        let is_lasting = seconds >= 1.0 && rate > room && evidence >= urgent.1 / 2.0;
-        let is_urgent = (rate > urgent.0 && evidence >= urgent.1) || is_lasting;
+        let plain = surprise(samples, rate, expected.max(DOUBTED_USUAL * room));
+        let is_lasting = seconds >= 1.0 && rate > room && plain >= 0.75 * urgent.1;
+        let is_urgent = (rate > urgent.0 && plain >= urgent.1) || is_lasting;
         let ago = [end + length, end].map(|bin| second + bin as f32 / BINS_PER_SECOND as f32);
         let leak =
             (is_urgent || (rate > hint && evidence >= RISEN)).then_some(Leak { is_urgent, evidence, ago });

@@ -19,6 +19,8 @@ pub(crate) const MOST_ENTRIES: u32 = 64;
 const LEFT_OF_RISE: f32 = 0.05;
 /// Where the usual traffic is not known, this much of what is left may be it.
 pub(crate) const UNKNOWN_USUAL: f32 = 0.7;
+/// From this rise on, even a sliver of the ports carries much.
+const LARGE: f32 = 20.0;
 /// A lost SYN is a lost connection, and so counts as this many packets.
 const OPENING: f32 = 10.0;
 /// What setting up a search costs for each portion and base, in tried matches.
@@ -51,6 +53,11 @@ pub(crate) struct Search {
     pub(crate) work: usize,
 }
 
+/// The share of the usual traffic that it is worth dropping to stop such a share of a flood.
+pub(crate) fn cost_of_leak(leak: f32) -> f32 {
+    1.5 * (leak - 0.04).max(0.0)
+}
+
 /// The usual traffic in some classes, and the packets of all of it.
 pub(crate) type Usual<'a> = Option<(&'a [Portion], f32)>;
 
@@ -73,7 +80,7 @@ impl Search {
             measure.sum(all) / all.iter().filter(|it| measure.load(it) > 0.0).count().max(1) as f32
         };
         Self {
-            bases: bases.iter().map(|base| Base::new(*base, &cells, &usual_cells)).collect(),
+            bases: bases.iter().map(|base| Base::new(*base, &cells, &usual_cells, rise >= LARGE)).collect(),
             now: cells,
             usual: usual_cells,
             is_usual_known: usual.is_some(),
@@ -200,9 +207,21 @@ impl Search {
 
     /// The more that dropping it would cost the service, the plainer its rise must be.
     fn has_risen(&self, now: Bits, usual: Bits) -> bool {
-        let at_most = self.usual.loads.sum(usual) + self.means[1] * (1.0 + (usual.count() as f32).sqrt());
         let needed = (RISEN + 30.0 * self.harms.sum(usual)).min(PLAIN);
-        surprise(now.count() as f32, self.now.loads.sum(now), at_most) >= needed
+        surprise(now.count() as f32, self.now.loads.sum(now), self.usual_at_most(usual)) >= needed
+    }
+
+    fn usual_at_most(&self, usual: Bits) -> f32 {
+        self.usual.loads.sum(usual) + self.means[1] * (1.0 + (usual.count() as f32).sqrt())
+    }
+
+    /// The load that some matches leave in these classes. In a short span the service alone can seem to be over the limit, so
+    /// what has not risen counts as it usually is.
+    fn likely_left(&self, matches: &[Selector]) -> f32 {
+        let [now, usual] = self.left_by(matches);
+        let (load, at_most) = (self.now.loads.sum(now), self.usual_at_most(usual));
+        let is_usual = self.is_usual_known && surprise(now.count() as f32, load, at_most) < RISEN + 1.0;
+        if is_usual { load.min(at_most) } else { load }
     }
 
     fn left_by(&self, matches: &[Selector]) -> [Bits; 2] {
@@ -237,11 +256,22 @@ impl Search {
         let (load, is_fine) = (self.now.loads.sum(left), matches.iter().any(|it| !self.is_base(it)));
         let doubt =
             2.0 * load / (left.count().max(1) as f32).sqrt() + 3.0 * self.means[0] * f32::from(is_fine);
-        self.outside + load + if need == Need::Sure { doubt } else { 0.0 }
+        self.outside + if need == Need::Sure { load + doubt } else { self.likely_left(matches) }
     }
 
     pub(crate) fn stops(&self, matches: &[Selector], need: Need) -> bool {
         self.most_left(matches, need) < 1.0
+    }
+
+    /// Whether some matches surely stop the flood that others have been stopping. Where they do not hold those, samples that were
+    /// never drawn may have been, and in a large flood each of those is more than the limit.
+    pub(crate) fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
+        let given_up = old.iter().copied().filter(|old| !new.iter().any(|it| it.holds(*old))).collect_vec();
+        let hit = self.now.all.without(self.now.left_by(&given_up));
+        let (left, sample) = (self.now.left_by(new), self.now.loads.sum(hit) / hit.count().max(1) as f32);
+        let lost = (hit & left).count() as f32;
+        let doubt = sample * ((3 + new.len()) as f32 + 2.0 * lost.sqrt());
+        given_up.is_empty() || self.outside + self.now.loads.sum(left) + doubt < 1.0
     }
 
     fn is_base(&self, selector: &Selector) -> bool {
@@ -259,15 +289,25 @@ impl Search {
         (load - expected) / self.scale
     }
 
+    /// The standard error of that.
+    pub(crate) fn leak_error(&self, matches: &[Selector]) -> f32 {
+        let left = self.now.left_by(matches);
+        self.now.loads.sum(left) / (left.count().max(1) as f32).sqrt() / self.scale
+    }
+
+    /// The part of that error which the usual traffic alone gives.
+    pub(crate) fn usual_error(&self, matches: &[Selector]) -> f32 {
+        let [now, usual] = self.left_by(matches);
+        let sample = self.now.loads.sum(now) / now.count().max(1) as f32;
+        (self.usual.loads.sum(usual) * (sample + self.means[1])).sqrt() / self.scale
+    }
+
     /// The harm, the leak, the risk that what is left is over the limit, and a little for each route.
     fn regret(&self, matches: &[Selector]) -> f32 {
         let left = self.now.left_by(matches);
         let load = self.now.loads.sum(left);
         let error = if load > 0.0 { load / left.count() as f32 } else { self.means[0] }.sqrt().max(1e-3);
-        let risk = (1.0 + (self.outside + load - 1.0) / error).max(0.0).powi(2);
-        self.harm(matches)
-            + 1.5 * (self.leak(matches) - 0.04).max(0.0)
-            + 0.1 * risk
-            + 0.001 * matches.len() as f32
+        let risk = (1.0 + (self.outside + self.likely_left(matches) - 1.0) / error).max(0.0).powi(2);
+        self.harm(matches) + cost_of_leak(self.leak(matches)) + 0.1 * risk + 0.001 * matches.len() as f32
     }
 }

@@ -53,11 +53,11 @@ pub(crate) fn entries(selector: &Selector) -> u32 {
 }
 
 impl Base {
-    pub(crate) fn new(selector: Selector, now: &Cells, usual: &Cells) -> Self {
+    pub(crate) fn new(selector: Selector, now: &Cells, usual: &Cells, is_large: bool) -> Self {
         let (breadth, entries) = (if selector.fragment { FRAGMENTS } else { 1.0 }, entries(&selector));
         let whole =
             Term { selector, now: now.hit_by(&selector), usual: usual.hit_by(&selector), breadth, entries };
-        let maker = Maker { whole, now, usual };
+        let maker = Maker { whole, now, usual, is_large };
         let is_open = |field: &Field| match field {
             Field::SrcPort => selector.src_port.is_none(),
             Field::Fragment => !selector.fragment,
@@ -72,6 +72,7 @@ struct Maker<'a> {
     whole: Term,
     now: &'a Cells,
     usual: &'a Cells,
+    is_large: bool,
 }
 
 impl Maker<'_> {
@@ -172,8 +173,9 @@ impl Maker<'_> {
         let counts = used.iter().copied().dedup_with_count();
         let busy =
             counts.filter(|(count, _)| 10 * *count as u32 > self.usual.all.count()).map(|(_, port)| port);
-        let blocks =
-            busy.chain(used.last().copied()).flat_map(|port| [port / 1024 * 1024, port / 1024 * 1024 + 1024]);
+        let sizes = if self.is_large { &[1024, 64, 1][..] } else { &[1024] };
+        let blocks = busy.cartesian_product(sizes).chain(used.last().map(|port| (*port, &1024)));
+        let blocks = blocks.flat_map(|(port, size)| [port / size * size, port / size * size + size]);
         blocks.chain(PORTS).sorted_unstable().dedup().collect()
     }
 }

@@ -104,17 +104,22 @@ impl Fitting {
     /// Takes an answer as the next generation, unless it is this one.
     fn advance(&mut self, answer: Answer, scope: Scope<'_>, now: Time) {
         self.added = self.added | answer.classes.without(scope.classes);
-        let (Fingerprint { generation, selectors, .. }, scope) =
+        let (Fingerprint { generation, selectors, is_separable, .. }, scope) =
             (&*self.fingerprint, Scope { classes: answer.classes, ..scope });
-        if *generation == 0 || answer.selectors != *selectors {
+        let is_same = answer.selectors.len() == selectors.len()
+            && selectors.iter().all(|it| answer.selectors.contains(it));
+        let is_new = *generation == 0 || !is_same || (*is_separable && !answer.is_separable);
+        if is_new {
             let mut next = answer.into_fingerprint(generation.saturating_add(1));
             if next.selectors.len() > Fingerprint::MOST_SELECTORS {
                 next.selectors = scope.classes.protocols().map(Selector::whole).collect();
             }
             (self.fingerprint, self.repeat) = (next.into(), Some((now.plus_ms(REPEAT.0), 0)));
         }
+        if let Some(follower) = self.follower.as_mut().filter(|_| is_new || self.classes != scope.classes) {
+            follower.handle_change(scope, &self.fingerprint.selectors, now);
+        }
         self.classes = scope.classes;
-        self.follower.iter_mut().for_each(|it| it.handle_change(scope, &self.fingerprint.selectors, now));
     }
 }
 
@@ -377,7 +382,7 @@ impl Detector {
         } else if is_due {
             let (view, has_time) = (self.own_specimens(target), self.reviews.has_time());
             let (recent, follower) =
-                (view.iter().flat_map(|it| it.recent()).collect_vec(), fitting.follower.as_mut()?);
+                (view.iter().flat_map(|it| it.timed()).collect_vec(), fitting.follower.as_mut()?);
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(view.and_then(|it| it.before(fitting.first.0.start)), scope);
             }

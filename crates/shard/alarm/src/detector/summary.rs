@@ -25,6 +25,9 @@ const MARGIN: Slice = 2 * SECOND;
 const SHORTEST_PAST: Slice = 3 * SECOND / 4;
 /// The collectors whose past is known must carry this part of a flood.
 const LEAST_KNOWN: f32 = 0.25;
+/// A short span with so many specimens may lose this part of its packets at its start.
+const MANY: usize = 64;
+const LEAD: f32 = 0.05;
 /// Specimens count as new for this long after the newest has arrived.
 const NEW: Slice = SECOND / 2;
 
@@ -137,17 +140,31 @@ pub(super) struct View<'a> {
 }
 
 impl View<'_> {
-    /// Those that have arrived in the last few seconds, or whose flows may be going on.
-    pub(super) fn recent(&self) -> Vec<Timed> {
+    /// All of them, with their times.
+    pub(super) fn timed(&self) -> Vec<Timed> {
         let new_from = self.specimens.iter().map(|it| it.arrived - NEW).max().unwrap_or(self.present);
-        let is_recent = |it: &&&Specimen| new_from - it.arrived <= (3 * SECOND).max(it.length.into());
-        self.specimens.iter().filter(is_recent).map(|it| it.timed(self.present, new_from)).collect()
+        self.specimens.iter().map(|it| it.timed(self.present, new_from)).collect()
     }
 
-    /// The traffic that passed in a span, in amounts a second.
+    /// The traffic that passed in a span, in amounts a second. A large flood is proved before it has filled the shortest span, so
+    /// this starts where nearly all of the packets are still to come.
     pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
-        let ago = [span.start, span.end]
-            .map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
+        let inside = self
+            .specimens
+            .iter()
+            .map(|it| (it.arrived - Slice::from(it.lag), it))
+            .filter(|(last, it)| *last >= span.start && last - Slice::from(it.length) < span.end);
+        let firsts = inside.map(|(last, it)| (last - Slice::from(it.length), it.portion.amounts[0]));
+        let firsts = firsts.sorted_unstable_by_key(|(first, _)| *first).collect_vec();
+        let mut lead = LEAD * firsts.iter().map(|(_, packets)| packets).sum::<f32>();
+        let is_large = span.end - span.start <= SECOND / 2 && firsts.len() >= MANY;
+        let start = firsts.into_iter().find(|(_, packets)| {
+            lead -= packets;
+            lead < 0.0
+        });
+        let start = start.filter(|_| is_large).map_or(span.start, |(first, _)| first.max(span.start));
+        let ago =
+            [start, span.end].map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
         self.specimens.iter().filter_map(|it| it.timed(self.present, 0).rate_in(ago)).collect()
     }
 
