@@ -209,7 +209,9 @@ impl<'a> Choice<'a> {
         // A leak that a later look would mend is worth only a large saving.
         let leaks_no_more = search.leak(&new)
             <= search.leak(old).max(0.02 + saved.min(0.1) * (0.3 + 10.0 * search.usual_error(&new)));
-        (is_better && leaks_no_more && self.may_replace(old, &new)).then_some(new)
+        // On few samples, gaps that are only chance make a flood that imitates the service look partly separable.
+        let is_plain = search.harm(&new) <= harm / 2.0 || self.now.len() >= MOST_CELLS * 3 / 4;
+        (is_better && is_plain && leaks_no_more && self.may_replace(old, &new)).then_some(new)
     }
 
     /// Gives a match to each of the flood's classes that has none, however small a part of it that is. `None` if they then do
