@@ -50,6 +50,7 @@ the sketch. The files follow the data's path.
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
 - [A restore is declared](restore.md)
+- [Following the manual through restores, new keys and upgrades](following-the-manual.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone
 - [One account of each attack, and doubt without estimates](account.md)
 - [When the rule budget is short](rule-budget.md)
