@@ -60,6 +60,8 @@ replay! {
     known_issue_three_quarters_is_not_blocked_24006092: check_three_quarters(24_006_092) => "blocked at";
     a_step_back_inside_a_backlog_that_comes_in_no_order_blocks_nobody: check_three_quarters(25_013_312);
     the_end_of_a_slow_drain_is_in_no_complete_window_26003582: check_disturbed_windows(26_003_582);
+    known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295) => "blocked at";
+    known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248) => "blocked at";
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23006001: check_three_quarters(23_006_001);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23009829: check_three_quarters(23_009_829);

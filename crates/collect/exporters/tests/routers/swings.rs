@@ -205,10 +205,7 @@ fn swings_leave_no_backlog_in_a_complete_window() {
         let rig = agent.play(|_| VICTIM);
         let late = rig.counted.iter().find(|it| {
             let window = it.end.div_euclid(1_000);
-            rig.truth[it.number]
-                < window * 1_000
-                    - (agent.timer + 300)
-                        .max(rig.precisions.get(&window).copied().unwrap_or(0).min(agent.timer + 550))
+            rig.truth[it.number] < window * 1_000 - (agent.timer + 300)
                 && rig
                     .verdicts
                     .get(&window)
