@@ -62,7 +62,29 @@ slow turns are not in these runs.
 No steady router had 0.9 times blocked, or a flood detected after over a second. The missed sFlow bursts are all at a worth of
 145 or 150. Four began within an agent's first 70 ms, and two just after a step of over 90 ms that met a pause in other traffic.
 
-WORLDS
+After the second pass, on seeds from 27,000,000 that no fix had seen. The other column is from before it, on seeds from 23,000,000.
+Most checks were stopped at 16,000. The goal of no failure was missed.
+
+| mixes | before, of 20,000 | after |
+| --- | --- | --- |
+| 0.75 times is blocked in a disturbance | 8 | 3 of 20,000 |
+| 0.9 times is blocked behind a steady router | not run | 0 of 16,000 |
+| twice the limit for two seconds is missed | 7 | 2 of 16,000 |
+| a burst of 1.5 times is missed | 11 | 11 of 16,000 |
+| a lasting flood is late | 19, two never blocked | 11 of 16,000, all blocked |
+| a complete window is wrong | 77 | 31 of 16,000 |
+| 0.75 times is blocked behind a cache that steps | 4 of 2,000, earlier | 4 of 6,400 |
+
+The three lasting floods that were latest among the first 14,000, by 5 to 14 s, were on time before. Each has an sFlow agent that stalls and whose clock steps ahead, so
+they are likely the price of doubting an unpaid silence for longer. Closing a gap among the stamps ended known seeds, and shows no gain on new ones.
+
+| 16,000 worlds | a false block | a promised flood missed | a wrong complete window |
+| --- | --- | --- | --- |
+| flow records | 5 | 47 | 19 |
+| sFlow, starved (about 910 runs) | 49 | 0 | 85 |
+| other sFlow | 1 | 12 | 21 |
+
+Each of those runs had a fault.
 
 ## Records that give no true length
 

@@ -67,13 +67,8 @@ fn every_promise_holds_under_the_seeds_that_once_failed() {
 /// faults, so the expected failures are tests of their own, which `journal/simulator.md` names.
 #[test]
 fn the_seeds_that_show_known_issues_break_no_other_promise() {
-    let issues = BTreeMap::from([
-        (33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled")),
-        (33_021_048, ("an undisturbed window is complete", "true time is uncertain")),
-        (33_021_235, ("an undisturbed window is complete", "true time is uncertain")),
-        (44_000_338, ("an undisturbed window is complete", "true time is uncertain")),
-        (1_005_002_138, ("an undisturbed window is complete", "true time is uncertain")),
-    ]);
+    let issues =
+        BTreeMap::from([(33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled"))]);
     let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
     for (seed, violations) in &batch.failures {
         let (check, detail) = issues[seed];
