@@ -368,6 +368,16 @@ impl Receivers {
             && self.rivals(feed).any(|(_, it, _)| !it.stands_by)
     }
 
+    /// Whether a feed that is still heard, and comes before it by its collector's name, is known to have its records.
+    pub(super) fn has_proved_copy_before(&self, feed: Feed) -> bool {
+        let own = &self.all[&feed];
+        self.rivals(feed).any(|(other, it, likeness)| {
+            likeness == Likeness::Copies
+                && own.heard_at - it.heard_at < OUTLASTED
+                && (&it.rank.1, other.source()) < (&own.rank.1, feed.source())
+        })
+    }
+
     pub(super) fn is_spare_and_fuller(&self, feed: Feed) -> bool {
         self.all
             .get(&feed)

@@ -80,10 +80,12 @@ impl Arbiter {
 
     /// Whether a feed's collector should leave it out of its totals.
     pub(super) fn is_spare(&self, feed: Feed) -> bool {
-        match self.spares.is_behind && self.has_totalled_rival(feed) {
-            true if self.spares.feeds.get(&feed).is_some_and(|own| own.last.0) => true,
-            _ => self.receivers.stands_by(feed) && (!self.spares.is_behind || self.has_totalled_rival(feed)),
+        if !self.spares.is_behind {
+            return self.receivers.stands_by(feed);
         }
+        // Its parcels may not come at all, so what the clues have proved must do.
+        let was_spare = self.spares.feeds.get(&feed).is_some_and(|own| own.last.0);
+        self.has_totalled_rival(feed) && (was_spare || self.receivers.has_proved_copy_before(feed))
     }
 
     /// Whether a copy of a feed is in the totals of a collector that has just been heard.
@@ -171,6 +173,15 @@ mod tests {
             [2000, 2500, 3000, 4000].map(|ms| alarm(&mut arbiter, 0, ms, false)),
             [false, false, true, true]
         );
+    }
+
+    #[test]
+    fn a_replica_that_is_behind_keeps_a_spare_for_as_long_as_the_other_copy_is_heard() {
+        let (mut arbiter, feeds) = (settled(), [0, 1].map(|id| Feed::new(1, id)));
+        arbiter.spares.is_behind = true;
+        assert_eq!(feeds.map(|feed| arbiter.is_spare(feed)), [false, true]);
+        alarm(&mut arbiter, 1, 3000, true);
+        assert_eq!(feeds.map(|feed| arbiter.is_spare(feed)), [false, false]);
     }
 
     #[test]

@@ -14,9 +14,9 @@ use super::{Detector, WORK_PER_POLL};
 use crate::{TARGETS, spread};
 
 /// A batch has this many hosts at most.
-const BATCH: usize = 384;
+const BATCH: usize = 768;
 /// A wider target takes the place of this many.
-const WIDE: usize = 8;
+const WIDE: usize = 4;
 
 /// One target while it is judged, and what is to be done afterwards.
 pub(super) struct Hearing {
@@ -42,6 +42,10 @@ impl Hearing {
     }
 }
 
+fn weight(target: IpNet) -> usize {
+    if target.prefix_len() == target.max_prefix_len() { 1 } else { WIDE }
+}
+
 impl Detector {
     /// Judges what is due, up to one poll's work.
     pub(super) fn judge_due(&mut self) -> Vec<Crossing> {
@@ -54,7 +58,7 @@ impl Detector {
             batch.sort_by_key(|target| Reverse(target.prefix_len()));
             for alike in batch.chunk_by(|one, next| one.prefix_len() == next.prefix_len()) {
                 let mut hearings = alike.iter().filter_map(|target| self.open(*target)).collect_vec();
-                spread(&mut hearings, TARGETS, |hearing| self.judge(hearing));
+                spread(&mut hearings, TARGETS / weight(alike[0]), |hearing| self.judge(hearing));
                 work += hearings.into_iter().map(|hearing| self.close(hearing, &mut found)).sum::<usize>();
             }
         }
@@ -66,7 +70,7 @@ impl Detector {
         while size < BATCH
             && let Some(target) = self.agenda.pop(&mut self.tree, self.now).or_else(|| self.next_repeat())
         {
-            size += if target.prefix_len() == target.max_prefix_len() { 1 } else { WIDE };
+            size += weight(target);
             batch.push(target);
         }
         batch
