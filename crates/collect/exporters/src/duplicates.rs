@@ -96,8 +96,8 @@ fn hash_less_number(format: Format, payload: &[u8]) -> u64 {
 /// The last datagrams from one socket.
 #[derive(Default)]
 struct Recent {
-    /// Each one's hash less its number, and whether that has come again.
-    hashes: VecDeque<(u64, bool)>,
+    /// Each one's hash less its number, that number, and whether the hash has come again.
+    hashes: VecDeque<(u64, u32, bool)>,
     last_number: u32,
 }
 
@@ -122,21 +122,22 @@ struct Generation {
 }
 
 impl Generation {
-    /// Whether a datagram is a recent one under a number that is more than a `turn` from the last. A router that sends the
-    /// same bytes over and over may reorder them, so only the first repeat can be a copy.
+    /// Whether a datagram is a recent one under a number that is more than a `turn` from the last, and from that
+    /// one's own, since other datagrams may have overtaken it. A router that sends the same bytes over and over may reorder
+    /// them, so only the first repeat can be a copy.
     fn is_renumbered(&mut self, socket: (u64, u16), rest: u64, number: u32, turn: u32) -> bool {
         if self.recent.len() >= LOGS && !self.recent.contains_key(&socket) {
             return false;
         }
         let recent = self.recent.entry(socket).or_default();
-        if let Some((_, has_repeated)) = recent.hashes.iter_mut().find(|(hash, _)| *hash == rest) {
-            let is_out_of_turn = number.wrapping_sub(recent.last_number).cast_signed().unsigned_abs() > turn;
-            if !std::mem::replace(has_repeated, true) && is_out_of_turn {
+        if let Some((_, own, has_repeated)) = recent.hashes.iter_mut().find(|(hash, ..)| *hash == rest) {
+            let is_far = |other: u32| number.wrapping_sub(other).cast_signed().unsigned_abs() > turn;
+            if !std::mem::replace(has_repeated, true) && is_far(recent.last_number) && is_far(*own) {
                 return true;
             }
         } else {
             recent.hashes.truncate(RECENT - 1);
-            recent.hashes.push_front((rest, false));
+            recent.hashes.push_front((rest, number, false));
         }
         recent.last_number = number;
         false
@@ -190,6 +191,17 @@ mod tests {
 
     fn port(port: u16) -> SocketAddr {
         SocketAddr::from(([192, 0, 2, 1], port))
+    }
+
+    #[test]
+    fn two_datagrams_in_a_row_that_differ_only_in_number_are_no_copies_though_another_overtakes_the_second() {
+        let mut duplicates = Duplicates::new();
+        let datagrams = [(100, 1, false), (112, 2, false), (101, 1, false), (113, 3, false), (150, 3, true)];
+        for (sequence, body, is_copy) in datagrams {
+            let payload = ipfix(0, sequence, body);
+            let seen = duplicates.check(&Header::read(port(1), &payload).unwrap(), &payload, 0);
+            assert_eq!(seen != Seen::Never, is_copy, "{sequence}");
+        }
     }
 
     #[test]
