@@ -86,6 +86,10 @@ they are likely the price of doubting an unpaid silence for longer. Closing a ga
 
 Each of those runs had a fault.
 
+A script on real processes lost a record now and then, only on a busy machine. Its sender caught up, so two datagrams differed only in
+their numbers, and a third overtook the second. That passed for a renumbered copy, and was dropped. A copy's number must now be far from its
+original's too. With every two datagrams made alike, the script lost six records at each change of path before, and loses none.
+
 ## Records that give no true length
 
 | report | what 0.5.0 did | now |
