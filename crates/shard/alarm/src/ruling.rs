@@ -14,7 +14,7 @@ pub(crate) struct Ruling {
     pub(crate) whole: ClassSet,
     /// Those that it answers floods in, and any others of which it hits some.
     pub(crate) touched: ClassSet,
-    selectors: Box<[Selector]>,
+    pub(crate) selectors: Box<[Selector]>,
 }
 
 impl Ruling {

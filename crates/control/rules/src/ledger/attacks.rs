@@ -170,10 +170,22 @@ impl Ledger {
         self.attacks.dropped_alerts.contains(&alert.target())
     }
 
-    /// Whether a flood has a class beyond those of its alert, which is taken to be dropped.
+    /// Whether a flood has a class beyond those of its alert, which is taken to be dropped, or now shows otherwise whether a
+    /// wider rule's finer matches stop it.
     pub(crate) fn outgrows_answer(&self, flood: &Crossing) -> bool {
-        let alert = self.alert(flood.target).filter(|alert| self.is_dropped(alert));
-        alert.is_some_and(|alert| !flood.classes.without(alert.filter.classes).is_empty())
+        self.alert(flood.target).is_some_and(|alert| {
+            (self.is_dropped(alert) && !flood.classes.without(alert.filter.classes).is_empty())
+                || self.changes_answer(alert, flood)
+        })
+    }
+
+    /// A flood over a built-in limit has a fingerprint only while a wider rule's matches stop it, and it is theirs.
+    pub(super) fn changes_answer(&self, alert: &Rule, flood: &Crossing) -> bool {
+        flood.built_in && alert.filter.fingerprint != flood.fingerprint && {
+            let mut renewed = alert.clone();
+            renewed.filter.fingerprint = flood.fingerprint.clone();
+            self.rule_over(alert).is_some() != self.rule_over(&renewed).is_some()
+        }
     }
 
     /// Settles whose the new attacks are, and if `has_new_plan`, who is to get the others' targets. It ends each entry of

@@ -189,7 +189,13 @@ impl Ledger {
         if let Some(known) = self.alert(evidence.target) {
             let mut alert = Rule::clone(known);
             alert.filter.widen(&evidence.matching());
-            if known.origin != Origin::Alert(why) || known.filter.classes != alert.filter.classes {
+            if evidence.built_in {
+                alert.filter.fingerprint = evidence.fingerprint.clone();
+            }
+            if known.origin != Origin::Alert(why)
+                || known.filter.classes != alert.filter.classes
+                || self.changes_answer(known, evidence)
+            {
                 alert.origin = Origin::Alert(why);
                 self.put_alert(alert, EventKind::Change, at);
             }

@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwall_fingerprint::{Answer, Follower, Scope};
-use floodwall_model::{Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time};
+use floodwall_model::{
+    Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
+};
 use floodwall_wire::alarm::{Description, SLICE_MS};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -270,6 +272,9 @@ impl Detector {
                 crossing.fingerprint = self.fingerprint_for(crossing);
             }
         }
+        for crossing in found.iter_mut().filter(|it| it.built_in && it.matched.is_empty()) {
+            crossing.fingerprint = self.wider_matches_that_stop(crossing);
+        }
         let mut work = 0;
         while work < WORK_PER_POLL
             && let Some(Reverse((due, target))) =
@@ -306,6 +311,28 @@ impl Detector {
                 Some(Fingerprint { selectors, collateral: None, ..**known }.into())
             }
         }
+    }
+
+    /// The matches of the narrowest wider rule, if they leave a flood that only raises an alert under its limit. The controllers
+    /// cannot tell that from its classes.
+    fn wider_matches_that_stop(
+        &self,
+        Crossing { target, classes, limit, .. }: &Crossing,
+    ) -> Option<Arc<Fingerprint>> {
+        let mut around = wider(*target, self.plan.customers.row_around(*target)?.prefix);
+        let (ruling, _) = around.find_map(|it| self.tree.fine.get(&it))?;
+        let coarse = Selector::for_classes(classes.as_matched()).collect_vec();
+        let parts = ruling.selectors.iter().cartesian_product(&coarse).filter_map(|(it, base)| it.and(*base));
+        let (selectors, view) =
+            (parts.take(Fingerprint::MOST_SELECTORS).collect_vec(), self.own_specimens(*target)?);
+        let left = view.arriving(SECOND).map(|(_, rate)| rate).filter(|it| {
+            limit.classes.contains(it.class)
+                && !selectors.iter().any(|selector| it.shape.headers().seem_hit_by(selector))
+        });
+        let left: Volume =
+            left.map(|it| Volume { packets: it.amounts[0] as u64, bytes: it.amounts[1] as u64 }).sum();
+        (!selectors.is_empty() && limit.limit.load(left) < 1.0)
+            .then(|| Fingerprint { generation: 1, selectors, collateral: None, is_separable: true }.into())
     }
 
     /// Chooses the matches for a new proof.

@@ -370,3 +370,20 @@ fn a_storm_gets_coarse_filters_at_once_and_narrow_ones_as_time_allows() {
     ];
     assert!((1..1400).contains(&coarse[0]) && coarse[1] <= 15, "{coarse:?}");
 }
+
+#[test]
+fn a_flood_over_a_built_in_limit_says_whether_its_subnets_matches_stop_it() {
+    let mut row = row("10.1.0.0/16", [100, 1000, 20_000]);
+    row.limits.built_in = BuiltIn::ALL;
+    row.limits.built_in.remove(Level::Subnet, Unit::Packets);
+    let (mut shard, other) = (Shard::new(vec![row]), hosts("10.1.2.9/32"));
+    shard.carry(&hosts("10.1.2.0/24"), &voice(), 200.0, 0..END);
+    shard.carry(&victim(), &one_length(1200), 3000.0, ONSET..END);
+    shard.carry(&other, &voice()[..1], 200.0, ONSET + 3000..END);
+    assert_eq!(targets(&shard.play_until(END)), ["10.1.2.0/24"]);
+    let is_stopped = [victim()[0], other[0]].map(|host| {
+        let last = shard.all_crossings.iter().rfind(|(_, it)| it.built_in && it.target == host.into());
+        last.unwrap().1.fingerprint.is_some()
+    });
+    assert_eq!(is_stopped, [true, false], "{}", shard.story());
+}
