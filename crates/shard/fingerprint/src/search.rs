@@ -58,6 +58,22 @@ pub(crate) fn cost_of_leak(leak: f32) -> f32 {
     1.5 * (leak - 0.04).max(0.0)
 }
 
+/// Each term is a way out for the flood. So only a match's last one may stay though it spares no traffic that was seen.
+fn fewest(whole: Term, mut terms: Vec<&Term>) -> impl Iterator<Item = &Term> {
+    terms.sort_by(|one, other| {
+        one.selector.src.cmp(&other.selector.src).then(one.breadth.total_cmp(&other.breadth))
+    });
+    let harmed = |terms: &[&Term]| terms.iter().fold(whole.usual, |all, term| all & term.usual);
+    for place in (0..terms.len()).rev() {
+        let mut others = terms.clone();
+        others.remove(place);
+        if !others.is_empty() && harmed(&others) == harmed(&terms) {
+            terms = others;
+        }
+    }
+    terms.into_iter()
+}
+
 /// The usual traffic in some classes, and the packets of all of it.
 pub(crate) type Usual<'a> = Option<(&'a [Portion], f32)>;
 
@@ -200,8 +216,8 @@ impl Search {
                 break;
             }
         }
-        let selector =
-            taken.into_iter().flatten().try_fold(whole.selector, |all, term| all.and(term.selector));
+        let selector = fewest(whole, taken.into_iter().flatten().collect())
+            .try_fold(whole.selector, |all, term| all.and(term.selector));
         selector.map_or((f32::MIN, whole.selector), |selector| (score, selector))
     }
 

@@ -135,8 +135,12 @@ impl Maker<'_> {
                 _ => Selector { length: range, ..any },
             }
         };
-        // A flood on one port is likely to aim at a service there.
-        let breadth = if field == Field::DstPort { 0.5 } else { 0.05 };
+        // A flood on one port is likely to aim at a service there, and clients have more ports than lengths.
+        let breadth = match field {
+            Field::DstPort => 0.5,
+            Field::SrcPort => 0.03,
+            _ => 0.05,
+        };
         let exact = common(values, 0, 8)
             .map(|value| self.term(within(value, value), breadth, field, |it| it == value));
         let (mut terms, edges) = (exact.collect_vec(), self.edges(field));
