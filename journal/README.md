@@ -58,6 +58,7 @@ the sketch. The files follow the data's path.
 - [Routes that real routers take](edges-and-vendors.md)
 - [Routes that are safe in any order](safe-routes.md)
 - [Matches from the ledger to the edge](matches.md)
+- [Judging a filter by its matches](judging-matches.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)
 - [What careful blocks cost the main job](feature-cost.md)

@@ -49,6 +49,8 @@ pub(crate) struct Row {
 #[derive(Default)]
 pub(crate) struct Customers {
     pub rows: Vec<Row>,
+    /// Every row asks for whole protocols and signatures, so that any probe can stand for a flood's packets.
+    pub by_protocol: bool,
     by_prefix: HashMap<IpNet, usize>,
     lengths: BTreeSet<u8>,
 }
@@ -74,9 +76,9 @@ impl Customers {
     }
 
     pub(crate) fn csv(&self) -> String {
-        let mut text =
-            "customer,prefix,host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps,blackhole,alert_only,action\n"
-                .to_owned();
+        let (column, filter) = if self.by_protocol { (",filter", ",protocol") } else { ("", "") };
+        let limits = "host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps";
+        let mut text = format!("customer,prefix,{limits},blackhole,alert_only,action{column}\n");
         for row in &self.rows {
             // 10,000 bits a packet, as in the defaults.
             let cells = |limit: f64| format!("{0}k,{0}0M", limit.ceil());
@@ -85,7 +87,7 @@ impl Customers {
                 [row.blackhole, row.alert_only].map(|set| if set { "yes" } else { "" });
             writeln!(
                 text,
-                "{},{},{limits},{blackhole},{alert_only},{}",
+                "{},{},{limits},{blackhole},{alert_only},{}{filter}",
                 row.customer, row.prefix, row.action
             )
             .expect("strings grow");

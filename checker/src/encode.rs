@@ -13,6 +13,8 @@ const SOURCE_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
 const SOURCE_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xffff, 0, 0, 0, 0, 9);
 pub(crate) const TRUSTED_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 77);
 pub(crate) const TRUSTED_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0xffff, 0, 0, 0, 0, 0x77);
+/// An sFlow sample's size is its frame's, which is so much longer than its IP packet.
+pub(crate) const FRAMING: u16 = 18;
 const TEMPLATE_V4: u16 = 256;
 const TEMPLATE_V6: u16 = 257;
 const TEMPLATE_OPTIONS: u16 = 258;
@@ -105,7 +107,7 @@ impl Encoder {
             let (packets, bytes) = self.counters(flow);
             addresses(&mut self.out, &flow.sample);
             put!(self.out; 0u32, 1u16, 2u16, packets, bytes, self.uptime(flow.start_ms), self.uptime(flow.end_ms));
-            put!(self.out; ports(flow), 0u8, tcp_flags(flow), flow.sample.protocol, 0u8, 0u64);
+            put!(self.out; ports(&flow.sample), 0u8, tcp_flags(&flow.sample), flow.sample.protocol, 0u8, 0u64);
         }
         flows.len()
     }
@@ -180,9 +182,9 @@ impl Encoder {
                 for flow in family {
                     let (packets, bytes) = this.counters(flow);
                     addresses(&mut this.out, &flow.sample);
-                    put!(this.out; ports(flow), flow.sample.protocol, u8::from(flow.sample.egress), packets, bytes);
+                    put!(this.out; ports(&flow.sample), flow.sample.protocol, u8::from(flow.sample.egress), packets, bytes);
                     times(this, flow);
-                    this.out.extend(this.router.tcp_flags.then(|| tcp_flags(flow)));
+                    this.out.extend(this.router.tcp_flags.then(|| tcp_flags(&flow.sample)));
                 }
             });
         }
@@ -216,12 +218,12 @@ impl Encoder {
             put!(self.out; 1u32, header + 16, 1u32, u32::from(size), 4u32, header, 2u64, 1u32);
             if to.is_ipv4() {
                 let offset: u32 = if look == Look::Fragment { 185 } else { 0 };
-                put!(self.out; 0x0800u16, 0x4500u16, size - 18, offset, 64u8, protocol, 0u16);
+                put!(self.out; 0x0800u16, 0x4500u16, size - FRAMING, offset, 64u8, protocol, 0u16);
             } else {
-                put!(self.out; 0x86ddu16, 0x6000_0000u32, size - 58, protocol, 64u8);
+                put!(self.out; 0x86ddu16, 0x6000_0000u32, size - FRAMING - 40, protocol, 64u8);
             }
             addresses(&mut self.out, &flow.sample);
-            put!(self.out; ports(flow), 0u64, 0x50u8, tcp_flags(flow), 0u64);
+            put!(self.out; ports(&flow.sample), 0u64, 0x50u8, tcp_flags(&flow.sample), 0u64);
         }
         1
     }
@@ -246,16 +248,16 @@ fn addresses(out: &mut Vec<u8>, sample: &Sample) {
 }
 
 /// The source port, and then the destination's.
-pub(crate) fn ports(flow: &Flow) -> u32 {
-    let from = match flow.sample.look {
-        _ if !matches!(flow.sample.protocol, TCP | UDP) => return 0,
+pub(crate) fn ports(sample: &Sample) -> u32 {
+    let from = match sample.look {
+        _ if !matches!(sample.protocol, TCP | UDP) => return 0,
         Look::Fragment => return 0,
         Look::FromPort(port) => port,
-        _ => 40_000 + flow.sample.size,
+        _ => 40_000 + sample.size,
     };
     (u32::from(from) << 16) | 8443
 }
 
-fn tcp_flags(flow: &Flow) -> u8 {
-    if flow.sample.look == Look::Syn { 0x02 } else { 0x10 }
+pub(crate) fn tcp_flags(sample: &Sample) -> u8 {
+    if sample.look == Look::Syn { 0x02 } else { 0x10 }
 }

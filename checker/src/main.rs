@@ -6,6 +6,7 @@ mod cluster;
 mod customers;
 mod encode;
 mod fleet;
+mod matches;
 mod plan;
 mod record;
 mod routers;

@@ -8,6 +8,8 @@ use std::time::{Duration, SystemTime};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::matches::Match;
+
 /// Seconds from the start of the run, on this machine's clock, which is true time.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
@@ -201,6 +203,8 @@ pub(crate) struct Rule {
     pub id: String,
     pub target: IpNet,
     pub protocols: Vec<String>,
+    /// A build that lists none drops its protocols whole, or their signatures.
+    pub matches: Option<Vec<Match>>,
     pub except: Vec<IpNet>,
     pub detected_at: Option<f64>,
     pub installed_at: Option<f64>,

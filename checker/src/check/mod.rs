@@ -1,6 +1,7 @@
 //! Holds a run's record against the promises.
 
 mod counts;
+mod matches;
 mod periods;
 mod rules;
 #[cfg(test)]

@@ -161,6 +161,8 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
             let (withdrawing, sightings) = listed.partition(|sighting| is_withdrawing(sighting));
             views.push(View { of, is_edge: *is_edge, sightings, withdrawing });
         }
+        let seen = views.iter().flat_map(|view| view.sightings.iter().map(|sighting| (view.of, *sighting)));
+        super::matches::check(plan, block, seen, report);
         let mut judge = Judge { plan, record, block, views: &views, report };
         times.extend(judge.installed().filter(|_| block.prompt));
         judge.matches();

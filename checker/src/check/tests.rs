@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::{Auditor, Report, all};
+use crate::matches::Match;
 use crate::plan::{Plan, TICKS, UDP};
 use crate::record::{
     Answer, Breakdown, Count, Fault, Harm, Listings, NO_ANSWER, Period, Record, Row, Rule, Sighting, Status,
@@ -63,6 +64,7 @@ fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
         id: "r".into(),
         target,
         protocols,
+        matches: None,
         except: Vec::new(),
         detected_at: None,
         installed_at: None,
@@ -240,6 +242,17 @@ fn a_record_counted_twice_in_a_partial_stretch_is_caught() {
         body.total.records += 1;
     });
     assert!(broken.contains(&"nothing counts twice over a stretch of partial windows".into()));
+}
+
+#[test]
+fn matches_that_miss_the_flood_or_belie_the_protocols_are_caught() {
+    let broken = |protocol: &str, length| {
+        let only = Match { protocol: protocol.into(), length: Some(length), ..Match::default() };
+        broken_by(|_, record| record.filters[0].sightings[0].rule.matches = Some(vec![only]))
+    };
+    assert!(broken("udp", [382, 400]).is_empty());
+    assert_eq!(broken("udp", [0, 399]), ["a filter's matches leave less than the limit"]);
+    assert!(broken("tcp", [382, 400]).contains(&"protocols lists exactly the matches' protocols".into()));
 }
 
 #[test]

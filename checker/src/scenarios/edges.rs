@@ -57,6 +57,7 @@ pub(super) fn nftables(setting: &Setting) -> Result<Report> {
         ("100.64.0.7", "2001:db9::7", "100.64.1.7", "100.64.2.0/24", "100.64.0.9");
     let mut plan = Plan::usual(setting.seed, 112.0);
     plan.settings.push(NFTABLES);
+    plan.customers.by_protocol = true;
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan.customers.add("inside", net("100.64.2.128/28"), None);

@@ -11,8 +11,8 @@ use super::edges::{EDGE, NFTABLES, PATIENCE, tcp_reaches};
 use crate::check::Report;
 use crate::cluster::ip;
 use crate::customers::{HOST_LIMIT, SUBNET_LIMIT, net};
-use crate::encode::{TRUSTED_V4, TRUSTED_V6};
-use crate::plan::{Look, PROTOCOLS, Plan, TCP, UDP, protocol_name};
+use crate::encode::{TRUSTED_V4, TRUSTED_V6, source};
+use crate::plan::{Look, PROTOCOLS, Plan, Sample, TCP, UDP, protocol_name};
 use crate::run::{Run, Setting};
 
 const REFLECTORS: [(&str, u16); 8] = [
@@ -29,6 +29,7 @@ const REFLECTORS: [(&str, u16); 8] = [
 fn plan(setting: &Setting, seconds: f64) -> Plan {
     let mut plan = Plan::usual(setting.seed, seconds);
     plan.settings.push(NFTABLES);
+    plan.customers.by_protocol = true;
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan
@@ -132,6 +133,53 @@ pub(super) fn signatures(setting: &Setting) -> Result<Report> {
         expect_signatures(run.at(time), turning, wanted);
     }
     expect_udp(&mut run, loopback(turning, 0), turning, 100, false)?;
+    run.finish()
+}
+
+/// Whether a real datagram of this IP length gets through, with the source and the ports that the routers report for it.
+fn length_passes(to: IpNet, length: u16) -> Result<bool> {
+    let receiver = UdpSocket::bind((if to.addr().is_ipv4() { "0.0.0.0" } else { "::" }, 8443))?;
+    receiver.set_read_timeout(Some(PATIENCE))?;
+    let payload = vec![0; usize::from(length) - if to.addr().is_ipv4() { 28 } else { 48 }];
+    UdpSocket::bind((source(&Sample::plain(to.addr())), 40_000 + length))?
+        .send_to(&payload, (to.addr(), 8443))?;
+    Ok(receiver.recv(&mut [0; 8]).is_ok())
+}
+
+/// A flood on a service's own port is dropped by the kernel and the service is not, from each format, and after the flood changes.
+pub(super) fn services(setting: &Setting) -> Result<Report> {
+    let mut plan = plan(setting, 28.0);
+    plan.customers.by_protocol = false;
+    let targets = ["100.64.0.7", "100.64.1.7", "100.64.2.7", "100.64.3.7", "2001:db9::7"].map(net);
+    for (turn, target) in targets.into_iter().enumerate() {
+        let from = plan.phase(14.0);
+        for (sizes, load, during) in
+            [(100..300, 0.4, 0.0..28.0), (800..900, 2.05, from..21.0), (1200..1300, 2.05, 21.0..28.0)]
+        {
+            let stream = plan.traffic(target, UDP, HOST_LIMIT * load, during);
+            let sized =
+                |turn: u16| Sample { size: sizes.start + turn * 37 % sizes.len() as u16, ..stream.table[0] };
+            (stream.table, stream.routers) = ((0..200).map(sized).collect(), vec![turn % 4]);
+        }
+        plan.block(target, from..28.0).prompt = true;
+    }
+    let mut run = start(setting, plan)?;
+    for target in [targets[0], targets[4]] {
+        ip(&format!("address add {} dev lo nodad", source(&Sample::plain(target.addr()))))?;
+    }
+    for (time, length, passes) in
+        [(18.0, 200, true), (18.0, 850, false), (24.0, 200, true), (24.0, 1250, false)]
+    {
+        for target in targets {
+            let filter = run.at(time).filter(EDGE, target);
+            let evidence = format!("{length} bytes to {target} under {}", filter["matches"]);
+            run.expect(
+                length_passes(target, length)? == passes,
+                "a filter drops the flood and spares the service",
+                evidence,
+            );
+        }
+    }
     run.finish()
 }
 

@@ -126,6 +126,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("growth", commands::growth),
     ("route-budget", edges::route_budget),
     ("policy", lifecycle::policy),
+    ("services", matching::services),
     ("signatures", matching::signatures),
     ("class-limits", policy::class_limits),
     ("alerts", policy::alerts),

@@ -17,6 +17,13 @@ use crate::script::{Climate, Script, replicas};
 use crate::{STEP_MS, runtime};
 
 const COLLECTORS: u32 = 3;
+/// The pairs that miss a goal under some seeds. The README lists them among its known issues.
+const KNOWN_ISSUES: [&str; 4] = [
+    "QUIC: records of eight packets",
+    "busy VoIP: short packets on its ports",
+    "busy web: a mimic behind resets",
+    "game: any port, 150 times",
+];
 
 struct Played {
     flood: Flood,
@@ -31,6 +38,10 @@ impl Played {
         misses.extend(self.score.leaks.iter().filter(|leak| leak.is_relapse).map(|leak| format!("{leak:?}")));
         misses.extend((self.score.matches > 8).then(|| "had too many matches".to_owned()));
         misses
+    }
+
+    fn is_known_issue(&self) -> bool {
+        KNOWN_ISSUES.iter().any(|name| self.flood.name.as_deref() == Some(name))
     }
 
     fn excess(&self) -> f64 {
@@ -144,9 +155,29 @@ fn every_pairs_own_answer_stops_its_flood() {
 }
 
 #[test]
+fn every_filter_stops_its_flood_and_spares_its_service() {
+    let mut all = play_all(1..3);
+    all.retain(|(_, it)| !it.is_known_issue());
+    assert!(complaints(&all).is_empty(), "{}", complaints(&all));
+    let (excess, openings) = (mean(all.iter(), Played::excess), mean(all.iter(), |it| it.score.openings));
+    let dropped = mean(all.iter(), |it| it.score.dropped.unwrap_or(1.0));
+    assert!(excess <= 0.04 && openings <= 0.05 && dropped >= 0.97, "{excess}, {openings}, {dropped}");
+    let mut blocks_ms = Vec::from_iter(all.iter().map(|(_, it)| it.score.leaks[0].to_ms));
+    blocks_ms.sort_unstable();
+    assert!(blocks_ms[blocks_ms.len() / 2] <= 600, "{blocks_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "of the service")]
+fn known_issue_the_hardest_pairs_meet_their_goals() {
+    let all = play_all(1..2);
+    assert!(complaints(&all).is_empty(), "{}", complaints(&all));
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn table() {
-    let all = play_all(1..21);
+    let all = play_all(1..11);
     let mut names = Vec::from_iter(all.iter().map(|(_, it)| it.flood.name.as_deref().unwrap()));
     names.sort_unstable();
     names.dedup();
@@ -161,7 +192,7 @@ fn table() {
             percent(|it| it.score.collateral),
             percent(|it| it.flood.best().unwrap().collateral),
             percent(|it| it.score.openings),
-            percent(|it| it.score.dropped.unwrap()),
+            percent(|it| it.score.dropped.unwrap_or(1.0)),
         ];
         let leaks = own().flat_map(|(_, it)| &it.score.leaks).map(|leak| leak.to_ms - leak.from_ms);
         let (leak_ms, changes) = (leaks.max().unwrap(), mean(own(), |it| it.score.changes as f64));

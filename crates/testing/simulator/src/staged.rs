@@ -116,6 +116,13 @@ fn a_flood_of_five_protocols_that_every_collector_hears_is_stopped() {
     assert_holds(33_023_514, &[]);
 }
 
+/// A flood begins in second 35. A third of it imitates the service, and with that service is just over the limit.
+#[test]
+#[should_panic(expected = "10.0.2.129/32 was due")]
+fn known_issue_a_flood_that_partly_imitates_its_service_is_stopped_in_time() {
+    assert_holds(5_000_000_039, &[]);
+}
+
 /// Every controller is down for 40 s. Two return, one of them on an old disk, and floods begin in seconds 98 and 105.
 fn assert_blocks_after_an_outage(enforcers_disk: Disk) {
     let faults = [

@@ -80,6 +80,11 @@ fn flood(
     let mut mixes = mixes.collect::<Result<Vec<_>, _>>()?;
     mixes.extend(mixes.is_empty().then(|| service.clone()));
     let is_mix = spec.vector_use == VectorUse::Together;
+    // A router reports all that it has of such a flood in one record, so that is one flow.
+    for (mix, turn) in mixes.iter_mut().zip(0..).filter(|_| spec.flow_seconds > 0) {
+        let weights = carriers.iter().map(|router| f64::from(routers[*router as usize].sampling));
+        *mix = mix.in_flows(target.addr(), weights, dice.fork(8).fork(turn)).into();
+    }
     let pps_at_limit = |mix: &Mix| {
         limit.pps.min((limit.bps as f64 / 8.0 / mix.passing(&[], target.addr().is_ipv4()).bytes) as u64)
     };

@@ -136,8 +136,13 @@ impl Flood {
 
     /// The router that exports an evenly paced record.
     pub(crate) fn router_of(&self, record: u64) -> u32 {
+        self.routers[self.place_of(record)]
+    }
+
+    /// That router's place among its own.
+    fn place_of(&self, record: u64) -> usize {
         let routers = self.routers.len() as u64;
-        self.routers[((record + self.dice.below(0, routers)) % routers) as usize]
+        ((record + self.dice.below(0, routers)) % routers) as usize
     }
 
     /// The evenly paced records that are due by `age_ms`, from the `first` on.
@@ -157,16 +162,14 @@ impl Flood {
             IpNet::V4(_) => address_in(self.target, u128::from(record) * 0x9e37_79b1),
             IpNet::V6(_) => self.random_address(noise),
         };
-        self.packet(
-            dst,
-            (record as f64 * f64::from(self.samples_per_record()) / self.samples_per_ms) as i64,
-            noise,
-        )
+        let age_ms = (record as f64 * f64::from(self.samples_per_record()) / self.samples_per_ms) as i64;
+        let vector = self.vector(age_ms, noise);
+        if self.flow_ms > 0 { vector.of_flow(dst, self.place_of(record)) } else { vector.draw(dst, noise) }
     }
 
     #[inline]
     pub(crate) fn sampled_packet(&self, age_ms: i64, noise: u64) -> Packet {
-        self.packet(self.random_address(noise), age_ms, noise)
+        self.vector(age_ms, noise).draw(self.random_address(noise), noise)
     }
 
     #[inline]
@@ -180,10 +183,10 @@ impl Flood {
     }
 
     #[inline]
-    fn packet(&self, dst: IpAddr, age_ms: i64, noise: u64) -> Packet {
+    fn vector(&self, age_ms: i64, noise: u64) -> &Mix {
         // The low byte decides, since no field of a packet depends on it.
         let (playing, choice) = (self.playing(age_ms), usize::from((noise as u16).swap_bytes()));
-        playing[choice * playing.len() / 65_536].draw(dst, noise)
+        &playing[choice * playing.len() / 65_536]
     }
 }
 

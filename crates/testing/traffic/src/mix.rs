@@ -6,10 +6,12 @@ use floodwall_model::{Protocol, Selector};
 
 use crate::packet::Packet;
 use crate::pattern::{Part, Pattern};
+use crate::random::Dice;
 use crate::scenario::ScenarioError;
 
 /// Shares are rounded to so many parts, so that a draw is one lookup and has no branch to mispredict.
 const PARTS: usize = 1024;
+const PATTERNS_MOST: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Mix {
@@ -49,7 +51,7 @@ impl Mix {
         };
         let weighted: Result<Vec<_>, String> = text.split(';').map(read).collect();
         match weighted {
-            Ok(weighted) if weighted.len() <= 256 => Ok(Self::new(&weighted)),
+            Ok(weighted) if weighted.len() <= PATTERNS_MOST => Ok(Self::new(&weighted)),
             Ok(_) => Err(ScenarioError::Invalid("traffic has at most 256 kinds of packet".to_owned())),
             Err(cause) => Err(ScenarioError::Invalid(format!("the traffic \"{text}\": {cause}"))),
         }
@@ -65,9 +67,36 @@ impl Mix {
 
     #[inline]
     pub(crate) fn draw(&self, dst: IpAddr, noise: u64) -> Packet {
+        let (pattern, more) = self.choose(noise);
+        pattern.draw(dst, noise, more)
+    }
+
+    /// A pattern, and more random bits for it.
+    #[inline]
+    fn choose(&self, noise: u64) -> (&Pattern, u64) {
         let more = (noise ^ noise >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93);
         let place = self.table.get((more >> 30) as usize % PARTS).copied().unwrap_or(0);
-        self.patterns[usize::from(place)].1.draw(dst, noise, more)
+        (&self.patterns[usize::from(place)].1, more)
+    }
+
+    /// The same traffic as a few lasting flows, one for each weight. Past the most patterns, they repeat.
+    pub(crate) fn in_flows(&self, dst: IpAddr, weights: impl Iterator<Item = f64>, dice: Dice) -> Self {
+        let mut flows: Vec<(f64, Pattern)> = Vec::new();
+        for (place, weight) in weights.enumerate() {
+            match flows.get_mut(place % PATTERNS_MOST) {
+                Some((sum, _)) => *sum += weight,
+                None => {
+                    let noise = dice.bits(place as u64);
+                    flows.push((weight, self.choose(noise).0.only(&self.draw(dst, noise))));
+                }
+            }
+        }
+        Self::new(&flows)
+    }
+
+    /// A packet of one of those flows.
+    pub(crate) fn of_flow(&self, dst: IpAddr, place: usize) -> Packet {
+        self.patterns[place % PATTERNS_MOST].1.draw(dst, 0, 0)
     }
 
     /// The part of it that none of `matches` hits.
@@ -89,7 +118,6 @@ impl Mix {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::random::Dice;
 
     #[test]
     fn the_share_that_passes_is_that_of_the_packets_that_are_drawn() {

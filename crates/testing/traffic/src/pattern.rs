@@ -76,6 +76,12 @@ impl Pattern {
         Self { source: self.source | bits & self.free_bits & !free_bits, free_bits, ..self }
     }
 
+    /// Packets that are all just like one.
+    pub(crate) fn only(self, packet: &Packet) -> Self {
+        let [src_port, dst_port, length] = [packet.src_port, packet.dst_port, packet.size].map(|it| (it, it));
+        Self { src_port, dst_port, length, source: packet.source, free_bits: 0, ..self }
+    }
+
     /// Whether it opens connections.
     pub(crate) fn is_opening(&self) -> bool {
         self.tcp_flags & SYN != 0

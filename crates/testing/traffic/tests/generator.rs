@@ -248,6 +248,22 @@ fn a_score_tells_a_leak_that_the_flood_began_from_one_that_the_filter_did() {
 }
 
 #[test]
+fn a_flood_in_long_records_is_one_lasting_flow_at_each_router_and_their_matches_stop_it() {
+    let world = world(
+        "seconds = 7
+        routers = { count = 2, records_per_second = 0, formats = ['v9'], sampling = [4000, 500] }
+        flood = [{ start = 0, seconds = 6, flow_seconds = 2 }]",
+    );
+    let received = receive(&world, &play_all(&world));
+    let flow = |it: &Received| {
+        (it.count.packets, format!("udp src {} src-port {}", it.record.src, it.record.src_port))
+    };
+    let flows: BTreeSet<_> = received.iter().map(flow).collect();
+    let stops = flows.iter().map(|(_, text)| world.floods()[0].is_stopped_by(&matches(text), 0));
+    assert_eq!((received.len(), Vec::from_iter(stops)), (6, vec![false, true]));
+}
+
+#[test]
 fn under_a_limit_in_bits_only_the_bits_that_pass_count() {
     let world =
         world("network.limits_in_bits = true\n[[flood]]\nvectors = ['9 udp length 100; udp length 1500']");

@@ -7,6 +7,8 @@
 //! The probe listens on the customer's side, so what is dropped is not exported, and only the kernel's
 //! counters can tell the controllers that the flood goes on.
 
+mod clients;
+
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -63,8 +65,9 @@ fn has_traffic(socket: &UdpSocket) -> bool {
     socket.recv(&mut [0]).is_ok()
 }
 
-fn start_cluster() -> (Cluster, Daemon) {
-    let customers = "customer,prefix,host_pps\nacme,198.18.0.0/24,1000\n".into();
+/// The probe samples one packet in `sampling`.
+fn start_cluster(host_pps: u32, sampling: u32) -> (Cluster, Daemon) {
+    let customers = format!("customer,prefix,host_pps\nacme,198.18.0.0/24,{host_pps}\n");
     let mut cluster = Cluster::init(env!("CARGO_BIN_EXE_floodwall"), Spec { customers, ..Spec::default() });
     let path = cluster.dir().join("floodwall.toml");
     let (text, role) = (std::fs::read_to_string(&path).unwrap(), "role = \"enforcer\"");
@@ -73,8 +76,9 @@ fn start_cluster() -> (Cluster, Daemon) {
 
     let (path, collector) =
         (cluster.dir().join("pmacct.conf"), cluster.node("collector-0").flows.clone().unwrap());
-    let probe =
-        "pcap_interface: inside\npcap_filter: dst net 198.18.0.0/24\nplugins: sfprobe\nsampling_rate: 10";
+    let probe = format!(
+        "pcap_interface: inside\npcap_filter: dst net 198.18.0.0/24\nplugins: sfprobe\nsampling_rate: {sampling}"
+    );
     std::fs::write(&path, format!("{probe}\nsfprobe_agentip: 127.0.0.1\nsfprobe_receiver: {collector}\n"))
         .unwrap();
     let probe = Daemon::start(&format!("pmacctd -f {}", path.display()));
@@ -98,7 +102,7 @@ fn stream(socket: UdpSocket, to: &UdpSocket, pps: u32) -> Arc<AtomicBool> {
 #[ignore = "needs root, nftables and pmacct"]
 fn a_reflection_flood_stops_at_the_router_and_the_kernels_counters_hold_its_rule() {
     let site = Site::build();
-    let (cluster, _probe) = start_cluster();
+    let (cluster, _probe) = start_cluster(1000, 10);
     let rules = || cluster.get("controller-0", "/api/v1/rules").1["rules"].as_array().unwrap().clone();
     let [victim, neighbour] =
         [VICTIM, NEIGHBOUR].map(|host| site.customer.run(|| UdpSocket::bind((host, 0)).unwrap()));
