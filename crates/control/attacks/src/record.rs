@@ -51,7 +51,9 @@ impl Head {
             let is_seen_to_stop = |end: Epoch| flood_end < end - 2 && !self.lacks_any(first..end);
             flood_end <= last || self.ended_at.map(Time::epoch).is_none_or(is_seen_to_stop)
         };
-        !self.lacks_any(first..last.max(first + 2) + 1) && self.totals.flood.is_none_or(is_over)
+        !self.totals.lacks_its_end
+            && !self.lacks_any(first..last.max(first + 2) + 1)
+            && self.totals.flood.is_none_or(is_over)
     }
 
     /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.

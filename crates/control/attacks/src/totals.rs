@@ -20,6 +20,8 @@ pub struct Totals {
     pub(crate) may_last_to: Option<Epoch>,
     /// Some of it was dropped by a rule that has had a rate limit.
     pub was_limited: bool,
+    /// Its last drops may be missing, whatever its seconds say.
+    pub(crate) lacks_its_end: bool,
     pub(crate) sums: Sums,
 }
 
@@ -89,6 +91,7 @@ impl Totals {
         self.widen(other.flood);
         self.may_last_to = self.may_last_to.max(other.may_last_to);
         self.was_limited |= other.was_limited;
+        self.lacks_its_end |= other.lacks_its_end;
         self.sums.raise(other.sums);
     }
 

@@ -100,11 +100,8 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
     let (judged_from, mut complete) = (old.began_at.epoch() + 1, RangeSet::from_iter(old.complete));
     let onset = old.flood.map(|(first, _)| first - 1..judged_from);
     complete.extend(onset.filter(|it| !it.is_empty() && complete.contains(&judged_from)));
-    if let Some((end, (_, flood_end))) = old.ended_at.map(|at| at.epoch()).zip(old.flood)
-        && flood_end > end - UNREAD_SECONDS
-    {
-        complete.remove(flood_end + 1..Epoch::MAX);
-    }
+    let ends = old.ended_at.zip(old.flood);
+    let lacks_its_end = ends.is_some_and(|(at, (_, flood_end))| flood_end > at.epoch() - UNREAD_SECONDS);
     assemble! {
         id: &old.id,
         target: old.target,
@@ -120,6 +117,7 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
             flood: old.flood,
             may_last_to: None::<Epoch>,
             was_limited: was_limited && old.dropped != Volume::ZERO,
+            lacks_its_end: lacks_its_end,
             sums: fields! {
                 seen_before: seen_before,
                 seen_after: old.seen.less(seen_before),
