@@ -31,13 +31,25 @@ pub struct Head {
     /// When the recorder last added to it.
     pub(crate) updated_at: Time,
     pub totals: Totals,
+    /// The ledger lost it, so it ended where its record broke off.
+    pub is_abandoned: bool,
 }
 
 impl Head {
     pub(crate) fn of(attack: &Attack, totals: Totals, updated_at: Time) -> Self {
         let Attack { target, began_at, ended_at, counts_from, .. } = *attack;
         let (id, customer) = (attack.id.clone(), attack.customer.clone());
-        Self { id, target, customer, began_at, ended_at, counts_from, updated_at, totals }
+        Self {
+            id,
+            target,
+            customer,
+            began_at,
+            ended_at,
+            counts_from,
+            updated_at,
+            totals,
+            is_abandoned: false,
+        }
     }
 
     /// Whether no second is missing or incomplete, so that the totals are more than lower bounds.

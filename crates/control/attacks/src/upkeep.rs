@@ -18,6 +18,8 @@ use crate::record::{Head, Record};
 use crate::{Search, store, watch};
 
 const ROUND: Duration = Duration::from_secs(30);
+/// The records of the rules that it removed should not wait for a whole round.
+const ROUND_AFTER_RESTORE: Duration = Duration::from_secs(2);
 /// Peers are asked about the attacks that ended since they were last asked, and for this long before.
 const OVERLAP_MS: i64 = 150_000;
 /// The records share a disk with the Raft log. They may always take this much, and more while they leave as much free.
@@ -42,7 +44,11 @@ pub(crate) async fn run(attacks: &Attacks) {
                     watch::note(attacks, &mut noted_at).await;
                 }
                 tidy(attacks, &mut copied_to).await;
-                next_round = Instant::now() + ROUND;
+                let since_restore_ms =
+                    attacks.controller.restored_at().map(|at| attacks.controller.now().ms_since(at));
+                let is_just_restored =
+                    since_restore_ms.is_some_and(|ms| (0..ROUND.as_millis() as i64).contains(&ms));
+                next_round = Instant::now() + if is_just_restored { ROUND_AFTER_RESTORE } else { ROUND };
             }
             sleep(LISTEN_EVERY).await;
         }
@@ -131,14 +137,16 @@ async fn tidy(attacks: &Attacks, copied_to: &mut BTreeMap<NodeName, Time>) -> Op
 /// with a backup from a history that a restore has abandoned, and would go on for ever.
 async fn end_abandoned(attacks: &Attacks, now: Time) -> Option<()> {
     let mut records = attacks.on_disk(store::unfinished).await?;
-    records.retain(|record| now.ms_since(record.head.updated_at) > OVERLAP_MS);
+    // No end that was committed before a restore can still be on its way.
+    let settled_before = attacks.controller.restored_at().max(Some(now.plus_ms(-OVERLAP_MS)));
+    records.retain(|record| Some(record.head.updated_at) < settled_before);
     if records.is_empty() {
         return Some(());
     }
     attacks.controller.read(|_, _| ()).await.ok()?;
     follow_ledger(attacks).await;
     records.retain_mut(|Record { head, .. }| {
-        head.ended_at = Some(head.updated_at.max(head.began_at));
+        (head.ended_at, head.is_abandoned) = (Some(head.updated_at.max(head.began_at)), true);
         !attacks.recorder().has(head)
     });
     attacks.save(records).await.map(drop)

@@ -44,8 +44,9 @@ pub enum Trouble {
     )]
     Undeclared,
     #[error(
-        "the controller that `floodwall restore` named has no backup in its data folder; put it there and restart that \
-         controller, or run the command again without `--from`"
+        "the controller that `floodwall restore` named has no backup in its data folder; if that restore is still under \
+         way, put it there and restart that controller, and otherwise stop the controllers and begin a new one with \
+         `floodwall restore DIR`, leaving out `--from` if you have no backup"
     )]
     NoBackup,
     #[error(

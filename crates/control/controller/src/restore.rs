@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use floodwall_consensus::{Trouble, Unavailable};
-use floodwall_model::{NodeName, Role};
+use floodwall_model::{NodeName, Role, Time};
 use tokio::time::sleep;
 
 use crate::state::{Change, Proposal};
@@ -21,6 +21,11 @@ impl Handle {
     /// The connected nodes that have seen changes which the controllers lack.
     pub fn nodes_ahead(&self) -> Vec<NodeName> {
         self.0.ahead.borrow().clone()
+    }
+
+    /// When the last restore began the present lineage.
+    pub fn restored_at(&self) -> Option<Time> {
+        self.0.state.borrow().restored_at
     }
 
     /// The names under which nodes have lately called with another authority's keys.

@@ -61,6 +61,8 @@ pub(crate) struct State {
     pub(crate) lineage: Lineage,
     /// The number of its first plan, or zero if no restore began it.
     first_plan: u64,
+    /// When a restore began it.
+    pub(crate) restored_at: Option<Time>,
 }
 
 impl Machine for State {
@@ -156,6 +158,7 @@ impl State {
         }
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at);
+        self.restored_at = Some(at);
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {

@@ -125,6 +125,7 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
                 complete: complete,
             },
         },
+        is_abandoned: false,
     }
 }
 

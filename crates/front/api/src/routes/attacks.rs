@@ -149,6 +149,9 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
             story.timeline.retain(|step| step.at <= last);
         }
         (story.rule.state, story.rule.ended_at) = (Stage::Ended, Some(ended_at));
+        if record.head.is_abandoned {
+            story.rule.ended_because.get_or_insert_with(|| "a restore removed it".into());
+        }
     }
     story.rule.customer.clone_from(&record.head.customer);
     Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
