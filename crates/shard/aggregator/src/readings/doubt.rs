@@ -28,11 +28,15 @@ pub(super) fn overlap(one: Sender, other: Sender) -> bool {
 }
 
 fn may_carry(carriers: &Carriers, sender: Sender) -> bool {
-    let has_carried = match sender {
+    has_carried(carriers, sender) || is_unshown(carriers, sender)
+}
+
+pub(super) fn has_carried(carriers: &Carriers, sender: Sender) -> bool {
+    let place = match sender {
         (_, Some(exporter)) => carriers.exporters.binary_search(&exporter),
         (collector, None) => carriers.collectors.binary_search(&collector),
     };
-    has_carried.is_ok() || is_unshown(carriers, sender)
+    place.is_ok()
 }
 
 fn is_unshown(carriers: &Carriers, sender: Sender) -> bool {

@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 use super::Sources;
 use super::absences::{Absence, Kind};
 use super::detail::Details;
-use super::doubt::overlap;
+use super::doubt::{Doubt, has_carried, overlap, weigh};
 use crate::streams::CollectorId;
 
 /// Traffic up to this load in the second before a flood is the target's usual traffic.
@@ -73,6 +73,25 @@ impl Flood {
             self.carriers.as_ref(),
             self.carriers.as_ref().map_or(self.whole_from, |known| known.flooded_through),
         )
+    }
+
+    /// What the absences of a second could hide of it.
+    ///
+    /// A router that is too slow to be waited for may show a part of the flood at any time in its timeout. A rule stays
+    /// for that. An alert stops nothing meanwhile, and that part would raise a new one.
+    pub(super) fn doubt<'a>(
+        &self,
+        absences: impl Iterator<Item = (usize, &'a Absence)> + Clone,
+        [epoch, now]: [Epoch; 2],
+    ) -> Doubt {
+        let ended_alert =
+            self.carriers.as_ref().filter(|it| self.matched.is_empty() && epoch > it.flooded_through);
+        let too_slow = Vec::from_iter(ended_alert.into_iter().flat_map(|known| {
+            let gaps =
+                absences.clone().filter(|(_, it)| matches!(it.kind, Kind::Gap { is_too_slow: true, .. }));
+            gaps.map(|(_, it)| it.sender).filter(|sender| !has_carried(known, *sender))
+        }));
+        weigh(absences.filter(|(_, it)| !too_slow.contains(&it.sender)), self.known(), [epoch, now])
     }
 
     /// Takes a second that is being read, and the target's load in it. Returns whether it was flooded.

@@ -23,7 +23,6 @@ use floodwall_wire::evidence::Evidence;
 use ipnet::IpNet;
 
 use self::absences::Absences;
-use self::doubt::weigh;
 use self::flood::Flood;
 use self::floods::Floods;
 pub use self::mending::Mending;
@@ -227,9 +226,7 @@ impl Readings {
                 windows.ledgers.get(epoch).is_some_and(|window| {
                     let absences =
                         absences.entry(*epoch).or_insert_with(|| self.absences.of(*epoch, window, sources));
-                    weigh(absences.iter().enumerate(), flood.known(), [*epoch, sources.epoch])
-                        .lacking
-                        .is_some()
+                    flood.doubt(absences.iter().enumerate(), [*epoch, sources.epoch]).lacking.is_some()
                 })
             };
             for run in flood.doubted.iter() {

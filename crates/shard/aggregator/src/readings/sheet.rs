@@ -11,7 +11,7 @@ use floodwall_wire::reading::{Export, Reading, Readings};
 use ipnet::IpNet;
 
 use super::absences::Absence;
-use super::doubt::{Doubt, weigh};
+use super::doubt::Doubt;
 use super::flood::Flood;
 use super::floods::Floods;
 use super::mending::{Lacking, Mending};
@@ -88,7 +88,7 @@ impl<'a> Sheet<'a> {
         let is_flooded = flood.handle_second((target, epoch), seen.load, &self.absences, sources);
 
         let absences = || self.absences.iter().enumerate();
-        let Doubt { lacking, causes } = weigh(absences(), flood.known(), [epoch, sources.epoch]);
+        let Doubt { lacking, causes } = flood.doubt(absences(), [epoch, sources.epoch]);
         let is_watched = epoch >= flood.whole_from && !sources.detector.is_muted(target, epoch);
         match lacking {
             None => flood.doubted.insert(epoch..epoch + 1),
@@ -104,8 +104,7 @@ impl<'a> Sheet<'a> {
         let mut to_mend = None;
         if !has_all_alarms && !window.is_pending() && !sources.is_behind && !self.plan.is_spread(target) {
             let lacking =
-                weigh(absences().filter(|(_, it)| !it.is_counted), flood.known(), [epoch, sources.epoch])
-                    .lacking;
+                flood.doubt(absences().filter(|(_, it)| !it.is_counted), [epoch, sources.epoch]).lacking;
             let own = flood.with_early(epoch, cells.inner_attacks(), &own);
             to_mend = Some(Lacking { target, cells: cells.clone(), own, lacking });
         }
