@@ -381,10 +381,9 @@ impl Pending {
         let crowded = std::mem::take(&mut allotment.crowded_out)
             .into_iter()
             .map(|target| (&self.floods[&target], Unblocked::Budget));
-        let alerts = alerts
-            .into_iter()
-            .chain(crowded)
-            .filter(|(flood, why)| !context.ledger.has_alert(flood.target(), *why));
+        let alerts = alerts.into_iter().chain(crowded).filter(|(flood, why)| {
+            !context.ledger.has_alert(flood.target(), *why) || context.ledger.outgrows_answer(&flood.evidence)
+        });
         decisions.append(&mut allotment.decisions);
         // The notes of a cover's floods go with it.
         let notes =

@@ -62,6 +62,7 @@ fn main() {
             let scope = Scope {
                 classes: ClassSet::from_iter(now.iter().map(|it| it.class)).as_matched(),
                 limits: &limits,
+                foreign: &[],
             };
             now.append(&mut draw(&WEB, 42, 40_000.0, random));
             let (began, mut follower) = (Instant::now(), Follower::new(Time(0)));

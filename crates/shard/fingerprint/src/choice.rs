@@ -26,6 +26,8 @@ const LEAST_MTU: u16 = 1280;
 pub struct Scope<'a> {
     pub classes: ClassSet,
     pub limits: &'a [ClassLimit],
+    /// The selectors that another replica chose on samples which this one may lack. No replacement may drop them.
+    pub foreign: &'a [Selector],
 }
 
 impl Scope<'_> {
@@ -125,7 +127,11 @@ impl<'a> Choice<'a> {
     /// Those of a rule's selectors of which too few samples show why they are there. No replacement may drop them.
     fn unexplained(&self, selectors: &[Selector]) -> Vec<Selector> {
         let samples = |selector: &Selector| self.now.iter().filter(|it| is_hit(it, &[*selector])).count();
-        selectors.iter().copied().filter(|it| samples(it) < SUPPORT as usize).collect()
+        selectors
+            .iter()
+            .copied()
+            .filter(|it| self.scope.foreign.contains(it) || samples(it) < SUPPORT as usize)
+            .collect()
     }
 
     /// Matches that leave less than every limit. They add to `kept`, unless others do as well for less harm.

@@ -28,6 +28,9 @@ const SUPPORT: u32 = 4;
 /// The log-likelihood ratio for a hint of a rise, and for one that is plain enough to cost the service.
 const RISEN: f32 = 4.0;
 const PLAIN: f32 = 9.0;
+/// A flow that lasts more seconds than this is one sample, however heavy. If a match fitted only it, the next record would show
+/// that too late.
+const SLOW: f32 = 1.2;
 
 /// How many independent samples a portion counts as. The packets of one flow are alike and come in bursts, so four make one.
 fn worth(portion: &Portion) -> u8 {
@@ -48,7 +51,9 @@ impl Timed {
     /// What it adds to the rate of a span, which is given as [`Self::ago`] is.
     pub fn rate_in(&self, [start, end]: [f32; 2]) -> Option<Portion> {
         let overlap = self.ago[0].min(start) - self.ago[1].max(end);
-        (overlap > 1e-4).then(|| self.portion.times(overlap / (self.ago[0] - self.ago[1]) / (start - end)))
+        let seconds = self.ago[0] - self.ago[1];
+        let samples = if seconds > SLOW { 1 } else { self.portion.samples };
+        (overlap > 1e-4).then(|| Portion { samples, ..self.portion.times(overlap / seconds / (start - end)) })
     }
 }
 

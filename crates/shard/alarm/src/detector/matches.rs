@@ -51,6 +51,8 @@ pub(super) struct Fitting {
     fingerprint: Arc<Fingerprint>,
     /// In the latter case, when to send it again, and how often that has been done.
     repeat: Option<(Time, u32)>,
+    /// Those of its selectors that came with the rule while this replica had seen no need for a change.
+    foreign: Vec<Selector>,
     /// `None` until there has been time for one.
     follower: Option<Follower>,
     /// The classes that it answers for, and those of them that only the shapes have shown.
@@ -66,10 +68,11 @@ pub(super) struct Fitting {
 
 impl Fitting {
     fn new(fingerprint: Arc<Fingerprint>, classes: ClassSet, first: (Range<Slice>, Time)) -> Self {
-        let (repeat, follower, added, has_more_usual, due) = Default::default();
+        let (repeat, foreign, follower, added, has_more_usual, due) = Default::default();
         Self {
             fingerprint,
             repeat,
+            foreign,
             follower,
             classes,
             added,
@@ -225,8 +228,20 @@ impl Detector {
                 if let Some(follower) =
                     fitting.follower.as_mut().filter(|_| fitting.fingerprint.selectors != theirs.selectors)
                 {
-                    follower.handle_change(Scope { classes, limits: &limits }, &theirs.selectors, now);
+                    follower.handle_change(
+                        Scope { classes, limits: &limits, foreign: &[] },
+                        &theirs.selectors,
+                        now,
+                    );
                 }
+                let is_new =
+                    |it: &Selector| fitting.repeat.is_none() && !fitting.fingerprint.selectors.contains(it);
+                fitting.foreign = theirs
+                    .selectors
+                    .iter()
+                    .copied()
+                    .filter(|it| is_new(it) || fitting.foreign.contains(it))
+                    .collect();
                 (fitting.fingerprint, fitting.repeat) = (theirs, None);
                 (fitting.classes, fitting.added) = (classes, ClassSet::NONE);
                 Some(fitting)
@@ -340,7 +355,8 @@ impl Detector {
         let (now, Some(limits)) = (self.now, self.limits_of(target)) else { return };
         let own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
         let classes = self.flood_classes(target, own.as_deref());
-        let scope = Scope { classes, limits: &limits };
+        let foreign = own.as_ref().map(|it| it.foreign.clone()).unwrap_or_default();
+        let scope = Scope { classes, limits: &limits, foreign: &foreign };
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
         let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
@@ -394,7 +410,8 @@ impl Detector {
             (fitting.repeat, fitting.follower) = (None, fitting.follower.take().map(Follower::idle));
             return None;
         };
-        let (scope, before) = (Scope { classes, limits: &limits }, fitting.fingerprint.clone());
+        let (foreign, before) = (fitting.foreign.clone(), fitting.fingerprint.clone());
+        let scope = Scope { classes, limits: &limits, foreign: &foreign };
         let is_ruled = self.tree.fine.contains_key(&target);
         let may_leak =
             fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);

@@ -180,16 +180,11 @@ fn late_routers_slack_and_a_backlog_neither_hide_a_flood_nor_pass_for_a_leak() {
 
 #[test]
 fn behind_flow_caches_a_match_counts_on_a_length_only_if_every_packet_has_it() {
-    // The first is a single flow. The last one's flows have a mean length of 750, which few of its packets have.
-    let floods = [
-        (vec![Kind { sources: 7..=7, ..udp(1.0, 4000..=4000, 9987, 70..=220) }], 1),
-        (one_length(1200), 300),
-        (vec![udp(1.0, 19..=19, 9987, 100..=1400)], 300),
-    ];
-    for (flood, flows) in floods {
+    // The second flood's flows have a mean length of 750, which few of its packets have.
+    for flood in [one_length(1200), vec![udp(1.0, 19..=19, 9987, 100..=1400)]] {
         let mut shard = shard();
         shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
-        shard.carry_in_flows(&flood, flows, 200_000.0, 12_000..32_000);
+        shard.carry_in_flows(&flood, 300, 200_000.0, 12_000..32_000);
         shard.play();
         assert_parted(&shard, host(), (&voice(), &flood), 23_000);
     }
@@ -386,4 +381,31 @@ fn a_flood_over_a_built_in_limit_says_whether_its_subnets_matches_stop_it() {
         last.unwrap().1.fingerprint.is_some()
     });
     assert_eq!(is_stopped, [true, false], "{}", shard.story());
+}
+
+#[test]
+fn one_long_flow_gets_no_match_that_the_next_one_could_pass() {
+    let (mut shard, flood) = (shard(), [udp(1.0, HIGH, 9987, 70..=220)]);
+    shard.carry_in_flows(&voice(), 200, 40_000.0, -2000..28_000);
+    shard.carry_in_flows(&flood, 1, 200_000.0, 12_000..32_000);
+    shard.play();
+    assert_eq!(shard.dropped(host(), &flood, 23_000), 1.0, "{}", shard.story());
+}
+
+#[test]
+fn a_replica_that_restarts_takes_no_match_away_though_the_export_shows_little_of_its_flood() {
+    let (mut shard, large, small) = (shard(), one_length(1200), one_length(36));
+    shard.carry(&victim(), &voice(), 40.0, 0..END + 4000);
+    shard.carry(&victim(), &[large[0].clone(), small[0].clone()], 600.0, ONSET..ONSET + 1000);
+    // From then on the edges hide nearly all of the one, and a few routers still export the other.
+    shard.carry(
+        &victim(),
+        &[Kind { share: 0.05, ..large[0].clone() }, small[0].clone()],
+        200.0,
+        ONSET + 1000..END + 4000,
+    );
+    shard.play_until(ONSET + 3000);
+    shard.restart_replica();
+    shard.play();
+    assert_parted(&shard, host(), (&voice(), &large), ONSET + 1000);
 }
