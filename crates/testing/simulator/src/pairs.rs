@@ -18,12 +18,8 @@ use crate::{STEP_MS, runtime};
 
 const COLLECTORS: u32 = 3;
 /// The pairs that miss a goal under some seeds. The README lists them among its known issues.
-const KNOWN_ISSUES: [&str; 4] = [
-    "QUIC: records of eight packets",
-    "busy VoIP: short packets on its ports",
-    "busy web: a mimic behind resets",
-    "game: any port, 150 times",
-];
+const KNOWN_ISSUES: [&str; 3] =
+    ["busy VoIP: short packets on its ports", "busy web: a mimic behind resets", "game: any port, 150 times"];
 
 struct Played {
     flood: Flood,
