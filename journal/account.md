@@ -93,7 +93,8 @@ In each row, the two situations give the same export and the same counters. floo
 | neither exports nor counts its drops | The flood has ended. | It goes on. | `a_lasting_flood_behind_an_edge_that_hides_its_drops…` |
 
 The second row has a price. Taking the drops for the usual traffic ended that rule at 60 s, and let a hidden SYN flood
-through. Now the filter is lifted to look after two minutes, and the rule ends after three. The first row could be avoided
+through. Now the filter is lifted to look after two minutes, and the rule ends after three. At first that held for any drops, which let through floods that were plainly
+unlike the usual traffic. Those, and any after a rise of SYNs, hold the filter for 30 minutes. The first row could be avoided
 by sparing a customer's own inner rows, but that costs routes, and would let a carpet through to them.
 
 ## Cost

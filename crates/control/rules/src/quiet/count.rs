@@ -17,13 +17,15 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use super::Held;
+use super::usual::Usual;
 use crate::ledger::HOLD_SECONDS;
 use crate::{Context, Rule, escalation};
 
 /// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
 const LONG_HOLD_FACTOR: u32 = 30;
 const LONGEST_HOLD_SECONDS: u32 = 4 * 3600;
-/// It starts at only this many times if the doubt is about a class of traffic that has never been a flood here.
+/// It starts at only this many times if the doubt is about a class of traffic that has never been a flood here, and the
+/// drops look like the [usual traffic](Usual).
 const UNCROSSED_HOLD_FACTOR: u32 = 2;
 /// A lifted filter whose flood cannot be seen is put back this long after its hold. Late records explain no more.
 const LIFTED_BLIND_SECONDS: Epoch = 140;
@@ -75,6 +77,7 @@ pub(super) struct Count {
     signless: RangeSet<Epoch>,
     /// The newest second that is not quiet and has had its time.
     why: (Epoch, Verdict),
+    pub(super) usual: Usual,
     lifted_in: Option<Epoch>,
     peak: Volume,
     seen: (Epoch, Volume),
@@ -113,6 +116,7 @@ impl Count {
             quiet,
             signless,
             why,
+            usual: Usual::default(),
             lifted_in: None,
             peak,
             seen,
@@ -205,7 +209,7 @@ impl Count {
             .hold_seconds
             .or((!rule.filter.classes.is_empty()).then_some(HOLD_SECONDS))
             .unwrap_or(u32::MAX);
-        let long_hold = self.long_hold(hold, rule);
+        let long_hold = self.long_hold(hold, rule, now);
         let (quiet, signless) =
             (run(&self.quiet, self.last_over(), hold, now), run(&self.signless, self.floor, long_hold, now));
         let held = quiet.is_empty().then(|| self.held(account, target, long_hold));
@@ -236,11 +240,19 @@ impl Count {
         }
     }
 
-    fn long_hold(&self, hold: u32, rule: &Rule) -> u32 {
+    fn long_hold(&self, hold: u32, rule: &Rule, now: Epoch) -> u32 {
+        let doubled = |factor| {
+            let double = |seconds: u32, _| LONGEST_HOLD_SECONDS.min(seconds.saturating_mul(2));
+            (0..rule.lifting.times).fold(hold.saturating_mul(factor), double)
+        };
+        let long = doubled(LONG_HOLD_FACTOR);
         let is_uncrossed =
             self.why.1 == Verdict::OtherClass && rule.crossed.iter().all(|it| it.classes == ClassSet::ALL);
-        let first = hold.saturating_mul(if is_uncrossed { UNCROSSED_HOLD_FACTOR } else { LONG_HOLD_FACTOR });
-        (0..rule.lifting.times).fold(first, |seconds, _| LONGEST_HOLD_SECONDS.min(seconds.saturating_mul(2)))
+        let alike_after = self.usual.alike_after().filter(|last| is_uncrossed && *last < self.why.0);
+        alike_after.map_or(long, |last| {
+            let unlike = (last + 1 - run(&self.signless, self.floor, long, now).start).clamp(0, long.into());
+            long.min(doubled(UNCROSSED_HOLD_FACTOR).saturating_add(unlike as u32))
+        })
     }
 
     fn held(&self, account: &Account, target: IpNet, seconds_left: u32) -> Held {

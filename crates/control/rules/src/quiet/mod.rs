@@ -10,6 +10,7 @@ mod ends;
 mod held;
 mod steps;
 mod terms;
+mod usual;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -173,6 +174,7 @@ impl Counts {
         // Earlier seconds may be those of the target's last rule.
         let first = rule.detected_at.epoch().min(count.last_over());
         for &epoch in epochs.iter().filter(|epoch| **epoch >= first) {
+            count.usual.note(account, rule, epoch, &terms);
             let verdict = count.judge(account, (target, epoch), &terms);
             if let Verdict::UnderWider(wider) = verdict {
                 split.push((wider, epoch));

@@ -135,10 +135,29 @@ fn against_tcp() -> Rig {
     flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()])
 }
 
+/// The same on a host that had this much TCP before.
+fn against_tcp_after(usual: u64) -> Rig {
+    let mut rig = against_tcp();
+    rig.send_readings(rig.now.epoch() - 4, &Second::seen(&[(Class::Tcp, usual)]));
+    rig
+}
+
+#[test]
+fn hidden_drops_that_differ_from_the_usual_traffic_or_follow_a_rise_of_syns_are_not_let_through_to_look() {
+    let hidden = second(Class::Syn, 0, [3 * SYN_LIMIT, 0]);
+    let mut risen = against_tcp_after(3 * SYN_LIMIT);
+    risen.pass(1, &second(Class::Syn, SYN_LIMIT / 2, [0, 0]));
+    let [idle, less, more] = [0, 2 * SYN_LIMIT, 5 * SYN_LIMIT].map(against_tcp_after);
+    for mut rig in [against_tcp(), idle, less, more, risen] {
+        assert_held(&mut rig, &hidden);
+        assert_eq!(rig.rule(VICTIM).lifting.times, 0);
+    }
+}
+
 /// The usual TCP and a SYN flood of its size give the same counter, if that is for the whole target.
 #[test]
 fn a_hidden_syn_flood_that_mimics_the_usual_traffic_keeps_its_rule() {
-    let (mut rig, hidden) = (against_tcp(), second(Class::Syn, 0, [3 * SYN_LIMIT, 0]));
+    let (mut rig, hidden) = (against_tcp_after(3 * SYN_LIMIT), second(Class::Syn, 0, [3 * SYN_LIMIT, 0]));
     let id = rig.rule(VICTIM).id().clone();
     assert!(matches!(rig.turns(VICTIM, &hidden), Some(120..=124)));
     rig.hear(Crossing { limit: syn_limit(), ..rig.crossing(VICTIM, Class::Syn) });
@@ -157,8 +176,9 @@ fn ordinary_tcp_that_has_grown_under_a_filter_holds_its_rule_only_until_somethin
         floodwall_rules::Held::Flood
     );
 
-    let mut rig = against_tcp();
-    assert!(matches!(rig.turns(VICTIM, &hidden), Some(120..=124)));
+    let mut rig = against_tcp_after(SYN_LIMIT);
+    rig.pass(1790, &hidden);
+    assert!(matches!(rig.turns(VICTIM, &hidden), Some(10..=14)));
     assert_goes_on_time(&mut rig, &second(Class::Tcp, 3 * SYN_LIMIT, [0, 0]));
 }
 
