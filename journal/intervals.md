@@ -110,6 +110,7 @@ One starved stall in 15 crossed, and 77 of 20,000 mixes had a wrong complete win
 | not kept | result |
 | --- | --- |
 | Never believing a pause | Prompt agents crossed 3 times in 200 in place of 10. But traffic that only paused left windows partial, and short floods unprovable, for four times the pause. Both are promised behind an agent that is steady again. |
+| Keeping windows waiting for all of the doubt | Traffic that halved in a silence left them partial for four times its length, in three simulator seeds. They now wait for three unhurried seconds with no backlog showing. That adds one wrong window in 100 starved runs, and came after the table above and the runs on new seeds. |
 | Doubting for eight times the silence | From 20 crossings to 15 in 400, but a steady agent's flood was missed after another had ended. |
 | The agent's own numbers | Sample numbers and pools are written as a sample is queued or sent, and say nothing of its age. This was reasoned, and not built. |
 

@@ -213,7 +213,7 @@ impl Queue {
         let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely: sent };
         if let Some(stall) = &mut self.stall {
             taken.likely = stall.place(samples, sent, lag).max(sent - lag);
-            self.stalled = Span { from: stall.began, to: sent };
+            self.stalled = Span { from: stall.began.min(sent - lag), to: sent };
         }
         if let Some(unseen) = &mut self.unseen {
             taken.surely = unseen.widen(taken.surely, &heard);

@@ -85,6 +85,8 @@ pub(super) struct Stall {
     late_until: Ms,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
+    /// For how long it has since its last silence sent promptly and no faster than usual, with no backlog showing.
+    unhurried: Ms,
     /// It is over by then, on the agent's clock, whatever the samples show.
     pub(super) ends_by: Ms,
 }
@@ -116,6 +118,7 @@ impl Stall {
             fastest: 0.0,
             late_until: LONG_AGO,
             has_wavered: false,
+            unhurried: 0,
             ends_by: Ms::MAX,
         }
     }
@@ -124,6 +127,7 @@ impl Stall {
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
         self.idle = if is_total { Tally::default() } else { self.idle };
         self.silences += 1;
+        self.unhurried = if silence.to - silence.from > QUICK { 0 } else { self.unhurried };
         (self.resumed, self.room) = (Tally::default(), silence);
         let length = silence.to - silence.from;
         // The gaps of a stream that has become thin are as long as this by chance.
@@ -138,8 +142,10 @@ impl Stall {
         self.silent += Some(length - self.usual_gap).filter(|excess| *excess > LONG).unwrap_or(0);
     }
 
+    /// Since when windows wait for a backlog. They do not wait long for one that does not show, though the slack stays.
+    /// Their precision then says that there may be one.
     pub(super) fn silent_since(&self) -> Option<Ms> {
-        (self.silent > 0).then_some(self.began)
+        (self.silent > 0 && self.unhurried < LONGEST_CALM).then_some(self.began)
     }
 
     /// The time whose samples a backlog has put elsewhere, and whether that may be far away.
@@ -280,7 +286,15 @@ impl Stall {
         }
         let (second, Tally { turns, samples, time }) = (std::mem::take(&mut self.latest), self.calm);
         let is_thin = second.samples + second.samples.sqrt() < THIN * second.at(self.pace);
-        if second.fewest() > USUAL.0 * second.at(self.calm_pace) || (was_silent && is_thin) {
+        let is_fast = second.fewest() > USUAL.0 * second.at(self.calm_pace);
+        let is_unhurried = self.backlog_at.is_none()
+            && second.samples <= USUAL.0 * second.at(self.pace)
+            && second.time <= Ms::from(second.turns) * STEADY;
+        self.unhurried = if is_unhurried { self.unhurried + SECOND } else { 0 };
+        if self.unhurried >= LONGEST_CALM {
+            self.began = sent;
+        }
+        if is_fast || (was_silent && is_thin) {
             self.has_wavered = true;
             self.unsettle(sent);
             return false;

@@ -467,3 +467,13 @@ fn a_backlog_in_bursts_is_no_flood_though_the_uptime_stood_still_and_other_traff
         rig.assert_innocent();
     }
 }
+
+#[test]
+fn windows_are_complete_after_a_silence_in_which_traffic_has_halved() {
+    let mut rig = Rig::with(Format::Sflow, |router| router.packets = 2);
+    let router = rig.run_to(10_000).router();
+    (router.sending, router.sampling) = (false, false);
+    let router = rig.run_to(18_000).router();
+    (router.sending, router.sampling, router.packets) = (true, true, 1);
+    rig.run_to(40_000).assert_undisturbed(19..35);
+}
