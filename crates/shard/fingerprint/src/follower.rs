@@ -33,6 +33,10 @@ const LAST_REFINED_MS: i64 = 1000;
 /// A proof's first samples may miss a vector. So every other class is looked at again for this long, and one that is rising
 /// for this long.
 const RISING_MS: [i64; 2] = [600, 2000];
+/// Edges hide a flood at over this load within a part of the shortest span, so it may be many times as large as it seemed.
+const LARGE: f32 = 8.0;
+/// A leak at this load is found at once, unless its records are slow to come.
+const PLAIN_LEAK: f32 = 1.5;
 /// However large the flood that is dropped, so many samples are kept of what passes.
 const PASSING: usize = MOST_CELLS * 3 / 8;
 /// Fewer samples cannot show that a flood imitates the service.
@@ -43,6 +47,8 @@ pub struct Follower {
     usual: Option<Vec<Portion>>,
     /// What the last choice was made on.
     seen: Vec<Portion>,
+    /// What the rule hits was still in the export at the end of that time.
+    is_in_sight: bool,
     proved_at: Time,
     opened_at: Time,
     changed_at: Time,
@@ -67,6 +73,7 @@ impl Follower {
         Self {
             usual: None,
             seen: Vec::new(),
+            is_in_sight: false,
             proved_at: now,
             opened_at: now,
             changed_at: now,
@@ -119,6 +126,7 @@ impl Follower {
         let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
         let wider = self.with_vectors(scope, among, (&traffic, now.plus_ms(-lasted_ms)), now);
         self.take_in(wider, kept, &traffic);
+        self.is_in_sight = false;
         // Other classes count as they usually are, since one that has risen is about to be taken. But this proof takes none.
         let is_leak = was_known && wider.classes == scope.classes;
         self.failures = if is_leak { self.failures } else { 0 };
@@ -198,13 +206,22 @@ impl Follower {
         };
         let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
         self.take_in(scope, selectors, &traffic);
+        let hit = |all: &mut dyn Iterator<Item = Portion>| {
+            all.filter(|it| !is_left(it)).map(|it| it.amounts[0]).sum::<f32>()
+        };
+        let mut lately = recent.iter().filter_map(|it| it.rate_in([ago[0].midpoint(ago[1]), ago[1]]));
+        self.is_in_sight = hit(&mut lately) >= 0.5 * hit(&mut self.seen.iter().copied());
         let answer = match leak {
             Some(leak) if leak.is_urgent => {
-                self.stop((scope, selectors), None, ((ago[0] - ago[1]) * 1000.0) as i64, has_time, now)
+                let heaviest =
+                    passed.iter().filter(|it| it.is_new).max_by_key(|it| it.portion.amounts[0] as u64);
+                let lasted = heaviest.map_or(0.0, |it| it.ago[0] - it.ago[1]).max(ago[0] - ago[1]);
+                self.stop((scope, selectors), None, (lasted * 1000.0) as i64, has_time, now)
             }
             _ => {
                 let usual = self.usual.as_deref();
-                let mut choice = Choice::new(scope, &self.seen, usual, usual.unwrap_or_default());
+                let mut choice =
+                    Choice::new(self.keeping(scope, selectors), &self.seen, usual, usual.unwrap_or_default());
                 let found =
                     if leak.is_some() { choice.add_cheap(selectors) } else { choice.improve(selectors) };
                 self.work += choice.work;
@@ -233,6 +250,12 @@ impl Follower {
 
     pub fn usual(&self) -> Option<&[Portion]> {
         self.usual.as_deref()
+    }
+
+    /// A scope in which a rule's selectors all stay, if the size of the flood behind them is not known.
+    fn keeping<'a>(&self, scope: Scope<'a>, selectors: &'a [Selector]) -> Scope<'a> {
+        let is_unknown = !self.is_in_sight && Measure::all(scope.limits).any(|it| it.sum(&self.seen) > LARGE);
+        Scope { foreign: if is_unknown { selectors } else { scope.foreign }, ..scope }
     }
 
     fn is_open(&self, now: Time) -> bool {
@@ -271,8 +294,19 @@ impl Follower {
         let goes_on = !kept.is_empty() && began <= self.opened_at.plus_ms(PATIENCE_MS);
         self.over_since = if goes_on { self.over_since } else { began.max(now.plus_ms(-SURE_MS)) };
         self.failures = if goes_on { self.failures.saturating_add(1) } else { 0 };
+        let left = self
+            .seen
+            .iter()
+            .filter(|it| !is_hit(it, kept) && kept.iter().any(|own| own.classes().contains(it.class)));
+        let is_plain =
+            Measure::highest(Measure::all(scope.limits), left).is_some_and(|(_, load)| load >= PLAIN_LEAK);
+        if goes_on && is_plain && now.ms_since(self.opened_at) >= DEADLINE.0 {
+            // Another try would be as slow to fail.
+            self.failures = DEADLINE.1;
+        }
         let (over_ms, usual) = (now.ms_since(self.over_since), self.usual.as_deref());
-        let mut choice = Choice::new(scope, &self.seen, usual, outside.or(usual).unwrap_or_default());
+        let mut choice =
+            Choice::new(self.keeping(scope, kept), &self.seen, usual, outside.or(usual).unwrap_or_default());
         let (is_overdue, coarse) = (over_ms >= DEADLINE.0 && self.failures >= DEADLINE.1, scope.coarse());
         let selectors = match is_overdue || !has_time || self.seen.is_empty() {
             true => coarse.clone(),

@@ -323,7 +323,14 @@ impl Search {
         let left = self.now.left_by(matches);
         let load = self.now.loads.sum(left);
         let error = if load > 0.0 { load / left.count() as f32 } else { self.means[0] }.sqrt().max(1e-3);
-        let risk = (1.0 + (self.outside + self.likely_left(matches) - 1.0) / error).max(0.0).powi(2);
+        // Each end of a range that was fitted to the samples misses about one more of them than they show.
+        let ranges = matches
+            .iter()
+            .flat_map(|it| [it.src_port, it.dst_port, it.length])
+            .flatten()
+            .filter(|(first, last)| first < last);
+        let unseen = (2.0 * self.means[0] * ranges.count() as f32).min(0.25);
+        let risk = (1.0 + (self.outside + self.likely_left(matches) + unseen - 1.0) / error).max(0.0).powi(2);
         self.harm(matches) + cost_of_leak(self.leak(matches)) + 0.1 * risk + 0.001 * matches.len() as f32
     }
 }
