@@ -57,6 +57,7 @@ the sketch. The files follow the data's path.
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)
 - [Routes that are safe in any order](safe-routes.md)
+- [Choosing a flood's matches](fingerprints.md)
 - [Matches from the ledger to the edge](matches.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [What `installed` means, and moving an edge](installed.md)

@@ -1,0 +1,55 @@
+# Choosing a flood's matches
+
+## The problem
+
+0.5.0 dropped the whole protocol or signature that carried a flood. On a corpus of 13 pairs of a service and a flood, that also dropped 70% of the service's packets. An oracle that knows which packets are the flood's drops 9.4%, since one pair cannot be separated. A prototype in Python reached 11.6%, but it saw every sample in one place and knew one limit in packets.
+
+## Getting shapes to the replicas
+
+A collector packs each record's header fields into a `Shape` of 20 bytes, in which a missing field is unknown. It draws *specimens* with the same chance as signs, which is about 128 a second for traffic at its limit. It keeps them for 10 s, in at most 12 MiB. When a watch starts it sends those that it has, and then the new ones with each alarm. A specimen has a weight, so the collectors' lists merge by being joined.
+
+| option | result |
+| --- | --- |
+| A shape on every exact sum | A large flood behind one router is a few sums, and so had too few shapes. Each piece took 30% more memory. |
+| Shapes in the records that collectors keep for 160 s | The same memory would have held half as many records. |
+| Sending the specimens of traffic that a rule already hits | A test's alarms grew from 4 kB to 136 kB. Two seconds after a rule has settled, these are drawn at an eighth of the rate and sent only on request. |
+| **Specimens beside the sums** | Chosen. |
+
+Specimens never prove a flood. Collectors hold each rule's matches, and mark an exact sum when its records are surely hit or surely pass. A proof that a rule leaks, or that a wider target is flooded, uses only those marks. A mark names the version of the rules, and is cleared when its rule changes.
+
+## The search
+
+`crates/shard/fingerprint` thins both sides to 256 cells, so that a candidate is a bitset. It picks at most eight matches, of 64 TCAM entries in all, which leave the target under each of its limits. The usual traffic is that of up to 10 s which ended before the flood began. It is never renewed, so a flood cannot become usual.
+
+A `Follower` stays with one flood. It keeps the samples that a match was chosen on, since an edge may hide what it drops. For 10 s after a proof it mends lesser leaks too. After 1.2 s of leaking it takes only matches that surely stop the flood, and after 2.4 s and two failures the whole classes. Each replica has a budget of 8 million candidates a second, with bursts of 2 million. Beyond that a rule starts coarse and is narrowed later.
+
+These guesses were wrong:
+
+| guess | what happened |
+| --- | --- |
+| The proof's classes hold every vector. | A flood of five vectors was over its limit for 8.25 s, with 10.8% collateral. Looking for further vectors in the shapes made that 0.67 s and 0.2%. |
+| A record of many packets is many samples. | One flow of the service looked like a leak, and collateral reached 19%. Four packets of a flow now count as one, and a flow of over 1.2 s as one in all. |
+| A flood's source narrows a match for free. | Such matches broke at the flood's next source. A source is now matched only if that spares traffic which was seen. |
+| A rise over a short span is a leak. | The service's own noise widened its rule. |
+| A rule for SYNs can assume that the usual SYNs are few. | It dropped 65% of a service's new connections. |
+| A match that no samples explain can go. | A restarted replica took away matches that were stopping a hidden flood. |
+| The samples show how large a flood is. | An edge hid a flood at 150 times its limit within part of a span, and narrower matches let it through for 0.2 s. A hidden flood at over 8 times now keeps its matches. The price is that 2 of 10 such floods on random ports keep all of UDP. |
+
+## Results
+
+These ran in simulated time, through the real forwarders and detector. Collateral is the mean share of the service's packets that were dropped.
+
+| pairs | seeds | collateral | flood dropped | time to block, median and 99th percentile |
+| --- | --- | --- | --- | --- |
+| the corpus, at a worth of 100 | 30 | 11.4% | 99.0% | 0.29 and 1.06 s |
+| the same, with drops hidden by the edge | 20 | 11.5% | 99.1% | not recorded |
+| the same, at a worth of 20 | 20 | 11.4% | 97.7% | 0.93 and 2.89 s |
+| 14 further pairs | 8 | 0.8% | 99.7% | not recorded |
+
+Each of the first two rows has one seed in which a pair misses a goal. At a worth of 20, two blocks of 260 took over 3 s. Among the further pairs, a nearly idle host loses 10% of its few packets, and misses its goal at one seed. Both sets of pairs were in use during the design.
+
+The 32 pairs of [Judging a filter by its matches](judging-matches.md) were written apart from it, though their failures then led to fixes. Over ten seeds their collateral was 1.5 points above their oracles', and 29 had no miss. The rest are in the README's known issues.
+
+## Cost
+
+A corpus rule has 2.4 matches on average, which is as many FlowSpec routes, and 4.3 TCAM entries. It changes 1.6 times. In a storm of 50,000 floods, fitting took about a fifth of a replica's main thread.
