@@ -51,6 +51,9 @@ usual traffic of 0.6 times the limit and a dropped flood of 0.6 would then have 
 exported and dropped, so usual traffic of 0.7 with a collateral of 70% would hold its rule for ever. Replicas therefore say how much of the export the
 selectors hit. Where they cannot, the filter is lifted to look after 30 minutes.
 
+At first that word was used only for a rule's own classes. The simulator's sieges then kept rules for half an hour: usual TCP that a fingerprint dropped was
+taken for hidden SYNs, or for a hidden flood on a narrower target. It now explains drops wherever the export of a whole class does.
+
 ## Operators
 
 Each thing that an operator asks for is an order with its own action and end, and the filter is worked out from the orders and the flood's matches. A second

@@ -162,7 +162,7 @@ impl Second {
 
     /// The least of some traffic that the filter hit. What it hit in part of a class is told by the replicas, or by edges
     /// that export their drops.
-    fn matched(&self, seen: &ByClass, classes: ClassSet) -> Volume {
+    pub(crate) fn matched(&self, seen: &ByClass, classes: ClassSet) -> Volume {
         let (whole, in_part) = (seen.sum(classes & self.whole), classes & self.in_part());
         let told = self.entry.export.as_ref().map_or(Volume::ZERO, |export| export.hit.sum(in_part));
         let within = self.counters_of(in_part).filter(|it| it.classes.without(in_part).is_empty());
@@ -178,9 +178,12 @@ impl Second {
     pub(crate) fn shown_beside(&self, part: &ByClass, classes: ClassSet) -> Volume {
         let Some(export) = &self.entry.export else { return Volume::ZERO };
         let counters = self.counters_of(classes);
-        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes) & self.whole;
+        let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
         let inner_rows = counters.clone().map(|it| self.inner_rows_in(it)).fold(Volume::ZERO, Volume::larger);
-        let others = export.own.sum(covered).less(part.sum(covered & classes)) + inner_rows;
+        let (whole, in_part) = (covered & self.whole, covered & self.in_part());
+        let others = export.own.sum(whole).less(part.sum(whole & classes))
+            + self.matched(&export.own, in_part.without(classes))
+            + inner_rows;
         // Where all drops are exported, the export alone says what they were.
         let is_exported = counters.clone().all(|it| it.exported == it.rate);
         if is_exported { others } else { self.counted_of(others) }

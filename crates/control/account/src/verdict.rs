@@ -228,7 +228,9 @@ impl Account {
             let counters = second.counters_of(classes).filter(|it| it.place == Place::Anywhere);
             let covered = counters.clone().fold(ClassSet::NONE, |all, it| all | it.classes);
             let unexported: Volume = counters.map(|it| it.rate.less(it.exported)).sum();
-            let hidden = unexported.less(second.counted_of(second.seen(covered & second.whole).least));
+            let shown =
+                second.entry.export.as_ref().map_or(Volume::ZERO, |it| second.matched(&it.own, covered));
+            let hidden = unexported.less(second.counted_of(shown));
             (!reaches(unexported, wide.limit)).then_some((wider, hidden))
         })
     }

@@ -26,6 +26,10 @@ fn edge(number: usize) -> NodeName {
 
 /// It has a rule for UDP on the host, inside one for TCP on the subnet, which also hits the server's row.
 fn account(edges: usize) -> Account {
+    account_with(edges, |protocol| Effect::coarse(protocol.classes(), Action::Drop, Mitigation::Filter))
+}
+
+fn account_with(edges: usize, effect: impl Fn(Protocol) -> Effect) -> Account {
     let members =
         (0..edges).map(|number| floodwall_fakes::member(&edge(number), Role::Enforcer, None)).collect();
     let plan = Plan {
@@ -41,15 +45,9 @@ fn account(edges: usize) -> Account {
     let [inner_limit, limit] = [2000, 1000].map(|pps| Limit { pps, ..Limit::NONE });
     let wide = Wide { except: Vec::new(), inner_rows: vec![net(SERVER)], inner_limit, limit };
     for (target, protocol, wide) in [(HOST, Protocol::Udp, None), (SUBNET, Protocol::Tcp, Some(wide))] {
-        let (stopped, action, step) = (protocol.classes(), Action::Drop, Mitigation::Filter);
         account.handle_rule(
             net(target),
-            Answer {
-                version: 1,
-                began: 0,
-                anywhere_from: None,
-                effect: Effect::coarse(stopped, action, step),
-            },
+            Answer { version: 1, began: 0, anywhere_from: None, effect: effect(protocol) },
             wide,
         );
     }
@@ -160,6 +158,52 @@ fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
         [judge(Some(HOST), 150), judge(None, 150)],
         [Verdict::Flood, Verdict::UnderWider(net(SUBNET))]
     );
+}
+
+/// The subnet's fingerprint drops 150 packets of usual TCP, which the routers export too, and the host's drops 100 of UDP.
+#[test]
+fn usual_traffic_that_a_fingerprint_hits_is_taken_for_no_other_class_and_no_other_target() {
+    let fingerprinted = |protocol: Protocol| {
+        let selectors = [format!("{protocol} length 100").parse().unwrap()].into_iter().collect();
+        let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+        Effect::of(&Filter {
+            rule_id: "rule".into(),
+            target: net(SUBNET),
+            classes: protocol.classes(),
+            fingerprint: Some(fingerprint.into()),
+            manual: None,
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Mitigation::Filter,
+            seniority: Seniority::default(),
+        })
+    };
+    let verdicts = |hit| {
+        let mut account = account_with(1, fingerprinted);
+        let lines = [(HOST, Protocol::Udp, 100), (SUBNET, Protocol::Tcp, 150)]
+            .map(|(target, protocol, count)| line(target, scope(protocol, None), count, count));
+        account.handle_drops(&edge(0), &drops(5, lines.into()));
+        let tcp = |count| ByClass::from_iter([(Class::Tcp, packets(count))]);
+        let readings = [(HOST, 0, 0), (SUBNET, 150, hit)].map(|(target, seen, hit)| {
+            let export = Export {
+                own: tcp(seen),
+                judged: tcp(seen),
+                hit: tcp(hit),
+                more: Some(Volume::ZERO),
+                lacking: Some(0.0),
+                ..Export::default()
+            };
+            Reading { target: net(target), export, ..Reading::default() }
+        });
+        account.handle_readings(0, Readings { epoch: 5, readings: readings.into(), ..Readings::default() });
+        [(SUBNET, Class::Syn.into(), 100), (HOST, ClassSet::ALL, 200)].map(|(target, classes, pps)| {
+            let on = ClassLimit { classes, limit: Limit { pps, ..Limit::NONE } };
+            let ceilings = vec![Ceiling { on, each: None, is_crossed: true }];
+            account.judge(net(target), 5, &Terms { ceilings, flooded: classes, peak: Volume::ZERO })
+        })
+    };
+    assert_eq!(verdicts(150), [Verdict::Quiet, Verdict::Quiet]);
+    assert_eq!(verdicts(0), [Verdict::Neighbours, Verdict::UnderWider(net(SUBNET))]);
 }
 
 #[test]
