@@ -25,8 +25,9 @@ was not measured against the old generator's on a quiet machine.
 
 - **A long record was given a new source each time.** A flood in 10 s records has one record for each router, so each looked like one flow. The
   product matched that flow, and the judge, which took the sources for forged, called that no block. The export contradicted the judge's
-  model, so such a flood is now one lasting flow at each router. What the mistake showed is still true: behind a long cache, a flood that
-  moves to a new socket escapes a match on its source until its next record.
+  model, so such a flood is now one lasting flow at each router. A second reader found that to be the easier of two consistent loads.
+  In the other, each record is a new flow, and the judge follows it. That one fails in two of six cases, both beside a service: the first filter
+  has the service's lengths and not the flood's, and the flood passes until its next record.
 - **The checker's first probes came from loopback,** while its routers reported another source. The filter had that source in it, and let them pass.
 - **A changed filter used to apply to every record that was still in a late router.** That flattered a widening by the router's lag. Each
   packet now meets the matches of its own moment.

@@ -29,7 +29,6 @@ const REFLECTORS: [(&str, u16); 8] = [
 fn plan(setting: &Setting, seconds: f64) -> Plan {
     let mut plan = Plan::usual(setting.seed, seconds);
     plan.settings.push(NFTABLES);
-    plan.customers.by_protocol = true;
     plan.customers.add("wide", net("100.64.0.0/16"), None);
     plan.customers.add("wide", net("2001:db9::/32"), None);
     plan
@@ -39,6 +38,9 @@ fn start(setting: &Setting, plan: Plan) -> Result<Run> {
     let run = Run::start(setting, plan)?;
     ip("route add local 100.64.0.0/16 dev lo")?;
     ip("-6 route add local 2001:db9::/32 dev lo")?;
+    for to in ["100.64.0.7", "2001:db9::7"] {
+        ip(&format!("address add {} dev lo nodad", sender_of(net(to))))?;
+    }
     Ok(run)
 }
 
@@ -79,6 +81,7 @@ fn expect_signatures(run: &mut Run, target: IpNet, wanted: &[&str]) {
 /// A flood with a signature gets a rule for that alone, from each format, and the rule widens as the flood does.
 pub(super) fn signatures(setting: &Setting) -> Result<Report> {
     let mut plan = plan(setting, 34.0);
+    plan.customers.by_protocol = true;
     plan.routers.iter_mut().for_each(|router| router.tcp_flags = true);
     let reflections = REFLECTORS.map(|(name, port)| (name, UDP, Look::FromPort(port)));
     let kinds = [("syn", TCP, Look::Syn), ("fragment", UDP, Look::Fragment)].into_iter().chain(reflections);
@@ -136,20 +139,29 @@ pub(super) fn signatures(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// Whether a real datagram of this IP length gets through, with the source and the ports that the routers report for it.
-fn length_passes(to: IpNet, length: u16) -> Result<bool> {
+/// The source that the routers report for traffic that is not trusted.
+fn sender_of(to: IpNet) -> IpAddr {
+    source(&Sample::plain(to.addr()))
+}
+
+/// A connected sender, a receiver and a payload, for datagrams of this IP length with the ports that the routers report for it.
+fn lookalike(from: IpAddr, to: IpNet, length: u16) -> Result<(UdpSocket, UdpSocket, Vec<u8>)> {
     let receiver = UdpSocket::bind((if to.addr().is_ipv4() { "0.0.0.0" } else { "::" }, 8443))?;
     receiver.set_read_timeout(Some(PATIENCE))?;
-    let payload = vec![0; usize::from(length) - if to.addr().is_ipv4() { 28 } else { 48 }];
-    UdpSocket::bind((source(&Sample::plain(to.addr())), 40_000 + length))?
-        .send_to(&payload, (to.addr(), 8443))?;
+    let sender = UdpSocket::bind((from, 40_000 + length))?;
+    sender.connect((to.addr(), 8443))?;
+    Ok((sender, receiver, vec![0; usize::from(length) - if to.addr().is_ipv4() { 28 } else { 48 }]))
+}
+
+fn length_passes(from: IpAddr, to: IpNet, length: u16) -> Result<bool> {
+    let (sender, receiver, payload) = lookalike(from, to, length)?;
+    sender.send(&payload)?;
     Ok(receiver.recv(&mut [0; 8]).is_ok())
 }
 
 /// A flood on a service's own port is dropped by the kernel and the service is not, from each format, and after the flood changes.
 pub(super) fn services(setting: &Setting) -> Result<Report> {
     let mut plan = plan(setting, 28.0);
-    plan.customers.by_protocol = false;
     let targets = ["100.64.0.7", "100.64.1.7", "100.64.2.7", "100.64.3.7", "2001:db9::7"].map(net);
     for (turn, target) in targets.into_iter().enumerate() {
         let from = plan.phase(14.0);
@@ -164,9 +176,6 @@ pub(super) fn services(setting: &Setting) -> Result<Report> {
         plan.block(target, from..28.0).prompt = true;
     }
     let mut run = start(setting, plan)?;
-    for target in [targets[0], targets[4]] {
-        ip(&format!("address add {} dev lo nodad", source(&Sample::plain(target.addr()))))?;
-    }
     for (time, length, passes) in
         [(18.0, 200, true), (18.0, 850, false), (24.0, 200, true), (24.0, 1250, false)]
     {
@@ -174,7 +183,7 @@ pub(super) fn services(setting: &Setting) -> Result<Report> {
             let filter = run.at(time).filter(EDGE, target);
             let evidence = format!("{length} bytes to {target} under {}", filter["matches"]);
             run.expect(
-                length_passes(target, length)? == passes,
+                length_passes(sender_of(target), target, length)? == passes,
                 "a filter drops the flood and spares the service",
                 evidence,
             );
@@ -207,22 +216,30 @@ pub(super) fn trusted_sources(setting: &Setting) -> Result<Report> {
     run.at(8.0).operate(&format!("rules add {own}"))?;
     for target in flooded.into_iter().chain([own]) {
         let trusted: IpAddr = if target.addr().is_ipv4() { TRUSTED_V4.into() } else { TRUSTED_V6.into() };
-        expect_udp(run.at(12.0), (trusted, 0).into(), target, 100, true)?;
-        expect_udp(&mut run, loopback(target, 0), target, 100, false)?;
+        run.at(12.0);
+        for (from, passes) in [(trusted, true), (sender_of(target), false)] {
+            let holds = length_passes(from, target, Sample::plain(from).size)? == passes;
+            run.expect(
+                holds,
+                "an edge drops what its filters match, and nothing else",
+                format!("{from} to {target}"),
+            );
+        }
     }
     run.finish()
 }
 
 /// The bits a second that get through to `target`, of 20 M offered for three seconds. The first fills the bucket.
 fn let_through(run: &mut Run, target: IpNet) -> Result<f64> {
-    let ((receiver, address), sender) = (listen(target)?, UdpSocket::bind(loopback(target, 0))?);
+    let length = Sample::plain(target.addr()).size;
+    let (sender, receiver, payload) = lookalike(sender_of(target), target, length)?;
     receiver.set_nonblocking(true)?;
     let (began, mut bits) = (run.clock.now(), 0.0);
     for tick in 0..300 {
         run.at(began + f64::from(tick) / 100.0);
-        (0..25).try_for_each(|_| sender.send_to(&[0; 972], address).map(drop))?;
+        (0..25_000 / length).try_for_each(|_| sender.send(&payload).map(drop))?;
         let passed = std::iter::from_fn(|| receiver.recv(&mut [0; 8]).ok()).count();
-        bits += if tick < 100 { 0.0 } else { passed as f64 * 8000.0 };
+        bits += if tick < 100 { 0.0 } else { passed as f64 * 8.0 * f64::from(length) };
     }
     Ok(bits / (run.clock.now() - began - 1.0))
 }

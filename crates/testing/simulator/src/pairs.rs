@@ -53,7 +53,11 @@ fn scenarios() -> Vec<PathBuf> {
 }
 
 fn script(path: &PathBuf, seed: u64) -> Script {
-    let scenario = Scenario { seed, ..Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap() };
+    script_of(&std::fs::read_to_string(path).unwrap(), seed)
+}
+
+fn script_of(text: &str, seed: u64) -> Script {
+    let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
     let named = |role, count| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
     let members = named(Role::Controller, 3).chain(replicas(0)).chain(named(Role::Collector, COLLECTORS));
     let members = members.chain(named(Role::Enforcer, 1)).collect();
@@ -168,6 +172,36 @@ fn every_filter_stops_its_flood_and_spares_its_service() {
 fn known_issue_the_hardest_pairs_meet_their_goals() {
     let all = play_all(1..2);
     assert!(complaints(&all).is_empty(), "{}", complaints(&all));
+}
+
+/// A filter on the flows that have been reported stops none of those that follow.
+#[test]
+#[should_panic(expected = "Leak {")]
+fn known_issue_a_flood_of_new_long_flows_is_stopped_within_3_s_of_its_first_record_and_stays_so() {
+    let mut late = Vec::new();
+    for (seed, (flow_seconds, routers, own)) in
+        (1..).zip([(10, 1, 0.0), (10, 2, 0.3), (3, 1, 0.3), (3, 2, 0.0), (10, 1, 0.3), (3, 1, 0.0)])
+    {
+        let text = format!(
+            "seconds = 46
+            network = {{ customers = 12, addresses = 600, ipv6_share = 0.5 }}
+            routers = {{ count = 2, records_per_second = 300, formats = ['v9', 'ipfix'] }}
+            [[flood]]
+            start = 14
+            seconds = 30
+            new_flows = true
+            flow_seconds = {flow_seconds}
+            routers = {routers}
+            own_least = {own:?}
+            own_most = {own:?}
+            services = ['quic']"
+        );
+        let Played { score, story, .. } = play(&script_of(&text, seed)).remove(0);
+        if score.leaks.iter().any(|leak| leak.to_ms > 1000 * flow_seconds + 3000) {
+            late.push(format!("seed {seed}: {:?}{story}", score.leaks));
+        }
+    }
+    assert!(late.is_empty(), "{}", late.join("\n"));
 }
 
 #[test]

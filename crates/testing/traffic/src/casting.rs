@@ -79,7 +79,10 @@ fn flood(
         vectors.iter().zip(0..).map(|(name, turn)| catalog.vector(name, &service, dice.fork(7).fork(turn)));
     let mut mixes = mixes.collect::<Result<Vec<_>, _>>()?;
     mixes.extend(mixes.is_empty().then(|| service.clone()));
-    let is_mix = spec.vector_use == VectorUse::Together;
+    if spec.new_flows {
+        mixes = vec![mixes[0].clone(); (spec.seconds / f64::from(spec.flow_seconds)) as usize + 1];
+    }
+    let is_mix = spec.vector_use == VectorUse::Together && !spec.new_flows;
     // A router reports all that it has of such a flood in one record, so that is one flow.
     for (mix, turn) in mixes.iter_mut().zip(0..).filter(|_| spec.flow_seconds > 0) {
         let weights = carriers.iter().map(|router| f64::from(routers[*router as usize].sampling));
@@ -92,7 +95,8 @@ fn flood(
     let own = spec.own_least + (spec.own_most - spec.own_least) * (1.0 - dice.fork(5).unit(0));
     let duration_ms = (spec.seconds * 1000.0) as i64;
     let turns = if is_mix { 1 } else { mixes.len() as u64 };
-    let turn_ms = spec.turn_seconds.filter(|_| turns > 1).map(|seconds| (seconds * 1000.0) as i64);
+    let turn_seconds = if spec.new_flows { Some(spec.flow_seconds.into()) } else { spec.turn_seconds };
+    let turn_ms = turn_seconds.filter(|_| turns > 1).map(|seconds| (seconds * 1000.0) as i64);
     let mean = |of: fn(f64) -> f64| mean(carriers.iter().map(|router| &routers[*router as usize]), of);
     // A randomly sampled flood has equal traffic at each of its routers, and a paced one equal samples.
     let (samples_a_packet, sampling_of_traffic) = if spec.pacing == Pacing::Random && spec.flow_seconds == 0 {

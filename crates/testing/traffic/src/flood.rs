@@ -162,9 +162,11 @@ impl Flood {
             IpNet::V4(_) => address_in(self.target, u128::from(record) * 0x9e37_79b1),
             IpNet::V6(_) => self.random_address(noise),
         };
-        let age_ms = (record as f64 * f64::from(self.samples_per_record()) / self.samples_per_ms) as i64;
-        let vector = self.vector(age_ms, noise);
-        if self.flow_ms > 0 { vector.of_flow(dst, self.place_of(record)) } else { vector.draw(dst, noise) }
+        if self.flow_ms > 0 {
+            let age_ms = (record / self.routers.len() as u64) as i64 * self.flow_ms;
+            return self.vector(age_ms, noise).of_flow(dst, self.place_of(record));
+        }
+        self.vector((record as f64 / self.samples_per_ms) as i64, noise).draw(dst, noise)
     }
 
     #[inline]

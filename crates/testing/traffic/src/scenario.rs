@@ -270,6 +270,8 @@ pub struct FloodSpec {
     pub routers: Option<u32>,
     /// Each router reports it as one flow record every so many seconds; zero is a record for each sample.
     pub flow_seconds: u32,
+    /// Each of those records is a new flow, as when the flood moves to new sockets. Otherwise each router has one throughout.
+    pub new_flows: bool,
     /// The sampled packets in each record, if it is sampled at random. sFlow can carry only one.
     pub packets: u32,
     /// What results call it.
@@ -298,6 +300,7 @@ impl Default for FloodSpec {
             turn_seconds: None,
             routers: None,
             flow_seconds: 0,
+            new_flows: false,
             packets: 1,
             name: None,
             answer: Vec::new(),
@@ -400,6 +403,11 @@ impl Scenario {
             require(
                 flood.turn_seconds.is_none_or(|it| it >= 0.1 && time(it)),
                 "flood.turn_seconds must be 0.1 to 10 million",
+            )?;
+            require(
+                !flood.new_flows
+                    || (flood.vectors.len() == 1 && flood.seconds <= 1000.0 * f64::from(flood.flow_seconds)),
+                "flood.new_flows needs one vector, and flow_seconds that are at least a thousandth of its seconds",
             )?;
             require(flood.target.is_none() || flood.count == 1, "a flood with a target must have count 1")?;
             require(flood.flow_seconds <= 120, "flood.flow_seconds must be at most 120")?;
