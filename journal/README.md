@@ -84,6 +84,7 @@ the sketch. The files follow the data's path.
 - [Fuzzing](fuzzing.md)
 - [Who is sending, and what is never silently low](real-routers.md)
 - [Exporters that others wrote](other-exporters.md)
+- [Three real exporters, steady and stopped](three-real-exporters.md)
 - [Separate machines, and ten times the carrier](scale.md)
 - [Straight to the shards, or through a tier](topology.md)
 - [Keeping the truth of 12 million records a second](simulated-traffic.md)
