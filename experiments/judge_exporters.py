@@ -46,7 +46,7 @@ def share(matches, shapes):
 worst = max((lag for _, lag in run["late"]), default=0)
 print(f"== {run['exporter']} at 1 in {rate}: the sender was at most {worst * 1000:.0f} ms late", "NOT JUDGED" * (worst > 0.1), run["dead"])
 exported, arrivals = collections.Counter(), list(datagrams())
-for line in subprocess.run([binary, "decode", out + ".pcap", "--json"], capture_output=True, text=True).stdout.splitlines():
+for line in subprocess.run([binary, "decode", out + ".pcap", "--json"], check=False, capture_output=True, text=True).stdout.splitlines():
     item = json.loads(line)
     exported[item["dst"]] += item["packets"] * (1 if "ovs-ipfix" in run["exporter"] else rate) * (item.get("direction") != "egress")
 

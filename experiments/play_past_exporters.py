@@ -115,11 +115,11 @@ def start_exporter(cluster, line):
     for name in ("vc", "vd"):
         sh("ip", "link", "set", name, "addrgenmode", "none", "up")
     sh("ovsdb-tool", "create", root + "/conf.db", "/usr/share/openvswitch/vswitch.ovsschema")
-    log = open(out + ".log", "w")
-    started.append(subprocess.Popen(["ovsdb-server", root + "/conf.db", f"--remote=punix:{root}/db.sock"], stderr=log, start_new_session=True))
+    started.append(subprocess.Popen(["ovsdb-server", root + "/conf.db", f"--remote=punix:{root}/db.sock"], start_new_session=True))
     sh("ovs-vsctl", "--retry", "--timeout=10", "--no-wait", "init")
-    started.append(subprocess.Popen(["ovs-vswitchd", "--disable-system"], stderr=log, start_new_session=True))
-    sh("ovs-vsctl", "--timeout=20", *"add-br br0 -- set bridge br0 datapath_type=netdev fail_mode=secure -- add-port br0 vb -- add-port br0 vc".split())
+    started.append(subprocess.Popen(["ovs-vswitchd", "--disable-system"], start_new_session=True))
+    bridge = "add-br br0 -- set bridge br0 datapath_type=netdev fail_mode=secure -- add-port br0 vb -- add-port br0 vc"
+    sh("ovs-vsctl", "--timeout=20", *bridge.split())
     sh("ovs-ofctl", "add-flow", "br0", "in_port=vb,actions=output:vc")
     sh("ovs-vsctl", "--timeout=20", "--", "--id=@e", "create", table, *settings, "--", "set", "bridge", "br0", table + "=@e")
     return []
@@ -172,7 +172,7 @@ with cluster:
             if now % 5 == 0:
                 record["health"].append((now, cluster.ask("controller-0", "/api/v1/exporters")[1]))
             if now in (25, 58):
-                record["status"] = subprocess.run([cluster.binary, "status", cluster.dir, "--exporters"], capture_output=True, text=True).stdout
+                record["status"] = subprocess.run([cluster.binary, "status", cluster.dir, "--exporters"], check=False, capture_output=True, text=True).stdout
         os.waitpid(sender, 0)
         record["dead"] = cluster.dead()
     finally:

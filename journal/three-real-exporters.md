@@ -51,7 +51,7 @@ A limit is worth 100. Four hosts stay at 0.75 times it, and 20 more do so for 4 
 
 ### What the manual lacked
 
-- It had no settings for pmacct or Open vSwitch. The first try gave pmacct only `maxlife` and `expint`, as for softflowd. Idle flows then stayed in its cache: four SYN floods were never exported, others came up to 85 s late, and complete windows read 0 for a host with 75 packets a second.
+- It had no settings for pmacct or Open vSwitch. The first try gave pmacct only `maxlife` and `expint`, as for softflowd. Idle flows then stayed in its cache: four SYN floods had not been exported when the run ended, others came up to 85 s late, and complete windows read 0 for a host with 75 packets a second.
 - A stop of 3 s at about 6,000 packets a second overran the capture buffers of softflowd and pmacct, and complete windows read 0. Open vSwitch lost packets in shorter stops too. NetFlow and IPFIX do not show that. With `-B 16000000`, softflowd lost nothing.
 - With timeouts of 1 s, softflowd held records for 3 s and pmacct for 3.7 s, where the manual said 2 s.
 
