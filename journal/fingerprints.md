@@ -33,6 +33,8 @@ These guesses were wrong:
 | A rise over a short span is a leak. | The service's own noise widened its rule. |
 | A rule for SYNs can assume that the usual SYNs are few. | It dropped 65% of a service's new connections. |
 | A match that no samples explain can go. | A restarted replica took away matches that were stopping a hidden flood. |
+| A flow's bytes are its IP packets'. | Open vSwitch counts the Ethernet header too, so 33 of 39 rules in one run hit nothing, and the export could not show it. A length is now only an upper end until its stream has reported one that no frame can have. Doubting every counter would have turned each exact length into a range of 27. |
+| Four samples under a match are four of the flood's. | The service's samples made up the number for a flood of one long flow, or lent it their length. A rise that is mostly in under four flows now gets whole classes. |
 | The samples show how large a flood is. | An edge hid a flood at 150 times its limit within part of a span, and narrower matches let it through for 0.2 s. A hidden flood at over 8 times now keeps its matches. The price is that 2 of 10 such floods on random ports keep all of UDP. |
 
 ## Results

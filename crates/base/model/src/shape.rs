@@ -31,6 +31,8 @@ pub struct Headers {
     pub dst_port: Option<u16>,
     /// It includes the IP header.
     pub length: Option<u16>,
+    /// The length is from the counters of a router that may count link headers too.
+    pub may_count_link: bool,
     pub tcp_flags: Option<u8>,
     pub fragment: Fragment,
     pub blend: Blend,
@@ -70,12 +72,19 @@ const SRC_V4: u16 = 1 << 4;
 const SRC_V6: u16 = 1 << 5;
 const FRAGMENT_SHIFT: u32 = 6;
 const BLEND_SHIFT: u32 = 8;
+const MAY_COUNT_LINK: u16 = 1 << 10;
+
+/// Ethernet's header, with twelve bytes of tags, labels and checksum.
+const LINK_BYTES: u16 = 26;
+/// Ethernet pads shorter packets to this.
+const PADDED: u16 = 46;
 
 impl From<Headers> for Shape {
     #[inline(always)]
     fn from(headers: Headers) -> Self {
-        let Headers { protocol, src, src_port, dst_port, length, tcp_flags, fragment, blend, interface } =
-            headers;
+        let Headers {
+            protocol, src, src_port, dst_port, length, tcp_flags, fragment, blend, interface, ..
+        } = headers;
         let (src, family) = match src {
             Some(IpAddr::V4(src)) => (std::array::from_fn(|at| *src.octets().get(at).unwrap_or(&0)), SRC_V4),
             Some(IpAddr::V6(src)) => (std::array::from_fn(|at| src.octets()[at]), SRC_V6),
@@ -88,6 +97,7 @@ impl From<Headers> for Shape {
                 | bit(dst_port.is_some(), DST_PORT)
                 | bit(length.is_some(), LENGTH)
                 | bit(tcp_flags.is_some(), FLAGS)
+                | bit(headers.may_count_link, MAY_COUNT_LINK)
                 | family
                 | (fragment as u16) << FRAGMENT_SHIFT
                 | (blend as u16) << BLEND_SHIFT,
@@ -127,6 +137,7 @@ impl Shape {
             src_port: has(SRC_PORT).then_some(self.src_port),
             dst_port: has(DST_PORT).then_some(self.dst_port),
             length: has(LENGTH).then_some(self.length),
+            may_count_link: has(MAY_COUNT_LINK),
             tcp_flags: has(FLAGS).then_some(self.tcp_flags),
             fragment: [Fragment::Unknown, Fragment::No, Fragment::Likely, Fragment::Yes]
                 [two_bits(FRAGMENT_SHIFT)],
@@ -173,6 +184,23 @@ impl Headers {
             && (selector.tcp_flags)
                 .is_none_or(|it| self.tcp_flags.is_some_and(|flags| flags & (it.set | it.clear) == it.set))
             && selector.src.is_none_or(|range| self.src.is_some_and(|src| range.contains(&src)))
+    }
+
+    /// The least that the length can be on the wire.
+    #[inline]
+    pub fn least_length(&self) -> Option<u16> {
+        self.length.map(|length| match self.may_count_link {
+            true if length <= PADDED + LINK_BYTES => 0,
+            true => length - LINK_BYTES,
+            false => length,
+        })
+    }
+
+    /// Whether a selector hits them as they are reported, and does so too if the router has counted link headers.
+    #[inline]
+    pub fn seem_stopped_by(&self, selector: &Selector) -> bool {
+        self.seem_hit_by(selector)
+            && selector.length.is_none_or(|(first, _)| self.least_length() >= Some(first))
     }
 
     /// Whether a selector surely hits every one of the packets, or surely none. `None` if the record leaves that open.
@@ -254,6 +282,7 @@ mod tests {
             src_port: Some(0),
             dst_port: Some(443),
             length: Some(60),
+            may_count_link: false,
             tcp_flags: Some(0x02),
             fragment: Fragment::No,
             blend: Blend::Single,
@@ -264,7 +293,7 @@ mod tests {
     #[test]
     fn a_shape_keeps_its_headers_and_tells_zero_from_unknown() {
         let v6 = Headers { src: "2001:db8:1::".parse().ok(), src_port: None, blend: Blend::Uneven, ..syn() };
-        for headers in [syn(), v6, Headers::default()] {
+        for headers in [syn(), Headers { may_count_link: true, ..v6 }, v6, Headers::default()] {
             assert_eq!(Shape::from(headers).headers(), headers);
         }
         assert_eq!((Shape::from(Headers::default()), size_of::<Shape>()), (Shape::UNKNOWN, 20));

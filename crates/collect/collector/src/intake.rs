@@ -13,7 +13,7 @@ use crate::apart::Apart;
 use crate::declared::Declared;
 use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
-use crate::shapes::shape_of;
+use crate::shapes::{Lengths, shape_of};
 use crate::trusted::Trusted;
 
 /// One moment by both clocks.
@@ -51,6 +51,7 @@ pub(crate) struct Sink {
     pub(crate) samples: Samples,
     pub(crate) apart: Apart,
     pub(crate) printer: Printer,
+    lengths: Lengths,
     trusted: Trusted,
 }
 
@@ -62,6 +63,7 @@ impl Sink {
         }
         self.printer.add(flows, |print| self.apart.note(print));
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
+        let may_count_link = self.lengths.may_count_link(flows.stream, flows.records);
         // Written in place: a sample that is made elsewhere and then moved stalls the processor.
         self.samples.all.extend(flows.records.iter().map(
             #[inline(always)]
@@ -75,7 +77,7 @@ impl Sink {
                 Sample {
                     dst: record.dst,
                     class,
-                    shape: shape_of(record, class),
+                    shape: shape_of(record, class, may_count_link),
                     treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
                     protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,
@@ -96,6 +98,7 @@ impl Sink {
     #[inline(never)]
     fn begin(&mut self, flows: &Flows, arrived: Instant) {
         let (exporter, sending) = (flows.stream.source.ip(), flows.sending);
+        self.lengths.begin(flows.stream);
         let source = self.printer.begin(flows, self.now.instant);
         self.samples.runs.push(DatagramRun {
             exporter,
@@ -120,6 +123,7 @@ impl Intake {
                 samples: Samples::default(),
                 apart,
                 printer: Printer::default(),
+                lengths: Lengths::default(),
                 trusted,
             },
             read_through: since.instant,

@@ -1,15 +1,59 @@
 //! Reads a record's shape. Protocols and formats come in no order, so little here branches.
 
+use std::collections::HashSet;
 use std::hint::select_unpredictable;
 
-use floodwall_flow::{Given, Record};
+use floodwall_flow::{Given, Record, StreamId};
 use floodwall_model::{Blend, Class, Fragment, Headers, Shape};
 
 /// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
 const FRAGMENTED_LENGTH: u16 = 640;
 
+/// Past so many streams, all are learned again.
+const MOST_STREAMS: usize = 1 << 16;
+
+/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. A stream
+/// is believed once it has reported packets that are shorter than any frame of theirs, as TCP's bare acknowledgements are.
+#[derive(Default)]
+pub(crate) struct Lengths {
+    believed: HashSet<StreamId>,
+    /// The stream of the datagram in hand is one of those.
+    is_believed: bool,
+}
+
+impl Lengths {
+    pub(crate) fn begin(&mut self, stream: &StreamId) {
+        self.is_believed = self.believed.contains(stream);
+    }
+
+    /// Whether some records of the datagram in hand may count link headers.
+    #[inline(always)]
+    pub(crate) fn may_count_link(&mut self, stream: &StreamId, records: &[Record]) -> bool {
+        if !self.is_believed && records.iter().any(is_shorter_than_its_frame) {
+            if self.believed.len() >= MOST_STREAMS {
+                self.believed.clear();
+            }
+            self.believed.insert(*stream);
+            self.is_believed = true;
+        }
+        !self.is_believed
+    }
+}
+
 #[inline(always)]
-pub(crate) fn shape_of(record: &Record, class: Class) -> Shape {
+fn is_shorter_than_its_frame(record: &Record) -> bool {
+    let transport = match record.protocol {
+        6 if !record.later_fragment => 20,
+        17 if !record.later_fragment => 8,
+        _ => 0,
+    };
+    let least = transport + if record.dst.is_ipv4() { 20 } else { 40 };
+    let [least, framed] = [least, least + 14].map(|length| record.packets.saturating_mul(length));
+    record.given.has(Given::IP_BYTES) && (least..framed).contains(&record.bytes)
+}
+
+#[inline(always)]
+pub(crate) fn shape_of(record: &Record, class: Class, may_count_link: bool) -> Shape {
     let Record { protocol, src_port, dst_port, tcp_flags, packets, bytes, given, later_fragment, .. } =
         *record;
     // Routers leave zeros in the fields that their hardware does not fill.
@@ -37,6 +81,7 @@ pub(crate) fn shape_of(record: &Record, class: Class) -> Shape {
         src_port: (has_ports & given.has(Given::SRC_PORT)).then_some(src_port),
         dst_port: (has_ports & given.has(Given::DST_PORT)).then_some(dst_port),
         length: (length != 0).then_some(length),
+        may_count_link: may_count_link & given.has(Given::IP_BYTES),
         tcp_flags: has_flags.then_some(tcp_flags),
         fragment,
         blend: select_unpredictable(packets > 1, blend, Blend::Single),
@@ -61,6 +106,7 @@ mod tests {
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
+            Lengths::default().may_count_link(&datagram.stream, &[record]),
         )
         .headers()
     }
@@ -98,6 +144,13 @@ mod tests {
             (Some(1500), Blend::Even, Fragment::Likely),
         ];
         assert_eq!(seen, expected);
+    }
+
+    #[test]
+    fn a_counted_length_may_hold_a_link_header_unless_the_stream_has_shown_one_that_no_frame_has() {
+        let least = |protocol, bytes| ipfix(&[(4, protocol), (7, 9), (2, 1), (1, bytes)]).least_length();
+        assert_eq!([52, 54, 142].map(|bytes| least(6, bytes)), [Some(52), Some(0), Some(116)]);
+        assert_eq!([1, 41, 52].map(|bytes| least(17, bytes)), [Some(0), Some(41), Some(0)]);
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Ruling {
 
     #[inline]
     pub(crate) fn seems_to_hit(&self, headers: &Headers) -> bool {
-        self.selectors.iter().any(|selector| headers.seem_hit_by(selector))
+        self.selectors.iter().any(|selector| headers.seem_stopped_by(selector))
     }
 
     /// The selectors that operators have asked for.

@@ -128,7 +128,27 @@ impl Cells {
     }
 
     pub(crate) fn hit_by(&self, selector: &Selector) -> Bits {
-        Bits::of(&self.headers, |it| it.seem_hit_by(selector))
+        Bits::of(&self.headers, |it| it.seem_stopped_by(selector))
+    }
+
+    /// The same with every length taken as it is reported, which is the best guess at what a match costs.
+    pub(crate) fn as_reported(mut self) -> Self {
+        self.headers.iter_mut().for_each(|it| it.may_count_link = false);
+        self
+    }
+
+    /// The least that a reported length can be on the wire.
+    pub(crate) fn least_for(&self, length: u64) -> u64 {
+        let same = self.headers.iter().filter(|it| it.length.map(u64::from) == Some(length));
+        same.filter_map(Headers::least_length).min().map_or(length, u64::from)
+    }
+
+    /// Those whose field is known, and surely no less than a value.
+    pub(crate) fn at_least(&self, field: Field, least: u64) -> Bits {
+        match field {
+            Field::Length => Bits::of(&self.headers, |it| it.least_length().map(u64::from) >= Some(least)),
+            _ => self.with(field, |value| value >= least),
+        }
     }
 
     pub(crate) fn left_by(&self, selectors: &[Selector]) -> Bits {

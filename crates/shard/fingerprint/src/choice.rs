@@ -9,7 +9,7 @@ use crate::cells::MOST_CELLS;
 use crate::measure::Measure;
 use crate::search::{MOST_ENTRIES, Need, PRICES, Search, cost_of_leak};
 use crate::terms::entries;
-use crate::{SUPPORT, thin, worth};
+use crate::{SUPPORT, is_heavy, thin, worth};
 
 const MOST: usize = Fingerprint::MOST_SELECTORS;
 /// With more matches than this, it is worth looking for fewer.
@@ -60,7 +60,8 @@ impl Answer {
         let packets = |is_in: &dyn Fn(&Portion) -> bool| {
             usual.iter().filter(|it| is_in(it)).map(|it| it.amounts[0]).sum::<f32>()
         };
-        let (all, hit) = (packets(&|_| true), packets(&|it| is_whole(it) || is_hit(it, &selectors)));
+        let is_harmed = |it: &Portion| selectors.iter().any(|own| it.shape.headers().seem_hit_by(own));
+        let (all, hit) = (packets(&|_| true), packets(&|it| is_whole(it) || is_harmed(it)));
         Self {
             classes: scope.classes,
             collateral: (all > 0.0).then(|| (hit / all * f32::from(Fingerprint::WHOLE_SHARE)).round() as u16),
@@ -82,7 +83,7 @@ impl Answer {
 
 pub(crate) fn is_hit(portion: &Portion, selectors: &[Selector]) -> bool {
     let headers = portion.shape.headers();
-    selectors.iter().any(|selector| headers.seem_hit_by(selector))
+    selectors.iter().any(|selector| headers.seem_stopped_by(selector))
 }
 
 /// One target's traffic, ready to be searched.
@@ -134,11 +135,25 @@ impl<'a> Choice<'a> {
             .collect()
     }
 
+    /// Whether most of the rise is in too few flows to show what the next will be like. The service's samples could still lend a
+    /// match on them its support.
+    fn is_few_flows(&self) -> bool {
+        let split = |all: &[Portion]| {
+            let packets = all.iter().map(|it| it.amounts[0]).sum::<f32>();
+            let heavy = all.iter().filter(|it| is_heavy(it, packets)).map(|it| it.amounts[0]).collect_vec();
+            (packets, heavy.iter().sum::<f32>(), heavy.len())
+        };
+        let (now, usual) = (split(&self.now), split(self.usual.as_ref().map_or(&[], |it| &it.0)));
+        (1..SUPPORT as usize).contains(&now.2) && now.1 - usual.1 > 0.5 * (now.0 - usual.0)
+    }
+
     /// Matches that leave less than every limit. They add to `kept`, unless others do as well for less harm.
     pub(crate) fn stop(&mut self, kept: &[Selector], need: Need) -> Vec<Selector> {
         // A flood whose protocol the routers do not give may be in any of the classes.
         let untold = self.now.iter().filter(|it| it.shape.headers().protocol.is_none());
-        if Measure::highest(Measure::all(self.scope.limits), untold).is_some_and(|(_, load)| load > 0.1) {
+        if Measure::highest(Measure::all(self.scope.limits), untold).is_some_and(|(_, load)| load > 0.1)
+            || self.is_few_flows()
+        {
             return self.bases.clone();
         }
         // The matches that complete an answer may need room too.
@@ -201,7 +216,7 @@ impl<'a> Choice<'a> {
         let coarse = |matches: &[Selector]| matches.iter().filter(|it| self.bases.contains(it)).count();
         let mut search = self.search(self.tightest(&[], &[])?.0);
         let (harm, was_coarse, unexplained) = (search.harm(old), coarse(old), self.unexplained(old));
-        if harm < 0.005 && old.len() <= 2 && was_coarse == coarse(&unexplained) {
+        if (harm < 0.005 && old.len() <= 2 && was_coarse == coarse(&unexplained)) || self.is_few_flows() {
             self.work += search.work;
             return None;
         }

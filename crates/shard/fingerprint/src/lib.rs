@@ -19,7 +19,7 @@ mod thin;
 mod vectors;
 
 pub use choice::{Answer, Scope};
-use floodwall_model::Portion;
+use floodwall_model::{Blend, Portion};
 pub use follower::Follower;
 pub use thin::thin;
 
@@ -35,6 +35,11 @@ const SLOW: f32 = 1.2;
 /// How many independent samples a portion counts as. The packets of one flow are alike and come in bursts, so four make one.
 fn worth(portion: &Portion) -> u8 {
     (portion.samples / 4).max(1)
+}
+
+/// Whether a portion is one flow with too many of some packets to stake on a guess.
+fn is_heavy(portion: &Portion, packets: f32) -> bool {
+    portion.shape.headers().blend != Blend::Single && portion.amounts[0] > packets / 8.0
 }
 
 /// Some traffic, spread evenly over a time.

@@ -3,6 +3,8 @@
 use floodwall_model::{Blend, Headers, Portion, Protocol};
 use itertools::Itertools;
 
+use crate::is_heavy;
+
 /// Flows are taken to have packets of one length if so many have the same whole mean, or if those have so many packets.
 const AGREEING: (usize, u32) = (3, 32);
 /// So are flows whose means differ, on this log-likelihood ratio. A whole mean of n packets adds ln n, and any other costs this.
@@ -36,6 +38,7 @@ pub(crate) fn resolve<T>(items: &mut [T], portion: impl Fn(&mut T) -> &mut Porti
         (key(it), if it.blend == Blend::Even { (*samples.max(&2) as f32).ln() } else { -UNEVEN })
     });
     let flows = flows.sorted_unstable_by_key(|(key, _)| *key).collect_vec();
+    let packets = items.iter_mut().map(|it| portion(it).amounts[0]).sum::<f32>();
     for (nth, (item, (own, samples))) in items.iter_mut().zip(&all).enumerate() {
         if own.blend == Blend::Single {
             continue;
@@ -43,18 +46,19 @@ pub(crate) fn resolve<T>(items: &mut [T], portion: impl Fn(&mut T) -> &mut Porti
         let same = &whole[whole.partition_point(|(it, _)| key(it) < key(own))..];
         let same = &same[..same.partition_point(|(it, _)| key(it) == key(own))];
         let is_borne_out = same.len() >= AGREEING.0 || same.iter().map(|it| it.1).sum::<u32>() >= AGREEING.1;
-        let (length, tcp_flags, blend) =
+        let may_borrow = doubtful == Doubtful::Kept || !is_heavy(portion(item), packets);
+        let (length, may_count_link, tcp_flags, blend) =
             match own.blend == Blend::Even && (is_borne_out || are_even_near(own, &flows)) {
                 true => continue,
-                false => match (like((own, *samples), &singles, nth), doubtful) {
-                    (Some(like), _) => (like.length, like.tcp_flags, Blend::Even),
+                false => match (like((own, *samples), &singles, nth).filter(|_| may_borrow), doubtful) {
+                    (Some(like), _) => (like.length, like.may_count_link, like.tcp_flags, Blend::Even),
                     (None, Doubtful::Kept) => continue,
                     (None, Doubtful::Unknown) => {
-                        (None, own.tcp_flags.filter(|flags| flags.is_power_of_two()), own.blend)
+                        (None, false, own.tcp_flags.filter(|flags| flags.is_power_of_two()), own.blend)
                     }
                 },
             };
-        portion(item).shape = Headers { length, tcp_flags, blend, ..*own }.into();
+        portion(item).shape = Headers { length, may_count_link, tcp_flags, blend, ..*own }.into();
     }
 }
 

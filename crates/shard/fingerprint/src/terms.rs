@@ -141,13 +141,17 @@ impl Maker<'_> {
             Field::SrcPort => 0.03,
             _ => 0.05,
         };
-        let exact = common(values, 0, 8)
-            .map(|value| self.term(within(value, value), breadth, field, |it| it == value));
+        let exact = common(values, 0, 8).map(|value| {
+            let least = if field == Field::Length { self.now.least_for(value) } else { value };
+            let term = self.term(within(least, value), breadth, field, |it| (least..=value).contains(&it));
+            Term { now: term.now & self.now.at_least(field, least), ..term }
+        });
         let (mut terms, edges) = (exact.collect_vec(), self.edges(field));
         let under = |edge: &u64| [self.now, self.usual].map(|cells| cells.with(field, |value| value < *edge));
         let under = edges.iter().map(under).map(|[now, usual]| (now & self.whole.now, usual)).collect_vec();
+        let over = edges.iter().map(|edge| self.now.at_least(field, *edge)).collect_vec();
         for (low, high) in (0..edges.len()).tuple_combinations() {
-            let (now, usual) = (under[high].0.without(under[low].0), under[high].1.without(under[low].1));
+            let (now, usual) = (under[high].0 & over[low], under[high].1.without(under[low].1));
             let (selector, breadth) =
                 (within(edges[low], edges[high] - 1), ((high - low + 1) as f32 / edges.len() as f32).sqrt());
             terms.push(Term { selector, now, usual, breadth, entries: entries(&selector) });

@@ -176,8 +176,7 @@ fn known_issue_the_hardest_pairs_meet_their_goals() {
 
 /// A filter on the flows that have been reported stops none of those that follow.
 #[test]
-#[should_panic(expected = "Leak {")]
-fn known_issue_a_flood_of_new_long_flows_is_stopped_within_3_s_of_its_first_record_and_stays_so() {
+fn a_flood_of_new_long_flows_is_stopped_within_3_s_of_its_first_record_and_stays_so() {
     let mut late = Vec::new();
     for (seed, (flow_seconds, routers, own)) in
         (1..).zip([(10, 1, 0.0), (10, 2, 0.3), (3, 1, 0.3), (3, 2, 0.0), (10, 1, 0.3), (3, 1, 0.0)])

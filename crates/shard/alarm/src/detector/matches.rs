@@ -342,7 +342,7 @@ impl Detector {
             (parts.take(Fingerprint::MOST_SELECTORS).collect_vec(), self.own_specimens(*target)?);
         let left = view.arriving(SECOND).map(|(_, rate)| rate).filter(|it| {
             limit.classes.contains(it.class)
-                && !selectors.iter().any(|selector| it.shape.headers().seem_hit_by(selector))
+                && !selectors.iter().any(|selector| it.shape.headers().seem_stopped_by(selector))
         });
         let left: Volume =
             left.map(|it| Volume { packets: it.amounts[0] as u64, bytes: it.amounts[1] as u64 }).sum();

@@ -60,6 +60,7 @@ impl Kind {
             src_port: has_ports.then(|| random.random_range(self.src_port.clone())),
             dst_port: has_ports.then(|| random.random_range(self.dst_port.clone())),
             length: Some(random.random_range(self.length.clone())),
+            may_count_link: false,
             tcp_flags: (self.protocol == 6).then_some(self.flags),
             fragment: Fragment::No,
             blend: Blend::Single,
