@@ -106,7 +106,7 @@ mod tests {
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
-            Lengths::default().may_count_link(&datagram.stream, &[record]),
+            Lengths::default().may_count_link(&datagram.header.stream, &[record]),
         )
         .headers()
     }
