@@ -48,9 +48,11 @@ These ran in simulated time, through the real forwarders and detector. Collatera
 | the same, at a worth of 20 | 20 | 11.4% | 97.7% | 0.93 and 2.89 s |
 | 14 further pairs | 8 | 0.8% | 99.7% | not recorded |
 
-Each of the first two rows has one seed in which a pair misses a goal. At a worth of 20, two blocks of 260 took over 3 s. Among the further pairs, a nearly idle host loses 10% of its few packets, and misses its goal at one seed. Both sets of pairs were in use during the design.
+On real processes, with three formats and three collectors, the corpus met every goal at each of four seeds. Collateral was 11.1% to 11.8%, the filters dropped 99.1% to 99.7% of the floods, and the median block took 0.29 to 0.37 s. The table is from before the last three mends above.
 
-The 32 pairs of [Judging a filter by its matches](judging-matches.md) were written apart from it, though their failures then led to fixes. Over ten seeds their collateral was 1.5 points above their oracles', and 29 had no miss. The rest are in the README's known issues.
+Each of the table's first two rows has one seed in which a pair misses a goal. At a worth of 20, two blocks of 260 took over 3 s. Among the further pairs, a nearly idle host loses 10% of its few packets, and misses its goal at one seed. Both sets of pairs were in use during the design.
+
+The 32 pairs of [Judging a filter by its matches](judging-matches.md) were written apart from it, though their failures then led to fixes. Over ten seeds their collateral was 1.4 points above their oracles', and 30 had no miss. The rest are in the README's known issues.
 
 ## Cost
 

@@ -132,7 +132,7 @@ impl Cells {
     }
 
     /// The same with every length taken as it is reported, which is the best guess at what a match costs.
-    pub(crate) fn as_reported(mut self) -> Self {
+    pub(crate) fn into_reported(mut self) -> Self {
         self.headers.iter_mut().for_each(|it| it.may_count_link = false);
         self
     }

@@ -91,7 +91,7 @@ impl Search {
             it.amounts[0] / packets * if is_opening { OPENING } else { 1.0 }
         };
         let [cells, usual_cells] = [now, before].map(|portions| Cells::new(portions, |it| measure.load(it)));
-        let usual_cells = usual_cells.as_reported();
+        let usual_cells = usual_cells.into_reported();
         let rise = (measure.sum(now) - measure.sum(before)).max(0.1);
         let mean = |all: &[Portion]| {
             measure.sum(all) / all.iter().filter(|it| measure.load(it) > 0.0).count().max(1) as f32
