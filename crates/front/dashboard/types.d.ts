@@ -150,6 +150,7 @@ type Totals = {
   volume: Volume | null;
   volume_at_most: Volume | null;
   dropped: Volume | null;
+  dropped_complete: boolean;
   flood_from: number | null;
   flood_seconds: number | null;
   flood_seconds_at_most: number | null;

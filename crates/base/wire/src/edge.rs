@@ -55,6 +55,8 @@ pub enum Counting {
     Exported,
     /// It takes only some steps, and the traffic of other rules passes it.
     Partial,
+    /// All that it drops is exported, and no counters are being posted to it.
+    OnlyExported,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -181,6 +181,7 @@ impl Book {
             inner_allowance: self.inner_allowance,
             is_closed: is_steady && !first.effect.is_mixed && roll.open_edge(&first).is_none(),
             is_reported: roll.silent.is_clear() || !may_have_dropped,
+            lacks_counters: roll.lacks_counters,
         }
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Roll {
     passes_any: Option<usize>,
     has_many_routers: Option<usize>,
     cannot_blackhole: Option<usize>,
+    /// Some edge's drops are in the export and in no counter.
+    pub(crate) lacks_counters: bool,
 }
 
 impl Roll {
@@ -52,6 +54,7 @@ impl Roll {
         }
         let (oldest, newest) = self.versions.unwrap_or(((first, edge), last));
         self.versions = Some((oldest.min((first, edge)), newest.max(last)));
+        self.lacks_counters |= drops.counting == Counting::OnlyExported;
         let counts_all =
             drops.has_every_filter && matches!(drops.counting, Counting::Device | Counting::Routers);
         for (kind, applies) in [

@@ -102,8 +102,8 @@ impl Account {
         let (epoch, has_room) = (drops.epoch, self.totals < MOST_TOTALS);
         let book = self.revise(dropped.target, epoch);
         // What a scrubbing centre drops may never reach a router that exports.
-        let is_exported =
-            drops.counting == Counting::Exported && book.period().effect.step != Mitigation::Divert;
+        let is_exported = matches!(drops.counting, Counting::Exported | Counting::OnlyExported)
+            && book.period().effect.step != Mitigation::Divert;
         if !is_exported {
             book.dropping.grow_and_insert(edge);
         }

@@ -16,6 +16,9 @@ use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
 
 use crate::entry::{Counted, Entry, Place};
 
+/// So many times the larger of the export and the drops is more than sampling explains.
+const SPLIT: f64 = 1.1;
+
 /// What is known of one attack in one second. A bound has no upper end while any record or report is missing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Second {
@@ -32,6 +35,8 @@ pub struct Second {
     pub(crate) is_closed: bool,
     /// Every edge that may have had a filter has reported.
     pub(crate) is_reported: bool,
+    /// Some edge exports what it drops, and counts none of it.
+    pub(crate) lacks_counters: bool,
 }
 
 /// A second's traffic as a multiple of a limit.
@@ -70,6 +75,18 @@ impl Second {
     pub fn dropping(&self) -> Bounds {
         let least = self.counters().map(|it| it.rate.less(it.backlog)).sum();
         Bounds { least, most: self.is_counted().then(|| self.counters().map(|it| it.rate).sum()) }
+    }
+
+    /// Whether an edge that counts nothing may have dropped some of the exported traffic.
+    pub fn may_lack_drops(&self) -> bool {
+        self.lacks_counters && self.seen(self.stopped).least != Volume::ZERO
+    }
+
+    /// Whether the counters and the export may hold such different packets that the larger of them is well short of the
+    /// traffic. That is so where the routers do not export their drops, and the filter spares much.
+    pub fn is_split(&self, classes: ClassSet) -> bool {
+        let larger = self.seen(classes).least.larger(self.dropping().most.unwrap_or_default());
+        self.is_closed && self.offered(classes).most.is_some_and(|most| !most.within(larger.times(SPLIT)))
     }
 
     /// What was sent at the target, whether it was exported, dropped or both.

@@ -61,13 +61,13 @@ impl TargetLimits {
         own & crossed.chain(self.all.first().copied()).fold(stopped, |all, limit| all | limit.classes)
     }
 
-    /// The `own` classes of a second as the record keeps them, and their vectors if they are a flood.
+    /// The `own` classes of a second as the record keeps them, their vectors if they are a flood, and the classes counted.
     pub(crate) fn read(
         &self,
         second: &Second,
         own: ClassSet,
         stopped: ClassSet,
-    ) -> (CurveSecond, Vec<(Class, Volume)>) {
+    ) -> (CurveSecond, Vec<(Class, Volume)>, ClassSet) {
         let classes = self.flood_classes(second, own, stopped);
         let read = CurveSecond {
             seen: second.seen(classes),
@@ -79,7 +79,7 @@ impl TargetLimits {
         };
         let mut vectors = if read.is_flood { second.vectors() } else { Vec::new() };
         vectors.retain(|(class, _)| classes.contains(*class));
-        (read, vectors)
+        (read, vectors, classes)
     }
 }
 
@@ -108,7 +108,11 @@ impl Present {
         let classes = limits.flood_classes(&second, ClassSet::ALL, rule.filter.stopped());
         let mut present = Self {
             seen: second.is_read().then(|| second.seen(classes)),
-            dropping: if rule.is_alert() { Bounds::exactly(Volume::ZERO) } else { second.dropping() },
+            dropping: match second.dropping() {
+                _ if rule.is_alert() => Bounds::exactly(Volume::ZERO),
+                counted if second.may_lack_drops() => Bounds::at_least(counted.least),
+                counted => counted,
+            },
             offered: second.offered(classes),
             load: latest.as_ref().and_then(|_| limits.worst(&second)),
         };

@@ -26,6 +26,8 @@ pub(crate) const BATCH: usize = 256;
 const COMMIT_SECONDS: Epoch = 3;
 /// A wide target's second can lose a flood to a narrower target that is proved this much later.
 const NARROWER_SECONDS: Epoch = 8;
+/// Posted counters lag the export, so for less than this long they can seem to hold different packets.
+const SPLIT_SECONDS: Epoch = 3;
 /// Readers are shown the seconds up to this long after the ledger was last known to be current.
 const SHOWN_AHEAD_SECONDS: Epoch = 2;
 /// How often an attack's curve is saved while it goes on and after its end, and how often its details, which name every edge.
@@ -95,13 +97,18 @@ impl Open {
                 Some(_) => stopped,
             };
             let limits = TargetLimits::of(&self.rule, plans.at(epoch));
-            let (mut second, vectors) = limits.read(&second, own, stopped);
+            let (mut read, vectors, classes) = limits.read(&second, own, stopped);
             if attack.is_alert {
-                (second.dropping, second.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
+                (read.dropping, read.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
+            } else {
+                let was_split = |ago| account.second(attack.target, epoch - ago).is_split(classes);
+                totals.was_split |=
+                    read.is_flood && second.is_split(classes) && (1..SPLIT_SECONDS).all(was_split);
+                totals.lacks_drops |= second.may_lack_drops();
             }
-            totals.was_limited |= was_limited && second.dropped != Volume::ZERO;
+            totals.was_limited |= was_limited && read.dropped != Volume::ZERO;
             details.raise_vectors(vectors);
-            curve.merge((second != CurveSecond::UNKNOWN).then_some((epoch, second)));
+            curve.merge((read != CurveSecond::UNKNOWN).then_some((epoch, read)));
         }
         if let Some(epoch) = attack.proved_in().filter(|_| self.rule.evidence.is_some()) {
             totals.peak = proof(&self.rule).map(|(_, volume)| volume).sum();

@@ -20,6 +20,10 @@ pub struct Totals {
     pub(crate) may_last_to: Option<Epoch>,
     /// Some of it was dropped by a rule that has had a rate limit.
     pub was_limited: bool,
+    /// For some seconds of the flood, much of the traffic was spared while the routers did not export the rest.
+    pub was_split: bool,
+    /// An edge that exports its drops and counts none may have dropped some of it.
+    pub lacks_drops: bool,
     /// Its last drops may be missing, whatever its seconds say.
     pub(crate) lacks_its_end: bool,
     pub(crate) sums: Sums,
@@ -91,6 +95,8 @@ impl Totals {
         self.widen(other.flood);
         self.may_last_to = self.may_last_to.max(other.may_last_to);
         self.was_limited |= other.was_limited;
+        self.was_split |= other.was_split;
+        self.lacks_drops |= other.lacks_drops;
         self.lacks_its_end |= other.lacks_its_end;
         self.sums.raise(other.sums);
     }

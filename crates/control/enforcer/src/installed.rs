@@ -204,7 +204,9 @@ impl Installed {
             self.entries.get(&filter.target).is_some_and(|it| it.filter.rule_id == filter.rule_id)
         };
         let filters = self.counters.take((second.epoch, instant), is_held, |held| wanted.rule_of(held));
-        let drops = Drops { filters, uncounted: uncounted.into_iter().collect(), ..second };
+        let is_only_exported = second.counting == Counting::Exported && is_old(self.posted_at);
+        let counting = if is_only_exported { Counting::OnlyExported } else { second.counting };
+        let drops = Drops { filters, counting, uncounted: uncounted.into_iter().collect(), ..second };
         self.counters.keep(&drops);
         drops
     }

@@ -139,8 +139,8 @@ fn response(record: &Record) -> String {
 
 pub fn render(record: &Record, now: Time) -> String {
     let (rule, totals) = (&record.attack.rule, &record.attack.totals);
-    let at_least = if totals.complete { "" } else { "at least " };
-    let known = |volume: Option<Volume>, show: fn(Volume) -> String| {
+    let known = |volume: Option<Volume>, is_complete: bool, show: fn(Volume) -> String| {
+        let at_least = if is_complete { "" } else { "at least " };
         volume.map_or("unknown".into(), |volume| format!("{at_least}{}", show(volume)))
     };
     let limit =
@@ -168,11 +168,11 @@ pub fn render(record: &Record, now: Time) -> String {
                 p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
                 dl {
                     dt { "Peak" } dd {
-                        (known(totals.peak, rates))
+                        (known(totals.peak, totals.complete, rates))
                         @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
                     }
                     dt { "Volume" } dd {
-                        (known(totals.volume, amounts))
+                        (known(totals.volume, totals.complete, amounts))
                         @if let Some(most) = totals.volume_at_most {
                             br; (amounts(most)) ", if the routers do not export what they drop"
                         }
@@ -198,7 +198,7 @@ pub fn render(record: &Record, now: Time) -> String {
                         }
                     }
                     @if rule.origin != Source::Alert {
-                        dt { "Dropped" @if rule.simulated == Some(Simulated::All) { " (simulated)" } } dd { (known(totals.dropped, amounts)) }
+                        dt { "Dropped" @if rule.simulated == Some(Simulated::All) { " (simulated)" } } dd { (known(totals.dropped, totals.dropped_complete, amounts)) }
                     }
                     @if let Some(at) = rule.installed_at {
                         dt { "In place" }

@@ -117,6 +117,8 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
             flood: old.flood,
             may_last_to: None::<Epoch>,
             was_limited: was_limited && old.dropped != Volume::ZERO,
+            was_split: false,
+            lacks_drops: false,
             lacks_its_end: lacks_its_end,
             sums: fields! {
                 seen_before: seen_before,

@@ -83,7 +83,7 @@ pub(crate) fn in_words(totals: &Totals) -> String {
         lasted(totals),
         bounded(totals.volume, totals.complete, amount),
         at_most(totals.volume_at_most, amount),
-        bounded(totals.dropped, totals.has_all(), amount),
+        bounded(totals.dropped, totals.dropped_complete, amount),
     )
 }
 

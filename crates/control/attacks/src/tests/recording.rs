@@ -2,6 +2,7 @@
 
 use floodwall_model::{Action, Class, ClassSet, Plan, Plans, Row};
 use floodwall_rules::Command;
+use floodwall_wire::edge::Counting;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -145,6 +146,37 @@ fn behind_a_rate_limit_the_flood_is_what_passed_and_what_was_dropped() {
         (totals.peak, totals.was_limited, totals.volume_at_most()),
         (packets(4000), true, packets(40_000))
     );
+}
+
+#[test]
+fn drops_that_are_only_exported_are_not_taken_for_none() {
+    for (counting, lacks_drops) in [(Counting::OnlyExported, true), (Counting::Exported, false)] {
+        let mut controller = Controller { counting, ..Controller::under_attack() };
+        controller.play(START..START + 10, |_| seen(Class::Udp, 2000));
+        assert_eq!(present(&controller, START + 11).dropping == Bounds::UNKNOWN, lacks_drops);
+        controller.end(START + 10);
+        let totals = controller.get(1).head.totals;
+        assert_eq!(
+            (totals.lacks_drops, totals.was_split, totals.volume()),
+            (lacks_drops, false, packets(20_000))
+        );
+    }
+}
+
+#[test]
+fn a_volume_has_two_ends_if_much_was_spared_and_the_drops_were_not_exported() {
+    let udp = floodwall_model::Protocol::Udp.classes();
+    for (spared, exported, was_split) in [(600, 0, true), (100, 0, false), (600, 2000, false)] {
+        let mut controller = Controller::new();
+        controller.block("r1", START, udp);
+        // The counters lag the export as the flood ends.
+        controller.play(START..START + 10, |age| Traffic {
+            seen: vec![(Class::Tcp, spared), (Class::Udp, if age < 8 { exported } else { 0 })],
+            ..dropped(udp, 2000)
+        });
+        controller.end(START + 10);
+        assert_eq!(controller.get(1).head.totals.was_split, was_split, "{spared} and {exported}");
+    }
 }
 
 #[test]

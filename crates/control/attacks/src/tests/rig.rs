@@ -8,6 +8,7 @@ use floodwall_fakes::member;
 use floodwall_model::*;
 use floodwall_rules::{Command, Decision, Decisions, Floods, Ledger, Unblocked};
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
+use floodwall_wire::edge::Counting;
 use floodwall_wire::reading::{Export, Reading, Readings};
 use ipnet::IpNet;
 use redb::Database;
@@ -57,6 +58,8 @@ pub(super) struct Controller {
     pub(super) plans: Plans,
     /// Its ledger is, so that it may save.
     pub(super) is_current: bool,
+    /// What both edges say of their counters.
+    pub(super) counting: Counting,
 }
 
 impl Controller {
@@ -65,8 +68,15 @@ impl Controller {
             Database::builder().create_with_backend(redb::backends::InMemoryBackend::new()).unwrap();
         store::mending(&database, store::is_new).unwrap();
         let (plans, (ledger, account)) = (Plans::new(plan(1, 0, "Acme", LIMIT)), Default::default());
-        let mut new =
-            Self { recorder: Recorder::new(TELL), database, ledger, account, plans, is_current: true };
+        let mut new = Self {
+            recorder: Recorder::new(TELL),
+            database,
+            ledger,
+            account,
+            plans,
+            is_current: true,
+            counting: Counting::Device,
+        };
         new.restart(START - 2);
         new
     }
@@ -184,6 +194,7 @@ impl Controller {
                 is_whole: true,
                 versions,
                 has_every_filter: true,
+                counting: self.counting,
                 filters,
                 ..Drops::default()
             };

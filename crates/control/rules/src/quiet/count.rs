@@ -17,7 +17,7 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use super::Held;
-use super::usual::Usual;
+use super::usual::{Usual, describes_flood};
 use crate::ledger::HOLD_SECONDS;
 use crate::{Context, Rule, escalation};
 
@@ -222,7 +222,7 @@ impl Count {
             self.detail = self
                 .detail
                 .take()
-                .or(account.take_detail(target))
+                .or(account.take_detail(target).filter(|detail| describes_flood(detail, account, rule)))
                 .filter(|_| rule.detail == Detail::default());
         }
         Standing {

@@ -489,7 +489,9 @@ impl Rig {
             };
             let missing_part = told.missing_part.max(told.allowance as f32 / (2 * LIMIT) as f32);
             let source_ports = told.seen.iter().map(|(_, count)| (123, packets(*count))).collect();
-            let detail = Some(Box::new(Detail { source_ports, ..Detail::default() }))
+            let exporters =
+                told.seen.iter().map(|(_, count)| ([192, 0, 2, 1].into(), packets(*count))).collect();
+            let detail = Some(Box::new(Detail { exporters, source_ports, ..Detail::default() }))
                 .filter(|_| !told.seen.is_empty());
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,

@@ -302,7 +302,8 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
         CurvePoint {
             epoch,
             seen: known(second.seen),
-            dropped: known(second.dropping),
+            dropped: known(second.dropping)
+                .filter(|it| !record.head.totals.lacks_drops || *it != Volume::ZERO),
             complete: second.is_complete(),
         }
     });
@@ -311,7 +312,8 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     let [attack] = attack;
     let by_edge: Volume = edges.iter().map(|edge| edge.dropped).sum();
     let record = Record {
-        edges_complete: attack.totals.has_all() && attack.totals.dropped.unwrap_or_default().within(by_edge),
+        edges_complete: attack.totals.dropped_complete
+            && attack.totals.dropped.unwrap_or_default().within(by_edge),
         attack,
         timeline: story.timeline.clone(),
         vectors: vectors(details.vectors),
@@ -386,7 +388,7 @@ mod tests {
         let record = with_rule(
             json!([{ "name": "busy", "dropped": dropped, "peak": dropped }]),
             json!({
-                "totals": { "complete": true }, "vectors": [], "step": 1, "unheard": [],
+                "totals": { "complete": true, "dropped_complete": true }, "vectors": [], "step": 1, "unheard": [],
                 "curve": [{ "epoch": 4, "dropped": dropped, "complete": true }],
             }),
         );

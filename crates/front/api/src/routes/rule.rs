@@ -422,7 +422,7 @@ impl Story {
                     at: step.at,
                     what: match &step.change {
                         Change::Peaked(peak) => {
-                            format!("peaked at {}", floodwall_config::rate::traffic(*peak))
+                            format!("its drops peaked at {}", floodwall_config::rate::traffic(*peak))
                         }
                         change => change.to_string(),
                     },

@@ -14,19 +14,21 @@ pub struct Totals {
     /// The most that was sent at the target in one second. Null if nothing was measured.
     #[schema(value_type = Option<schema::Volume>)]
     pub peak: Option<Volume>,
-    /// Behind a rate limit, the most that `peak` can have been. It is set whenever `volume_at_most` is.
+    /// Behind a rate limit, or a filter that spares much while its drops are not exported, the most that `peak` can have been. It is set whenever `volume_at_most` is.
     #[schema(value_type = Option<schema::Volume>)]
     pub peak_at_most: Option<Volume>,
     /// What was seen of the flood before its detection, and after that what was seen or what was dropped, whichever is more.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume: Option<Volume>,
-    /// Behind a rate limit, what was seen and what was dropped together. That is the whole
+    /// Behind such a rule, what was seen and what was dropped together. That is the whole
     /// flood if the routers do not export what they drop. Null for other rules, and if some second lacks a router or an edge.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume_at_most: Option<Volume>,
     /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
     #[schema(value_type = Option<schema::Volume>)]
     pub dropped: Option<Volume>,
+    /// False if `dropped` is a lower bound: some second lacks a router or an edge, or an edge only exports its drops.
+    pub dropped_complete: bool,
     /// The first second that was over the limit, if any was.
     pub flood_from: Option<i64>,
     /// For how long from then it was over the limit, any pauses included.
@@ -43,14 +45,18 @@ impl Totals {
         let known = |volume: Volume| (has_all || volume != Volume::ZERO).then_some(volume);
         // What proved an alert's flood counts for the rule that dropped it.
         let proved = if is_alert && !answers.is_empty() { Volume::ZERO } else { totals.peak };
-        let is_split = has_all && totals.was_limited;
+        let is_split = has_all && (totals.was_limited || totals.was_split);
         let flood_seconds_at_most = totals.flood_seconds_at_most().filter(|_| has_all);
+        let dropped_complete = has_all && !totals.lacks_drops;
+        // With no flood, the volume is what was dropped.
+        let has_volume = totals.flood.is_some() || !totals.lacks_drops;
         Self {
             peak: known(totals.peak),
             peak_at_most: is_split.then(|| totals.peak_at_most.larger(totals.peak)),
-            volume: known(totals.volume().larger(proved)),
+            volume: known(totals.volume().larger(proved)).filter(|_| has_volume),
             volume_at_most: is_split.then(|| totals.volume_at_most().larger(proved)),
-            dropped: known(totals.dropped).filter(|_| !is_alert),
+            dropped: Some(totals.dropped).filter(|it| !is_alert && (dropped_complete || *it != Volume::ZERO)),
+            dropped_complete,
             flood_from: totals.flood.map(|(first, _)| first),
             flood_seconds: totals.flood_seconds(),
             flood_seconds_at_most,

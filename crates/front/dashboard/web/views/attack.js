@@ -183,6 +183,7 @@ function title(rule) {
 function headline(rule, totals) {
   const { live: now, detected_at, installed_at, origin } = rule;
   const [bound, total] = [now?.load_limit, (/** @type {string} */ text) => bounded(text, !totals?.complete)];
+  const counted = (/** @type {string} */ text) => bounded(text, !totals?.dropped_complete);
   const since = !now && totals?.flood_from ? 1000 * totals.flood_from : detected_at;
   return [
     now && [
@@ -201,8 +202,8 @@ function headline(rule, totals) {
     origin !== "alert" && [
       figure(
         "Dropped at the edge",
-        now ? dropping(now, "packets") : total(si(totals?.dropped?.bytes, "B")),
-        totals?.dropped ? `${total(si(totals.dropped.packets))} packets in all` : "no edge has counted",
+        now ? dropping(now, "packets") : counted(si(totals?.dropped?.bytes, "B")),
+        totals?.dropped ? `${counted(si(totals.dropped.packets))} packets in all` : "no edge has counted",
       ),
       figure(
         origin === "operator" && !rule.measured ? "Made to installed" : "Detected to installed",
