@@ -56,4 +56,8 @@ The 32 pairs of [Judging a filter by its matches](judging-matches.md) were writt
 
 ## Cost
 
-A corpus rule has 2.4 matches on average, which is as many FlowSpec routes, and 4.3 TCAM entries. It changes 1.6 times. In a storm of 50,000 floods, fitting took about a fifth of a replica's main thread.
+A corpus rule has 2.4 matches on average, which is as many FlowSpec routes, and 4.3 TCAM entries. It changes 1.6 times.
+
+On a busy machine, the example `choice_costs` takes a median of 0.24 ms for a flood of one length, 0.29 ms for random UDP and 0.69 ms for three vectors. A flood that imitates the service tries every price, and takes 2.8 ms. In a storm of 50,000 floods, fitting took about a fifth of a replica's main thread.
+
+The cost to a whole cluster in processor time and memory has not been measured apart from the other changes of 0.6.0.

@@ -38,7 +38,7 @@ A limit is worth 100. Four hosts stay at 0.75 times it, and 20 more do so for 4 
 
 ### Bugs
 
-- **Matches that miss.** Open vSwitch's NetFlow counts the Ethernet header, so packets of 128 bytes got `length [142, 142]`. At an nftables edge, 2,000 of 2,000 packets still passed 20 s into the flood. None did with true bytes, or with `filter = protocol`.
+- **Matches that miss.** Open vSwitch's NetFlow counts the Ethernet header, so packets of 128 bytes got `length [142, 142]`. At an nftables edge, 2,000 of 2,000 packets still passed 20 s into the flood. None did with true bytes, or with `filter = protocol`. [It is mended](fingerprints.md#the-search).
 - **One second early.** Open vSwitch's IPFIX has the next whole second in its header. Health shows a clock error of +1 s and a lag of 1 s, and no warning. 0.5.0 does the same.
 - **Floods after a stop.** An sFlow agent that lost its backlog keeps over 2 s of slack. For pmacct it stayed near 2.5 s from the end of one long stop to the next, 17 s later. No block is owed at that slack, but 0.5.0 missed 3 of the 18 on the same bytes, where this build missed 12. For Open vSwitch it missed 4, against 5.
 - **A late block.** pmacct's IPFIX proved an NTP flood with 380 packets in one scan, and the block came 2.3 s later. A replay repeats that, on 0.5.0 too. The cause was not found. One other flood waited 1.1 s.
