@@ -19,7 +19,7 @@ edge.flowspec = { redirect = "64500:100" }
 edge.divert = { next_hop_v4 = "192.0.2.77", next_hop_v6 = "100::7", communities = ["64500:777"], exports_diverted = true }
 edge.blackhole = { next_hop_v4 = "192.0.2.66", next_hop_v6 = "100::1" }"#;
 const FILTER: (&str, &str) =
-    ("flow4 { dst 198.18.0.7/32; proto 17; }", "ext_community: (generic, 0x80060000, 0x0)");
+    ("flow4 { dst 198.18.0.7/32; proto 17; sport 4000; }", "ext_community: (generic, 0x80060000, 0x0)");
 const BLACKHOLE: (&str, &str) =
     ("198.18.0.7/32", "next_hop: 192.0.2.66; community: (65535,666) (65535,65281)");
 const DIVERSION: [(&str, &str); 2] = [
