@@ -57,6 +57,9 @@ Each of these became a known issue. The first four have a script in `regressions
 6. A timeline's "peaked at" counted only the drops.
 7. `suggest` learned 0 pps for a service of 30 kpps, from a minute in which its rule dropped all of it.
 
+Since then, 1, 3 and 6 have been mended, and so have 2 and 5 where a filter spares much: those figures now have two ends. The first three scripts are right.
+In 3 the tables are now empty, since the export showed no second of the flood. Where routers both export and post, 2 of 14 exact records became ranges whose lower end is the truth.
+
 The comparison raised two false alarms: it took the edges of run 9 for posting ones, and dated one live reading in run 5 by its request, which had waited for a leader.
 The first version of the script for `preview` did not wait for a saved minute, so its wrong answer and its control differed in two ways. It now waits.
 
