@@ -138,6 +138,12 @@ impl<const N: usize> Signs<N> {
         self.len() == 0
     }
 
+    /// Every other one.
+    pub fn halved(&self) -> Self {
+        let half = |bytes: &[u8], each: usize| bytes.chunks(each).step_by(2).flatten().copied().collect();
+        Self { newest: self.newest, plain: half(&self.plain, N + 1), full: half(&self.full, N + 6) }
+    }
+
     /// An empty list with room for a few more signs than this one has, most of which will be of about the quarter `present`.
     pub fn successor(&self, present: u16) -> Self {
         let [plain, full] = [&self.plain, &self.full].map(|bytes| Vec::with_capacity(bytes.len() * 5 / 4));

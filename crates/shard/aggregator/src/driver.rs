@@ -27,8 +27,9 @@ const DETECT_RATIONED: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(100);
 /// A replica that has had no moment to spare for this long is behind.
 const BEHIND: Duration = Duration::from_millis(500);
-/// The longest that detection waits while the inbox is drained, as when a collector resends its spool.
-const DRAIN: Duration = Duration::from_millis(5);
+/// The longest that detection waits while the inbox is drained, as when a collector resends its spool. Within these bounds it is
+/// twice what the last round's other work took, or a storm's old floods would keep the alarms of a new one waiting.
+const DRAIN: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(150)];
 /// How long a replica that has caught up puts off being ready for the windows that both siblings still hold for it. Where copying
 /// is quick, ready then means that it has everything.
 const COPY_PATIENCE: Duration = Duration::from_secs(5);
@@ -170,7 +171,7 @@ impl Driver {
 
     async fn run(&mut self) {
         let (mut next_tick, mut wait) = (self.now().instant, Duration::ZERO);
-        let (mut idle_at, mut detected_at) = (next_tick, next_tick);
+        let (mut idle_at, mut detected_at, mut worked) = (next_tick, next_tick, Duration::ZERO);
         loop {
             let busy_for = self.now().instant - idle_at;
             let is_probing = busy_for >= TICK;
@@ -182,7 +183,8 @@ impl Driver {
                 () = tokio::task::yield_now(), if is_probing => idle_at = self.now().instant,
                 () = tokio::time::sleep(wait) => {}
             }
-            let is_drained = self.drain();
+            let is_drained = self.drain((2 * worked).clamp(DRAIN[0], DRAIN[1]));
+            let drained_at = self.now().instant;
             let is_rationed = self.turns.is_rationed(self.now().instant);
             self.replica.set_rationed(is_rationed);
             let mut due = None;
@@ -201,6 +203,7 @@ impl Driver {
                 self.tick();
                 next_tick = now.instant + TICK;
             }
+            worked = self.now().instant - drained_at;
             // The archive shares this thread, and in a simulation so do the connections.
             if !is_drained {
                 tokio::task::yield_now().await;
@@ -209,8 +212,8 @@ impl Driver {
     }
 
     /// Handles what waits in the inbox. False if time ran out.
-    fn drain(&mut self) -> bool {
-        let deadline = self.now().instant + DRAIN;
+    fn drain(&mut self, longest: Duration) -> bool {
+        let deadline = self.now().instant + longest;
         while self.uplink.env.clock.instant() < deadline {
             let Some(input) = self.uplink.try_next() else { return true };
             self.handle(input);

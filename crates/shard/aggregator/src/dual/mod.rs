@@ -37,6 +37,7 @@ use floodwall_wire::dual::{Clues, Folded, Parcel, Shared, Source, Stretch};
 use floodwall_wire::gap::{Gap, Reason};
 
 use self::receivers::{Decision, Receiver, Receivers, Strays, widen};
+pub(crate) use self::spares::Doubled;
 use self::spares::Spares;
 use crate::streams::{CollectorId, StreamId};
 

@@ -20,6 +20,13 @@ use crate::streams::CollectorId;
 /// A feed whose alarms have paused for longer may have stopped.
 const HEARD: Duration = Duration::from_millis(600);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Doubled {
+    None,
+    Some,
+    All,
+}
+
 /// The sending times of a shared feed's records, each widened by half a guard.
 #[derive(Default)]
 struct Sent {
@@ -49,10 +56,10 @@ impl Spares {
 }
 
 impl Arbiter {
-    /// Takes an alarm whose clues have been handled. Returns whether its collector has taken any records for its totals that
-    /// another may have taken too.
-    pub(crate) fn handle_spares(&mut self, id: CollectorId, alarm: &Alarm, now: Instant) -> bool {
-        let mut is_doubled = false;
+    /// Takes an alarm whose clues have been handled. Says how much of what its collector has taken for its totals another may
+    /// have taken too.
+    pub(crate) fn handle_spares(&mut self, id: CollectorId, alarm: &Alarm, now: Instant) -> Doubled {
+        let (mut is_doubled, mut copies, mut spares) = (false, 0, 0);
         self.spares.now = now;
         for clues in &alarm.clues {
             let (feed, is_spare) = (Feed::new(clues.source, id), alarm.spare.contains(&clues.source));
@@ -73,9 +80,17 @@ impl Arbiter {
                         .overlaps(&widen(clues.sent.cover(clues.sent.earlier_by(behind_ms)), GUARD_MS / 2))
                 }),
             };
-            is_doubled |= !is_spare && self.receivers.relations(feed).any(has_totalled);
+            let doubling =
+                self.receivers.relations(feed).take_while(|_| !is_spare).find(|it| has_totalled(*it));
+            is_doubled |= doubling.is_some();
+            copies += usize::from(matches!(doubling, Some((_, Relation::Rival { .. }))));
+            spares += usize::from(is_spare);
         }
-        is_doubled
+        match is_doubled {
+            false => Doubled::None,
+            true if copies + spares == alarm.clues.len() => Doubled::All,
+            true => Doubled::Some,
+        }
     }
 
     /// Whether a feed's collector should leave it out of its totals.
@@ -152,7 +167,7 @@ mod tests {
         let alarm =
             Alarm { clues: vec![clues], spare: Vec::from_iter(is_spare.then_some(1)), ..Alarm::default() };
         arbiter.handle_clues(id, &id.to_string().into(), &alarm.clues, now);
-        arbiter.handle_spares(id, &alarm, now)
+        arbiter.handle_spares(id, &alarm, now) != Doubled::None
     }
 
     /// The second collector has been spare for a second.

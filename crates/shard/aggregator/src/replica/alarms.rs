@@ -9,6 +9,7 @@ use ipnet::IpNet;
 
 use super::{Output, Replica};
 use crate::Now;
+use crate::dual::Doubled;
 
 impl Replica {
     pub fn handle_alarm(&mut self, from: &NodeName, alarm: &Alarm, now: Now) {
@@ -22,7 +23,11 @@ impl Replica {
         }
         let collector = self.streams.id(from);
         self.streams.name_sources(collector, &alarm.clues);
-        if self.arbiter.handle_spares(collector, alarm, now.instant) {
+        let doubled = self.arbiter.handle_spares(collector, alarm, now.instant);
+        if doubled == Doubled::All {
+            self.detector.handle_all_doubled(collector);
+        }
+        if doubled != Doubled::None {
             self.detector.handle_doubled(collector, alarm.read_at);
         }
         self.detector.handle_alarm(collector, alarm, answered);

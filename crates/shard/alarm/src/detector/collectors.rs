@@ -155,6 +155,8 @@ pub(super) struct Watchlist {
     pub(super) place: usize,
     pub(super) is_rationed: bool,
     is_urgent: bool,
+    /// A flood that is to go as totals is sending very many sums.
+    is_heavy: bool,
     is_everything: bool,
     /// How late records have come, in this stretch of time and in the one before, and when this one began.
     late_seconds: ([u8; 2], Time),
@@ -211,6 +213,11 @@ impl Watchlist {
         }
     }
 
+    /// Sends a change in a target's totals soon, if there is one.
+    pub(super) fn hurry(&mut self, target: IpNet) {
+        self.is_heavy |= self.retotalled.contains(&target);
+    }
+
     pub(super) fn handle_lateness(&mut self, seconds: u8, now: Time) {
         let (before, (late, since)) = (self.late_seconds(), &mut self.late_seconds);
         if now.ms_since(*since).abs() >= LATENESS_MS {
@@ -252,7 +259,7 @@ impl Watchlist {
 
     /// When the next request is due.
     pub(super) fn due(&self) -> Option<Time> {
-        let is_pressing = self.is_urgent || self.retotalled.len() >= MANY_TOTALS;
+        let is_pressing = self.is_urgent || self.retotalled.len() >= MANY_TOTALS || self.is_heavy;
         let pace = self.place.clamp(self.is_rationed.into(), 2);
         let wait_ms = if is_pressing { BETWEEN_WATCHES_MS[pace] } else { UNHURRIED_MS };
         (self.is_urgent || !self.changed.is_empty() || !self.retotalled.is_empty())
@@ -267,6 +274,7 @@ impl Watchlist {
             return None;
         }
         (self.number, self.asked_at, self.is_urgent) = (self.number + 1, now, false);
+        self.is_heavy = false;
         let (start, stop): (_, Vec<_>) = std::mem::take(&mut self.changed)
             .into_iter()
             .partition(|(prefix, _)| self.wanted.contains_key(prefix));

@@ -29,6 +29,10 @@ const WORK: (f32, f32) = (8e6, 2e6);
 const WHEN_BEHIND: f32 = 0.25;
 /// What gathering and thinning cost for each specimen, in tried matches.
 const PER_SPECIMEN: usize = 4;
+/// What a review costs beside its search, in the same.
+const REVIEW: usize = 1000;
+/// With no time to spare, the reviews that are put off come up at about this many a millisecond.
+const PUT_OFF_PER_MS: usize = 5;
 /// A choice is made on this much of the end of a flood.
 const LONGEST_SPAN: Slice = 4 * SECOND;
 /// The least time between two reviews of a target, and the wait when there is no time for one.
@@ -81,6 +85,10 @@ impl Fitting {
             first,
             due,
         }
+    }
+
+    pub(super) fn is_followed(&self) -> bool {
+        self.follower.is_some()
     }
 
     pub(super) fn usual(&self) -> Option<&[Portion]> {
@@ -300,7 +308,7 @@ impl Detector {
             if let Some(mut fitting) = described.and_then(|it| it.fitting.take_if(|it| it.due == Some(due))) {
                 let before = self.reviews.debt.0;
                 found.extend(self.review(target, &mut fitting));
-                work += 20 + (self.reviews.debt.0 - before) as usize;
+                work += REVIEW + (self.reviews.debt.0 - before) as usize;
                 self.reviews.plan(target, &mut fitting);
                 self.described.entry(target).or_default().fitting = Some(fitting);
             }
@@ -360,7 +368,7 @@ impl Detector {
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
         let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
-        let answer = match has_time || fitting.follower.is_some() {
+        let answer = match (has_time && !self.is_storm()) || fitting.follower.is_some() {
             true => self.follow_proof((target, &mut fitting), (scope, &kept.selectors), &span, has_time),
             false => Answer::coarse(scope),
         };
@@ -416,8 +424,10 @@ impl Detector {
         let may_leak =
             fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);
         let is_due = fitting.follower.as_ref().map_or(is_ruled, |it| it.due().is_some_and(|due| due <= now));
-        if is_due && !may_leak && !self.reviews.has_time_to_spare() {
-            self.reviews.plan_by(target, fitting, now.plus_ms(PAUSE_MS[1]));
+        let waits = !self.reviews.has_time_to_spare() || (self.is_storm() && fitting.follower.is_none());
+        if is_due && !may_leak && waits {
+            let wait_ms = PAUSE_MS[1].max((self.reviews.coming.len() / PUT_OFF_PER_MS) as i64);
+            self.reviews.plan_by(target, fitting, now.plus_ms(wait_ms));
             fitting.not_before = now.plus_ms(PAUSE_MS[1]);
         } else if is_due && fitting.follower.is_none() {
             let span = fitting.first.0.clone();

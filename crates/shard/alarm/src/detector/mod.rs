@@ -218,10 +218,12 @@ impl Detector {
                 None => self.tree.rules.remove(&target),
             };
             let matched = classes.unwrap_or_default().as_matched();
+            let is_trusted = self.takes_rule_on_trust(target);
             if let Some(track) = self.tree.track(target).filter(|track| track.matched != matched) {
                 // A crossing is answered, or out of date, once the rule is not the one that it was judged under.
                 // A rule that answers no proof, as a cover does, finds its target quiet. Totals would hide its hosts.
-                let is_unproved = track.matched.is_empty() && track.proved.iter().all(Option::is_none);
+                let is_unproved =
+                    track.matched.is_empty() && track.proved.iter().all(Option::is_none) && !is_trusted;
                 (track.matched, track.proved, track.is_quiet) = (matched, Default::default(), is_unproved);
                 track.unjudged_from = Slice::MIN / 2;
                 self.agenda.add(target, track, self.now);
@@ -279,11 +281,13 @@ impl Detector {
         let row = self.plan.customers.row(id);
         let Some(level) = level_of(row, target) else { return };
         let matched = self.tree.rules.get(&target).copied().unwrap_or_default().as_matched();
+        let is_trusted = self.takes_rule_on_trust(target);
         let node = self.tree.promote(target, row);
         if node.track.is_none() {
             self.watchlist.add(target);
             let scale = Scale::new(row.limit(target), &[]);
-            let track = Track::new(level, matched, scale, self.watchlist.number(), self.now);
+            let mut track = Track::new(level, matched, scale, self.watchlist.number(), self.now);
+            track.is_quiet &= !is_trusted;
             self.agenda.add(target, node.track.insert(track), self.now);
             if self.tree.fine.contains_key(&target) {
                 self.follow_rule(target);

@@ -17,6 +17,8 @@ use crate::SECOND;
 const LINGER_MS: i64 = 5000;
 /// A question about a target has it described anew if that was last done this long ago.
 const STALE_MS: i64 = 1500;
+/// The most watched targets at which new floods still get finer matches.
+const STORM: usize = 6000;
 /// The present traffic is that of so many slices.
 const PRESENT: Slice = 3 * SECOND;
 
@@ -45,7 +47,11 @@ impl Detector {
         descriptions: &[Description],
     ) {
         let (now, present) = (self.now, self.slice(self.now));
+        let is_storm = self.is_storm();
         for description in descriptions {
+            if is_storm && !self.is_followed(description.target) {
+                continue;
+            }
             // A sibling may have asked for a target that is about to be warm here too.
             let described = match description.reach {
                 Some(_) => Some(self.described.entry(description.target).or_default()),
@@ -59,6 +65,23 @@ impl Detector {
                 self.reviews.plan(description.target, fitting);
             }
         }
+    }
+
+    /// So many targets are watched that fitting matches to each would hold up their blocks. New floods then get whole classes.
+    pub(super) fn is_storm(&self) -> bool {
+        self.watchlist.len() > STORM
+    }
+
+    /// Whether a target's specimens are needed even in a storm. If not, those that have come are dropped, since more will be missing.
+    fn is_followed(&mut self, target: IpNet) -> bool {
+        self.described.get_mut(&target).is_some_and(|described| {
+            let is_needed = described.fitting.as_ref().is_some_and(|it| it.is_followed())
+                || self.now.ms_since(described.asked.1) < LINGER_MS;
+            if !is_needed && described.summary.is_known() {
+                described.summary = Summary::default();
+            }
+            is_needed
+        })
     }
 
     /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.

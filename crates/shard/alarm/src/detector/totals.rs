@@ -17,6 +17,8 @@ use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
 const STORM: usize = 2000;
+/// A flood with this many recent sums goes as totals at once, even if they are to be refused.
+const HEAVY: usize = 5000;
 /// The collectors have stopped a total this long after it was given up.
 const ANSWERED: Slice = SECOND / 2;
 /// For how long floods stay muted once the replica has caught up.
@@ -38,7 +40,9 @@ impl Detector {
                 && inside(&self.tree.rules, target).all(|(ruled, _)| is_plain(ruled))
         };
         let have_begun = self.tree.nodes.get(&target).is_some_and(|node| node.totalled.1 == Slice::MAX);
-        let is_allowed = self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
+        let is_heavy = self.tree.nodes.get(&target).is_some_and(|node| node.log.recent().len() >= HEAVY);
+        let is_allowed =
+            is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
         let is_storm = self.repeats.len() > STORM;
@@ -46,6 +50,9 @@ impl Detector {
         let (classes, present) = (track.map_or(ClassSet::NONE, classes), self.slice(self.now));
         self.watchlist.total(target, if is_carpet { ClassSet::NONE } else { classes });
         if let Some(node) = self.tree.nodes.get_mut(&target) {
+            if is_heavy {
+                self.watchlist.hurry(target);
+            }
             let (asked, until) = &mut node.totalled;
             node.is_carpet = is_carpet;
             (*asked, *until) = match classes.is_empty() {
@@ -53,6 +60,12 @@ impl Detector {
                 false => (classes, Slice::MAX),
             };
         }
+    }
+
+    /// Whether a host's new rule is taken to answer a flood that a sibling has proved. Collectors send totals only once every
+    /// replica asks, so one that is behind must not wait for a proof of its own.
+    pub(super) fn takes_rule_on_trust(&self, target: IpNet) -> bool {
+        self.is_behind && target.prefix_len() == target.max_prefix_len()
     }
 
     pub(super) fn review_muting(&mut self) {

@@ -217,3 +217,17 @@ fn a_replica_that_works_off_a_pause_finds_every_burst_in_it() {
         assert_eq!(targets(&blocked), ["10.1.2.3/32"], "from {onset}");
     }
 }
+
+#[test]
+fn a_replica_that_is_behind_takes_totals_of_a_host_that_a_sibling_has_had_blocked() {
+    let mut shard = shard();
+    shard.detector.set_behind(true);
+    shard.poll_ms = Some(i64::MAX);
+    shard.send(&victim(), Udp, 200, 0..5000);
+    shard.play_until(1000);
+    shard.set_rule(victim()[0].into(), Some(Udp.into()));
+    shard.play_until(2500);
+    let sums = shard.sums;
+    shard.play_until(5000);
+    assert!(sums > 0 && shard.sums == sums, "{sums} sums, and then {}", shard.sums);
+}

@@ -6,6 +6,9 @@ use std::ops::Range;
 use floodwall_model::Class::{Icmp, Udp};
 use floodwall_model::{Class, Epoch};
 
+use floodwall_wire::alarm::{Alarm, Sign};
+use floodwall_wire::dual::{Clues, Stretch};
+
 use crate::rig::*;
 
 fn paired() -> Shard {
@@ -85,4 +88,43 @@ fn when_the_counted_copy_stops_a_burst_is_found_in_the_spare_and_the_seconds_tha
     shard.forwarders[1].handle_spares(&"a".into(), Vec::new());
     assert_eq!(targets(&shard.play_until(10_500)), ["10.1.9.9/32"]);
     assert_eq!([5, 6, 8].map(|second| read(&shard, "10.1.2.3/32", second)), [Ok(4000), Err(0), Ok(4000)]);
+}
+
+#[test]
+fn a_busy_collectors_first_signs_count_by_half_if_all_of_its_routers_have_another_copy() {
+    let watched = |is_doubled: bool| {
+        let (mut detector, mut alarm) = (shard().detector, Alarm { read_at: START, ..Alarm::default() });
+        // A hundred hosts have twice their limit for a quarter of a second.
+        for host in (0..6400).map(|nth| [10, 1, 2, (nth / 64) as u8]) {
+            alarm.signs.0.push(Sign {
+                host,
+                quarter: (START.0 / 250) as u16,
+                weights: [5, 0, 0],
+                row_length: 0,
+            });
+        }
+        alarm.clues.push(Clues {
+            source: 0,
+            exporter: victim()[0],
+            sent: Stretch { from: START, to: START },
+            is_new: true,
+            group: None,
+            clock_offset: 0,
+            machine: Default::default(),
+            numbers: [0; 2],
+            records: Vec::new(),
+            numbered: None,
+            run: None,
+            series: Vec::new(),
+        });
+        detector.handle_time(START);
+        detector.handle_alarm(0, &alarm, None);
+        detector.handle_time(START.plus_ms(200));
+        if is_doubled {
+            detector.handle_all_doubled(0);
+        }
+        detector.poll_crossings();
+        detector.watched()
+    };
+    assert_eq!([false, true].map(watched), [100, 0]);
 }
