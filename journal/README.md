@@ -35,7 +35,7 @@ the sketch. The files follow the data's path.
 - [Choosing the protocols of a mixed flood](mixed-floods.md)
 - [Choosing a rule's width and classes](choosing-a-rule.md)
 - [Counting only what surely lies in a span](spans-under-slack.md)
-- [Detecting while a replica is overloaded](replicas-under-load.md)
+- [Detecting under overload](replicas-under-load.md)
 - [Knowing that a window is complete, and catching up](completeness.md)
 - [A replica that is short of processor time](overload.md)
 - [Agreeing on a saved minute](minutes.md)

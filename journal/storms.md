@@ -39,4 +39,12 @@ them to its total. The command that first showed a high count did not show one a
 
 ## Measured
 
-RUNS
+These are single runs of `floodwall bench --preset storm` on a quiet machine with 32 cores. No answer was false or out of bound.
+
+| victims | the largest controller (MiB) | three controllers' cores | bystanders, median / longest (s) | victims (s) |
+| --- | --- | --- | --- | --- |
+| 20,000 | 392 | 1.8 | 0.54 / 0.95 | 0.43 / 2.1 |
+| 50,000 | 1,174 | 4.4 | 0.68 / 11.7 | 2.2 / 9.2 |
+
+So the controllers stay up, and no flood is missed. The late ones waited for [the replicas](replicas-under-load.md), which each had a whole core in use.
+[The manual](../docs/performance.md#overload) has later runs.
