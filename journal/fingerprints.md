@@ -60,4 +60,15 @@ A corpus rule has 2.4 matches on average, which is as many FlowSpec routes, and 
 
 On a busy machine, the example `choice_costs` takes a median of 0.24 ms for a flood of one length, 0.29 ms for random UDP and 0.69 ms for three vectors. A flood that imitates the service tries every price, and takes 2.8 ms. In a storm of 50,000 floods, fitting took about a fifth of a replica's main thread.
 
-The cost to a whole cluster in processor time and memory has not been measured apart from the other changes of 0.6.0.
+`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran three times on each side of the commit that turned matches on, on a quiet machine of 32 cores. Both sides read a `Shape` from each record, so that cost is not in the difference. The mends that followed are not in it either. These are the medians, with the ranges of the first two:
+
+| figure | whole classes | matches |
+| --- | --- | --- |
+| cores | 8.1 (8.0 to 8.2) | 9.6 (9.1 to 9.8) |
+| memory (PSS), MiB | 4,971 (4,788 to 5,029) | 5,792 (5,781 to 5,853) |
+| routes for 503 rules | 906 | 1,063 |
+| time to block, median and 99th percentile | 514 and 639 ms | 517 and 635 ms |
+| collateral, apart from mimics | 43.7% | 0.5% |
+| flood dropped | 100% | 99.3% |
+
+So matches cost 18% more processor time and 17% more memory. One of their three runs failed, because a new filter let one flood through for 260 ms. Its cause was not traced. No run had a machine fail.
