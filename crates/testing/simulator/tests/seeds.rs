@@ -6,6 +6,7 @@ use std::thread::available_parallelism;
 use floodwall_simulator::{run, run_many, run_without_a_majority};
 
 const SEEDS: u64 = 200;
+const DROPS_A_NEEDED_MATCH: u64 = 1_000_411_519;
 
 /// Each of these must have applied, or passing would mean little.
 const EXERCISED: &[&str] = &[
@@ -68,7 +69,7 @@ fn every_promise_holds_under_the_seeds_that_once_failed() {
 #[test]
 fn the_seeds_that_show_known_issues_break_no_other_promise() {
     let issues =
-        BTreeMap::from([(33_000_603, ("an undisturbed window is complete", "Partial [\"127.1.0.2 stalled"))]);
+        BTreeMap::from([(DROPS_A_NEEDED_MATCH, ("never let a stopped flood through", "10.0.0.193/32"))]);
     let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
     for (seed, violations) in &batch.failures {
         let (check, detail) = issues[seed];
@@ -77,6 +78,12 @@ fn the_seeds_that_show_known_issues_break_no_other_promise() {
             "seed {seed}: {violations:?}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "never let a stopped flood through")]
+fn known_issue_a_replacement_keeps_every_match_that_its_flood_needs() {
+    assert_eq!(run(DROPS_A_NEEDED_MATCH).violations, []);
 }
 
 #[test]
