@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use floodwall_model::{Policy, routers};
+use floodwall_model::{Limit, Policy, routers};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, de};
 use toml::Spanned;
@@ -48,6 +48,9 @@ struct PolicyTable {
     widest_v6: u8,
     #[serde(deserialize_with = "above_zero")]
     retention_days: u32,
+    /// It is among the limits.
+    #[serde(skip)]
+    unlisted: Option<Limit>,
     /// It has a table of its own.
     #[serde(skip)]
     exporters: routers::Settings,

@@ -18,6 +18,7 @@ pub mod edge;
 mod edit;
 mod error;
 mod file;
+mod hold;
 mod hook;
 mod inventory;
 mod limits;
@@ -42,7 +43,7 @@ use floodwall_model::{Customers, Member, Plan, Role};
 
 pub use base::Turn;
 pub use customers::{
-    Cells, RowEdits, as_text_cell, edit_rows, ignored_columns, is_setting, parse_customers, rows_of,
+    Cells, RowEdits, RowKey, as_text_cell, edit_rows, ignored_columns, is_setting, parse_customers, rows_of,
     settings_of, write_customers,
 };
 pub use download::split_download;
@@ -159,6 +160,7 @@ impl Config {
             members: self.members(),
             policy: floodwall_model::Policy {
                 exporters: self.file.exporters.clone(),
+                unlisted: self.file.limits.unlisted(),
                 ..self.file.policy.clone()
             },
         }

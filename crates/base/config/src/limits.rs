@@ -2,15 +2,23 @@
 
 use std::fmt;
 
-use floodwall_model::{BuiltIn, ClassLimit, Level, Limit, Limits};
+use floodwall_model::{BuiltIn, ClassLimit, Extras, Level, Limit, Limits};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, MapAccess, Visitor};
 
+use crate::hold;
 use crate::rate::{self, UNLIMITED, Unit};
 
-/// What a limit can be set on: three levels, then the protocols in their usual order, then SYNs.
-const SUBJECTS: [&str; 10] = ["host", "subnet", "prefix", "tcp", "udp", "icmp", "gre", "esp", "other", "syn"];
+/// What a limit can be set on: three levels, then the protocols in their usual order, then SYNs, then the rest.
+const SUBJECTS: [&str; 13] = [
+    "host", "subnet", "prefix", "tcp", "udp", "icmp", "gre", "esp", "other", "syn", "customer", "outbound",
+    "unlisted",
+];
 const LEVELS: usize = 3;
+const TOTAL: usize = LEVELS + ClassLimit::SUBJECTS;
+const OUTBOUND: usize = TOTAL + 1;
+/// It is for addresses that are in no row, so it is no column.
+const UNLISTED: usize = TOTAL + 2;
 /// A bare `2` or `500` was meant as gigabits or megabits, and would block every address that has any traffic.
 const LEAST_BPS: u64 = 1000;
 
@@ -45,6 +53,15 @@ impl LimitName {
         SUBJECTS.into_iter().flat_map(|subject| [format!("{subject}_pps"), format!("{subject}_bps")])
     }
 
+    /// Its unit, if it is a customer's total.
+    pub(crate) fn of_total(self) -> Option<Unit> {
+        (self.subject == TOTAL).then_some(self.unit)
+    }
+
+    pub(crate) fn is_unlisted(self) -> bool {
+        self.subject == UNLISTED
+    }
+
     /// All the names, for an error message.
     pub(crate) fn choices() -> String {
         format!("one of {} followed by _pps or _bps", SUBJECTS.join(", "))
@@ -61,9 +78,9 @@ pub(crate) fn read_rate(text: &str, unit: Unit, decimal: char) -> Result<u64, St
     }
 }
 
-/// A value for every named limit, and which of them nobody has set.
+/// A value for every named limit, which of them nobody has set, and the hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LimitTable([Limit; SUBJECTS.len()], BuiltIn);
+pub struct LimitTable([Limit; SUBJECTS.len()], BuiltIn, Option<u32>);
 
 impl Default for LimitTable {
     fn default() -> Self {
@@ -71,7 +88,7 @@ impl Default for LimitTable {
         limits[0] = Limit { pps: 200_000, bps: 2_000_000_000 };
         limits[1] = Limit { pps: 1_000_000, bps: 10_000_000_000 };
         limits[2] = Limit { pps: 20_000_000, bps: 200_000_000_000 };
-        Self(limits, BuiltIn::ALL)
+        Self(limits, BuiltIn::ALL, None)
     }
 }
 
@@ -80,29 +97,40 @@ impl LimitTable {
         if let Some(level) = Level::ALL.get(name.subject) {
             self.1.remove(*level, name.unit);
         }
-        let limit = &mut self.0[name.subject];
-        match name.unit {
-            Unit::Packets => limit.pps = rate,
-            Unit::Bits => limit.bps = rate,
-        }
+        *self.0[name.subject].rate_mut(name.unit) = rate;
+    }
+
+    pub(crate) fn read_hold(&mut self, text: &str) -> Result<(), String> {
+        self.2 = Some(hold::parse(text)?);
+        Ok(())
+    }
+
+    pub(crate) fn unlisted(&self) -> Option<Limit> {
+        self.0[UNLISTED].if_set()
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        let by_class = (self.0[LEVELS..].iter().enumerate())
+        let by_class = (self.0[LEVELS..TOTAL].iter().enumerate())
             .filter(|(_, limit)| limit.pps != UNLIMITED || limit.bps != UNLIMITED)
             .map(|(index, limit)| ClassLimit { classes: ClassLimit::subject(index), limit: *limit })
             .collect();
-        Limits { host: self.0[0], subnet: self.0[1], prefix: self.0[2], by_class, built_in: self.1 }
+        let Self([host, subnet, prefix, ..], built_in, hold_s) = *self;
+        let mut limits = Limits { host, subnet, prefix, by_class, built_in, extras: None };
+        let [total, outbound] = [TOTAL, OUTBOUND].map(|subject| self.0[subject].if_set());
+        limits.change_extras(|extras| *extras = Extras { total, outbound, hold_s });
+        limits
     }
 }
 
 /// Each of a row's limits with the first half of its name: `host`, `subnet`, `udp` and so on.
 pub fn named_limits(limits: &Limits) -> impl Iterator<Item = (&'static str, Limit)> {
     let by_class = limits.by_class.iter().filter_map(|by| {
-        let index = (0..SUBJECTS.len() - LEVELS).find(|index| ClassLimit::subject(*index) == by.classes)?;
+        let index = (0..ClassLimit::SUBJECTS).find(|index| ClassLimit::subject(*index) == by.classes)?;
         Some((SUBJECTS[LEVELS + index], by.limit))
     });
-    SUBJECTS.into_iter().zip([limits.host, limits.subnet, limits.prefix]).chain(by_class)
+    let extras = [(TOTAL, limits.total()), (OUTBOUND, limits.outbound())];
+    let extras = extras.into_iter().filter_map(|(subject, limit)| Some((SUBJECTS[subject], limit?)));
+    SUBJECTS.into_iter().zip([limits.host, limits.subnet, limits.prefix]).chain(by_class).chain(extras)
 }
 
 /// The names of a row's limits that nobody chose.
@@ -127,29 +155,44 @@ impl<'de> Visitor<'de> for LimitTable {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(name) = map.next_key::<LimitName>()? {
-            self.set(name, map.next_value_seed(name)?);
+        while let Some(key) = map.next_key()? {
+            map.next_value_seed(Entry(key, &mut self))?;
         }
         Ok(self)
     }
 }
 
-impl<'de> Deserialize<'de> for LimitName {
+/// A key of `[limits]`.
+enum Key {
+    Limit(LimitName),
+    Hold,
+}
+
+impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: de::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let name = String::deserialize(deserializer)?;
-        let unknown = || de::Error::custom(format!("unknown limit `{name}`, expected {}", Self::choices()));
-        Self::parse(&name).ok_or_else(unknown)
+        let known = LimitName::parse(&name).map(Self::Limit).or((name == "hold").then_some(Self::Hold));
+        known.ok_or_else(|| {
+            de::Error::custom(format!("unknown limit `{name}`, expected {}, or hold", LimitName::choices()))
+        })
     }
 }
 
-impl<'de> DeserializeSeed<'de> for LimitName {
-    type Value = u64;
+/// Reads a key's value into a table.
+struct Entry<'a>(Key, &'a mut LimitTable);
 
-    fn deserialize<D: de::Deserializer<'de>>(self, deserializer: D) -> Result<u64, D::Error> {
+impl<'de> DeserializeSeed<'de> for Entry<'_> {
+    type Value = ();
+
+    fn deserialize<D: de::Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
         let text = match toml::Value::deserialize(deserializer)? {
             toml::Value::String(text) => text,
             other => other.to_string(),
         };
-        self.read(text.trim(), '.').map_err(de::Error::custom)
+        let read = match self.0 {
+            Key::Limit(name) => name.read(text.trim(), '.').map(|rate| self.1.set(name, rate)),
+            Key::Hold => self.1.read_hold(text.trim()),
+        };
+        read.map_err(de::Error::custom)
     }
 }

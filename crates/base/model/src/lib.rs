@@ -39,7 +39,7 @@ pub use eras::{Era, UNSAVED_FOR};
 pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Suspicion};
 pub use fingerprint::{Fingerprint, Matching};
-pub use limits::{BuiltIn, BySubject, ClassLimit, Level, Limit, Limits, Unit};
+pub use limits::{BuiltIn, BySubject, ClassLimit, Extras, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;
 pub use match_text::{BadMatch, JsonFlags, JsonMatch};
 pub use matches::{Match, Packet, Selector, TcpFlags};

@@ -33,6 +33,18 @@ impl Limit {
         (second.packets as f64 / self.pps as f64).max(second.bytes as f64 * 8.0 / self.bps as f64)
     }
 
+    /// `None` if it limits nothing.
+    pub fn if_set(self) -> Option<Self> {
+        (self != Self::NONE).then_some(self)
+    }
+
+    pub fn rate_mut(&mut self, unit: Unit) -> &mut u64 {
+        match unit {
+            Unit::Packets => &mut self.pps,
+            Unit::Bits => &mut self.bps,
+        }
+    }
+
     /// The lower of two limits, unit by unit.
     pub fn tighter(self, other: Self) -> Self {
         Self { pps: self.pps.min(other.pps), bps: self.bps.min(other.bps) }
@@ -95,6 +107,19 @@ pub struct Limits {
     pub by_class: Vec<ClassLimit>,
     /// The limits in `by_class` are always chosen.
     pub built_in: BuiltIn,
+    /// `None` where none of them is set, so that such a row does not carry them.
+    pub extras: Option<Box<Extras>>,
+}
+
+/// The settings that have no default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extras {
+    /// The limit for all of the customer's rows together. Each of them has the same.
+    pub total: Option<Limit>,
+    /// The limit for what one of the row's addresses sends.
+    pub outbound: Option<Limit>,
+    /// The quiet seconds after which a rule ends.
+    pub hold_s: Option<u32>,
 }
 
 impl ClassLimit {
@@ -138,7 +163,26 @@ impl Limits {
         prefix: Limit::NONE,
         by_class: Vec::new(),
         built_in: BuiltIn::NONE,
+        extras: None,
     };
+
+    pub fn total(&self) -> Option<Limit> {
+        self.extras.as_ref()?.total
+    }
+
+    pub fn outbound(&self) -> Option<Limit> {
+        self.extras.as_ref()?.outbound
+    }
+
+    pub fn hold_s(&self) -> Option<u32> {
+        self.extras.as_ref()?.hold_s
+    }
+
+    pub fn change_extras(&mut self, change: impl FnOnce(&mut Extras)) {
+        let mut extras = self.extras.as_deref().copied().unwrap_or_default();
+        change(&mut extras);
+        self.extras = (extras != Extras::default()).then(|| extras.into());
+    }
 
     /// The limit at a level, chosen or built in.
     pub fn at(&self, level: Level) -> Limit {

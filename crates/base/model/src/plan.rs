@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Customers, Epoch, Place, Row, routers};
+use crate::{Customers, Epoch, Limit, Place, Row, routers};
 
 /// A node's name, which its certificate carries.
 pub type NodeName = Arc<str>;
@@ -66,6 +66,8 @@ pub struct Policy {
     pub widest_v6: u8,
     /// How long saved minutes are kept.
     pub retention_days: u32,
+    /// The limit for a subnet that no row owns. It only raises alerts.
+    pub unlisted: Option<Limit>,
     /// Which routers may export, and corrections to what they send.
     pub exporters: routers::Settings,
 }
@@ -80,6 +82,7 @@ impl Default for Policy {
             widest_v4: 8,
             widest_v6: 20,
             retention_days: 30,
+            unlisted: None,
             exporters: routers::Settings::default(),
         }
     }
@@ -189,11 +192,11 @@ impl Plan {
     /// controllers decide by this, so it is the same on every machine.
     pub fn footprint(&self) -> usize {
         let Policy { never_block, trusted, exporters, .. } = &self.policy;
-        let rows = self
-            .customers
-            .rows()
-            .iter()
-            .map(|row| 240 + 4 * row.customer.len() + 32 * row.limits.by_class.len());
+        let rows = self.customers.rows().iter().map(|row| {
+            240 + 4 * row.customer.len()
+                + 32 * row.limits.by_class.len()
+                + 64 * row.limits.extras.iter().len()
+        });
         let routers = exporters.routers.iter().map(|router| {
             let labels =
                 router.name.iter().chain(router.interfaces.values()).map(|label| 60 + 4 * label.len());

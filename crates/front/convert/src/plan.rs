@@ -1,7 +1,7 @@
 //! Plans, and a node's cache of them.
 
 use floodwall_model::routers::{Router, Settings};
-use floodwall_model::{Member, Plan, Policy, Row};
+use floodwall_model::{Limits, Member, Plan, Policy, Row};
 use floodwall_node::seam::encode_plan;
 use redb::WriteTransaction;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +34,7 @@ pub(crate) fn as_in_files(old: &frozen::Plan) -> Plan {
             widest_v4: policy.widest_v4,
             widest_v6: policy.widest_v6,
             retention_days: policy.retention_days,
+            unlisted: None,
             exporters: Settings {
                 allowed: policy.exporters.allowed.clone(),
                 routers: policy.exporters.routers.iter().map(router).collect(),
@@ -46,7 +47,14 @@ fn row(old: &frozen::Row) -> Row {
     Row {
         customer: old.customer.clone(),
         prefix: old.prefix,
-        limits: same(&old.limits),
+        limits: Limits {
+            host: same(&old.limits.host),
+            subnet: same(&old.limits.subnet),
+            prefix: same(&old.limits.prefix),
+            by_class: same(&old.limits.by_class),
+            built_in: same(&old.limits.built_in),
+            extras: None,
+        },
         action: same(&old.action),
         alert_only: old.alert_only,
         by_protocol: false,

@@ -3,28 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use csv::{StringRecord, Terminator, WriterBuilder};
-use ipnet::IpNet;
 
 use super::header::{Column, Header};
 use super::write::{as_text_cell, from_text_cell, name_cell};
-use super::{is_filler, parse_name};
+use super::{ANY_PREFIX, RowKey, is_filler, name_of};
 use crate::limits::LimitName;
-use crate::{Error, SourceFile, parse_network};
+use crate::{Error, SourceFile};
 
 /// A row's cells, by heading. Settings go by their usual names, however the file spells them.
 pub type Cells = BTreeMap<String, String>;
 
-/// For each prefix, the cells to write, or `None` to remove its row. A prefix that has no row gets one.
-pub type RowEdits = BTreeMap<IpNet, Option<Cells>>;
+/// For each row, the cells to write, or `None` to remove it. A row that is not there is added.
+pub type RowEdits = BTreeMap<RowKey, Option<Cells>>;
 
 /// The cells that are not empty in each of a customer's rows, apart from its name.
 pub fn rows_of(source: &SourceFile, customer: &str) -> Result<Vec<Cells>, Error> {
     let (header, records) = Header::find(source)?;
-    let (names, place) = (header.names(), header.place(Column::Customer));
-    let mut rows = Vec::new();
+    let (names, mut rows) = (header.names(), Vec::new());
     for record in records {
         let (_, record) = record?;
-        let name = record.get(place).and_then(|cell| parse_name(cell.trim()).ok());
+        let name = name_of(&record, &header);
         if name.is_some_and(|name| name == customer) && !is_filler(&record, &header) {
             rows.push(filled_cells(&names, &record).filter(|(name, _)| name != "customer").collect());
         }
@@ -39,10 +37,8 @@ pub(crate) fn cells_by_prefix(source: &SourceFile) -> Result<BTreeMap<String, Ce
     for record in records {
         let (_, record) = record?;
         let mut cells: Cells = filled_cells(&names, &record).collect();
-        let prefix = cells.remove("prefix").and_then(|cell| parse_network(&cell).ok());
-        rows.extend(
-            prefix.filter(|_| !is_filler(&record, &header)).map(|prefix| (prefix.to_string(), cells)),
-        );
+        cells.remove("prefix");
+        rows.extend(RowKey::of(&record, &header).map(|key| (key.to_string(), cells)));
     }
     Ok(rows)
 }
@@ -100,11 +96,9 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
     };
 
     let (mut edited, mut copied) = (String::with_capacity(text.len()), 0);
-    let prefix_place = header.place(Column::Prefix);
     for record in [Ok((header.span.clone(), header.headings.clone()))].into_iter().chain(records) {
         let (span, record) = record?;
-        let prefix = record.get(prefix_place).and_then(|cell| parse_network(cell.trim()).ok());
-        let new = match prefix.filter(|_| !is_filler(&record, &header)).and_then(|it| edits.remove(&it)) {
+        let new = match RowKey::of(&record, &header).and_then(|it| edits.remove(&it)) {
             Some(cells) => cells.map(|cells| filled(&record, &cells)).transpose()?,
             None if record == header.headings && !added.is_empty() => {
                 Some(line(&record.iter().map(String::from).chain(added.clone()).collect::<Vec<_>>()))
@@ -120,11 +114,14 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
         }
     }
     edited.push_str(&text[copied..]);
-    for (prefix, mut cells) in edits.into_iter().filter_map(|(prefix, cells)| Some((prefix, cells?))) {
+    for (key, mut cells) in edits.into_iter().filter_map(|(key, cells)| Some((key, cells?))) {
         if !edited.ends_with(['\r', '\n']) {
             edited.push_str(line_end);
         }
-        cells.insert("prefix".into(), prefix.to_string());
+        cells.insert("prefix".into(), key.prefix().map_or(ANY_PREFIX.into(), |prefix| prefix.to_string()));
+        if let RowKey::Defaults(customer) = key {
+            cells.insert("customer".into(), customer);
+        }
         edited.extend([&filled(&StringRecord::new(), &cells)?, line_end]);
     }
     Ok(edited)
@@ -146,7 +143,10 @@ mod tests {
     }
 
     fn edit(edits: &[(&str, Option<Cells>)]) -> Result<String, Error> {
-        edit_rows(&saved(), edits.iter().map(|(at, new)| (at.parse().unwrap(), new.clone())).collect())
+        edit_rows(
+            &saved(),
+            edits.iter().map(|(at, new)| (RowKey::parse("acme", at).unwrap(), new.clone())).collect(),
+        )
     }
 
     #[test]
@@ -170,7 +170,7 @@ mod tests {
         let source = SourceFile { text: text.into(), ..saved() };
         let mut row = rows_of(&source, "acme").unwrap().remove(0);
         row.insert("host_pps".into(), "9k".into());
-        let edited = edit_rows(&source, [("10.0.0.0/16".parse().unwrap(), Some(row))].into());
+        let edited = edit_rows(&source, [(RowKey::Prefix("10.0.0.0/16".parse().unwrap()), Some(row))].into());
         assert_eq!(edited.unwrap(), text.replace("5k", "9k"));
     }
 

@@ -9,18 +9,28 @@ use crate::rate::{self, Unit};
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct StepCells {
     pub(super) accepted: Option<bool>,
-    size: Option<Limit>,
+    /// In each [`Unit`].
+    size: [Option<u64>; 2],
 }
 
 impl StepCells {
     pub(super) fn read_size(&mut self, cell: &str, unit: Unit, decimal: char) -> Result<(), String> {
-        let size = self.size.get_or_insert(Limit::NONE);
-        *if unit == Unit::Packets { &mut size.pps } else { &mut size.bps } = read_rate(cell, unit, decimal)?;
+        self.size[unit as usize] = Some(read_rate(cell, unit, decimal)?);
         Ok(())
     }
 
+    /// Fills the empty cells from the customer's defaults, unless those would contradict the others.
+    pub(super) fn or(self, defaults: Self) -> Self {
+        if self.accepted == Some(false) || defaults.accepted == Some(false) {
+            return self;
+        }
+        let size = [0, 1].map(|unit| self.size[unit].or(defaults.size[unit]));
+        Self { accepted: self.accepted.or(defaults.accepted), size }
+    }
+
     fn threshold(self, step: Mitigation) -> Result<Threshold, String> {
-        match (self.accepted, self.size) {
+        let [pps, bps] = self.size.map(|size| size.unwrap_or(rate::UNLIMITED));
+        match (self.accepted, (self.size != [None; 2]).then_some(Limit { pps, bps })) {
             (Some(true), None) => Ok(Threshold::Always),
             (_, None | Some(Limit::NONE)) => Ok(Threshold::Never),
             (Some(false), _) => Err(format!("{step} is no, but {step}_pps or {step}_bps gives a size")),

@@ -22,6 +22,7 @@ pub(super) enum Column {
     Action,
     AlertOnly,
     Filter,
+    Hold,
     /// Whether the customer accepts a step, or with a unit, from which size.
     Divert(Option<Unit>),
     Blackhole(Option<Unit>),
@@ -31,12 +32,13 @@ pub(super) enum Column {
     Blank,
 }
 
-const NAMED: [(&str, Column); 11] = [
+const NAMED: [(&str, Column); 12] = [
     ("customer", Column::Customer),
     ("prefix", Column::Prefix),
     ("action", Column::Action),
     ("alert_only", Column::AlertOnly),
     ("filter", Column::Filter),
+    ("hold", Column::Hold),
     ("divert", Column::Divert(None)),
     ("divert_pps", Column::Divert(Some(Unit::Packets))),
     ("divert_bps", Column::Divert(Some(Unit::Bits))),
@@ -71,6 +73,21 @@ fn plain(heading: &str) -> String {
         .join("_")
 }
 
+fn is_misspelt(known: &str, name: &str) -> bool {
+    let is_within = |edits| name.len() < 2 * known.len() && strsim::osa_distance(known, name) <= edits;
+    // Notes have headings such as "Sold" and "Customer ID", which are as near to these as a slip is to the others.
+    match known {
+        "hold" => {
+            let rest = name.strip_prefix("hold").unwrap_or_default().trim_start_matches('_');
+            name.starts_with('h') && is_within(1) || ["s", "sec", "secs", "seconds", "time"].contains(&rest)
+        }
+        "customer_pps" | "customer_bps" | "outbound_pps" | "outbound_bps" => {
+            is_within(1) && !name.ends_with("_ips")
+        }
+        _ => is_within(known.len() / 4),
+    }
+}
+
 impl Column {
     /// The column that is read under this heading, if one is.
     pub(super) fn known(heading: &str) -> Option<Self> {
@@ -95,9 +112,7 @@ impl Column {
         }
         Self::known(heading).or_else(|| {
             let name = plain(heading);
-            let misspelt = |known: &str| {
-                name.len() < 2 * known.len() && strsim::osa_distance(known, &name) <= known.len() / 4
-            };
+            let misspelt = |known: &str| is_misspelt(known, &name);
             let suspect = NAMED.iter().any(|(known, _)| misspelt(known))
                 || LimitName::all().any(|known| misspelt(&known))
                 || name.split('_').any(|word| {
@@ -180,6 +195,11 @@ fn columns(headings: &StringRecord) -> Result<Vec<Column>, String> {
         })?;
         if !matches!(column, Column::Remark | Column::Blank) && columns.contains(&column) {
             return Err(format!("the column {heading:?} appears twice"));
+        }
+        if matches!(column, Column::Limit(name) if name.is_unlisted()) {
+            return Err(format!(
+                "{heading:?} is for addresses that are in no row; set it under [limits] in floodwall.toml"
+            ));
         }
         columns.push(column);
     }

@@ -1,8 +1,10 @@
 //! The customer file: CSV, as typed or as a spreadsheet saved it.
 
+mod defaults;
 mod edit;
 mod escalation;
 mod header;
+mod key;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -12,12 +14,15 @@ mod write;
 use std::collections::HashMap;
 
 use csv::StringRecord;
-use floodwall_model::{Action, Customers, Row};
+use floodwall_model::{Action, Customers};
 
+use self::defaults::{Settings, Totals};
 pub(crate) use self::edit::cells_by_prefix;
 pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};
 use self::escalation::StepCells;
 use self::header::{Column, Header};
+use self::key::ANY_PREFIX;
+pub use self::key::RowKey;
 pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, SourceFile, parse_network};
@@ -26,7 +31,8 @@ use crate::{Error, LimitTable, SourceFile, parse_network};
 const MOST_PROBLEMS: usize = 10;
 const LONGEST_NAME: usize = 256;
 
-/// Reads a customer file. A limit that is absent or empty takes its value from `defaults`.
+/// Reads a customer file. A limit that is absent or empty takes its value from the customer's `*` row, or else
+/// from `defaults`.
 pub fn parse_customers(source: &SourceFile, defaults: &LimitTable) -> Result<Customers, Error> {
     parse_at_most(source, defaults, usize::MAX)
 }
@@ -39,6 +45,8 @@ pub(crate) fn parse_at_most(
     let (header, records) = Header::find(source)?;
     unread::check_titles(source, &header)?;
     let (mut rows, mut problems, mut offsets) = (Vec::new(), Vec::new(), HashMap::new());
+    let general = Settings { limits: *defaults, ..Settings::default() };
+    let (by_customer, mut totals) = (defaults::by_customer(source, general), Totals::default());
     for record in records {
         let (span, record) = record?;
         let offset = span.start;
@@ -46,18 +54,28 @@ pub(crate) fn parse_at_most(
             unread::check_quotes(source, &header, span, &record)?;
             continue;
         }
-        if rows.len() == most_rows {
+        if offsets.len() == most_rows {
             return Err(source.error(offset, format!("a running cluster takes at most {most_rows} rows")));
         }
+        let name = (!by_customer.is_empty()).then(|| name_of(&record, &header)).flatten();
+        let settings = name.and_then(|name| by_customer.get(&name)).unwrap_or(&general);
         let row =
-            parse_row(&record, &header, *defaults).and_then(|row| match offsets.insert(row.prefix, offset) {
-                Some(first) => Err(format!("{} is already on line {}", row.prefix, source.line(first))),
-                None => Ok(row),
+            parse_line(&record, &header, *settings).and_then(|Line { customer, key, settings, total }| {
+                if let Some(first) = offsets.insert(key.clone(), offset) {
+                    return Err(format!("{key} is already on line {}", source.line(first)));
+                }
+                totals.note(source, offset, &customer, total)?;
+                match key {
+                    RowKey::Prefix(prefix) => settings.row(customer, prefix).map(Some),
+                    RowKey::Defaults(_) => {
+                        escalation::read(settings.divert, settings.blackhole).map(|_| None)
+                    }
+                }
             });
         match row {
             Ok(row) => {
                 unread::check_quotes(source, &header, span, &record)?;
-                rows.push(row);
+                rows.extend(row);
             }
             Err(cause) => problems.push((source.line(offset), cause)),
         }
@@ -71,6 +89,7 @@ pub(crate) fn parse_at_most(
     if rows.is_empty() {
         return Err(Error::in_file(&source.path, "there are no customers below the header"));
     }
+    totals.spread(&mut rows);
     Ok(rows.into())
 }
 
@@ -88,7 +107,8 @@ pub fn ignored_columns(source: &SourceFile) -> Result<Vec<String>, Error> {
 fn is_filler(record: &StringRecord, header: &Header) -> bool {
     let cells = || record.iter().map(str::trim);
     let comment = cells().next().and_then(|first| first.strip_prefix('#')).is_some_and(|rest| {
-        let has_network = cells().skip(1).any(|cell| parse_network(cell).is_ok());
+        let has_network = cells().skip(1).any(|cell| parse_network(cell).is_ok())
+            || cells().nth(header.place(Column::Prefix)) == Some(ANY_PREFIX);
         let has_prefix = cells().nth(header.place(Column::Prefix)).is_some_and(|cell| !cell.is_empty());
         match header.columns[0] {
             Column::Remark if has_network => false,
@@ -113,7 +133,17 @@ fn may_be_comment(record: &StringRecord, header: &Header) -> bool {
     })
 }
 
-fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> Result<Row, String> {
+/// A row as it is written.
+struct Line {
+    customer: String,
+    key: RowKey,
+    settings: Settings,
+    /// What its own cells give as the customer's total, in each [`Unit`].
+    total: [Option<u64>; 2],
+}
+
+/// Its empty cells leave `settings` as they are.
+fn parse_line(record: &StringRecord, header: &Header, mut settings: Settings) -> Result<Line, String> {
     if may_be_comment(record, header) {
         let first = record[0].trim();
         return Err(match header.columns[0] {
@@ -134,17 +164,25 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         ));
     }
     check_numbers(record, header)?;
-    let (mut customer, mut prefix) = (None, None);
-    let (mut action, mut alert_only, mut by_protocol) = (Action::Drop, false, false);
+    let (mut customer, mut prefix, mut total) = (None, None, [None; 2]);
     let (mut divert, mut blackhole) = (StepCells::default(), StepCells::default());
     for (index, cell) in record.iter().map(str::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
         let read = match header.columns.get(index).unwrap_or(&Column::Blank) {
             Column::Customer => parse_name(cell).map(|name| customer = Some(name)),
-            Column::Prefix => parse_network(cell).map(|network| prefix = Some(network)),
-            Column::Limit(name) => name.read(cell, header.decimal).map(|to| limits.set(*name, to)),
-            Column::Action => parse_action(cell, header.decimal).map(|to| action = to),
-            Column::AlertOnly => parse_flag(cell).map(|to| alert_only = to),
-            Column::Filter => parse_filter(cell).map(|to| by_protocol = to),
+            Column::Prefix => (cell != ANY_PREFIX)
+                .then(|| parse_network(cell))
+                .transpose()
+                .map(|network| prefix = Some(network)),
+            Column::Limit(name) => name.read(cell, header.decimal).map(|to| {
+                settings.limits.set(*name, to);
+                if let Some(unit) = name.of_total() {
+                    total[unit as usize] = Some(to);
+                }
+            }),
+            Column::Hold => settings.limits.read_hold(cell),
+            Column::Action => parse_action(cell, header.decimal).map(|to| settings.action = to),
+            Column::AlertOnly => parse_flag(cell).map(|to| settings.alert_only = to),
+            Column::Filter => parse_filter(cell).map(|to| settings.by_protocol = to),
             Column::Divert(None) => parse_flag(cell).map(|to| divert.accepted = Some(to)),
             Column::Divert(Some(unit)) => divert.read_size(cell, *unit, header.decimal),
             Column::Blackhole(None) => parse_flag(cell).map(|to| blackhole.accepted = Some(to)),
@@ -157,15 +195,12 @@ fn parse_row(record: &StringRecord, header: &Header, mut limits: LimitTable) -> 
         };
         read.map_err(|cause| format!("{}: {cause}", header.headings[index].trim()))?;
     }
-    Ok(Row {
-        customer: customer.ok_or("the customer is empty")?,
-        prefix: prefix.ok_or("the prefix is empty")?,
-        limits: limits.limits(),
-        action,
-        alert_only,
-        by_protocol,
-        escalation: escalation::read(divert, blackhole)?,
-    })
+    let customer: String = customer.ok_or("the customer is empty")?;
+    let key = prefix
+        .ok_or("the prefix is empty")?
+        .map_or_else(|| RowKey::Defaults(customer.clone()), RowKey::Prefix);
+    (settings.divert, settings.blackhole) = (divert.or(settings.divert), blackhole.or(settings.blackhole));
+    Ok(Line { customer, key, settings, total })
 }
 
 /// Refuses a number that a separator may have cut in two, or whose mark may be either kind. Either would make a limit
@@ -202,6 +237,10 @@ fn check_numbers(record: &StringRecord, header: &Header) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+fn name_of(record: &StringRecord, header: &Header) -> Option<String> {
+    parse_name(record.get(header.place(Column::Customer))?.trim()).ok()
 }
 
 fn parse_name(cell: &str) -> Result<String, String> {

@@ -243,3 +243,57 @@ fn a_limit_that_a_comma_may_have_cut_in_two_is_refused() {
         assert!(read(&text).is_err(), "{row}");
     }
 }
+
+#[test]
+fn a_star_row_fills_its_customers_empty_cells_ahead_of_the_configuration() {
+    let head = "customer,prefix,host_pps,subnet_pps,outbound_bps,hold,action,blackhole,blackhole_bps\n";
+    let with_limits = |rows: &str| {
+        let source = SourceFile { path: "customers.csv".into(), text: format!("{head}{rows}") };
+        parse_customers(&source, &toml::from_str("host_pps = '9k'\nhold = 90").unwrap()).unwrap()
+    };
+    let short = "a,10.0.0.0/8\na,*,5k,,1G,5m,rate-limit 1M,,9G\na,11.0.0.0/8,6k,7k,unlimited,60,drop,no\n\
+                 b,12.0.0.0/8\nidle,*,1k\n";
+    let long = "a,10.0.0.0/8,5k,,1G,300,rate-limit 1M,,9G\na,11.0.0.0/8,6k,7k,,1m\nb,12.0.0.0/8,9k,,,90s\n";
+    assert_eq!(Ok(with_limits(short)), read(format!("{head}{long}")));
+    assert_eq!(read(write_customers(with_limits(short).rows())), Ok(with_limits(short)));
+    assert_eq!(with_limits(short).rows()[0].limits.hold_s(), Some(300));
+}
+
+#[test]
+fn a_total_that_one_row_gives_is_that_of_all_the_customers_rows() {
+    let text = "customer,prefix,customer_pps,customer_bps,Customer ID,Sold\n\
+                a,10.0.0.0/8\na,11.0.0.0/8,2M\na,*,,9G\nb,12.0.0.0/8\n";
+    let total = Some(Limit { pps: 2_000_000, bps: 9_000_000_000 });
+    let totals = Vec::from_iter(read(text).unwrap().rows().iter().map(|row| row.limits.total()));
+    assert_eq!(totals, [total, total, None]);
+}
+
+#[test]
+fn faulty_defaults_totals_and_holds_are_refused_with_their_line() {
+    for (text, cause) in [
+        ("customer,prefix\na,*\na,10.0.0.0/8\na,*", "line 4: the * row of a is already on line 2"),
+        ("customer,prefix,customer_pps\na,*,1M\na,10.0.0.0/8,2M", "line 3: customer_pps is for all of a's"),
+        ("customer,prefix,host_pps\na,10.0.0.0/8\na,*,lots", "line 3: host_pps"),
+        ("customer,prefix,host_pps\na,,1M\na,10.0.0.0/8", "line 2: the prefix is empty"),
+        ("customer,prefix,hold\na,10.0.0.0/8,59", "line 2: hold: \"59\" is less than 60"),
+        ("customer,prefix,hold\na,10.0.0.0/8,1.500", "line 2: hold: \"1.500\" is not a time"),
+        ("customer,prefix,hold_s\n", "line 1: unknown column"),
+        ("customer,prefix,unlisted_pps\n", "set it under [limits]"),
+        ("a,*\ncustomer,prefix\na,10.0.0.0/8", "line 1: this could be a customer"),
+        ("customer,prefix\n#a,*\na,10.0.0.0/8", "a comment or a name"),
+        ("customer,prefix\na,*", "no customers"),
+    ] {
+        let error = read(text).expect_err(text);
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn each_customers_star_row_is_edited_apart() {
+    let text = "customer,prefix,host_pps\na,*,1k\nb,*,2k\nc,*,3k\n".into();
+    let set = || Some(Cells::from([("host_pps".into(), "9k".into())]));
+    let edits =
+        [("a", None), ("c", set()), ("d", set())].map(|(name, to)| (RowKey::Defaults(name.into()), to));
+    let edited = edit_rows(&SourceFile { path: "customers.csv".into(), text }, edits.into());
+    assert_eq!(edited.unwrap(), "customer,prefix,host_pps\nb,*,2k\nc,*,9k\nd,*,9k\n");
+}

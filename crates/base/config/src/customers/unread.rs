@@ -7,8 +7,8 @@ use csv::StringRecord;
 use ipnet::IpNet;
 
 use super::header::{Column, DELIMITERS, Header};
-use super::is_filler;
 use super::records::records;
+use super::{ANY_PREFIX, is_filler};
 use crate::{Error, SourceFile, parse_network};
 
 /// Fails for a row above the header, where a sort may have put it, or inside the header's quotes.
@@ -69,7 +69,8 @@ fn prefix_of(line: &str, header: &Header) -> Option<String> {
     let alone = SourceFile { path: Default::default(), text: line.into() };
     let (_, quoted) = records(&alone, header.delimiter).next()?.ok()?;
     let plain: StringRecord = line.replace('"', "").split(char::from(header.delimiter)).collect();
-    let is_network = |cell: &&str| parse_network(cell).is_ok() || cell.parse::<IpNet>().is_ok();
+    let is_network =
+        |cell: &&str| *cell == ANY_PREFIX || parse_network(cell).is_ok() || cell.parse::<IpNet>().is_ok();
     [quoted, plain].iter().filter(|record| !is_filler(record, header)).find_map(|record| {
         record.get(header.place(Column::Prefix)).map(str::trim).filter(is_network).map(String::from)
     })

@@ -46,6 +46,7 @@ pub fn settings_of(row: &Row) -> Vec<(String, String)> {
     cells.push(("action".into(), action));
     cells.push(("alert_only".into(), if row.alert_only { "yes" } else { "no" }.into()));
     cells.push(("filter".into(), if row.by_protocol { "protocol" } else { "matches" }.into()));
+    cells.extend(row.limits.hold_s().map(|seconds| ("hold".into(), format!("{seconds}s"))));
     cells.extend(escalation::cells(row.escalation));
     cells
 }

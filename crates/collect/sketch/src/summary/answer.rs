@@ -264,13 +264,7 @@ mod tests {
         let row = |prefix: &str| Row {
             customer: prefix.into(),
             prefix: prefix.parse().unwrap(),
-            limits: Limits {
-                host: limit,
-                subnet: limit,
-                prefix: limit,
-                by_class: vec![],
-                built_in: Default::default(),
-            },
+            limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![], ..Limits::NONE },
             action: Action::Drop,
             alert_only: false,
             by_protocol: false,

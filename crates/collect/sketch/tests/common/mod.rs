@@ -10,13 +10,7 @@ pub(crate) fn plan(prefixes: impl IntoIterator<Item = impl ToString>, shards: u1
     let row = |prefix: String| Row {
         prefix: prefix.parse().unwrap(),
         customer: prefix,
-        limits: Limits {
-            host: limit,
-            subnet: limit,
-            prefix: limit,
-            by_class: vec![],
-            built_in: Default::default(),
-        },
+        limits: Limits { host: limit, subnet: limit, prefix: limit, by_class: vec![], ..Limits::NONE },
         action: Action::Drop,
         alert_only: false,
         by_protocol: false,

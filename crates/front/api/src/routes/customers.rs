@@ -41,6 +41,9 @@ pub struct Prefix {
     /// `matches`, or `protocol` if its automatic rules match only whole protocols and signatures.
     #[serde(default)]
     pub filter: String,
+    /// The quiet seconds after which its rules end. Null if it is not set.
+    #[serde(default)]
+    pub hold_s: Option<u32>,
     /// The customer accepts a diversion to a scrubbing centre.
     pub divert: bool,
     /// The size that a flood must exceed for that. Null if every rule is diverted, or none.
@@ -76,6 +79,7 @@ impl Prefix {
             built_in: built_in_limits(&row.limits),
             rate_limit_bps: row.action.rate_limit_bps(),
             filter: if row.by_protocol { "protocol" } else { "matches" }.into(),
+            hold_s: row.limits.hold_s(),
             alert_only: row.alert_only || plan.policy.alert_only,
             divert: row.escalation.divert != Threshold::Never,
             divert_above: row.escalation.divert.size().map(Rate::from),

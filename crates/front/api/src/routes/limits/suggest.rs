@@ -329,7 +329,7 @@ impl Learner {
                 left_out.push(LeftOut { customer: customer(), prefix, at, peak, sustained });
             }
             if !cells.is_empty() {
-                edits.insert(prefix, Some(cells));
+                edits.insert(prefix.into(), Some(cells));
             }
         }
         let rise = |it: &Proposal| {
@@ -406,7 +406,7 @@ mod tests {
                 learner.handle_peaks(row, &period.epochs, [Volume { packets: 1_000_000, bytes: 0 }; 3]);
             }
             let (_, edits) = learner.conclude(&period, &[0], TERMS, 9);
-            let cells = plan.customers.rows().iter().map(|row| edits[&row.prefix].as_ref().unwrap());
+            let cells = plan.customers.rows().iter().map(|row| edits[&row.prefix.into()].as_ref().unwrap());
             assert!(cells.clone().all(|cells| cells.contains_key("host_bps")));
             Vec::from_iter(cells.map(|cells| cells.contains_key("host_pps")))
         };

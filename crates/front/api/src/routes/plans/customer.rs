@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use floodwall_config::{Cells, RowEdits, edit_rows, is_setting, rows_of};
+use floodwall_config::{Cells, RowEdits, RowKey, edit_rows, is_setting, rows_of};
 use floodwall_controller::{Actor, Base, Deed, Route};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -13,7 +13,7 @@ use super::diff::Differences;
 use super::reload::{Reloaded, commit};
 use super::texts::InForce;
 use crate::offload::offload;
-use crate::routes::{json, most, network};
+use crate::routes::{json, most};
 use crate::{Api, Error};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -21,7 +21,8 @@ use crate::{Api, Error};
 pub struct Customer {
     /// The version of the plan that the rows are from. A change is refused with 409 if another is in force.
     pub based_on: u64,
-    /// Each row's cells, by heading. `prefix` is required. A setting that is left out is empty.
+    /// Each row's cells, by heading. `prefix` is required, and is `*` in the row that gives the customer's defaults.
+    /// A setting that is left out is empty.
     #[schema(value_type = Vec<Object>)]
     pub rows: Vec<std::collections::BTreeMap<String, Value>>,
 }
@@ -97,13 +98,19 @@ async fn replace(api: Api, deed: Deed, name: String, customer: Customer) -> Resu
     let shared = api.clone();
     let prepare = move || {
         let mut texts = now.with(None, None)?;
-        let (old, count) = (rows_of(&texts.customers, &name)?, customer.rows.len());
-        if old.is_empty() && count == 0 {
+        let old = rows_of(&texts.customers, &name)?;
+        if old.is_empty() && customer.rows.is_empty() {
             return Err(unknown(&name));
         }
-        texts.customers.text = edit_rows(&texts.customers, edits(&now, &name, old, customer.rows)?)?;
+        let edits = edits(&now, &name, old, customer.rows)?;
+        let kept = || edits.iter().filter(|(_, cells)| cells.is_some());
+        let (lines, count) = (kept().count(), kept().filter_map(|(key, _)| key.prefix()).count());
+        texts.customers.text = edit_rows(&texts.customers, edits)?;
+        let has_defaults = lines == count || rows_of(&texts.customers, &name)?.len() == lines;
         let draft = texts.into_draft(&shared, Base::Version(customer.based_on), Route::Checked)?;
-        if draft.plan().customers.rows().iter().filter(|row| row.customer == name).count() != count {
+        if !has_defaults
+            || draft.plan().customers.rows().iter().filter(|row| row.customer == name).count() != count
+        {
             return Err(Error::Refused(format!(
                 "the customer file would not read {name:?} back as it is given"
             )));
@@ -122,31 +129,33 @@ fn edits(
     old: Vec<Cells>,
     new: Vec<std::collections::BTreeMap<String, Value>>,
 ) -> Result<RowEdits, Error> {
-    let prefix =
-        |cells: &Cells| network(cells.get("prefix").ok_or(Error::Invalid("a row has no `prefix`".into()))?);
+    let key = |cells: &Cells| {
+        let prefix = cells.get("prefix").ok_or(Error::Invalid("a row has no `prefix`".into()))?;
+        RowKey::parse(name, prefix).map_err(Error::Invalid)
+    };
     let mut old: std::collections::BTreeMap<_, _> =
-        old.into_iter().map(|cells| Ok((prefix(&cells)?, cells))).collect::<Result<_, Error>>()?;
+        old.into_iter().map(|cells| Ok((key(&cells)?, cells))).collect::<Result<_, Error>>()?;
     let mut edits = RowEdits::new();
     for row in new {
         let mut cells: Cells = row.into_iter().map(cell).collect::<Result<_, _>>()?;
-        let prefix = prefix(&cells)?;
-        let holder = now.plan.customers.inside(prefix).next().filter(|row| row.prefix == prefix);
+        let key = key(&cells)?;
+        let holder =
+            key.prefix().and_then(|it| now.plan.customers.inside(it).next().filter(|row| row.prefix == it));
         if let Some(holder) = holder.filter(|row| row.customer != name) {
-            return Err(Error::Refused(format!("{prefix} belongs to {:?}", holder.customer)));
+            return Err(Error::Refused(format!("{key} belongs to {:?}", holder.customer)));
         }
-        for heading in
-            old.remove(&prefix).unwrap_or_default().into_keys().filter(|heading| is_setting(heading))
+        for heading in old.remove(&key).unwrap_or_default().into_keys().filter(|heading| is_setting(heading))
         {
             cells.entry(heading).or_default();
         }
         if cells.insert("customer".into(), name.into()).is_some_and(|other| other != name) {
             return Err(Error::Invalid("a row names another customer than the path does".into()));
         }
-        if edits.insert(prefix, Some(cells)).is_some() {
-            return Err(Error::Invalid(format!("{prefix} is given twice")));
+        if edits.insert(key.clone(), Some(cells)).is_some() {
+            return Err(Error::Invalid(format!("{key} is given twice")));
         }
     }
-    edits.extend(old.into_keys().map(|prefix| (prefix, None)));
+    edits.extend(old.into_keys().map(|key| (key, None)));
     Ok(edits)
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwall_config::settings_of;
+use floodwall_config::{rate, settings_of};
 use floodwall_model::{Plan, Row};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
@@ -126,7 +126,11 @@ fn subjects(plan: &Plan) -> BTreeMap<String, Settings> {
         subjects.extend(list.iter().map(|net| (format!("{key} {net}"), Settings::new())));
     }
     let mut rest = settings(json!(policy));
-    rest.retain(|name, _| !["never_block", "trusted", "exporters"].contains(&name.as_str()));
+    rest.retain(|name, _| !["never_block", "trusted", "exporters", "unlisted"].contains(&name.as_str()));
+    let unlisted = policy.unlisted.iter().flat_map(|it| [("unlisted_pps", it.pps), ("unlisted_bps", it.bps)]);
+    rest.extend(
+        unlisted.filter(|(_, it)| *it != rate::UNLIMITED).map(|(name, it)| (name.into(), rate::format(it))),
+    );
     subjects.insert("policy".into(), rest);
     for router in &policy.exporters.routers {
         subjects.insert(format!("router {}", router.address), settings(json!(router)));

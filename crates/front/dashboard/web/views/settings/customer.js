@@ -23,6 +23,8 @@ const USUAL = [
   "prefix_pps",
   "prefix_bps",
 ];
+/** The form offers these too, and the table shows them once they are set. */
+const OPTIONAL = ["customer_pps", "customer_bps", "outbound_pps", "outbound_bps", "hold"];
 
 /** @type {Tab} */
 export const customerTab = ({ name }) => {
@@ -64,7 +66,7 @@ export const customerTab = ({ name }) => {
 
   /** @param {Customer} now @param {Cells} [row] */
   function askToEdit(now, row) {
-    const fields = headings(now.rows).map((heading) =>
+    const fields = headings(now.rows, OPTIONAL).map((heading) =>
       h(
         "label",
         null,
@@ -73,7 +75,8 @@ export const customerTab = ({ name }) => {
       ),
     );
     const content = [
-      h("p", null, "An empty limit takes the default. Write rates like 500k or 2.5G."),
+      h("p", null, "An empty limit takes the default. Write rates like 500k or 2.5G, and a hold like 5m."),
+      h("p", null, "A row whose prefix is * gives the defaults for all of this customer's rows."),
       h(".fields", null, fields),
     ];
     confirm(row ? `Change ${row.prefix}` : `Add a row for ${name}`, "Save", content, (form) => {
@@ -87,7 +90,9 @@ export const customerTab = ({ name }) => {
     const effect = h(
       "p",
       null,
-      "Its addresses fall to the next wider row, or are no longer counted or protected.",
+      row.prefix === "*"
+        ? "The customer's empty cells then take the cluster's defaults."
+        : "Its addresses fall to the next wider row, or are no longer counted or protected.",
     );
     confirm(`Remove ${row.prefix}?`, "Remove", effect, () =>
       save(
@@ -145,7 +150,7 @@ export const customerTab = ({ name }) => {
   };
 };
 
-/** @param {Cells[]} rows */
-function headings(rows) {
-  return [...new Set([...USUAL, ...rows.flatMap(Object.keys)])];
+/** @param {Cells[]} rows @param {string[]} [more] */
+function headings(rows, more = []) {
+  return [...new Set([...USUAL, ...more, ...rows.flatMap(Object.keys)])];
 }

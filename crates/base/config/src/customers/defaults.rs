@@ -1,0 +1,84 @@
+//! What is given once for a customer: its row whose prefix is `*`, and its total.
+
+use std::collections::HashMap;
+
+use floodwall_model::{Action, Limit, Row, Unit};
+use ipnet::IpNet;
+
+use super::escalation::{self, StepCells};
+use super::header::Header;
+use super::{RowKey, parse_line};
+use crate::{LimitTable, SourceFile, rate};
+
+/// What a row's cells set.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Settings {
+    pub(super) limits: LimitTable,
+    pub(super) action: Action,
+    pub(super) alert_only: bool,
+    pub(super) by_protocol: bool,
+    pub(super) divert: StepCells,
+    pub(super) blackhole: StepCells,
+}
+
+impl Settings {
+    pub(super) fn row(self, customer: String, prefix: IpNet) -> Result<Row, String> {
+        let Self { limits, action, alert_only, by_protocol, divert, blackhole } = self;
+        let escalation = escalation::read(divert, blackhole)?;
+        Ok(Row { customer, prefix, limits: limits.limits(), action, alert_only, by_protocol, escalation })
+    }
+}
+
+/// The settings in each customer's `*` row, which may stand anywhere in the file. A faulty one is left to the
+/// reading of the rows, which reports it in its turn.
+pub(super) fn by_customer(source: &SourceFile, general: Settings) -> HashMap<String, Settings> {
+    let Some(Ok((header, records))) = source.text.contains('*').then(|| Header::find(source)) else {
+        return HashMap::new();
+    };
+    (records.map_while(Result::ok))
+        .filter(|(_, record)| matches!(RowKey::of(record, &header), Some(RowKey::Defaults(_))))
+        .filter_map(|(_, record)| parse_line(&record, &header, general).ok())
+        .map(|line| (line.customer, line.settings))
+        .collect()
+}
+
+/// Each customer's total in each unit, with the offset of the first row that gives it.
+#[derive(Default)]
+pub(super) struct Totals(HashMap<String, [Option<(u64, usize)>; 2]>);
+
+impl Totals {
+    /// Any of a customer's rows may give its total, and those that do must agree.
+    pub(super) fn note(
+        &mut self,
+        source: &SourceFile,
+        offset: usize,
+        customer: &str,
+        total: [Option<u64>; 2],
+    ) -> Result<(), String> {
+        for (unit, rate) in Unit::ALL.into_iter().filter_map(|unit| Some((unit, total[unit as usize]?))) {
+            let given = &mut self.0.entry(customer.into()).or_default()[unit as usize];
+            let (first, at) = *given.get_or_insert((rate, offset));
+            if first != rate {
+                let (unit, first, line) = (unit.name(), rate::format(first), source.line(at));
+                return Err(format!(
+                    "customer_{unit} is for all of {customer}'s rows together, and line {line} gives it as {first}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives every row its customer's total.
+    pub(super) fn spread(&self, rows: &mut [Row]) {
+        for row in rows {
+            let Some(given) = self.0.get(&row.customer) else { continue };
+            let mut total = row.limits.total().unwrap_or(Limit::NONE);
+            for (unit, given) in Unit::ALL.into_iter().zip(given) {
+                if let Some((rate, _)) = given {
+                    *total.rate_mut(unit) = *rate;
+                }
+            }
+            row.limits.change_extras(|extras| extras.total = total.if_set());
+        }
+    }
+}
