@@ -36,7 +36,7 @@ impl Row {
         match level {
             Level::Host => address.into(),
             Level::Subnet if subnet_of(address).prefix_len() > self.prefix.prefix_len() => subnet_of(address),
-            Level::Subnet | Level::Prefix => self.prefix,
+            Level::Subnet | Level::Prefix | Level::Customer => self.prefix,
         }
     }
 
@@ -72,6 +72,11 @@ pub fn subnet_key(address: IpAddr) -> u64 {
         IpAddr::V4(address) => u64::from(address.to_bits() >> 8),
         IpAddr::V6(address) => (address.to_bits() >> 80) as u64 | 1 << 48,
     }
+}
+
+/// Stands for a customer's name in the alarm lane. A few customers may share one.
+pub fn customer_mark(name: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32
 }
 
 /// The customer file, indexed for the longest match. Two are equal if their rows are.

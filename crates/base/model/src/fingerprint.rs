@@ -24,6 +24,11 @@ impl Fingerprint {
     pub const MOST_SELECTORS: usize = 8;
     pub const WHOLE_SHARE: u16 = 10_000;
 
+    /// One that spares nothing of some classes.
+    pub fn coarse(generation: u32, classes: ClassSet) -> Self {
+        Self { generation, selectors: fewest(classes), collateral: None, is_separable: true }
+    }
+
     /// The narrowest classes that hold all of its selectors.
     pub fn classes(&self) -> ClassSet {
         self.selectors.iter().fold(ClassSet::NONE, |all, selector| all | selector.classes())

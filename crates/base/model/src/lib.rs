@@ -34,7 +34,7 @@ pub use bounds::Bounds;
 pub use by_class::ByClass;
 pub use class::{Class, ClassSet, Protocol};
 pub use count::{Count, Volume};
-pub use customers::{Customers, NO_ROW, Row, RowId, subnet_key, subnet_of};
+pub use customers::{Customers, NO_ROW, Row, RowId, customer_mark, subnet_key, subnet_of};
 pub use eras::{Era, UNSAVED_FOR};
 pub use escalation::{Abilities, EdgeKinds, Escalation, Mitigation, Threshold};
 pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Suspicion};

@@ -4,16 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Class, ClassSet, Protocol, Volume};
 
-/// How wide a target is.
+/// How much of the address space a limit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Level {
     Host,
     Subnet,
     Prefix,
+    /// All of a customer's rows together. Its rules are on targets of the other levels.
+    Customer,
 }
 
 impl Level {
+    /// The widths that a target can have.
     pub const ALL: [Self; 3] = [Self::Host, Self::Subnet, Self::Prefix];
 }
 
@@ -126,7 +129,17 @@ impl ClassLimit {
     /// How many sets of classes can have a limit of their own.
     pub const SUBJECTS: usize = Protocol::ALL.len() + 1;
 
-    /// One of those: each protocol, and then SYNs.
+    /// Stands for its customer's total among the limits that a rule's floods have crossed. It limits none of the
+    /// target's classes by themselves.
+    pub fn of_total(limit: Limit) -> Self {
+        Self { classes: ClassSet::NONE, limit }
+    }
+
+    pub fn is_of_total(&self) -> bool {
+        self.classes.is_empty()
+    }
+
+    /// Of the [`Self::SUBJECTS`]: each protocol, and then SYNs.
     pub fn subject(index: usize) -> ClassSet {
         Protocol::ALL.get(index).map_or(Class::Syn.into(), |protocol| protocol.classes())
     }
@@ -186,7 +199,12 @@ impl Limits {
 
     /// The limit at a level, chosen or built in.
     pub fn at(&self, level: Level) -> Limit {
-        [self.host, self.subnet, self.prefix][level as usize]
+        match level {
+            Level::Host => self.host,
+            Level::Subnet => self.subnet,
+            Level::Prefix => self.prefix,
+            Level::Customer => self.total().unwrap_or(Limit::NONE),
+        }
     }
 
     /// The limit at a level that may block: there is none in a unit that nobody chose.

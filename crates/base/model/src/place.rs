@@ -34,12 +34,9 @@ impl Place {
         Self { row, home, pieces: None }
     }
 
-    /// The place of a row whose load is not known. The shard with the highest hash of the prefix is its home, so a
-    /// new shard takes only its own share of the rows.
+    /// The place of a row whose load is not known.
     pub fn by_hash(row: IpNet, shards: ShardId) -> Self {
-        let prefix = row.to_string();
-        let hash = |shard: &ShardId| xxh3_64_with_seed(prefix.as_bytes(), u64::from(*shard));
-        let whole = Self::whole(row, (0..shards).max_by_key(hash).unwrap_or(0));
+        let whole = Self::whole(row, home_by_hash(&row.to_string(), shards));
         if Self::is_cut_by_default(row, shards) { whole.dealt(WIDE_BITS, shards) } else { whole }
     }
 
@@ -131,6 +128,11 @@ impl Place {
     fn listed(&self) -> impl Iterator<Item = ShardId> {
         self.pieces.iter().flat_map(|pieces| pieces.iter().copied()).chain([self.home])
     }
+}
+
+/// The shard with the highest hash of a name, so that a new shard takes only its own share.
+pub(crate) fn home_by_hash(name: &str, shards: ShardId) -> ShardId {
+    (0..shards).max_by_key(|shard| xxh3_64_with_seed(name.as_bytes(), u64::from(*shard))).unwrap_or(0)
 }
 
 #[inline]

@@ -126,6 +126,11 @@ impl Plan {
         Some(self.place(self.customers.row_around(target)?).shard_of(target))
     }
 
+    /// The shard that judges a customer's total. It stays the same as the customer's rows change or move.
+    pub fn home_of(&self, customer: &str) -> ShardId {
+        crate::place::home_by_hash(customer, self.shards)
+    }
+
     /// Whether some of a target's addresses are judged by another shard than the target is.
     pub fn is_spread(&self, target: IpNet) -> bool {
         let Some(row) = self.customers.covering(target) else { return false };

@@ -34,6 +34,7 @@ impl Action {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crossing {
     pub target: IpNet,
+    /// With [`Level::Customer`], the target is one of those chosen to bring its customer's total under `limit`.
     pub level: Level,
     /// The limit that was crossed, and the traffic that it applies to.
     pub limit: ClassLimit,
@@ -62,6 +63,11 @@ impl Crossing {
     /// Whether it only offers other matches for a flood that has been proved already.
     pub fn is_refit(&self) -> bool {
         self.traffic.is_empty() && self.fingerprint.is_some()
+    }
+
+    /// Its limit, as a rule keeps it.
+    pub fn crossed(&self) -> ClassLimit {
+        if self.level == Level::Customer { ClassLimit::of_total(self.limit.limit) } else { self.limit }
     }
 
     /// What it asks a rule to match.

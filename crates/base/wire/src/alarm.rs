@@ -109,6 +109,8 @@ pub struct Sign<const N: usize> {
     pub row_length: u8,
 }
 
+/// The `row_length` of a sign that weighs on a customer's total. In place of an IPv4 host it has the customer's mark.
+pub const OF_CUSTOMER: u8 = u8::MAX;
 /// The number of quarter seconds that signs tell apart.
 pub const QUARTERS: u16 = 1 << 10;
 /// The weight of one second at a target's limit.

@@ -85,6 +85,9 @@ pub enum Message {
     WantVetoes(u64),
     /// The version that the replica has, if that is later, and those vetoes.
     Vetoes(u64, veto::Vetoes),
+
+    /// The targets that have rules for the totals which a shard judges. It is sent every second while there are any.
+    RuledForTotals(Vec<ipnet::IpNet>),
 }
 
 impl Message {
@@ -112,7 +115,7 @@ impl Message {
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),
 
             Self::Evidence(_) => (from, to) == (Aggregator, Controller),
-            Self::Carriers(_) => (from, to) == (Controller, Aggregator),
+            Self::Carriers(_) | Self::RuledForTotals(_) => (from, to) == (Controller, Aggregator),
             Self::WantDrops(_) => (from, to) == (Controller, Enforcer),
             Self::Drops(_) => (from, to) == (Enforcer, Controller),
 

@@ -20,6 +20,17 @@ pub struct Readings {
     pub readings: Vec<Reading>,
     /// By wide rule, the traffic to this shard's rows inside it that its filter hits. A counter for the whole target has that too.
     pub inner_rows: Vec<(IpNet, ByClass)>,
+    /// The customers whose totals have rules, and of whom the shard has heard everything.
+    pub customers: Vec<(String, CustomerExport)>,
+}
+
+/// What the export shows of all of a customer's rows in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CustomerExport {
+    /// What no rule matches.
+    pub left: Volume,
+    /// That and what the total's own rules match, in the busiest span that ends in the second.
+    pub judged: Volume,
 }
 
 /// One attack's target in one second.

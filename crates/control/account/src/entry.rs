@@ -46,6 +46,8 @@ pub(crate) struct Entry {
     pub(crate) inner_rows: Vec<(ShardId, ByClass)>,
     /// An edge that could not count.
     pub(crate) uncounted: Option<u32>,
+    /// The least that its customer's total was, if its rule is for that.
+    pub(crate) total: Volume,
 }
 
 impl Entry {

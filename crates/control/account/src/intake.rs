@@ -33,10 +33,11 @@ impl Account {
 
     /// Returns who carried the floods of which the replica knows less.
     pub fn handle_readings(&mut self, shard: ShardId, readings: Readings) -> Vec<(IpNet, Carriers)> {
-        let Readings { epoch, is_all_heard, missing, readings, inner_rows } = readings;
+        let Readings { epoch, is_all_heard, missing, readings, inner_rows, customers } = readings;
         if !self.is_kept(epoch) {
             return Vec::new();
         }
+        self.customers.read(epoch, customers);
         for (target, traffic) in inner_rows {
             let entries = &mut self.revise(target, epoch).entries;
             entries.open(epoch).read_inner_rows(shard, traffic);

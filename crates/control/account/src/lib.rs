@@ -15,6 +15,7 @@ mod effect;
 mod entry;
 mod intake;
 mod second;
+mod totals;
 mod verdict;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -84,6 +85,7 @@ pub struct Account {
     now: Epoch,
     books: IndexMap<IpNet, Book, FixedState>,
     wide: BTreeMap<IpNet, Wide>,
+    customers: totals::Customers,
     edges: Edges,
     /// By reader, the targets that have changes.
     queues: [VecDeque<IpNet>; Reader::COUNT],
@@ -100,6 +102,7 @@ impl Account {
     pub fn start_over(&mut self, now: Epoch) {
         (self.now, self.queues, self.overdue, self.shards) =
             (now, Default::default(), Changed::default(), BTreeMap::new());
+        self.customers = Default::default();
         self.edges.start_over(now);
         self.books.values_mut().for_each(|book| book.start_over(now));
     }
@@ -118,6 +121,7 @@ impl Account {
         let (mut changed, is_reported) =
             (Changed::of(due.clone()), due.clone().all(|it| self.edges.roll(it).silent.is_clear()));
         changed.add(overdue);
+        self.customers.forget_before(horizon);
         self.edges.forget_before(horizon);
         self.shards
             .values_mut()

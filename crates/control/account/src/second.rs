@@ -55,6 +55,11 @@ impl Second {
         Bounds { least, most: export.more.map(|more| least + more) }
     }
 
+    /// The least that was sent at all of the customer's rows, if the target's rule is for their total.
+    pub fn customer_total(&self) -> Volume {
+        self.entry.total
+    }
+
     /// Whether any replica has read it.
     pub fn is_read(&self) -> bool {
         self.entry.export.is_some()

@@ -66,7 +66,7 @@ pub enum Verdict {
     Uncounted(NodeName),
 }
 
-fn reaches(volume: Volume, limit: Limit) -> bool {
+pub(crate) fn reaches(volume: Volume, limit: Limit) -> bool {
     volume.packets >= limit.pps || volume.bytes >= limit.bps.div_ceil(8)
 }
 

@@ -14,6 +14,8 @@ pub(crate) struct TargetLimits {
     /// The limit on all classes together. While the target is under that, the classes that are neither stopped nor over a
     /// limit are the customer's own. With `None`, all traffic counts as the flood's.
     overall: Option<Limit>,
+    /// Its customer's total, if its rule is for that.
+    total: Option<Limit>,
 }
 
 impl TargetLimits {
@@ -23,6 +25,7 @@ impl TargetLimits {
             return Self {
                 all: rule.evidence.iter().map(|crossing| crossing.limit).collect(),
                 overall: None,
+                total: None,
             };
         };
         let on_all = |limit| ClassLimit { classes: ClassSet::ALL, limit };
@@ -36,20 +39,32 @@ impl TargetLimits {
         if target.prefix_len() == target.max_prefix_len() {
             all.extend(&row.limits.by_class);
         }
-        Self { all, overall: crossed.map(|_| row.limit(target)) }
+        Self {
+            all,
+            overall: crossed.map(|_| row.limit(target)),
+            total: row.limits.total().filter(|_| rule.is_for_total()),
+        }
     }
 
     /// The load that the `own` classes of a second put on each limit.
     fn loads(&self, second: &Second, own: ClassSet) -> impl Iterator<Item = Load> {
         let on_own = self.all.iter().map(move |it| ClassLimit { classes: it.classes & own, ..*it });
-        on_own.filter_map(|limit| second.load(&[limit]))
+        on_own.filter_map(|limit| second.load(&[limit])).chain(self.load_on_total(second, own))
+    }
+
+    /// The customer's load, while the target has a part in it.
+    fn load_on_total(&self, second: &Second, own: ClassSet) -> Option<Load> {
+        let limit = self.total.filter(|_| second.offered(own).least != Volume::ZERO)?;
+        let least = limit.load(second.customer_total());
+        Some(Load { least, most: None, limit: ClassLimit { classes: own, limit } }).filter(|_| least >= 1.0)
     }
 
     /// The load on the limit that a second is surely furthest over, or else may be over, or else is nearest to.
     fn worst(&self, second: &Second) -> Option<Load> {
         let doubted = self.loads(second, ClassSet::ALL).filter(|load| load.most >= Some(1.0));
         let doubted = doubted.reduce(|worst, next| if next.most > worst.most { next } else { worst });
-        second.load(&self.all).map(|sure| doubted.filter(|_| sure.least < 1.0).unwrap_or(sure))
+        let over = self.load_on_total(second, ClassSet::ALL).or(doubted);
+        second.load(&self.all).map(|sure| over.filter(|_| sure.least < 1.0).unwrap_or(sure))
     }
 
     /// Those of the `own` classes that cannot be told to be the customer's ordinary traffic.

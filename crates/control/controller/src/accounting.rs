@@ -213,6 +213,10 @@ impl Task {
             plan.replicas(plan.shard_for(target).unwrap_or(0))
                 .for_each(|it| _ = self.handle.0.net.send(&it.name, &message));
         }
+        for (shard, targets) in std::mem::take(&mut counted.ruled_for_totals) {
+            let message = Message::RuledForTotals(targets);
+            plan.replicas(shard).for_each(|it| _ = self.handle.0.net.send(&it.name, &message));
+        }
         let is_all = counted.is_all;
         self.handle.decide(|decider, context| decider.handle_counted(counted, context));
         Some(is_all)

@@ -53,7 +53,7 @@ impl Flood {
             rules_version,
             matching: evidence.matching(),
             has_grown: false,
-            crossed: vec![evidence.limit],
+            crossed: vec![evidence.crossed()],
             arrived_at: evidence.arrived_at,
             load: load(&evidence, ClassSet::NONE),
             seen_at: now,

@@ -109,7 +109,7 @@ impl Rule {
     ) -> Self {
         let mut rule = Self::new(filter, customer, origin, at.max(evidence.detected_at));
         rule.evidence = Some(evidence.clone());
-        rule.crossed.push(evidence.limit);
+        rule.crossed.push(evidence.crossed());
         rule.detected_at = evidence.detected_at;
         rule.peak = rule.measured();
         rule.timeline.insert(0, Step { at: evidence.detected_at, change: Change::Detected });
@@ -122,6 +122,11 @@ impl Rule {
 
     pub fn target(&self) -> IpNet {
         self.filter.target
+    }
+
+    /// Whether any of its floods was picked for its customer's total.
+    pub fn is_for_total(&self) -> bool {
+        self.crossed.iter().any(ClassLimit::is_of_total)
     }
 
     pub fn is_alert(&self) -> bool {

@@ -257,6 +257,9 @@ impl Driver {
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
             Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
             Input::Message(_, Message::Carriers(carriers)) => self.replica.handle_carriers(carriers),
+            Input::Message(_, Message::RuledForTotals(targets)) => {
+                self.replica.handle_ruled_for_totals(&targets)
+            }
             Input::Message(peer, Message::Awaited(awaited)) => {
                 self.replica.handle_awaited(&peer.name, awaited)
             }

@@ -10,6 +10,7 @@ mod ends;
 mod held;
 mod steps;
 mod terms;
+mod totals;
 mod usual;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub struct Counts {
     rules: BTreeMap<IpNet, Count>,
     /// Only those that replicas read.
     alerts: BTreeMap<IpNet, Count>,
+    totals: totals::Totals,
     /// The ledger's, when it was last followed.
     stamp: Option<u64>,
     time: TimeSteps,
@@ -46,6 +48,8 @@ pub struct Counted {
     pub is_all: bool,
     /// The alerts that no replica reads any more, as after a restart, with their carriers. Their shards should be told.
     pub unread: Vec<(IpNet, Carriers)>,
+    /// The targets that have rules for totals, by the shards that should be told.
+    pub ruled_for_totals: BTreeMap<ShardId, Vec<IpNet>>,
     pub(crate) rules: Vec<(IpNet, Standing)>,
     /// Each alert's last second over a limit, and its quiet ones since.
     pub(crate) alerts: Vec<(IpNet, Epoch, RangeSet<Epoch>)>,
@@ -93,6 +97,7 @@ impl Counts {
         let covers = BTreeSet::from_iter(touched.iter().copied().filter(is_cover));
         for target in touched {
             let rule = ledger.rule(target);
+            self.totals.follow(target, rule.is_some_and(|rule| rule.is_for_total()));
             if self.rules.get(&target).is_some_and(|count| rule.is_none_or(|rule| *rule.id() != count.id)) {
                 let version = ledger.past(target).map_or(ledger.version(), |past| past.generation);
                 let mut wider = std::iter::successors(target.supernet(), IpNet::supernet);
@@ -128,10 +133,16 @@ impl Counts {
         let cluster =
             is_all.then(|| Heard { shards: account.shards().clone(), silent_edges: account.silent_edges() });
         let (unread, rules, alerts, unseen) = Default::default();
-        let mut counted = Counted { is_all, unread, rules, alerts, unseen, cluster };
+        let ruled_for_totals = self.totals.poll_named(context.plan, context.now.epoch());
+        let mut counted = Counted { ruled_for_totals, is_all, unread, rules, alerts, unseen, cluster };
         for (target, epochs) in changes {
             if let Some(rule) = ledger.rule(target) {
-                counted.rules.extend(self.count_rule(account, rule, &epochs, context).map(|it| (target, it)));
+                if !self.totals.takes(target, &epochs, context.plan) {
+                    let seconds = epochs.iter().map(|epoch| (*epoch, None));
+                    counted
+                        .rules
+                        .extend(self.count_rule(account, rule, seconds, context).map(|it| (target, it)));
+                }
             } else if account.second(target, context.now.epoch() - DUE_SECONDS).may_hide_flood() {
                 counted.unseen.push(target);
             }
@@ -154,14 +165,26 @@ impl Counts {
                 counted.alerts.push((target, count.last_over(), count.quiet.clone()));
             }
         }
+        // A count that never comes to its end still judges the totals once a second.
+        let is_due = is_all || !counted.ruled_for_totals.is_empty();
+        let judged = if is_due { self.totals.judge(account, context) } else { Vec::new() };
+        for (rules, verdicts) in judged {
+            for rule in rules {
+                let seconds = verdicts.iter().map(|(epoch, verdict)| (*epoch, Some(verdict)));
+                counted
+                    .rules
+                    .extend(self.count_rule(account, rule, seconds, context).map(|it| (rule.target(), it)));
+            }
+        }
         counted
     }
 
-    fn count_rule(
+    /// Each of the `seconds` comes with the verdict on the rule's total, if it has one.
+    fn count_rule<'a>(
         &mut self,
         account: &mut Account,
         rule: &Rule,
-        epochs: &[Epoch],
+        seconds: impl Iterator<Item = (Epoch, Option<&'a Verdict>)>,
         context: Context<'_>,
     ) -> Option<Standing> {
         let (target, now) = (rule.target(), context.now.epoch());
@@ -173,9 +196,9 @@ impl Counts {
         let mut split = Vec::new();
         // Earlier seconds may be those of the target's last rule.
         let first = rule.detected_at.epoch().min(count.last_over());
-        for &epoch in epochs.iter().filter(|epoch| **epoch >= first) {
+        for (epoch, total) in seconds.filter(|(epoch, _)| *epoch >= first) {
             count.usual.note(account, rule, epoch, &terms);
-            let verdict = count.judge(account, (target, epoch), &terms);
+            let verdict = totals::join(count.judge(account, (target, epoch), &terms), total);
             if let Verdict::UnderWider(wider) = verdict {
                 split.push((wider, epoch));
             }

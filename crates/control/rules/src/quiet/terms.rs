@@ -69,10 +69,11 @@ fn ceilings(rule: &Rule, plan: &Plan) -> Vec<Ceiling> {
     let by_class = |each| row.limits.by_class.iter().map(move |on| ceiling(*on, each));
     // A limit that nobody chose starts no rule, and so holds none, unless a converted rule was proved by it.
     let is_by_chosen = !rule.is_alert() && rule.evidence.as_ref().is_none_or(|proof| proof.plan != 0);
-    let chosen = row.chosen_limit(target);
+    let total = row.limits.total().filter(|_| rule.is_for_total());
+    let chosen = row.chosen_limit(target).tighter(total.unwrap_or(Limit::NONE));
     if is_cover(rule) {
         let mut ceilings = vec![overall(chosen, None)];
-        for crossed in &rule.crossed {
+        for crossed in rule.crossed.iter().filter(|it| !it.is_of_total()) {
             let limit = if is_by_chosen { as_raised(crossed, row) } else { crossed.limit };
             let each =
                 if crossed.classes == ClassSet::ALL { level_of(limit, row) } else { Some(Level::Host) };

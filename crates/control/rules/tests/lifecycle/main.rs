@@ -14,5 +14,6 @@ mod returning;
 mod rig;
 mod shares;
 mod start;
+mod totals;
 mod truth;
 mod unseen;

@@ -10,7 +10,7 @@ use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::{Counting, EdgeReport, Orphan};
 use floodwall_wire::evidence::Evidence;
-use floodwall_wire::reading::{Export, Reading, Readings};
+use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
 use ipnet::IpNet;
 
 pub(crate) const VICTIM: &str = "10.0.0.7/32";
@@ -161,6 +161,8 @@ pub(crate) struct Rig {
     /// What each edge has dropped for each rule, and the version that it last reported.
     totals: BTreeMap<(usize, RuleId), Volume>,
     versions: [u64; 2],
+    /// What no rule matches of the first customer's traffic, if its total is read.
+    pub(crate) left_of_total: Option<u64>,
     pub(crate) plan: Plan,
     plans: Plans,
     pub(crate) now: Time,
@@ -213,6 +215,7 @@ impl Rig {
             versions,
             plan,
             plans,
+            left_of_total: None,
             now: Time(1_800_000_000_000),
             instant: Instant(1),
             late,
@@ -511,10 +514,21 @@ impl Rig {
                 detail: detail.clone(),
                 ..Reading::default()
             });
+            let ruled =
+                self.ledger.filters().map(|filter| part(&filter, 1).sum(filter.classes)).sum::<Volume>();
+            let total = |left| ("acme".into(), CustomerExport { left, judged: left + ruled });
+            let customers = Vec::from_iter(self.left_of_total.map(packets).map(total));
             let (is_all_heard, readings) = (missing_part < 1.0, readings.collect());
             self.account().handle_readings(
                 0,
-                Readings { epoch, is_all_heard, missing: vec![lacking], readings, inner_rows: Vec::new() },
+                Readings {
+                    epoch,
+                    is_all_heard,
+                    missing: vec![lacking],
+                    readings,
+                    customers,
+                    inner_rows: Vec::new(),
+                },
             );
         }
     }

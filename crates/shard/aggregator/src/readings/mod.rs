@@ -188,7 +188,7 @@ impl Readings {
             if after == Unbounded && !sources.is_behind {
                 read.evidence.extend(sheet::inner_rows(epoch, &self.floods, sources));
             }
-            self.read_second(epoch, &targets, windows, sources, read);
+            self.read_second(epoch, (&targets, after == Unbounded), windows, sources, read);
         }
     }
 
@@ -198,14 +198,14 @@ impl Readings {
         let looks = Vec::from_iter(looks.filter(|(epoch, _)| self.read.contains_key(epoch)).take(most));
         for of_second in looks.chunk_by(|one, other| one.0 == other.0) {
             let targets = Vec::from_iter(of_second.iter().map(|(_, target)| *target));
-            self.read_second(of_second[0].0, &targets, windows, sources, read);
+            self.read_second(of_second[0].0, (&targets, false), windows, sources, read);
         }
     }
 
     fn read_second(
         &mut self,
         epoch: Epoch,
-        targets: &[IpNet],
+        (targets, with_customers): (&[IpNet], bool),
         windows: &Windows,
         sources: &Sources,
         read: &mut Read,
@@ -213,6 +213,9 @@ impl Readings {
         let Some(window) = windows.ledgers.get(&epoch) else { return };
         let mut sheet = Sheet::new(epoch, window, self.absences.of(epoch, window, sources), sources);
         sheet.add(targets, &mut self.floods);
+        if with_customers {
+            sheet.add_customers();
+        }
         sheet.finish(read);
     }
 

@@ -7,7 +7,7 @@ use floodwall_alarm::{Seen, TARGETS, spread};
 use floodwall_model::{ByClass, Class, Epoch, Plan, Volume};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::query::Status;
-use floodwall_wire::reading::{Export, Reading, Readings};
+use floodwall_wire::reading::{CustomerExport, Export, Reading, Readings};
 use ipnet::IpNet;
 
 use super::absences::Absence;
@@ -28,6 +28,7 @@ pub(super) struct Sheet<'a> {
     /// The absences that the readings name, by their places.
     named: Vec<usize>,
     to_mend: Vec<Lacking>,
+    customers: Vec<(String, CustomerExport)>,
 }
 
 /// One target's reading, before it is put on the sheet.
@@ -46,8 +47,26 @@ impl<'a> Sheet<'a> {
         absences: Vec<Absence>,
         sources: &'a Sources<'a>,
     ) -> Self {
-        let (readings, named, to_mend) = Default::default();
-        Self { epoch, window, absences, sources, plan: sources.plans.at(epoch), readings, named, to_mend }
+        let (readings, named, to_mend, customers) = Default::default();
+        Self {
+            epoch,
+            window,
+            absences,
+            sources,
+            plan: sources.plans.at(epoch),
+            readings,
+            named,
+            to_mend,
+            customers,
+        }
+    }
+
+    /// Reads the totals that this shard judges. Nobody knows who carries those, so everything must have been heard.
+    pub(super) fn add_customers(&mut self) {
+        if !self.absences.iter().any(Absence::is_whole) {
+            self.customers = self.sources.detector.customer_readings(self.epoch);
+            self.customers.retain(|(name, _)| self.plan.home_of(name) == self.sources.shard);
+        }
     }
 
     /// Reads some targets side by side, each with its flood taken out of the others.
@@ -138,7 +157,7 @@ impl<'a> Sheet<'a> {
     }
 
     pub(super) fn finish(self, read: &mut Read) {
-        let Self { epoch, window, absences, sources, plan, mut readings, named, to_mend } = self;
+        let Self { epoch, window, absences, sources, plan, mut readings, named, to_mend, customers } = self;
         readings.iter_mut().for_each(|reading| reading.missing.dedup());
         let missing = named
             .into_iter()
@@ -150,6 +169,7 @@ impl<'a> Sheet<'a> {
             is_all_heard,
             missing,
             readings,
+            customers,
             inner_rows: Vec::new(),
         }));
         if !to_mend.is_empty() {

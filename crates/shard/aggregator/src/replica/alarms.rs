@@ -1,6 +1,6 @@
 //! The alarm lane at a replica: alarms go to the detector, and its crossings and watches go out.
 
-use floodwall_model::{NodeName, Portion, Time, Volume};
+use floodwall_model::{Crossing, Level, NodeName, Portion, Time, Volume};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::Awaited;
@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use super::{Output, Replica};
 use crate::Now;
 use crate::dual::Doubled;
+use crate::readings::reads;
 
 impl Replica {
     pub fn handle_alarm(&mut self, from: &NodeName, alarm: &Alarm, now: Now) {
@@ -86,7 +87,11 @@ impl Replica {
         let crossings = self.detector.poll_crossings();
         if !crossings.is_empty() {
             self.metrics.crossings.inc_by(self.detector.take_new_proofs());
-            let proofs = crossings.iter().filter(|crossing| !crossing.is_refit());
+            // A total's targets may be other shards'.
+            let is_here = |it: &Crossing| {
+                it.level != Level::Customer || reads(self.shard, &self.reading_plan, it.target)
+            };
+            let proofs = crossings.iter().filter(|crossing| !crossing.is_refit() && is_here(crossing));
             proofs.for_each(|crossing| self.readings.floods.handle_proof(crossing));
             self.outputs.push_front(Output::Evidence(Evidence::Crossings {
                 rules_version: self.rules_version,

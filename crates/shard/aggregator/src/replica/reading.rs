@@ -49,6 +49,10 @@ impl Replica {
         }
     }
 
+    pub fn handle_ruled_for_totals(&mut self, targets: &[IpNet]) {
+        self.detector.handle_ruled_for_totals(targets);
+    }
+
     pub(super) fn handle_attributions(
         &mut self,
         collector: CollectorId,

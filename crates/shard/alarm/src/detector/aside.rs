@@ -29,6 +29,11 @@ impl Aside {
         self.with(ranges, 1)
     }
 
+    pub(super) fn without(mut self, goes: impl Fn(IpNet) -> bool) -> Self {
+        self.ranges.retain(|range, _| !goes(*range));
+        self
+    }
+
     fn with(mut self, ranges: impl IntoIterator<Item = (IpNet, ClassSet)>, kind: usize) -> Self {
         for (range, classes) in ranges.into_iter().filter(|(_, classes)| !classes.is_empty()) {
             let all = &mut self.ranges.entry(range).or_default()[kind];

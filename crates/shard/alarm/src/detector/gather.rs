@@ -34,6 +34,7 @@ impl Detector {
             matched,
             floor,
             inner: inner.map(|like| choice::Level { like, limits: test.limits(row, like) }).collect(),
+            rows: None,
             proved_inside: self
                 .tree
                 .proved_inside(target, self.now)
@@ -46,7 +47,7 @@ impl Detector {
         }
     }
 
-    fn sight(&self, case: Case<'_>, onset: Time) -> Sight {
+    pub(super) fn sight(&self, case: Case<'_>, onset: Time) -> Sight {
         let in_slices = |time: Time| time.ms_since(self.collectors.origin) as f64 / SLICE_MS as f64;
         let newest = self.collectors.each().map(|stream| stream.read_at).max().unwrap_or(self.now);
         let (mut heard, mut unheard) = (Vec::new(), Vec::new());
@@ -72,7 +73,7 @@ impl Detector {
         Sight { heard, unheard }
     }
 
-    fn history(
+    pub(super) fn history(
         &self,
         Case { target, row, track, floor, ruled_out, .. }: Case<'_>,
         traffic: &Traffic<'_>,

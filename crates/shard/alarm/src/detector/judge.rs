@@ -189,7 +189,7 @@ impl Detector {
     }
 
     /// Whether a wide target's sums have come from all the collectors that can be waited for.
-    fn has_all_sums(&self, Case { track, .. }: Case<'_>) -> bool {
+    pub(super) fn has_all_sums(&self, Case { track, .. }: Case<'_>) -> bool {
         let (watch, asked_at) = track.asked;
         track.level == Level::Host
             || self.collectors.have_answered(watch, self.now)

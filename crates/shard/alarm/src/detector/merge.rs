@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
-use floodwall_wire::alarm::{Alarm, Run, SLICE_MS, Signs, Sum, Tag, Total};
+use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, Total};
 
 use super::filing::Arrival;
 use super::log::HORIZON;
@@ -12,7 +12,7 @@ use super::series::{Age, Amount, Grade, Piece, Share, Slice};
 use super::track::TRIAL_MS;
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
-use crate::{BACKFILL_MS, QUARTER, backfill_ms, likely_place, slice_of};
+use crate::{BACKFILL_MS, QUARTER, backfill_ms, bits_of, likely_place, slice_of};
 
 /// How far ahead of the present traffic is believed.
 const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
@@ -82,6 +82,9 @@ impl Detector {
 
     /// Sees to it that a target is watched from before it was warm, for long enough to show what was usual.
     fn watch_warm(&mut self, plan: &Plan, Warm { host, length, quarter }: Warm) {
+        if length == OF_CUSTOMER {
+            return self.watch_warm_customer(bits_of(host) as u32, Time(quarter * QUARTER * SLICE_MS));
+        }
         let Some(id) = plan.customers.owner(host) else { return };
         // The collector's plan may be another.
         let targets = Level::ALL.map(|level| plan.customers.row(id).target(level, host));

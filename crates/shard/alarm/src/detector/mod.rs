@@ -7,6 +7,7 @@ mod carriers;
 mod choice;
 mod collectors;
 mod copies;
+mod customers;
 mod filing;
 mod folding;
 mod gather;
@@ -92,6 +93,7 @@ pub struct Detector {
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
+    customers: customers::Customers,
     described: foldhash::HashMap<IpNet, shapes::Described>,
     reviews: matches::Reviews,
     /// When each unanswered crossing is due again. These wait while any new flood may be on the agenda.
@@ -124,6 +126,7 @@ impl Detector {
             warmth: Warmth::default(),
             carriers: Carriers::default(),
             tree: Tree::new(&plan),
+            customers: customers::Customers::new(&plan),
             earlier_plans: Vec::new(),
             shard: None,
             sieves: Sieves::new(&plans),
@@ -297,9 +300,10 @@ impl Detector {
 
     /// Whether this replica has itself proved a flood on `target` or on a part of it, which no rule has answered yet.
     pub fn has_proved_inside(&self, target: IpNet) -> bool {
-        self.tree.inside(target).any(|node| {
-            node.track.as_ref().is_some_and(|track| track.proved[Test::Chosen as usize].is_some())
-        })
+        self.customers.has_picked_inside(target)
+            || self.tree.inside(target).any(|node| {
+                node.track.as_ref().is_some_and(|track| track.proved[Test::Chosen as usize].is_some())
+            })
     }
 
     /// How many crossings it has sent for the first time since this was last asked.
@@ -325,13 +329,17 @@ impl Detector {
     /// When there is next something to do, even if no alarm comes.
     pub fn due(&self) -> Option<Time> {
         let repeat = self.repeats.peek().map(|Reverse((due, _))| *due);
-        [self.agenda.due(), repeat, self.watchlist.due(), self.reviews.due()].into_iter().flatten().min()
+        [self.agenda.due(), repeat, self.watchlist.due(), self.reviews.due(), self.customers.due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
         let mut found = self.judge_due();
         self.fit(&mut found);
+        self.judge_customers(&mut found);
         self.add_postponed_signs();
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;

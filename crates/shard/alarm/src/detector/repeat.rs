@@ -11,7 +11,7 @@ use super::series::{Amount, Share, units};
 use super::track::{Case, Proved, Test};
 
 /// The first wait before a crossing is repeated. It doubles so many times.
-const REPEAT: (i64, u32) = (250, 3);
+pub(super) const REPEAT: (i64, u32) = (250, 3);
 /// Evidence that arrived longer ago than this starts no rule.
 pub(super) const FRESH_MS: i64 = 10_000;
 /// A class has left a flood if it is plainly under this part of its peak, and a rule can do without it.

@@ -105,6 +105,11 @@ impl<A: Address> Family<A> {
             .zip(&is_in_subnet[unwatched..])
             .filter(|(_, is_in_subnet)| **is_in_subnet)
             .for_each(|((route, _), _)| route.chances = route.chances.of_host_alone());
+        if out.routes.has_customers {
+            for ((record, traffic), (route, _)) in places[..unwatched].iter().map(staged).zip(&self.found) {
+                out.add_customer_signs(record, *traffic, *route);
+            }
+        }
         let (mut drawn, mut draws, mut signing) = ([0u8; BATCH], [0.0; BATCH], 0);
         for (nth, (place, (route, _))) in places.iter().zip(&self.found).enumerate() {
             let ((_, traffic), draw) = (staged(place), out.random.f32());
@@ -180,6 +185,9 @@ impl<A: Address> Family<A> {
             let traffic = Traffic::of(&record, out.origin(run));
             if route.chances.may_sign(traffic.amounts, draw) {
                 out.add_signs(&record, traffic, route, draw);
+            }
+            if out.routes.has_customers {
+                out.add_customer_signs(&record, traffic, route);
             }
             out.add_sum(run, Sum { age, ..sum }, route, past);
         });

@@ -1,10 +1,10 @@
 //! The alarms of one tick, as they are made.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use floodwall_model::{Epoch, ShardId, Time};
-use floodwall_wire::alarm::{Alarm, Description, Run, Signs, Sum, Total};
+use floodwall_wire::alarm::{Alarm, Description, OF_CUSTOMER, Run, Signs, Sum, Total};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 use smallvec::SmallVec;
@@ -103,6 +103,18 @@ impl Outgoing {
         });
     }
 
+    /// Adds a record's signs for its customer's total, if there is one.
+    #[inline]
+    pub(super) fn add_customer_signs<A>(&mut self, record: &Record<A>, traffic: Traffic, route: Route) {
+        let kind = self.routes.kind(route).filter(|_| !record.tag.is_doubted());
+        let Some(customer) = kind.and_then(|kind| kind.customer) else { return };
+        let Some(weights) = customer.weighing.weigh(traffic.amounts, self.random.f32()) else { return };
+        let signs = signs_of(alarm_for(&mut self.alarms, customer.home), traffic);
+        weights.spread((record, traffic.last), &mut self.random, |slice, weights| {
+            Ipv4Addr::from_bits(customer.mark).sign(signs, slice, weights, OF_CUSTOMER);
+        });
+    }
+
     pub(super) fn add_total(&mut self, total: Total, past: &Past<'_>) {
         let (host, lengths) = (total.target.addr(), [total.target.prefix_len()]);
         let present = shards(&self.routes, &self.former, host, &lengths);
@@ -118,20 +130,23 @@ impl Outgoing {
         }
     }
 
-    /// The sums of a cut row go to its home too. They leave the collector only once, and the home must have them all
-    /// when it comes to watch the row. An earlier shard sees only a part of what has come since, so its copy proves nothing.
+    /// Sums go to a cut row's home too, and to a customer's. They leave the collector only once, and a home must have them
+    /// all when it comes to watch. An earlier shard sees only a part of what has come since, so its copy proves nothing.
     #[inline]
     pub(super) fn add_sum<A: Address>(&mut self, run: u32, sum: Sum<A>, route: Route, past: &Past<'_>) {
         let (host, Some(kind)) = (sum.host.into(), self.routes.kind(route)) else { return };
         let slices = slices(i64::from(sum.age) + i64::from(sum.lag), sum.length);
-        if kind.is_whole() && self.former.is_empty() && !past.holds(slices.start) {
+        let customers_home = kind.customer.map(|it| it.home).filter(|home| *home != kind.home);
+        if kind.is_whole() && customers_home.is_none() && self.former.is_empty() && !past.holds(slices.start)
+        {
             return self.push_sum(kind.home, run, sum);
         }
-        let present = shards(&self.routes, &self.former, host, &[u8::MAX, 0]);
+        let mut present: SmallVec<[_; 4]> = shards(&self.routes, &self.former, host, &[u8::MAX, 0]).collect();
+        present.extend(customers_home.filter(|home| !present.contains(home)));
         for shard in past.shards(host, &[u8::MAX, 0], slices, present.as_slice()) {
             self.push_sum(shard, run, Sum { tag: sum.tag.doubted(), ..sum });
         }
-        present.for_each(|shard| self.push_sum(shard, run, sum));
+        present.into_iter().for_each(|shard| self.push_sum(shard, run, sum));
     }
 
     #[inline(always)]

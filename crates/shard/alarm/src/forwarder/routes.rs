@@ -3,11 +3,11 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use floodwall_model::{Place, Plan, Ranges, Row, ShardId};
+use floodwall_model::{Place, Plan, Ranges, Row, ShardId, customer_mark};
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 
-use super::signs::{Chances, Weighing};
+use super::signs::{Chances, TotalWeighing, Weighing};
 
 /// All that most records need of their row.
 #[derive(Clone, Copy)]
@@ -26,6 +26,22 @@ pub(super) struct Kind {
     pub(super) home: ShardId,
     /// A place in [`Routes::cut`], if the row is cut into pieces.
     cut: Option<u32>,
+    pub(super) customer: Option<Customer>,
+}
+
+/// A customer that has a total.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Customer {
+    pub(super) mark: u32,
+    pub(super) home: ShardId,
+    pub(super) weighing: TotalWeighing,
+}
+
+impl Customer {
+    fn of(row: &Row, plan: &Plan) -> Option<Self> {
+        let weighing = TotalWeighing::new(row.limits.total()?);
+        Some(Self { mark: customer_mark(&row.customer), home: plan.home_of(&row.customer), weighing })
+    }
 }
 
 impl Kind {
@@ -40,6 +56,7 @@ pub(super) struct Routes {
     pub(super) all: Ranges<Route>,
     kinds: Vec<Kind>,
     cut: Vec<Place>,
+    pub(super) has_customers: bool,
 }
 
 impl Routes {
@@ -52,14 +69,21 @@ impl Routes {
             let ((weighing, chances), place) =
                 (Weighing::of(lowered.as_ref().unwrap_or(row)), plan.place(row));
             let (row_length, number) = (row.prefix.prefix_len(), place.is_cut().then_some(cut.len() as u32));
-            let (kind, _) = kinds.insert_full(Kind { weighing, row_length, home: place.home, cut: number });
+            let (kind, _) = kinds.insert_full(Kind {
+                weighing,
+                row_length,
+                home: place.home,
+                cut: number,
+                customer: Customer::of(row, &plan),
+            });
             cut.extend(Some(place).filter(Place::is_cut));
             Route { chances, kind: kind as u32 }
         });
         let (rows, nowhere) =
             (rows.collect::<Vec<_>>(), Route { chances: Chances::default(), kind: u32::MAX });
         let all = plan.customers.owners().map(|row| rows.get(row as usize).copied().unwrap_or(nowhere));
-        Self { all, kinds: kinds.into_iter().collect(), cut, plan }
+        let has_customers = kinds.iter().any(|kind| kind.customer.is_some());
+        Self { has_customers, all, kinds: kinds.into_iter().collect(), cut, plan }
     }
 
     /// Whether a plan lowers any limit of the one in force.

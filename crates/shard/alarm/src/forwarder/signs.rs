@@ -80,6 +80,26 @@ pub(super) struct Weighing {
     by_class: Box<[(ClassSet, Chance)]>,
 }
 
+/// How traffic weighs on its customer's total.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct TotalWeighing(Chance);
+
+impl TotalWeighing {
+    const LEAST_WEIGHT: u8 = 3;
+
+    pub(super) fn new(limit: Limit) -> Self {
+        Self(Chance::new(limit, Self::LEAST_WEIGHT))
+    }
+
+    /// The weight is in the place of a row's. `draw` is random, from 0 to 1.
+    #[inline]
+    pub(super) fn weigh(self, amounts: [f32; 2], draw: f32) -> Option<Weights> {
+        let [.., chance] = Chances([0, 0, self.0.packed()]).by_level(amounts);
+        let weight = chance.max(1.0) * f32::from(Self::LEAST_WEIGHT);
+        (draw < chance).then(|| Weights(f32x4::from_array([0.0, 0.0, weight, 0.0])))
+    }
+}
+
 /// What a record's signs go by, beside the record itself.
 #[derive(Clone, Copy)]
 pub(super) struct Traffic {

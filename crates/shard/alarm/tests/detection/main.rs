@@ -2,6 +2,7 @@
 
 mod caches;
 mod chance;
+mod customers;
 mod exports;
 mod floods;
 mod lane;

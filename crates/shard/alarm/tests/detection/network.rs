@@ -91,6 +91,8 @@ pub(crate) fn net(text: &str) -> IpNet {
 #[derive(Clone, Debug)]
 pub(crate) struct Network {
     pub(crate) row: Row,
+    /// These stay where their prefixes put them.
+    pub(crate) other_rows: Vec<Row>,
     /// With more than one, the row is cut into sixteen pieces, and its home is the first.
     pub(crate) shards: ShardId,
     /// The second at which the whole row moves to the last shard, and a later one at which the plan changes again.
@@ -136,6 +138,7 @@ impl Network {
         let (never_block, rules, streams) = Default::default();
         Self {
             row,
+            other_rows: Vec::new(),
             shards: 1,
             moves_at: None,
             never_block,
@@ -171,7 +174,10 @@ impl Network {
                 edge: None,
             }
         };
-        let (customers, members) = (vec![self.row.clone()].into(), (0..self.shards).map(member).collect());
+        let (customers, members) = (
+            [vec![self.row.clone()], self.other_rows.clone()].concat().into(),
+            (0..self.shards).map(member).collect(),
+        );
         let policy = Policy { never_block: self.never_block.clone(), ..Policy::default() };
         let mut plan = Plan { version: 1, from: 0, customers, shards: self.shards, members, policy };
         if self.shards > 1 {

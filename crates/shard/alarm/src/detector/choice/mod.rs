@@ -12,7 +12,7 @@ mod rise;
 mod sight;
 mod width;
 
-use floodwall_model::{ClassLimit, ClassSet};
+use floodwall_model::{ClassLimit, ClassSet, Customers};
 use ipnet::IpNet;
 
 use self::classes::{Taken, take};
@@ -49,6 +49,8 @@ pub(super) struct Flood<'a> {
     pub(super) floor: Slice,
     /// The levels of the targets inside it, the narrowest first.
     pub(super) inner: Vec<Level>,
+    /// For a customer's total, in place of that: the rows, each of which has its own levels.
+    pub(super) rows: Option<&'a Customers>,
     /// The recent pieces of each of those that has been proved flooded, with the seconds since.
     pub(super) proved_inside: Vec<(f64, Vec<&'a Piece>)>,
     pub(super) sight: Sight,
@@ -86,7 +88,7 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
         Ground::Proved(proof) => proof,
         Ground::Open(choice) => return Decision::Match(flood.widened(choice), None),
     };
-    let rest = match flood.inner.is_empty() {
+    let rest = match flood.is_narrowest() {
         true => None,
         false => match flood.flooded_rest(proof) {
             None => return Decision::Wait,
@@ -112,6 +114,15 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
 }
 
 impl Flood<'_> {
+    fn is_narrowest(&self) -> bool {
+        self.inner.is_empty() && self.rows.is_none()
+    }
+
+    /// Whether a flood that was proved in a span can wait for more samples.
+    pub(super) fn has_time(&self, span: &std::ops::Range<Slice>) -> bool {
+        self.waited.max(self.sight.age_of(&self.traffic.pieces, span)) < DEADLINE - GRACE
+    }
+
     /// An earlier choice, with the classes that later samples add to it.
     fn widened(&self, choice: &Choice) -> Choice {
         let (traffic, limit) = (self.without_suspects(&choice.proof), &choice.proof.limit);

@@ -5,7 +5,7 @@
 //! subnet's. The wide target gets a rule as soon as its flood stands without all that is suspect. That goes by arrival,
 //! so it is the same behind a slow router as behind a prompt one.
 
-use floodwall_model::{ClassLimit, chance};
+use floodwall_model::{ClassLimit, Customers, chance};
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -16,6 +16,7 @@ use super::sight::View;
 use super::{DEADLINE, Flood, GRACE, PATIENCE, Traffic};
 use crate::detector::proof::{Proof, evidence, flooded_until, is_left, prove, seconds};
 use crate::detector::series::{Amount, Condensed, Piece, Series, Share, Slice, extent, units};
+use crate::detector::track::Test;
 use crate::{SECOND, bits_of};
 
 /// A flood has a deadline if it keeps to this load for so many slices, and from either end never falls further behind than this
@@ -74,7 +75,7 @@ impl<'a> Flood<'a> {
     }
 
     pub(super) fn without_suspects(&self, whole: &Proof) -> Traffic<'a> {
-        match self.inner.is_empty() {
+        match self.is_narrowest() {
             true => self.traffic.clone(),
             false => self.part(&self.sight.expected(&self.traffic.pieces, whole)).0,
         }
@@ -139,6 +140,7 @@ impl<'a> Flood<'a> {
         let doubted =
             rest.pieces.extract_if(.., |it| it.share.tag.is_doubted() && !view.awaits()).collect_vec();
         self.inner.iter().for_each(|level| rest.remove_narrower(level, view, &mut suspect));
+        self.rows.inspect(|rows| rest.remove_narrower_by_row(rows, view, &mut suspect));
         rest.pieces.extend(doubted);
         (rest, suspect)
     }
@@ -193,6 +195,21 @@ impl<'a> Traffic<'a> {
             let (newest, older) = timed.split_at(count_suspect(&timed, limits, view.is_early()));
             suspect.extend(newest.iter().map(|(piece, _)| piece));
             self.pieces.extend(older.iter().map(|(piece, _)| piece));
+            self.past.append(&mut own.past);
+        }
+    }
+
+    /// The same for every level of each row that the traffic goes to.
+    fn remove_narrower_by_row(&mut self, rows: &Customers, view: &View<'_>, suspect: &mut Vec<&'a Piece>) {
+        let mut by_row = IndexMap::<_, Self, FixedState>::default();
+        self.pieces.drain(..).for_each(|it| by_row.entry(rows.owner(it.host)).or_default().pieces.push(it));
+        self.past.drain(..).for_each(|it| by_row.entry(rows.covering(it.0)).or_default().past.push(it));
+        for (row, mut own) in by_row.into_iter().filter_map(|(id, own)| Some((rows.row(id?), own))) {
+            let levels = floodwall_model::Level::ALL.map(|level| row.target(level, row.prefix.addr()));
+            for like in levels.into_iter().dedup() {
+                own.remove_narrower(&Level { like, limits: Test::Chosen.limits(row, like) }, view, suspect);
+            }
+            self.pieces.append(&mut own.pieces);
             self.past.append(&mut own.past);
         }
     }

@@ -1,0 +1,87 @@
+//! Whether a second was quiet for a customer's total.
+//!
+//! The total's home shard says what no rule matches. What its own rules match is in their books, with the drops and the doubts
+//! that the export lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::{Epoch, Limit, Volume};
+use floodwall_wire::reading::CustomerExport;
+use ipnet::IpNet;
+
+use crate::changes::Changed;
+use crate::verdict::reaches;
+use crate::{Account, Terms, Verdict, mark};
+
+#[derive(Debug, Default)]
+pub(crate) struct Customers {
+    seconds: BTreeMap<Epoch, BTreeMap<String, CustomerExport>>,
+    changed: BTreeMap<String, BTreeSet<Epoch>>,
+}
+
+impl Customers {
+    pub(crate) fn read(&mut self, epoch: Epoch, readings: Vec<(String, CustomerExport)>) {
+        for (name, new) in readings {
+            let second = self.seconds.entry(epoch).or_default();
+            let old = second.get(&name).unwrap_or(&new);
+            let both =
+                CustomerExport { left: old.left.larger(new.left), judged: old.judged.larger(new.judged) };
+            if second.insert(name.clone(), both) != Some(both) {
+                self.changed.entry(name).or_default().insert(epoch);
+            }
+        }
+    }
+
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        self.seconds = self.seconds.split_off(&epoch);
+    }
+}
+
+impl Account {
+    /// By customer, the seconds whose readings are new or revised since the last call.
+    pub fn take_changed_totals(&mut self) -> BTreeMap<String, BTreeSet<Epoch>> {
+        std::mem::take(&mut self.customers.changed)
+    }
+
+    /// Judges one second of a total that has rules on these targets, and notes in their books how much it was at least.
+    pub fn judge_total(
+        &mut self,
+        (customer, limit): (&str, Limit),
+        epoch: Epoch,
+        rules: &[(IpNet, &Terms)],
+    ) -> Verdict {
+        let export = self.customers.seconds.get(&epoch).and_then(|second| second.get(customer)).copied();
+        let CustomerExport { left, judged } = export.unwrap_or_default();
+        let (mut least, mut most, mut hidden, mut doubt) = (left, left, Volume::ZERO, None);
+        for (target, terms) in rules {
+            let second = self.second(*target, epoch);
+            let (own, classes) =
+                (second.entry.export.as_ref().map(|it| it.own.clone()).unwrap_or_default(), terms.flooded);
+            let at_most = second.most(&own, classes, second.shown_beside(&own, classes));
+            least += second.offered(classes).least;
+            most += at_most;
+            hidden += at_most.less(own.sum(classes));
+            match self.judge(*target, epoch, terms) {
+                unheard @ (Verdict::Unread | Verdict::Missing | Verdict::SilentEdges(_)) => {
+                    doubt = Some(unheard)
+                }
+                uncounted @ Verdict::Uncounted(_) => doubt = doubt.or(Some(uncounted)),
+                _ => {}
+            }
+        }
+        let (least, most) = (least.larger(judged), most.larger(judged + hidden));
+        for (target, _) in rules {
+            if let Some(book) = self.books.get_mut(target).filter(|it| it.entries.get(epoch).total != least) {
+                book.entries.open(epoch).total = least;
+                mark(&mut self.queues, *target, book, Changed::of([epoch]));
+            }
+        }
+        match doubt {
+            _ if reaches(least, limit) => Verdict::Flood,
+            _ if export.is_none() => Verdict::Missing,
+            Some(doubt) => doubt,
+            None if reaches(most, limit) => Verdict::Together(None),
+            None => Verdict::Quiet,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The rules for customers' totals. Those of one total are judged together, and are quiet only while it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_account::{Account, DUE_SECONDS, Verdict};
+use floodwall_model::{Epoch, Plan, Row, ShardId};
+use ipnet::IpNet;
+
+use super::terms::terms;
+use crate::{Context, Rule};
+
+#[derive(Debug, Default)]
+pub(super) struct Totals {
+    targets: BTreeSet<IpNet>,
+    /// By customer, the seconds that wait to be judged.
+    changed: BTreeMap<String, BTreeSet<Epoch>>,
+    /// When the shards were last told of the targets.
+    named_in: Epoch,
+}
+
+fn row_with_total(target: IpNet, plan: &Plan) -> Option<&Row> {
+    plan.customers.row_around(target).filter(|row| row.limits.total().is_some())
+}
+
+impl Totals {
+    pub(super) fn follow(&mut self, target: IpNet, is_for_total: bool) {
+        _ = if is_for_total { self.targets.insert(target) } else { self.targets.remove(&target) };
+    }
+
+    /// Takes a target's changed seconds, if its rule is for a total.
+    pub(super) fn takes(&mut self, target: IpNet, epochs: &[Epoch], plan: &Plan) -> bool {
+        let row = self.targets.get(&target).and_then(|target| row_with_total(*target, plan));
+        row.inspect(|row| self.changed.entry(row.customer.clone()).or_default().extend(epochs)).is_some()
+    }
+
+    /// Each changed total's rules, and its verdicts on the seconds that have changed.
+    pub(super) fn judge<'a>(
+        &mut self,
+        account: &mut Account,
+        context: Context<'a>,
+    ) -> Vec<(Vec<&'a Rule>, BTreeMap<Epoch, Verdict>)> {
+        let Context { ledger, plan, .. } = context;
+        let mut changed = account.take_changed_totals();
+        std::mem::take(&mut self.changed)
+            .into_iter()
+            .for_each(|(name, epochs)| changed.entry(name).or_default().extend(epochs));
+        // A second that is still unread when it is due says why the rules are held.
+        changed.values_mut().for_each(|epochs| _ = epochs.insert(context.now.epoch() - DUE_SECONDS));
+        let mut groups = BTreeMap::new();
+        for rule in self.targets.iter().take_while(|_| !changed.is_empty()).filter_map(|it| ledger.rule(*it))
+        {
+            if let Some(row) =
+                row_with_total(rule.target(), plan).filter(|it| changed.contains_key(&it.customer))
+            {
+                groups.entry(&*row.customer).or_insert((row, Vec::new())).1.push(&**rule);
+            }
+        }
+        let judge = |(row, rules): (&Row, Vec<&'a Rule>)| {
+            let total = (&*row.customer, row.limits.total()?);
+            let terms =
+                Vec::from_iter(rules.iter().map(|rule| terms(rule, ledger.notes(rule.target()), plan)));
+            let verdict = |&epoch: &Epoch| {
+                // Until a target was picked, its traffic was part of what the rules left.
+                let standing = rules.iter().zip(&terms).filter(|(rule, _)| rule.detected_at.epoch() <= epoch);
+                let standing = Vec::from_iter(standing.map(|(rule, terms)| (rule.target(), terms)));
+                let verdict = account.judge_total(total, epoch, &standing);
+                for (target, _) in standing.iter().filter(|_| verdict == Verdict::Flood) {
+                    account.handle_flood(*target, epoch - 1..=epoch);
+                }
+                (epoch, verdict)
+            };
+            let verdicts = changed[&row.customer].iter().map(verdict).collect();
+            Some((rules, verdicts))
+        };
+        groups.into_values().filter_map(judge).collect()
+    }
+
+    /// Once a second, the targets by the shards that must read their totals.
+    pub(super) fn poll_named(&mut self, plan: &Plan, now: Epoch) -> BTreeMap<ShardId, Vec<IpNet>> {
+        let (is_due, mut named) =
+            (std::mem::replace(&mut self.named_in, now) != now, BTreeMap::<_, Vec<_>>::new());
+        for target in self.targets.iter().take_while(|_| is_due) {
+            if let Some(row) = row_with_total(*target, plan) {
+                named.entry(plan.home_of(&row.customer)).or_default().push(*target);
+            }
+        }
+        named
+    }
+}
+
+/// A second's verdict for one of a total's rules, from that on its own traffic and that on the total.
+pub(super) fn join(own: Verdict, total: Option<&Verdict>) -> Verdict {
+    match (own, total) {
+        (own @ Verdict::Flood, _) | (own, None | Some(Verdict::Quiet)) => own,
+        (_, Some(total)) => total.clone(),
+    }
+}

@@ -1,0 +1,57 @@
+//! The rules for a customer's total.
+
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level};
+use floodwall_rules::Held;
+
+use crate::quiet::{assert_goes_on_time, assert_held};
+use crate::rig::*;
+
+fn set_total(rig: &mut Rig, total: Option<u64>) {
+    let mut rows = rows();
+    rows.retain(|row| row.customer == "acme");
+    rows.iter_mut().for_each(|row| row.limits.change_extras(|it| it.total = total.map(limit)));
+    rig.replan(|plan| plan.customers = rows.into());
+}
+
+fn pick(rig: &mut Rig, target: &str) {
+    let (limit, traffic) =
+        (ClassLimit { classes: ClassSet::ALL, limit: limit(2000) }, vec![(Class::Udp, packets(800))]);
+    rig.hear(Crossing { level: Level::Customer, limit, traffic, ..rig.crossing(target, Class::Udp) });
+    rig.lead();
+}
+
+/// Two hosts, each under its own limit, have rules for a total of 2,000. The rest of the customer gets 1,500.
+fn picked() -> Rig {
+    let mut rig = Rig::new();
+    set_total(&mut rig, Some(2000));
+    [VICTIM, "10.0.2.7/32"].into_iter().for_each(|target| pick(&mut rig, target));
+    rig.left_of_total = Some(1500);
+    rig
+}
+
+#[test]
+fn they_are_quiet_only_while_the_total_is_under_the_limit_with_what_they_are_seen_or_said_to_stop() {
+    for second in [Second::seen(&[(Class::Udp, 260)]), Second::quiet().dropped([Some(130), Some(130)])] {
+        let mut rig = picked();
+        assert_eq!((assert_held(&mut rig, &second), rig.targets().len()), (Held::Flood, 2));
+        assert_goes_on_time(&mut rig, &Second::seen(&[(Class::Udp, 240)]).dropped([Some(120), Some(120)]));
+    }
+}
+
+#[test]
+fn a_total_that_is_not_read_holds_them_until_it_is_removed() {
+    let mut rig = picked();
+    rig.left_of_total = None;
+    assert!(matches!(assert_held(&mut rig, &Second::quiet()), Held::Missing(_)));
+    set_total(&mut rig, None);
+    assert!(matches!(rig.lasts(&Second::quiet()), Some(55..=64)));
+}
+
+#[test]
+fn a_rule_for_another_limit_does_not_wait_for_the_total_unless_it_was_widened_for_that() {
+    let mut rig = picked();
+    ["10.0.0.8/32", "10.0.0.9/32"].into_iter().for_each(|target| rig.flood(target, Class::Icmp));
+    pick(&mut rig, "10.0.0.9/32");
+    rig.pass(65, &Second::seen(&[(Class::Udp, 300)]));
+    assert_eq!(rig.targets(), [VICTIM, "10.0.0.9/32", "10.0.2.7/32"]);
+}

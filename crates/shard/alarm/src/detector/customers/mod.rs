@@ -1,0 +1,181 @@
+//! Judges the totals of the customers whose home this shard is.
+//!
+//! A total is judged as a row that is cut into pieces is. Its home gets signs of all its traffic, and a copy of each exact sum.
+//! Once it is warm, all of its rows are watched, and their logs are read together. It has no prefix to block, so a proof
+//! [picks](fewest) targets among its rows. `journal/customer-totals.md` has the other designs.
+
+mod fewest;
+mod judge;
+mod reading;
+mod traffic;
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{ClassSet, Crossing, Level, Limit, Plan, Row, RowId, Time, customer_mark};
+use foldhash::HashMap;
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use super::choice::Choice;
+use super::series::Slice;
+use super::track::{TRIAL_MS, Track};
+use super::{Detector, WORK_PER_POLL};
+use crate::HORIZON;
+use crate::scale::Scale;
+
+/// A watch starts this long before its customer was warm, which shows what was usual.
+const LEAD_MS: i64 = 3000;
+
+#[derive(Default)]
+pub(super) struct Customers {
+    /// The rows that have a total, by their customers' marks.
+    rows: HashMap<u32, Vec<RowId>>,
+    /// The rows that have lately come under their total, or under a lower one. What they got before is no evidence.
+    floors: HashMap<IpNet, Slice>,
+    watched: BTreeMap<String, Customer>,
+}
+
+/// One whose rows are watched.
+struct Customer {
+    limit: Limit,
+    /// Never empty.
+    rows: Vec<RowId>,
+    /// The fewest that hold them.
+    prefixes: Vec<IpNet>,
+    track: Track,
+    due: Time,
+    /// A flood that is over had ended by this slice, and supports no other.
+    floor: Slice,
+    /// The classes of its last flood, and when they were chosen.
+    choice: Option<(Choice, Time)>,
+    /// The crossings that no rule has answered, and when they are next repeated.
+    picks: BTreeMap<IpNet, Crossing>,
+    repeat: (Time, u32),
+    /// The targets that have rules for the total, and when a controller last said so.
+    ruled: BTreeMap<IpNet, Time>,
+    /// When the total with their traffic was last looked at, and when it was last over the limit.
+    looked_at: Time,
+    over_at: Option<Time>,
+}
+
+impl Customers {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut all = Self::default();
+        for (row, id) in plan.customers.rows().iter().zip(0..).filter(|(row, _)| row.limits.total().is_some())
+        {
+            all.rows.entry(customer_mark(&row.customer)).or_default().push(id);
+        }
+        all
+    }
+
+    /// A customer's total, its rows, and the fewest prefixes that hold those.
+    fn find(&self, name: &str, plan: &Plan) -> Option<(Limit, Vec<RowId>, Vec<IpNet>)> {
+        let row = |id: &RowId| plan.customers.row(*id);
+        let rows = self.rows.get(&customer_mark(name))?.iter().copied();
+        let rows = rows.filter(|id| row(id).customer == name).collect_vec();
+        let prefixes = IpNet::aggregate(&rows.iter().map(|id| row(id).prefix).collect());
+        Some((row(rows.first()?).limits.total()?, rows, prefixes))
+    }
+
+    pub(super) fn due(&self) -> Option<Time> {
+        self.watched.values().map(|customer| customer.due).min()
+    }
+
+    pub(super) fn has_picked_inside(&self, target: IpNet) -> bool {
+        let mut firsts = self.watched.values().filter_map(|customer| customer.picks.range(target..).next());
+        firsts.any(|(pick, _)| target.contains(pick))
+    }
+}
+
+impl Detector {
+    pub(super) fn watch_warm_customer(&mut self, mark: u32, warm_at: Time) {
+        let (plan, until) = (self.plan.clone(), self.now.plus_ms(TRIAL_MS));
+        let rows = self.customers.rows.get(&mark).into_iter().flatten();
+        for name in rows.map(|id| &plan.customers.row(*id).customer).dedup().unique().collect_vec() {
+            if let Some(Customer { track, .. }) = self.watch_customer(name, warm_at.plus_ms(-LEAD_MS)) {
+                track.warm_until = track.warm_until.max(until);
+            }
+        }
+    }
+
+    /// `None` if the customer has no total.
+    fn watch_customer(&mut self, name: &str, since: Time) -> Option<&mut Customer> {
+        let now = self.now;
+        if !self.customers.watched.contains_key(name) {
+            let (limit, rows, prefixes) = self.customers.find(name, &self.plan)?;
+            prefixes.iter().for_each(|prefix| self.watchlist.add(*prefix));
+            let customer = Customer {
+                limit,
+                rows,
+                prefixes,
+                track: Track::new(Level::Customer, ClassSet::NONE, Scale::default(), 0, now),
+                due: now,
+                floor: Slice::MIN,
+                choice: None,
+                picks: BTreeMap::new(),
+                repeat: (now, 0),
+                ruled: BTreeMap::new(),
+                looked_at: now,
+                over_at: None,
+            };
+            self.customers.watched.insert(name.into(), customer);
+        }
+        let customer = self.customers.watched.get_mut(name)?;
+        if since < customer.track.since {
+            customer.prefixes.iter().for_each(|prefix| self.watchlist.ask(*prefix, since));
+            (customer.track.since, customer.track.asked) = (since, (self.watchlist.number(), now));
+        }
+        Some(customer)
+    }
+
+    pub(super) fn follow_customers(&mut self, before: &Plan) {
+        let (plan, oldest) = (self.plan.clone(), self.slice(self.now) - HORIZON);
+        let from = self.slice(Time::start_of(plan.from));
+        let Customers { mut floors, mut watched, .. } =
+            std::mem::replace(&mut self.customers, Customers::new(&plan));
+        let was_held = |row: &Row, total: Limit| {
+            let was = before.customers.row_around(row.prefix).filter(|was| was.customer == row.customer);
+            was.and_then(|was| was.limits.total()).is_some_and(|was| was.tighter(total) == was)
+        };
+        let rows = self.customers.rows.values().flatten().map(|id| plan.customers.row(*id));
+        let new = rows.filter(|row| row.limits.total().is_some_and(|total| !was_held(row, total)));
+        floors.retain(|_, floor| *floor > oldest);
+        floors.extend(new.map(|row| (row.prefix, from)));
+        watched.retain(|name, customer| {
+            let found = self.customers.find(name, &plan);
+            found.iter().flat_map(|(.., prefixes)| prefixes).for_each(|prefix| self.watchlist.add(*prefix));
+            customer.prefixes.iter().for_each(|prefix| self.watchlist.remove(*prefix));
+            // What was proved under the old plan is proved again under the new one, if it is still a flood.
+            customer
+                .picks
+                .retain(|it, _| plan.customers.row_around(*it).is_some_and(|row| row.customer == *name));
+            (customer.due, customer.repeat) = (self.now, (self.now, 0));
+            customer.choice.take_if(|_| found.as_ref().is_none_or(|(limit, ..)| *limit != customer.limit));
+            found.map(|found| (customer.limit, customer.rows, customer.prefixes) = found).is_some()
+        });
+        (self.customers.floors, self.customers.watched) = (floors, watched);
+    }
+
+    /// Judges those that are due, up to one poll's work, and lets go of those that have cooled.
+    pub(super) fn judge_customers(&mut self, found: &mut Vec<Crossing>) {
+        let due = self.customers.watched.iter().filter(|(_, customer)| customer.due <= self.now);
+        let (due, mut work) = (due.map(|(name, customer)| (customer.due, name.clone())).sorted(), 0);
+        for (_, name) in due {
+            let mut customer = self.customers.watched.remove(&name).expect("it is listed");
+            let picked = customer.picks.len();
+            work += self.judge_customer(&mut customer, found);
+            self.new_proofs += customer.picks.len().saturating_sub(picked) as u64;
+            let is_needed = self.now < customer.track.warm_until
+                || !(customer.picks.is_empty() && customer.ruled.is_empty())
+                || !self.collectors.have_answered(customer.track.asked.0, self.now);
+            if is_needed {
+                self.customers.watched.insert(name, customer);
+            } else {
+                customer.prefixes.iter().for_each(|prefix| self.watchlist.remove(*prefix));
+            }
+            if work >= WORK_PER_POLL {
+                break;
+            }
+        }
+    }
+}

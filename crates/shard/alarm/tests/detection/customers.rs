@@ -1,0 +1,109 @@
+//! A customer's total, over sixteen rows on three shards.
+
+use std::net::IpAddr;
+
+use floodwall_model::*;
+use ipnet::IpNet;
+
+use crate::network::*;
+use crate::rig::{RATE, row};
+
+/// Each row is 10.0.N.0/24, with limits of 300 for a host and 600 for itself.
+fn customer(total: u64) -> Network {
+    let mut rows = (0..16).map(|nth| {
+        let mut row = Row { customer: "acme".into(), ..row(&format!("10.0.{nth}.0/24"), [300, 600, 600]) };
+        row.limits.change_extras(|it| it.total = Some(Limit { pps: total * u64::from(RATE), ..Limit::NONE }));
+        row
+    });
+    let first = Network::new(rows.next().unwrap());
+    Network { other_rows: rows.collect(), shards: 3, ..first }
+}
+
+fn hosts_of(nth: u32) -> Vec<IpAddr> {
+    addresses(&format!("10.0.{nth}.1"), 200, 1)
+}
+
+fn rows(numbers: impl IntoIterator<Item = u32>) -> Vec<IpNet> {
+    numbers.into_iter().map(|nth| net(&format!("10.0.{nth}.0/24"))).collect()
+}
+
+#[test]
+fn a_carpet_under_every_rows_limit_gets_the_fewest_rules_in_time_behind_any_router() {
+    let cached = |cache| Router { cache, ..PROMPT };
+    for router in [PROMPT, late(4000), cached(Cache::Scanned(300)), cached(Cache::Staggered(1))] {
+        for total in [1000, 100] {
+            let mut network = customer(total);
+            for nth in 0..16 {
+                network.send(PROMPT, &hosts_of(nth), Class::Tcp, 0.02 * total as f64, -3000..14_000);
+                network.send(router, &hosts_of(nth), Class::Udp, 0.125 * total as f64, 2000..14_000);
+            }
+            let outcome = network.play(14_000);
+            let held_ms = if matches!(router.cache, Cache::None) { 0 } else { 300 };
+            let rules = outcome.rules_at(2000 + router.lag_ms + held_ms + DEADLINE_MS);
+            assert_eq!((rules.len(), outcome.blocks.len()), (11, 11), "{router:?} {total}: {outcome:?}");
+            assert!(rules.values().all(|classes| *classes == Protocol::Udp.classes()), "{rules:?}");
+        }
+    }
+}
+
+#[test]
+fn a_flood_at_twice_a_total_worth_twenty_is_stopped_in_time() {
+    let mut network = customer(20);
+    (0..3).for_each(|nth| network.send(PROMPT, &hosts_of(nth), Class::Udp, 13.5, 2000..8000));
+    let outcome = network.play(8000);
+    assert_eq!((outcome.rules_at(2000 + DEADLINE_MS).len(), outcome.blocks.len()), (2, 2), "{outcome:?}");
+}
+
+#[test]
+fn a_burst_of_one_second_is_detected_at_any_phase_and_less_than_the_total_never() {
+    for (load, during, is_blocked) in
+        [(1.5, 2000..3000, true), (1.5, 2480..3480, true), (0.89, 0..9000, false)]
+    {
+        let mut network = customer(1000);
+        (0..16).for_each(|nth| network.send(PROMPT, &hosts_of(nth), Class::Udp, load * 62.5, during.clone()));
+        let detected = network.play(9000).detected.into_values().min();
+        assert_eq!(detected.map(|at| at < during.start + 1000), is_blocked.then_some(true), "{during:?}");
+    }
+}
+
+#[test]
+fn the_heaviest_floods_are_picked_each_at_its_own_width_and_a_busy_row_that_has_not_risen_is_not() {
+    let mut network = customer(1000);
+    network.send(PROMPT, &hosts_of(0), Class::Udp, 450.0, -3000..9000);
+    network.send(PROMPT, &hosts_of(1), Class::Udp, 400.0, 3000..9000);
+    network.send(PROMPT, &hosts_of(2)[..1], Class::Udp, 220.0, 3000..9000);
+    (3..12).for_each(|nth| network.send(PROMPT, &hosts_of(nth), Class::Udp, 50.0, 3000..9000));
+    assert_eq!(network.play(9000).targets(), [net("10.0.1.0/24"), net("10.0.2.1/32")]);
+}
+
+#[test]
+fn floods_that_get_rules_of_their_own_count_towards_no_total() {
+    let mut network = customer(1000);
+    (0..16).for_each(|nth| network.send(PROMPT, &hosts_of(nth), Class::Udp, 40.0, -3000..9000));
+    (0..4).for_each(|nth| network.send(PROMPT, &hosts_of(nth)[..3], Class::Udp, 1800.0, 3000..9000));
+    network.send(PROMPT, &hosts_of(9), Class::Udp, 1200.0, 3000..9000);
+    let hosts = (0..4).flat_map(|nth| hosts_of(nth).into_iter().take(3)).map(IpNet::from);
+    assert_eq!(network.play(9000).targets(), Vec::from_iter(hosts.chain(rows([9]))));
+}
+
+#[test]
+fn never_block_ranges_and_other_customers_rows_count_towards_no_total() {
+    let mut network = Network { never_block: vec![net("10.0.0.0/23"), net("10.0.2.0/25")], ..customer(1000) };
+    network.other_rows.push(row("10.0.3.0/25", [300, 600, 600]));
+    (0..6).for_each(|nth| network.send(PROMPT, &hosts_of(nth)[..100], Class::Udp, 400.0, 2000..9000));
+    assert_eq!(network.play(9000).targets(), []);
+    network.send(PROMPT, &hosts_of(6), Class::Udp, 500.0, 2000..9000);
+    assert_eq!(network.play(9000).targets(), rows([6]));
+}
+
+#[test]
+fn a_flood_that_had_to_wait_gets_the_same_rules_and_one_that_grows_gets_more() {
+    let mut network = Network { blocks_from: 16_000, ..customer(1000) };
+    (0..4).for_each(|nth| {
+        network.send(PROMPT, &hosts_of(nth), Class::Udp, 500.0 - 40.0 * f64::from(nth), 2000..28_000)
+    });
+    network.send(PROMPT, &hosts_of(8), Class::Udp, 520.0, 24_000..28_000);
+    let outcome = network.play(28_000);
+    assert!(outcome.rules_at(18_100).into_keys().eq(rows([0, 1])), "{outcome:?}");
+    assert_eq!(outcome.targets(), rows([0, 1, 8]));
+}
