@@ -64,6 +64,11 @@ the pages out of the snapshot would end that, and was not built: a controller th
 The core follows events to know which subjects to look at, so only a new leader goes through every rule. Covers' members are still
 worked out from the whole history, but only after an event that bears on a wide rule.
 
+**A flood that begins inside a cover.** We believed that such a flood was not seen apart from its cover, and planned to ban the cover's busiest host.
+But replicas judge a host by its own rule alone, so they were proving it all along, and the controllers threw the proof away because it changed no filter.
+The busiest host would also have been one of many, with no test of chance. Now the proof is noted in the ledger if it would have started a rule, and the
+script bans what is noted. That makes no event and no new version for the edges. A cover kept 256 notes, and now keeps 16,384, which is over a whole storm's victims. Past that, `status` still names the cover.
+
 **A subnet's rule and a script that takes only addresses.** Take two scripts, of which one mails its argument and the other
 blackholes it. They are configured alike and answer alike. For a carpet on a /24, the first should be called. Calling the second for 256
 addresses blackholes hosts that are each under their limit, and calling it for the network's address stops nothing. So neither is

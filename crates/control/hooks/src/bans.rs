@@ -27,7 +27,9 @@ impl Bans {
             let mut around = std::iter::successors(target.supernet(), IpNet::supernet);
             !event.rule.is_alert() && (!is_host(target) || around.any(|net| self.members.wide.contains(&net)))
         };
-        if events.is_some_and(|events| !events.iter().any(bears_on_a_cover)) {
+        if events.is_some_and(|events| !events.iter().any(bears_on_a_cover))
+            && !self.members.lacks_a_flood(ledger)
+        {
             return Vec::new();
         }
         let before = std::mem::replace(&mut self.members, Members::of(ledger));

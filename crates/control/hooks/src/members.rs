@@ -1,4 +1,4 @@
-//! The ended rules that covers in force have replaced, and the floods that they took on before those had rules.
+//! The ended rules that covers in force have replaced, and the floods in them that never had rules.
 //!
 //! A script that cannot ban a cover bans these in its place. The ledger's history says how each rule ended, so a rule that
 //! was withdrawn inside a cover is not among them, and a cover stays one when an operator takes it over.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use floodwall_model::{Crossing, Filter};
-use floodwall_rules::{EndedBy, Ledger, Origin, Rule};
+use floodwall_rules::{Covered, EndedBy, Ledger, Origin, Rule};
 use ipnet::IpNet;
 
 #[derive(Default)]
@@ -18,6 +18,7 @@ pub(crate) struct Members {
     pub(crate) replaced: BTreeMap<IpNet, (Arc<Rule>, IpNet)>,
     /// The targets whose last rule the history still has.
     pub(crate) remembered: HashSet<IpNet>,
+    covered: BTreeMap<IpNet, Covered>,
 }
 
 impl Members {
@@ -25,6 +26,13 @@ impl Members {
         let mut members = Self::default();
         members.find(ledger);
         members
+    }
+
+    /// Whether a cover has since taken on a flood, which makes no event.
+    pub(crate) fn lacks_a_flood(&self, ledger: &Ledger) -> bool {
+        self.wide
+            .iter()
+            .any(|it| ledger.covered(*it).map(Arc::as_ptr) != self.covered.get(it).map(Arc::as_ptr))
     }
 
     fn find(&mut self, ledger: &Ledger) {
@@ -36,7 +44,9 @@ impl Members {
         }
         for cover in covers.values().filter_map(|target| ledger.rule(*target)) {
             let member = |evidence: &Crossing| (evidence.target, (rule_for(evidence, cover), cover.target()));
-            self.replaced.extend(ledger.covered(cover.target()).map(member));
+            let covered = ledger.covered(cover.target());
+            self.replaced.extend(covered.iter().flat_map(|all| all.values()).map(member));
+            self.covered.extend(covered.map(|all| (cover.target(), all.clone())));
         }
         for rule in ledger.history().filter(|rule| !rule.is_alert()) {
             let ended_at = rule.ending.as_ref().map(|ending| ending.at);

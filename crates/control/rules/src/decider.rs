@@ -12,6 +12,7 @@ use floodwall_wire::evidence::Evidence;
 use floodwall_wire::rules::Provisional;
 use ipnet::IpNet;
 
+use crate::covered::Unnoted;
 use crate::edges::Edges;
 use crate::flood::{self, Flood, holds_only};
 use crate::installations::Installations;
@@ -50,6 +51,7 @@ pub struct Context<'a> {
 #[derive(Debug, Default)]
 pub struct Decider {
     pub(crate) pending: Pending,
+    pub(crate) unnoted: Unnoted,
     pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) alert_ends: Alerts,
@@ -226,6 +228,7 @@ impl Decider {
             let ledger = context.ledger;
             self.answered
                 .retain(|target| ledger.alert(*target).is_some_and(|it| ledger.blocking(it).is_some()));
+            self.unnoted.sweep(context);
             self.pending.resend(RENEW_WARRANTS, context.instant);
         }
     }
@@ -294,6 +297,10 @@ impl Decider {
             if rules_version > ledger.version() && crossing.matched.is_empty() {
                 self.pending
                     .doubt(Flood::new(crossing.clone(), rules_version, context.instant), context.instant);
+            }
+            if ledger.lacks_covered(rule.target(), &crossing) {
+                self.unnoted
+                    .handle_flood(Flood::new(crossing.clone(), rules_version, context.instant), context);
             }
             let watch = self.watch(rule, context);
             watch.handle_proof(proved_in);

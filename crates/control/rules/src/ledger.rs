@@ -9,7 +9,7 @@ mod automatic;
 mod changes;
 mod escalation;
 mod hooks;
-mod notes;
+pub(crate) mod notes;
 mod operator;
 mod seniority;
 mod vetoes;

@@ -8,6 +8,7 @@
 mod attack;
 mod budget;
 mod command;
+mod covered;
 mod decider;
 mod edges;
 mod escalation;
@@ -34,6 +35,7 @@ pub use flood::PROPOSE_WITHIN;
 pub use floodwall_policy as policy;
 use floodwall_policy::is_fresh;
 pub use journal::{Event, EventKind, Progress};
+pub use ledger::notes::Covered;
 pub use ledger::{Attacks, HookNews, Hooks, Ledger, Strays, Subject, Told};
 pub use order::{Measure, Order};
 pub use packed::Packed;

@@ -24,6 +24,7 @@ impl Decider {
                 Self::answered_alerts,
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
+            commands.extend(self.unnoted.command(context));
             commands
                 .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
             commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));

@@ -358,6 +358,22 @@ fn a_flood_that_goes_straight_into_a_cover_is_banned_as_if_it_had_had_a_rule() {
 }
 
 #[test]
+fn floods_that_begin_inside_a_cover_in_force_are_banned_until_it_ends() {
+    let mut rig = Rig::new(false);
+    rig.flood(HOST, &[]);
+    rig.flood("198.18.0.0/20", &[HOST]);
+    rig.expect(&[("ban", HOST)]);
+    for third in 1..=2 {
+        let hosts = Vec::from_iter((0..200).map(|last| format!("198.18.{third}.{last}/32")));
+        let list = hosts.iter().map(|host| Decision::Covered(rig.evidence(host))).collect();
+        rig.apply(Command::Decide(Decisions { judged: rig.ledger.version(), list, settles: false }));
+        rig.expect(&Vec::from_iter(hosts.iter().map(|host| ("ban", &**host))));
+    }
+    rig.withdraw("198.18.0.0/20");
+    assert_eq!(rig.calls(20, true).iter().filter(|call| call.starts_with("unban")).count(), 401);
+}
+
+#[test]
 fn a_call_is_repeated_though_a_later_one_than_its_opposite_was_left_running_too() {
     for is_blocked_again in [false, true] {
         let mut rig = Rig::new(false);

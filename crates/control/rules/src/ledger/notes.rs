@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Change, Hooks, Ledger, Origin, Rule, SealKey, policy};
 
 /// How many of a cover's floods are kept.
-const COVERED: usize = 256;
+const COVERED: usize = 16_384;
+
+/// By target, what proved the floods that a cover has taken on with no rules of their own.
+pub type Covered = Arc<BTreeMap<IpNet, Crossing>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
@@ -18,8 +21,8 @@ pub(crate) struct Notes {
     pub(crate) replaced: Option<(Time, Volume)>,
     /// An operator has taken it over as a cover, which it is again when the orders run out.
     pub(crate) was_cover: bool,
-    /// The floods that a cover took on before they had rules. Ledgers are often copied, and share this.
-    covered: Option<Arc<BTreeMap<IpNet, Crossing>>>,
+    /// Ledgers are often copied, and share this.
+    covered: Option<Covered>,
 }
 
 impl Notes {
@@ -61,9 +64,20 @@ impl Ledger {
         self.tail.notes.entry(target).or_default()
     }
 
-    /// What proved the floods that a cover took on before they had rules of their own. Only hooks need these.
-    pub fn covered(&self, cover: IpNet) -> impl Iterator<Item = &Crossing> {
-        self.notes(cover).covered.iter().flat_map(|it| it.values())
+    /// Only hooks need these.
+    pub fn covered(&self, cover: IpNet) -> Option<&Covered> {
+        self.notes(cover).covered.as_ref()
+    }
+
+    /// Whether a flood inside a cover has yet to be noted. A note from before the target's last rule ended is of another.
+    pub(crate) fn lacks_covered(&self, cover: IpNet, evidence: &Crossing) -> bool {
+        let ended_at = self.past(evidence.target).map(|past| past.ended_at.min(evidence.detected_at));
+        cover != evidence.target
+            && !self.progress().hooks.is_empty()
+            && self.covered(cover).is_none_or(|all| {
+                all.len() < COVERED
+                    && all.get(&evidence.target).is_none_or(|it| Some(it.detected_at) < ended_at)
+            })
     }
 
     pub(super) fn note_covered(&mut self, evidence: &Crossing) {

@@ -135,5 +135,15 @@ fn a_cover_notes_the_floods_that_never_had_a_rule_if_there_is_a_hook() {
     let progress = Progress { hooks: [("script".into(), 0)].into(), others: 0 };
     rig.ledger.apply(&Command::Delivered(progress), Default::default(), &rig.plan).unwrap();
     rig.flood("10.0.0.7/32", Class::Ntp);
-    assert_eq!(Vec::from_iter(rig.ledger.covered(net(COVER)).map(|it| it.target)), [net("10.0.0.7/32")]);
+    let noted = |rig: &Rig| {
+        Vec::from_iter(rig.ledger.covered(net(COVER)).unwrap().keys().map(|it| it.addr().to_string()))
+    };
+    assert_eq!(noted(&rig), ["10.0.0.7"]);
+
+    let version = rig.ledger.version();
+    rig.flood("10.0.0.6/32", Class::Ntp);
+    rig.hear(floodwall_model::Crossing { built_in: true, ..rig.crossing("10.0.0.5/32", Class::Ntp) });
+    rig.pass(1, &Second::quiet());
+    assert_eq!(noted(&rig), ["10.0.0.6", "10.0.0.7"]);
+    assert_eq!(rig.ledger.version(), version, "the edges have nothing to change");
 }
