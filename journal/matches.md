@@ -39,8 +39,18 @@ An edge's choice of routes follows from the order of commits, and no change may 
 | **Claims for the coarse form, with fingerprints put in their place afterwards.** | Chosen. Only routes beyond the coarse form's come from what is left over, and enough stay free to replace the largest, new before old. |
 
 With a budget of 40 and three matches a flood, twelve floods keep their fingerprints, and all 36 are blocked as the rest give way. A model of a router
-drops every flood after each single update, there and in 16,000 random replacements. With every route of the budget in use, its last tenth included, an
-old route has to go just before the new one comes. Keeping one route free for that would refuse a flood its last place.
+drops every flood after each single update, there and in 16,000 random replacements.
+
+With every route in use, its last tenth included, an old route went before its replacement came. Tests then showed gaps with a place to spare as well. A route for a new protocol took it, or
+the wrong protocol's route went, or a cover's members went while an ended rule's route was still there. Withdrawals now follow the order of their successors, so one place is enough. For none:
+
+| option | against |
+| --- | --- |
+| Keep one route free. | A large flood passes for as long as the edge is full, to save one update. At a budget of 10 that route is the whole last tenth. |
+| Make every fingerprint coarse before the last place is taken. | Thousands of services lose their protocol each time that the edge fills, and a signature that widens still needs an exchange. |
+| **Narrower matches wait for a place, and only a widening goes ahead.** | Chosen. The edge lists the matches that it really has. It remembers them only while it runs, so a restart at a full edge makes the exchange after all. |
+
+A widening with no place free [cannot avoid its gap](safe-routes.md#what-cannot-be-had-together).
 
 An operator's match is never made coarse, and has its own turn. At first it would have used its rule's old grant, and so displaced the newest filter.
 

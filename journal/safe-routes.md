@@ -19,7 +19,7 @@ stood for. If it lost its disk while GoBGP restarted, a waiting rule took a work
 
 The price is real. With a budget of 10, two floods in five protocols on either side of a never-block address used to share a cover of six routes. That
 cover now takes 15, so it is not made, and the second flood gets four of its five routes. A cover across a hole never saves more than a cover inside
-each piece, so a short edge gets only those. Cutting out a trusted source would take up to 32 routes for every piece, so it keeps its route with no action.
+each piece, so a short edge gets only those.
 
 ## What fits
 
@@ -63,6 +63,19 @@ does not always come first. Subtracting the one from the other would be free of 
 own. A lenient route is therefore cut only in the fields that both have, and the common part then wins by having more fields. A router written from
 RFC 8955's rules, which reads the routes' bytes, agrees with "the stricter wins" for 200 packets on each of 3,000 random sets of seven matches.
 
+## Trusted sources
+
+Cutting one trusted address out of a drop takes 32 routes, or 128 in IPv6. At first no drop was cut, so an edge with one rule and 2,998 free routes could still drop that source.
+
+| option | against |
+| --- | --- |
+| Cut every drop, as part of its price. | 3,000 routes would hold 93 floods. |
+| Cut drops in place of the route with no action. | When a storm takes the room back, that route and the wide drop would again be sent together. |
+| **Cut drops with the routes that are left over, and keep that route.** | Chosen. Fingerprints are served first, since their collateral lasts. Enough stay free to exchange the largest cut drop, new before old. |
+
+The price is updates. A router that installs 250 routes a second takes 130 ms over such a rule, where it took 8. By the same arithmetic, the first 80 floods of a burst take it 11 s.
+Rate limits are not cut. Each route would let the whole rate through, and a share of it for each would throttle senders that are within the limit.
+
 ## ICMP
 
 Protocol 58 over IPv4 counted as `icmp`, so a rule needed a second route, which Nokia's manual does not allow and a full edge left out. Paying for both
@@ -84,7 +97,9 @@ in each line apart.
 
 | one situation | the other | what is done | test |
 | --- | --- | --- | --- |
-| 1,000 hosts are flooded, one source is trusted, and every router gets each sparing route before its block. All are owed blocks, and 2,000 routes hold them. | The same, but a session returns and gets some blocks first. The trusted source is owed its passage. | The sparing route is kept, sent first and withdrawn last. | `a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after` |
+| 1,000 hosts are flooded, one source is trusted, and every router gets each sparing route before its block. All are owed blocks, and 2,000 routes hold them. | The same, but a session returns and gets some blocks first. The trusted source is owed its passage. | Drops that have no room to be cut rely on the sparing route, which is sent first and withdrawn last. | `with_no_room_a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after` |
+| A rule limits a flood from all over the Internet, and no session is reset. Only one route for all sources holds it to its rate. | The same, but a session returns and gets that route before the one that spares a trusted source. | The rate limit stays one route, and the sparing route is sent first. | `a_rate_limit_keeps_one_route` |
+| A large flood needs the budget's last route, and no other flood changes. It is owed its block. | The same, but another flood then moves past its route. A free place would have let the wider route come first. | The place is given. The route that leaks goes one update before its successor comes. | `with_no_place_free_a_flood_that_gets_past_its_route` |
 | An upgrade finds a wide block with a hole at a full edge, and no session is ever reset. Keeping those two routes would stop the whole flood. | The same, but a session returns and gets the block first. Keeping them would drop a never-block address. | The widest pieces that fit replace them, and the rule is `pending`. | `a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole` |
 
 A FlowSpec route has at most one source prefix, and no negation. So a block that spares a host in any order takes 32 routes, and the budget of 3,000 would hold 93 floods of

@@ -61,7 +61,7 @@ def proxy():
 
 threading.Thread(target=proxy, daemon=True).start()
 birdc = lambda *words: sh("birdc", "-s", root + "/bird.ctl", *words, check=False)
-blocks = lambda: birdc("show route table flows4").count("proto 17")
+blocks = lambda: birdc("show route table flows4").count("proto 17") / (1 if CONTROL else 32)
 bird = subprocess.Popen(["bird", "-f", "-c", root + "/bird.conf", "-s", root + "/bird.ctl"])
 try:
     with cluster:
@@ -79,7 +79,7 @@ try:
             need(lambda: "Established" in birdc("show protocols"), 60, "the session")
             time.sleep(3)
         with open(root + "/bird.log") as log:
-            changes = re.findall(r"(?m)^([\d.]+) .* > (added|removed) .*dst 198\.18\.0\.7/32; proto 17", log.read())
+            changes = re.findall(r"(?m)^([\d.]+) .* > (added|removed) .*dst 198\.18\.0\.7/32; (?:src 0\.0\.0\.0/1; )?proto 17", log.read())
 finally:
     bird.kill()
 gaps = [round(float(back) - float(at), 2) for (at, what), (back, _) in itertools.pairwise(changes) if what == "removed"]

@@ -76,9 +76,9 @@ trait Edge {
     /// The filters that are not wholly in effect, by the last reading.
     fn lacks(&self, filters: &Filters, terms: Terms<'_>) -> BTreeMap<IpNet, Lack>;
 
-    /// The whole protocols and signatures that it matches in place of a target's fingerprint, if it does.
-    fn coarse(&self, _target: IpNet) -> Option<ClassSet> {
-        None
+    /// A filter as it was compiled, which may have wider matches than its fingerprint.
+    fn form<'a>(&'a self, filter: &'a Arc<Filter>) -> &'a Arc<Filter> {
+        filter
     }
 
     /// How many routes the filters call for, and how many they may take, if the edge counts routes.
@@ -198,12 +198,6 @@ pub(crate) fn effect(settings: &Settings, filter: &Arc<Filter>) -> Arc<Filter> {
         Mitigation::Blackhole => Filter { classes: ClassSet::ALL, fingerprint: None, manual: None, ..taken },
         _ => taken,
     })
-}
-
-/// A filter as an edge has it.
-fn form_at(edge: &impl Edge, filter: &Arc<Filter>) -> Arc<Filter> {
-    let coarse = |classes| Arc::new(Filter { classes, fingerprint: None, ..Filter::clone(filter) });
-    edge.coarse(filter.target).map_or_else(|| filter.clone(), coarse)
 }
 
 impl Keeper {
@@ -354,9 +348,13 @@ impl Keeper {
         self.changed.clear();
         installed.handle_installed(filters, changed, version, now);
         let carried = |it: &Arc<Filter>| {
-            lacks.get(&it.target).map_or_else(|| Some(form_at(edge, it)), |lack| lack.carried.clone())
+            lacks.get(&it.target).map_or_else(|| Some(edge.form(it).clone()), |lack| lack.carried.clone())
         };
-        installed.coarse = filters.keys().copied().filter(|it| edge.coarse(*it).is_some()).collect();
+        installed.coarse = filters
+            .values()
+            .filter(|it| edge.form(it).fingerprint != it.fingerprint)
+            .map(|it| it.target)
+            .collect();
         installed.handle_carried(carried, now);
 
         let why = "this edge has no `flowspec`, and the rule is not diverted or blackholed";

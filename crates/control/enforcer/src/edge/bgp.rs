@@ -33,7 +33,7 @@ use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
 use self::room::Fitted;
 use self::routes::{Job, Route, Routes};
-use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms, form_at};
+use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms};
 use crate::wanted::Filters;
 
 /// How long a sparing route outlasts its block when a filter is waiting for its place.
@@ -43,6 +43,8 @@ pub(super) struct Speaker {
     settings: Bgp,
     gobgp: Gobgp,
     fitted: Fitted,
+    /// The filters as they were last compiled, each with the matches that this edge has room for.
+    forms: Filters,
     wanted: Routes,
     /// Our routes in GoBGP's table. One that this process did not announce has no attributes here.
     held: Routes,
@@ -66,6 +68,7 @@ impl Speaker {
             gobgp: Gobgp::new(settings.api),
             settings,
             fitted: Fitted::default(),
+            forms: Filters::new(),
             wanted: Routes::new(),
             held: Routes::new(),
             delivery: Delivery::default(),
@@ -161,6 +164,14 @@ impl Speaker {
     }
 }
 
+/// A filter with the fingerprint of its `old` form, if that differs and hits all that it does.
+fn unnarrowed(new: &Filter, old: &Filter) -> Option<Arc<Filter>> {
+    let is_narrower = new.fingerprint != old.fingerprint
+        && new.rule_id == old.rule_id
+        && new.matches().all(|it| old.matches().any(|wider| wider.holds(it)));
+    is_narrower.then(|| Filter { fingerprint: old.fingerprint.clone(), ..new.clone() }.into())
+}
+
 /// A filter that has these of its matches and no others.
 fn with_only(filter: &Filter, left: &[Match]) -> Filter {
     let classes = left.iter().fold(ClassSet::NONE, |all, it| all | it.selector.classes());
@@ -226,8 +237,30 @@ impl Edge for Speaker {
         let rivals = self.delivery.table.others_best.iter();
         let outranked = rivals.filter_map(|key| key.destination().filter(|it| *key == Key::to(*it)));
         let withheld = self.withheld.iter().copied().chain(outranked).collect();
-        self.fitted = room::fit(filters, terms, flowspec, &withheld);
-        self.wanted.append(&mut routes::flowspec(&self.fitted.flows, terms, flowspec));
+        let fit = |filters: &Filters| {
+            let fitted = room::fit(filters, terms, flowspec, &withheld);
+            (routes::flowspec(&fitted.flows, terms, flowspec), fitted)
+        };
+        let (mut forms, (mut routes, mut fitted)) = (filters.clone(), fit(filters));
+        // With no place free, an old route would have to go before the new one comes. Only a widening is worth that.
+        if routes.len() >= terms.budget.all {
+            let fine = filters.iter().filter(|(target, _)| !fitted.coarse.contains_key(target));
+            let kept = Filters::from_iter(
+                fine.filter_map(|(target, new)| Some((*target, unnarrowed(new, self.forms.get(target)?)?))),
+            );
+            if !kept.is_empty() {
+                forms.extend(kept);
+                (routes, fitted) = fit(&forms);
+            }
+        }
+        for (target, &classes) in &fitted.coarse {
+            forms.insert(
+                *target,
+                Filter { classes, fingerprint: None, ..Filter::clone(&filters[target]) }.into(),
+            );
+        }
+        (self.forms, self.fitted) = (forms, fitted);
+        self.wanted.append(&mut routes);
     }
 
     fn is_empty(&self) -> bool {
@@ -268,12 +301,12 @@ impl Edge for Speaker {
         }
         let in_doubt = filters.iter().filter(|_| !gaps.is_empty());
         in_doubt
-            .filter_map(|(target, filter)| Some((*target, self.lack(&form_at(self, filter), &gaps, terms)?)))
+            .filter_map(|(target, filter)| Some((*target, self.lack(self.form(filter), &gaps, terms)?)))
             .collect()
     }
 
-    fn coarse(&self, target: IpNet) -> Option<ClassSet> {
-        self.fitted.coarse.get(&target).copied()
+    fn form<'a>(&'a self, filter: &'a Arc<Filter>) -> &'a Arc<Filter> {
+        self.forms.get(&filter.target).unwrap_or(filter)
     }
 
     fn routes(&self) -> Option<(usize, usize)> {

@@ -57,7 +57,11 @@ async fn flowspec_routes_carry_signatures_exceptions_and_rate_limits_to_another_
         ("flow4 { dst 10.0.1.128/25; }", DISCARD),
         ("flow6 { dst 2001:db8::7/128; src fd00::/8; }", ""),
     ];
-    expect(&speakers, &[changed, v6_routes].concat()).await;
+    let others = ["::/1", "8000::/2", "c000::/3", "e000::/4", "f000::/5", "f800::/6", "fc00::/8", "fe00::/7"];
+    let cut = itertools::iproduct!(v6_routes, others)
+        .map(|((route, _), src)| route.replace("/128;", &format!("/128; src {src};")));
+    let cut = Vec::from_iter(cut);
+    expect(&speakers, &Vec::from_iter(cut.iter().map(|route| (&**route, DISCARD)).chain(changed))).await;
     rig.install(3, &[]).await;
     expect(&speakers, &[]).await;
 }

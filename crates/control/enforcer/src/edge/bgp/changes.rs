@@ -1,12 +1,15 @@
 //! The order in which routes are announced and withdrawn.
 //!
 //! No order can make a block too wide, but a poor one passes the budget or lets a flood through for a moment. So routes
-//! with nested destinations change together, the new before the old, and the nests that free the most places go first.
-//! Whenever the next route would pass the budget, the next withdrawal comes before it.
+//! with nested destinations change together, the new before the old, and the nests that free places go first.
+//! Whenever the next route would pass the budget, the next withdrawal comes before it. Old routes therefore go in the order
+//! in which their last successors come, and routes that succeed none come last.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use floodwall_model::ClassSet;
 use floodwall_policy as policy;
+use itertools::Itertools;
 
 use super::nlri::{FLOWSPEC, Key};
 use super::routes::{Job, Route, Routes};
@@ -52,21 +55,34 @@ fn in_order(announce: Vec<(&Key, &Route)>, withdraw: Vec<(&Key, &Route)>) -> Vec
     let nests = policy::outermost(announce.iter().chain(&withdraw).map(|(_, route)| route.destination));
     let nest_of = |route: &Route| nests.partition_point(|nest| *nest <= route.destination);
 
-    let (mut steps, mut growth) = (Vec::new(), BTreeMap::<usize, isize>::new());
-    for (key, route) in announce {
-        *growth.entry(nest_of(route)).or_default() += 1;
-        steps.push((
-            nest_of(route),
-            if route.job == Job::Spare { 0 } else { 1 },
-            (key.clone(), Some(route.clone())),
-        ));
+    let mut by_nest = BTreeMap::<usize, (Vec<_>, Vec<_>)>::new();
+    announce.into_iter().for_each(|it| by_nest.entry(nest_of(it.1)).or_default().0.push(it));
+    withdraw.into_iter().for_each(|it| by_nest.entry(nest_of(it.1)).or_default().1.push(it));
+    let growth = |(new, old): &(Vec<_>, Vec<_>)| (!new.is_empty(), new.len() as isize - old.len() as isize);
+
+    let mut steps = VecDeque::new();
+    for (mut new, mut old) in by_nest.into_values().sorted_by_key(growth) {
+        new.sort_by_cached_key(|(_, it)| {
+            (it.job != Job::Spare, !old.iter().any(|(_, old)| may_overlap(it, old)))
+        });
+        old.sort_by_cached_key(|(_, it)| {
+            (it.job == Job::Spare, new.iter().rposition(|(_, new)| may_overlap(it, new)))
+        });
+        steps.extend(new.into_iter().map(|(key, route)| (key.clone(), Some(route.clone()))));
+        steps.extend(old.into_iter().map(|(key, _)| (key.clone(), None)));
     }
-    for (key, route) in withdraw {
-        *growth.entry(nest_of(route)).or_default() -= 1;
-        steps.push((nest_of(route), if route.job == Job::Spare { 3 } else { 2 }, (key.clone(), None)));
-    }
-    steps.sort_by_key(|(nest, phase, _)| (growth[nest], *nest, *phase));
-    steps.into_iter().map(|(.., change)| change).collect()
+    steps
+}
+
+/// Whether two routes can stop the same packet.
+fn may_overlap(one: &Route, other: &Route) -> bool {
+    let classes = |route: &Route| match route.job {
+        Job::Spare => ClassSet::NONE,
+        Job::Filter(classes) => classes,
+        Job::Step => ClassSet::ALL,
+    };
+    !(classes(one) & classes(other)).is_empty()
+        && (one.destination.contains(&other.destination) || other.destination.contains(&one.destination))
 }
 
 #[cfg(test)]

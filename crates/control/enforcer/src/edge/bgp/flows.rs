@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{Action, ClassSet, Match, Protocol, Selector, TcpFlags};
+use floodwall_policy::remainder;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use itertools::Itertools;
 
 /// A match, or one action for all six protocols.
@@ -29,11 +31,43 @@ pub(super) enum Verb {
 }
 
 /// One route, less its destination.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Flow {
     /// None for all traffic. Several differ only in their source ports.
     pub(super) selectors: Vec<Selector>,
     pub(super) verb: Verb,
+    /// It stands for a route from each prefix that is left around the trusted sources.
+    pub(super) avoids_trusted: bool,
+}
+
+impl Flow {
+    /// Only a drop can be cut up. Each route of a rate limit would let the whole rate through.
+    pub(super) fn avoiding_trusted(self) -> Self {
+        Self { avoids_trusted: self.verb == Verb::Allow(0), ..self }
+    }
+
+    /// The source of each of its routes.
+    pub(super) fn sources(&self, untrusted: &[IpNet]) -> Vec<Option<IpNet>> {
+        let own = self.selectors.first().and_then(|it| it.src).map(|it| it.trunc());
+        let within = |prefix: &IpNet| match own {
+            Some(own) if prefix.contains(&own) => Some(own),
+            _ => own.is_none_or(|own| own.contains(prefix)).then_some(*prefix),
+        };
+        if self.avoids_trusted { untrusted.iter().filter_map(within).map(Some).collect() } else { vec![own] }
+    }
+}
+
+/// The prefixes of each address family that hold no trusted source.
+pub(super) struct Untrusted([Vec<IpNet>; 2]);
+
+impl Untrusted {
+    pub(super) fn new(trusted: &[IpNet]) -> Self {
+        Self([Ipv4Net::default().into(), Ipv6Net::default().into()].map(|all| remainder(all, trusted)))
+    }
+
+    pub(super) fn to(&self, destination: IpNet) -> &[IpNet] {
+        &self.0[usize::from(destination.addr().is_ipv6())]
+    }
 }
 
 impl Part {
@@ -101,14 +135,15 @@ pub(super) fn flows(own: &[Part], wider: &[Part]) -> Vec<Flow> {
         it.src_port.is_some_and(|(first, last)| first == last)
             && Selector { src_port: None, ..*it } == Selector::whole(Protocol::Udp)
     };
+    let flow = |verb, selectors| Flow { selectors, verb, avoids_trusted: false };
     let (mut flows, mut ports) = (Vec::new(), BTreeMap::<Verb, Vec<_>>::new());
     for (selector, (verb, yields)) in routes {
         match selector.filter(|it| is_port(it) && !yields) {
             Some(port) => ports.entry(verb).or_default().push(port),
-            None => flows.push(Flow { selectors: selector.into_iter().collect_vec(), verb }),
+            None => flows.push(flow(verb, selector.into_iter().collect_vec())),
         }
     }
-    flows.extend(ports.into_iter().map(|(verb, selectors)| Flow { selectors, verb }));
+    flows.extend(ports.into_iter().map(|(verb, selectors)| flow(verb, selectors)));
     flows
 }
 

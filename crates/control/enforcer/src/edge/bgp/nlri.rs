@@ -83,20 +83,25 @@ impl Key {
 }
 
 /// The FlowSpec routes for selectors that differ only in their source ports, or for all traffic if there is none.
-pub(super) fn matching(destination: IpNet, selectors: &[Selector], single_protocols: bool) -> Vec<Key> {
+/// `source` takes the place of theirs.
+pub(super) fn matching(
+    source: Option<IpNet>,
+    destination: IpNet,
+    selectors: &[Selector],
+    single_protocols: bool,
+) -> Vec<Key> {
     use operator::{ALL_SET, AND, NOT};
     const LATER_FRAGMENT: u16 = 0x02;
 
-    let Some(&Selector { protocol, src, dst_port, length, tcp_flags, fragment, .. }) = selectors.first()
-    else {
-        return vec![Key::to(destination)];
+    let source = source.map(|it| flowspec_prefix(component::SOURCE, it)).unwrap_or_default();
+    let Some(&Selector { protocol, dst_port, length, tcp_flags, fragment, .. }) = selectors.first() else {
+        return vec![flowspec_key(destination, &source)];
     };
     let TcpFlags { set, clear } = tcp_flags.unwrap_or(TcpFlags { set: 0, clear: 0 });
     let each_clear = (0..8).map(|bit| (NOT | ALL_SET, clear & 1 << bit));
     let flags = [(ALL_SET, set)].into_iter().chain(each_clear).filter(|(_, mask)| *mask != 0).enumerate();
     let flags =
         flags.map(|(place, (operator, mask))| (operator | if place > 0 { AND } else { 0 }, mask.into()));
-    let source = src.map(|src| flowspec_prefix(component::SOURCE, src.trunc())).unwrap_or_default();
     let rest = [
         terms(component::DESTINATION_PORT, &ranges(dst_port)),
         terms(component::SOURCE_PORT, &ranges(selectors.iter().filter_map(|it| it.src_port))),

@@ -14,6 +14,7 @@
 //! Claims are for a filter's coarse form, so no fingerprint ever makes a flood wait, and none loses its turn by changing.
 //! Once they are settled, fingerprints take the place of their filters' claims, oldest first. One that needs more routes
 //! than those gets them only from what is left over, and leaves enough for any to be replaced, new before old.
+//! What is left after that lets drops avoid the trusted sources, on the same terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +24,7 @@ use floodwall_policy::remainder;
 use ipnet::IpNet;
 use itertools::Itertools;
 
-use super::flows::{Flow, Part, flows};
+use super::flows::{Flow, Part, Untrusted, flows};
 use super::nlri;
 use crate::edge::{Terms, possible};
 use crate::wanted::{Budget, Filters};
@@ -137,7 +138,8 @@ pub(super) fn fit(
     }
 
     let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
-    let flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect();
+    let mut flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect_vec();
+    table.avoid_trusted(&mut flows, &mut left);
     let mut fitted = Fitted { flows, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
     table.refined.clear();
     for claim in refused {
@@ -215,9 +217,10 @@ impl Leftover {
         Self { ordinary: budget.ordinary - ordinary, all: budget.all - ordinary - large, spare: 0 }
     }
 
+    /// Takes routes, if that leaves so many to `spare`.
     fn take(&mut self, routes: usize, spare: usize) -> bool {
         let spare = self.spare.max(spare);
-        let fits = routes == 0 || (routes <= self.ordinary && routes + spare <= self.all);
+        let fits = routes <= self.ordinary && routes + spare <= self.all;
         if fits {
             *self = Self { ordinary: self.ordinary - routes, all: self.all - routes, spare };
         }
@@ -320,8 +323,13 @@ impl Table<'_> {
         let places: Vec<_> =
             touched.filter_map(|it| Some((it, self.stacks.get(&it)?.places, self.places(it)))).collect();
         let added = places.iter().map(|(_, had, needs)| needs.saturating_sub(*had)).sum();
-        let fits = left.take(added, places.iter().map(|(_, had, needs)| *had.max(needs)).max().unwrap_or(0));
+        let spare = places.iter().map(|(_, had, needs)| *had.max(needs)).max().unwrap_or(0);
+        // With one route for each protocol, a single free place is enough to exchange them in turn.
+        let mut protocols =
+            flows(&self.refined[&target], &[]).into_iter().map(|it| Some(it.selectors.first()?.protocol));
+        let fits = (added == 0 && protocols.all_unique()) || left.take(added, spare);
         if fits {
+            left.spare = left.spare.max(spare);
             places
                 .into_iter()
                 .for_each(|(it, had, needs)| self.stacks.entry(it).or_default().places = had.max(needs));
@@ -329,6 +337,25 @@ impl Table<'_> {
             self.refined.remove(&target);
         }
         fits
+    }
+
+    /// Has each destination's drops avoid the trusted sources, oldest first, as far as what is `left` allows.
+    fn avoid_trusted(&self, all: &mut [(IpNet, Vec<Flow>)], left: &mut Leftover) {
+        let untrusted = Untrusted::new(self.terms.trusted);
+        let exposed = all.iter_mut().filter(|(piece, _)| self.terms.trusted_by(*piece).next().is_some());
+        for (piece, flows) in
+            exposed.sorted_by_cached_key(|(piece, _)| self.at(*piece).map(|it| it.rank).min())
+        {
+            let count = |it: &Flow| {
+                it.sources(untrusted.to(*piece)).len()
+                    * nlri::count(*piece, &it.selectors, self.flowspec.single_protocols)
+            };
+            let cut = flows.iter().cloned().map(Flow::avoiding_trusted).collect_vec();
+            let [had, needs] = [&*flows, &cut].map(|flows| flows.iter().map(count).sum::<usize>());
+            if left.take(needs.saturating_sub(had), needs) {
+                *flows = cut;
+            }
+        }
     }
 
     /// The parts for which some claims stand, each with its filter's target.

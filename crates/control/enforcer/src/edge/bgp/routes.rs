@@ -1,8 +1,8 @@
 //! The routes that stand for filters.
 //!
 //! BGP promises no order, and a router may hold any subset of these at some moment. So no route reaches an address that
-//! its filter spares. Trusted sources are the exception: cutting them out would take dozens of routes each, for every
-//! piece. Each gets a route with no action instead, which routers try first because it names a source.
+//! its filter spares. A trusted source gets a route with no action, which routers try first because it names a source.
+//! While the edge has room, drops also leave that source out, which takes dozens of routes each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -11,9 +11,10 @@ use floodwall_config::edge::{Bgp, Community, Divert, Flowspec};
 use floodwall_model::{ClassSet, Filter, Mitigation};
 use floodwall_policy::{self as policy, Guard};
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use super::attributes;
-use super::flows::{Flow, Verb};
+use super::flows::{Flow, Untrusted, Verb};
 use super::nlri::{self, Key};
 use crate::edge::Terms;
 use crate::wanted::Filters;
@@ -38,7 +39,7 @@ pub(super) enum Job {
 
 pub(super) fn flowspec(flows: &[(IpNet, Vec<Flow>)], terms: Terms<'_>, settings: &Flowspec) -> Routes {
     let common = attributes::common(Ipv4Addr::UNSPECIFIED.into(), &settings.communities);
-    let mut routes = Routes::new();
+    let (mut routes, untrusted) = (Routes::new(), Untrusted::new(terms.trusted));
     for &(destination, ref flows) in flows {
         let route = |job, action: Option<Vec<u8>>| Route {
             attributes: common.iter().cloned().chain(action).collect(),
@@ -47,7 +48,8 @@ pub(super) fn flowspec(flows: &[(IpNet, Vec<Flow>)], terms: Terms<'_>, settings:
         };
         let trusted = terms.trusted_by(destination).map(|source| Key::between(source, destination));
         routes.extend(trusted.map(|key| (key, route(Job::Spare, None))));
-        for Flow { selectors, verb } in flows {
+        // A drop that is cut up can come to match just what a rate limit does, and then takes its place.
+        for flow @ Flow { selectors, verb, .. } in flows.iter().sorted_by_key(|it| it.avoids_trusted) {
             let classes = selectors.iter().map(|it| it.classes()).reduce(|all, more| all | more);
             let route = match *verb {
                 Verb::Allow(bps) => {
@@ -55,8 +57,10 @@ pub(super) fn flowspec(flows: &[(IpNet, Vec<Flow>)], terms: Terms<'_>, settings:
                 }
                 Verb::Redirect => route(Job::Step, settings.redirect.map(attributes::redirect)),
             };
-            let keys = nlri::matching(destination, selectors, settings.single_protocols);
-            routes.extend(keys.into_iter().map(|key| (key, route.clone())));
+            let sources = flow.sources(untrusted.to(destination)).into_iter();
+            let keys =
+                sources.flat_map(|it| nlri::matching(it, destination, selectors, settings.single_protocols));
+            routes.extend(keys.map(|key| (key, route.clone())));
         }
     }
     routes

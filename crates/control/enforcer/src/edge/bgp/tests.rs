@@ -2,12 +2,13 @@
 
 mod fingerprints;
 mod router;
+mod trusted;
 
 use floodwall_model::{Action, Class, Escalation, Limits, Match, Plan, Policy, Protocol, Row, Threshold};
 use floodwall_policy::{Guard, seniority};
 
 use self::router::{Router, Verdict};
-use super::flows::{Part, flows};
+use super::flows::{Flow, Part, flows};
 use super::*;
 use crate::edge::specimens::{Dice, Packet, net};
 use crate::wanted::Budget;
@@ -64,9 +65,20 @@ impl Bench {
         seniority::begin(filter, [], self.version, true);
     }
 
-    fn fit(&self) -> (Fitted, Routes) {
+    fn terms(&self) -> Terms<'_> {
         let budget = Budget { ordinary: self.budget - self.budget / 10, all: self.budget };
-        let terms = Terms { trusted: &self.trusted, guard: &self.guard, budget, prune: true };
+        Terms { trusted: &self.trusted, guard: &self.guard, budget, prune: true }
+    }
+
+    /// What a router holds after each update that brings it from a speaker's last filters to these.
+    fn follow(&self, speaker: &mut Speaker) -> Vec<Router> {
+        let held = speaker.wanted.clone();
+        speaker.compile(&self.filters, self.terms());
+        routers_between(&held, &speaker.wanted, self.budget)
+    }
+
+    fn fit(&self) -> (Fitted, Routes) {
+        let terms = self.terms();
         let flowspec = self.settings.flowspec.as_ref().unwrap();
         let fitted = room::fit(&self.filters, terms, flowspec, &self.withheld);
         let routes = routes::flowspec(&fitted.flows, terms, flowspec);
@@ -154,28 +166,6 @@ fn no_route_by_itself_touches_what_is_spared_or_does_more_than_a_filter_asks() {
             }
         }
     }
-}
-
-/// A block that no order can turn on a trusted host takes 32 routes, so 93 floods would fill this edge.
-#[test]
-fn a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after() {
-    let (mut bench, packet) = (Bench::new(3000), Packet::to("10.1.0.7"));
-    bench.trusted.push(packet.src.into());
-    for host in 0..1000 {
-        bench.put(filter(net(&format!("10.1.{}.{}/32", host / 256, host % 256)), &[Class::Udp]));
-    }
-    let (fitted, routes) = bench.fit();
-    assert_eq!((routes.len(), fitted.waiting.len()), (2000, 0));
-    assert_eq!(remainder(net("0.0.0.0/0"), &bench.trusted).len(), 32);
-
-    let routes = routes.into_iter().filter(|(_, route)| route.destination.contains(&packet.dst)).collect();
-    for (held, wanted) in [(&Routes::new(), &routes), (&routes, &Routes::new())] {
-        for router in routers_between(held, wanted, 2) {
-            assert_eq!(router.verdict(packet), Verdict::Pass);
-        }
-    }
-    let flood = Packet { src: [203, 0, 113, 1].into(), ..packet };
-    assert_eq!(Router::new(&routes).verdict(flood), Verdict::Allow(0));
 }
 
 /// What a router holds after each change, which is never over the budget.

@@ -138,3 +138,65 @@ fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_s
         }
     }
 }
+
+fn matching(target: IpNet, matches: &[&str]) -> Filter {
+    let selectors = matches.iter().map(|it| it.parse().unwrap()).collect();
+    let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+    let mut filter = filter(target, &[]);
+    filter.set_matching(Matching::new(ClassSet::NONE, Some(fingerprint.into())));
+    filter
+}
+
+#[tokio::test]
+async fn with_no_place_free_narrower_matches_wait_for_one_and_the_edge_lists_those_that_it_has() {
+    for wide in [filter(host(1), &[Class::Udp]), matching(host(1), &["udp length 100-200"])] {
+        let mut bench = Bench::new(2);
+        let speaker = &mut Speaker::new(bench.settings.clone());
+        bench.put(wide.clone());
+        bench.put(filter(host(2), &[Class::Udp]));
+        bench.follow(speaker);
+        bench.put(by_lengths(host(1), &[100]));
+        for _ in 0..2 {
+            assert_eq!(bench.follow(speaker).len(), 0);
+            assert!(speaker.form(&bench.filters[&host(1)]).matches().eq(wide.matches()));
+        }
+        bench.filters.remove(&host(2));
+        let routers = bench.follow(speaker);
+        assert!(routers.iter().all(|router| drops(router, host(1), 100)));
+        assert!(!drops(routers.last().unwrap(), host(1), 200));
+    }
+}
+
+#[tokio::test]
+async fn with_no_place_free_a_flood_that_gets_past_its_route_has_the_new_one_in_the_next_update() {
+    let mut bench = Bench::new(2);
+    let speaker = &mut Speaker::new(bench.settings.clone());
+    bench.put(matching(host(1), &["tcp length 40", "udp length 100"]));
+    bench.follow(speaker);
+    bench.put(matching(host(1), &["tcp length 40-400", "udp length 100-200"]));
+    let routers = bench.follow(speaker);
+    assert_eq!(routers.iter().filter(|router| !drops(router, host(1), 100)).count(), 1);
+    assert!(drops(routers.last().unwrap(), host(1), 200));
+}
+
+#[test]
+fn one_place_that_is_free_or_being_freed_is_enough_to_exchange_routes_with_no_gap() {
+    let first = [matching(host(2), &["tcp length 40", "udp length 100"]), filter(host(3), &[Class::Udp])];
+    let changes = [
+        vec![matching(host(2), &["gre", "tcp length 40-400", "udp length 100-200"]), first[1].clone()],
+        vec![filter(net("10.1.0.2/31"), &Class::ALL)],
+    ];
+    for (next, is_taken) in itertools::iproduct!(changes, [false, true]) {
+        let mut bench = Bench::new(4);
+        let ending = is_taken.then(|| filter(host(9), &[Class::Udp]));
+        first.iter().cloned().chain(ending).for_each(|it| _ = bench.put(it));
+        let held = bench.fit().1;
+        bench.filters.clear();
+        next.into_iter().for_each(|it| _ = bench.put(it));
+        for router in routers_between(&held, &bench.fit().1, 4) {
+            let tcp = Packet { protocol: Protocol::Tcp, length: 40, ..Packet::to("10.1.0.2") };
+            assert!(drops(&router, host(2), 100) && drops(&router, host(3), 100));
+            assert_eq!(router.verdict(tcp), Verdict::Allow(0));
+        }
+    }
+}
