@@ -78,6 +78,7 @@ the sketch. The files follow the data's path.
 - [Unknown is not zero](screens.md)
 - [A lasting record of each attack](attack-records.md)
 - [An attack has a head in the log, and its record is the saved account](attack-heads.md)
+- [Whom to call: describing a flood from its specimens](whom-to-call.md)
 - [A month in a second](a-month.md)
 - [Performance of 0.3.0](performance-0.3.0.md)
 - [The baseline](baseline.md)

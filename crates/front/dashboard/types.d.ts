@@ -2,7 +2,7 @@
 
 type Volume = { packets: number; bytes: number };
 type Count = Volume & { records: number };
-type Share = Volume & { key: string };
+type Share = Volume & { key: string; label?: string; share?: number };
 /** `epoch` is set on one that is from a later second than the rest of its table. */
 type Row = Count & { key: string; exact?: boolean; epoch?: number };
 type Rate = { pps: number | null; bps: number | null };
@@ -134,17 +134,34 @@ type Edge = {
   dropped: Volume | null;
   peak: Volume | null;
 };
-type Story = Rule & {
-  span_end: number | null;
-  timeline: { at: number; what: string }[];
-  edges: Edge[];
-  classes: Share[];
-  exporters: Share[];
-  source_ports: Share[];
-  destination_ports: Share[];
-  source_networks: Share[];
-  would_still_drop: string[];
+type Facet =
+  | "exporters"
+  | "interfaces"
+  | "source_asns"
+  | "source_countries"
+  | "source_networks"
+  | "source_ports"
+  | "destination_ports"
+  | "lengths"
+  | "tcp_flags";
+type Makeup = Record<Facet, Share[]> & {
+  described: null | {
+    at: number;
+    samples: number;
+    margin: number;
+    complete: boolean;
+    others: Partial<Record<Facet, number>>;
+    unknown: Partial<Record<Facet, number>>;
+  };
 };
+type Story = Rule &
+  Makeup & {
+    span_end: number | null;
+    timeline: { at: number; what: string }[];
+    edges: Edge[];
+    classes: Share[];
+    would_still_drop: string[];
+  };
 type Totals = {
   peak: Volume | null;
   volume: Volume | null;
@@ -159,7 +176,8 @@ type Totals = {
 type Attack = Rule & { totals: Totals; answers: { target: string; stopped: string }[] };
 type Attacks = { attacks: Attack[]; next: string | null; unheard: string[] };
 type AttackRecord = Attack &
-  Pick<Story, "timeline" | "exporters" | "source_ports" | "destination_ports" | "source_networks"> & {
+  Makeup &
+  Pick<Story, "timeline"> & {
     vectors: Share[];
     edges: { name: string; dropped: Volume; peak: Volume }[];
     edges_complete: boolean;

@@ -28,8 +28,16 @@ pub struct File {
     pub exporters: routers::Settings,
     #[serde(default, rename = "hook", deserialize_with = "crate::hook::distinct")]
     pub hooks: Vec<Hook>,
+    #[serde(default)]
+    pub(crate) geoip: GeoipTable,
     #[serde(rename = "node")]
     pub(crate) nodes: Vec<Spanned<Node>>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct GeoipTable {
+    pub(crate) files: Vec<PathBuf>,
 }
 
 #[derive(Deserialize)]

@@ -16,6 +16,8 @@ pub struct Hook {
     /// The controllers remember under this name how far the hook has got.
     pub name: String,
     pub kind: HookKind,
+    /// Its events wait a little for their floods to be described.
+    pub waits_for_sources: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -99,13 +101,25 @@ struct Table {
     format: HookFormat,
     dashboard_url: Option<String>,
     timeout_s: Option<u64>,
+    #[serde(default)]
+    wait_for_sources: bool,
 }
 
 impl TryFrom<Table> for Hook {
     type Error = String;
 
     fn try_from(table: Table) -> Result<Self, String> {
-        let Table { name, url, url_file, token_file, command, format, dashboard_url, timeout_s } = table;
+        let Table {
+            name,
+            url,
+            url_file,
+            token_file,
+            command,
+            format,
+            dashboard_url,
+            timeout_s,
+            wait_for_sources,
+        } = table;
         let refuse = |cause: &str| Err(format!("hook {name:?}: {cause}"));
         if !is_plain(&name) {
             return refuse("a name is up to 64 letters, digits, dots, dashes and underscores");
@@ -115,6 +129,9 @@ impl TryFrom<Table> for Hook {
         }
         if timeout_s.is_some_and(|seconds| !(1..=LONGEST_TIMEOUT_SECONDS).contains(&seconds)) {
             return refuse(&format!("timeout_s is from 1 to {LONGEST_TIMEOUT_SECONDS}"));
+        }
+        if wait_for_sources && format != HookFormat::Json {
+            return refuse("wait_for_sources is for the format json");
         }
         let is_for_people = matches!(format, HookFormat::Slack | HookFormat::Pagerduty);
         if dashboard_url.is_some() && !is_for_people {
@@ -153,7 +170,7 @@ impl TryFrom<Table> for Hook {
             }),
             _ => return refuse("give exactly one of url, url_file and command"),
         };
-        Ok(Self { name, kind })
+        Ok(Self { name, kind, waits_for_sources: wait_for_sources })
     }
 }
 
@@ -194,6 +211,7 @@ mod tests {
             ("url = 'http://a'\ndashboard_url = 'https://b'", "dashboard_url is for"),
             ("url = 'http://a'\nformat = 'slack'\ndashboard_url = 'b.example'", "dashboard_url is an http"),
             ("command = ['b']\ntoken_file = 'c'", "token_file is for a URL"),
+            ("url = 'http://a'\nformat = 'slack'\nwait_for_sources = true", "is for the format json"),
             ("url_file = '../a'", "with no path"),
             ("url = 'http://a'\ntimeout_s = 0", "timeout_s is from 1"),
         ] {

@@ -135,6 +135,11 @@ impl Config {
         self.dir.join(&self.file.customers)
     }
 
+    /// The MaxMind-format files that name the sources of floods.
+    pub fn geoip_paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.file.geoip.files.iter().map(|file| self.dir.join(file))
+    }
+
     /// The plan that the files describe. The controllers give it its version and its first window.
     pub fn plan(&self) -> Result<Plan, Error> {
         self.plan_with(&self.customers_source()?)

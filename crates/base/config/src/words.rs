@@ -28,3 +28,8 @@ fn classes(classes: ClassSet) -> String {
     let names = Vec::from_iter(whole.chain(classes.signatures().map(|class| class.to_string())));
     if classes == ClassSet::ALL { "all".into() } else { names.join(",") }
 }
+
+/// An estimated share, from 0 to 1.
+pub fn percent(share: f64) -> String {
+    if share < 0.01 { "<1%".into() } else { format!("{:.0}%", 100.0 * share) }
+}

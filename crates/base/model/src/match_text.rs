@@ -13,6 +13,14 @@ use crate::{Action, Match, Protocol, Selector, TcpFlags};
 /// By bit. Some routers cannot match the other two.
 const FLAGS: [&str; 6] = ["fin", "syn", "rst", "psh", "ack", "urg"];
 
+impl crate::Headers {
+    /// The flags that are set, by the names that a match has for them.
+    pub fn flag_names(&self) -> Option<Vec<&'static str>> {
+        let flags = self.tcp_flags?;
+        Some((0..).zip(FLAGS).filter(|(bit, _)| flags >> bit & 1 == 1).map(|(_, name)| name).collect())
+    }
+}
+
 /// Why a match cannot be used.
 #[derive(Clone, Debug, Error, PartialEq, Eq)]
 pub enum BadMatch {

@@ -145,18 +145,6 @@ impl Shape {
             interface: Some(self.interface).filter(|index| *index != 0),
         }
     }
-
-    /// The source port and the destination port, each zero if it is not known.
-    #[inline]
-    pub fn ports_or_zero(self) -> [u16; 2] {
-        [self.src_port, self.dst_port]
-    }
-
-    /// The first bytes of the source address, which are zero if it is not known.
-    #[inline]
-    pub fn src_or_zero(self) -> [u8; 6] {
-        self.src
-    }
 }
 
 impl Headers {

@@ -92,16 +92,7 @@ pub const ATTRIBUTION_STANDS: Epoch = 8;
 pub struct Attribution {
     pub target: IpNet,
     pub epoch: Epoch,
-    pub detail: Detail,
-}
-
-/// Where a target's traffic came from. Ports and sources are the heaviest few; exporters are all there.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Detail {
     pub exporters: Vec<(IpAddr, Volume)>,
-    pub source_ports: Vec<(u16, Volume)>,
-    pub destination_ports: Vec<(u16, Volume)>,
-    pub source_networks: Vec<(IpNet, Volume)>,
 }
 
 /// What a delta is taken to cost beside its own bytes, in memory and in time.

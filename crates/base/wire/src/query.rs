@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, Shape, ShardId, Volume};
+use floodwall_model::{BySubject, Count, Epoch, Missing, RowsPrint, Shape, ShardId, Time, Volume};
 use floodwall_sketch::{Findings, Question};
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -56,6 +56,8 @@ pub enum Request {
     },
     /// What the traffic to a prefix inside one row looks like. It goes to the shard that judges that prefix.
     Shapes(IpNet),
+    /// The same for a target's own traffic: around the end of the span that proved its flood, or else now.
+    Glimpse(IpNet, Option<Time>),
 }
 
 /// Whose traffic a series shows.
@@ -99,6 +101,16 @@ pub enum Reply {
     Unavailable(String),
     /// `None` while the collectors are being asked, which takes a few tenths of a second. Ask the same replica again.
     Shapes(Option<Shapes>),
+    /// `None` as for `Shapes`. Nobody is asked about a time that has passed, so for that it is final.
+    Glimpse(Option<Glimpse>),
+}
+
+/// A random draw from a target's traffic, less what narrower rules match. It is weighted to stand for a second.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub rates: Vec<ShapeRate>,
+    /// No router or collector is missing from it.
+    pub is_whole: bool,
 }
 
 /// A random draw from a prefix's exported traffic, weighted to stand for all of it. The rows inside it are left out.

@@ -7,8 +7,6 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::delta::Detail;
-
 /// Some of a shard's attacks in one second. Each is read about two seconds after the second ends, and again if more arrives.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Readings {
@@ -40,7 +38,6 @@ pub struct Reading {
     pub export: Export,
     /// What could hide some of the flood, as places in the message's `missing`.
     pub missing: Vec<u16>,
-    pub detail: Option<Box<Detail>>,
     pub carriers: CarrierNews,
 }
 

@@ -1,4 +1,4 @@
-//! Where the traffic to each ruled target comes from: routers, ports and source networks.
+//! Which routers bring the traffic to each ruled target.
 //!
 //! Sketches do not hold this, and by the time a rule exists the records that caused it have passed. If the
 //! edge stops exporting what it drops, no more will come. So every record waits in a queue for a second, and
@@ -44,10 +44,9 @@ impl Attributions {
         targets: impl Iterator<Item = (IpNet, ClassSet)>,
         plan: &Plan,
         now: Instant,
-        time: Time,
     ) {
         self.examine(now);
-        self.tallies.set_targets(targets, plan, time.epoch());
+        self.tallies.set_targets(targets, plan);
     }
 
     /// Notes where the records that follow come from. They end within hours of `time`.
@@ -74,15 +73,14 @@ impl Attributions {
             if span_ms > 1000 { sample.rate as f32 * 1000.0 / span_ms as f32 } else { sample.rate as f32 };
         let scaled = |amount: u64| amount.min(i64::MAX as u64) as i64 as f32 * scale;
         let rest = Rest {
-            ports: sample.shape.ports_or_zero(),
             epoch_offset: (sample.end.ms_since(self.began.1) as i32).div_euclid(1000) as i16,
             class: sample.class,
             packets: scaled(sample.packets),
             bytes: scaled(sample.bytes),
         };
         match sample.dst {
-            IpAddr::V4(dst) => self.open.v4.push(dst.to_bits(), &sample.shape.src_or_zero(), rest),
-            IpAddr::V6(dst) => self.open.v6.push(dst.to_bits(), &sample.shape.src_or_zero(), rest),
+            IpAddr::V4(dst) => self.open.v4.push(dst.to_bits(), rest),
+            IpAddr::V6(dst) => self.open.v6.push(dst.to_bits(), rest),
         }
     }
 

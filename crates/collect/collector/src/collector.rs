@@ -120,10 +120,9 @@ impl Collector {
         self.plans = plans;
     }
 
-    /// Sets the targets whose traffic is described in attributions. Call it again after `set_plans`.
+    /// Sets the targets whose traffic is attributed to routers. Call it again after `set_plans`.
     pub(crate) fn set_targets(&mut self, targets: impl Iterator<Item = (IpNet, ClassSet)>) {
-        let (now, time) = (self.intake.read_through, self.intake.sink.now.time);
-        self.attributions.set_targets(targets, self.plans.newest(), now, time);
+        self.attributions.set_targets(targets, self.plans.newest(), self.intake.read_through);
     }
 
     pub(crate) fn handle_shared(&mut self, replica: &NodeName, shared: &[Shared]) {

@@ -15,7 +15,6 @@ mod attributions;
 mod collector;
 mod counting;
 mod declared;
-mod description;
 mod driver;
 mod intake;
 mod keepers;

@@ -1,6 +1,6 @@
 //! The records of some datagrams in a row, cut down to what an attribution needs.
 //!
-//! An IPv4 record takes 22 bytes and an IPv6 one 37, of which only the destination is read again unless a rule holds it.
+//! An IPv4 record takes 15 bytes and an IPv6 one 27, of which only the destination is read again unless a rule holds it.
 
 use floodwall_model::{Class, Epoch};
 
@@ -8,23 +8,20 @@ use floodwall_model::{Class, Epoch};
 pub(crate) struct Page {
     pub(crate) epoch: Epoch,
     pub(crate) runs: Vec<ExporterRun>,
-    pub(crate) v4: Family<u32, 3>,
-    pub(crate) v6: Family<u128, 6>,
+    pub(crate) v4: Family<u32>,
+    pub(crate) v6: Family<u128>,
 }
 
-/// The records of one family, whose subnets have `N` bytes.
+/// The records of one family.
 #[derive(Clone, Default)]
-pub(crate) struct Family<A, const N: usize> {
+pub(crate) struct Family<A> {
     pub(crate) destinations: Vec<A>,
-    /// Each source's subnet, and the rest.
-    pub(crate) rests: Vec<([u8; N], Rest)>,
+    pub(crate) rests: Vec<Rest>,
 }
 
 #[derive(Clone, Copy)]
 #[repr(Rust, packed)]
 pub(crate) struct Rest {
-    /// Both zero for a protocol without ports.
-    pub(crate) ports: [u16; 2],
     /// Seconds from the page's epoch to the flow's last.
     pub(crate) epoch_offset: i16,
     pub(crate) class: Class,
@@ -57,11 +54,11 @@ impl Page {
     }
 }
 
-impl<A, const N: usize> Family<A, N> {
+impl<A> Family<A> {
     #[inline(always)]
-    pub(crate) fn push(&mut self, destination: A, source: &[u8; 6], rest: Rest) {
+    pub(crate) fn push(&mut self, destination: A, rest: Rest) {
         self.destinations.push(destination);
-        self.rests.push((*source.first_chunk().expect("no subnet is longer"), rest));
+        self.rests.push(rest);
     }
 
     fn clear(&mut self) {

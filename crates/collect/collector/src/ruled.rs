@@ -7,41 +7,22 @@ use std::ops::BitAnd;
 use floodwall_model::{ClassSet, Epoch, Plan, ShardId};
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::description::Seen;
 use crate::page::{Family, Page, Rest};
 
 /// A table's filter has two to the power of this many bits.
 const FILTER_BITS: u32 = 15;
-/// A rule's record takes its ports and sources from one of its first seconds. In case that could not be committed, or its
-/// traffic came later, one second in so many is described too.
-const FIRST_SECONDS: Epoch = 4;
-const BETWEEN_DESCRIPTIONS: Epoch = 8;
-/// With more rules than this, a replica would spend more on descriptions than on floods. They then end with the second in which
-/// a rule came, and are so far apart.
-const STORM: (usize, Epoch) = (4000, 64);
+/// More rules than this are a storm.
+const STORM: usize = 4000;
 
 /// A ruled target, as its records find it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Target {
     /// Never used again for another.
     pub(crate) number: u32,
-    /// The same at every collector, so that they describe the same seconds.
-    phase: u8,
-    ruled_at: Epoch,
     matched: ClassSet,
     /// It is a row inside a ruled target, so no wider rule's limits apply to its records.
     is_row: bool,
-}
-
-impl Target {
-    /// Whether its ports and sources are wanted for this second.
-    #[inline]
-    pub(crate) fn is_described(&self, epoch: Epoch, is_storm: bool) -> bool {
-        let (first, between) = if is_storm { (0, STORM.1) } else { (FIRST_SECONDS, BETWEEN_DESCRIPTIONS) };
-        (epoch <= self.ruled_at + first) | ((epoch + Epoch::from(self.phase)) % between == 0)
-    }
 }
 
 /// A record that a target holds.
@@ -49,7 +30,8 @@ pub(crate) struct Hit {
     pub(crate) target: Target,
     pub(crate) exporter: u32,
     pub(crate) epoch: Epoch,
-    pub(crate) seen: Seen,
+    /// Packets and bytes.
+    pub(crate) amounts: [f32; 2],
 }
 
 #[derive(Default)]
@@ -72,14 +54,14 @@ impl Ruled {
     }
 
     pub(crate) fn is_storm(&self) -> bool {
-        self.by_net.len() > STORM.0
+        self.by_net.len() > STORM
     }
 
     pub(crate) fn get(&self, number: u32) -> Option<(IpNet, ShardId)> {
         self.by_number.get(&number).copied()
     }
 
-    pub(crate) fn set(&mut self, rules: impl Iterator<Item = (IpNet, ClassSet)>, plan: &Plan, now: Epoch) {
+    pub(crate) fn set(&mut self, rules: impl Iterator<Item = (IpNet, ClassSet)>, plan: &Plan) {
         let is_new_plan = std::mem::replace(&mut self.plan, plan.version) != plan.version;
         self.calls = self.calls.wrapping_add(1);
         for (net, matched) in rules {
@@ -91,8 +73,7 @@ impl Ruled {
                 let target =
                     self.by_net.get(&net).map(|(it, _)| Target { matched, ..*it }).unwrap_or_else(|| {
                         self.next_number = self.next_number.wrapping_add(1);
-                        let phase = xxh3_64(net.to_string().as_bytes()) as u8;
-                        Target { number: self.next_number, phase, ruled_at: now, matched, is_row: false }
+                        Target { number: self.next_number, matched, is_row: false }
                     });
                 self.by_net.insert(net, (target, self.calls));
                 self.by_number.insert(target.number, (net, shard));
@@ -168,9 +149,9 @@ struct Table<A> {
 }
 
 impl<A: Bits> Tables<A> {
-    fn find<const N: usize>(
+    fn find(
         &self,
-        family: &Family<A, N>,
+        family: &Family<A>,
         Page { runs, epoch, .. }: &Page,
         places: &mut Vec<u32>,
         each: &mut impl FnMut(Hit),
@@ -191,16 +172,14 @@ impl<A: Bits> Tables<A> {
                 while runs.get(run + 1).is_some_and(|next| next.starts[A::FAMILY] <= place) {
                     run += 1;
                 }
-                let (subnet, Rest { ports, epoch_offset, class, packets, bytes }) =
-                    family.rests[place as usize];
+                let Rest { epoch_offset, class, packets, bytes } = family.rests[place as usize];
                 let is_hit = target.matched.contains(class) && !is_taken[place as usize];
                 is_taken[place as usize] |= is_hit || target.is_row;
                 if !is_hit {
                     continue;
                 }
-                let subnet = subnet.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
                 let (exporter, epoch) = (runs[run].exporter, epoch + Epoch::from(epoch_offset));
-                each(Hit { target, exporter, epoch, seen: Seen { subnet, ports, packets, bytes } });
+                each(Hit { target, exporter, epoch, amounts: [packets, bytes] });
             }
         }
     }

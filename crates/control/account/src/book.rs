@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use floodwall_model::{Epoch, Missing, Volume};
-use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Dropped, Total};
 use floodwall_wire::reading::{Carriers, Export};
 use ipnet::IpNet;
@@ -90,8 +89,6 @@ pub(crate) struct Book {
     pub(crate) carriers: Option<Box<Carriers>>,
     /// What the latest reading that lacked something lacked: a list, and its places in that.
     pub(crate) missing: Option<(Arc<[Missing]>, Vec<u16>)>,
-    /// That of the heaviest second since it was last taken.
-    pub(crate) detail: Option<Box<Detail>>,
 }
 
 impl Book {
@@ -135,7 +132,7 @@ impl Book {
         let earlier = self.ended.replace(rule).filter(|earlier| *earlier != rule);
         self.totals.retain(|total| Some(total.key.0) != earlier);
         self.sums.retain(|(rule, _)| Some(*rule) != earlier);
-        (self.is_ruled, self.carriers, self.detail) = (false, None, None);
+        (self.is_ruled, self.carriers) = (false, None);
         self.dropping.clear();
         self.periods.push(Period { version, noted_in: now, ..Period::default() });
     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use floodwall_model::{Epoch, Missing, Mitigation, NodeName, ShardId};
-use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Dropped, Drops, KEPT_SECONDS};
 use floodwall_wire::edge::Counting;
 use floodwall_wire::reading::{CarrierNews, Carriers, Reading, Readings};
@@ -48,19 +47,13 @@ impl Account {
         heard.extend(is_all_heard.then_some(epoch..epoch + 1));
 
         let (list, mut answers) = (Arc::<[Missing]>::from(missing), Vec::new());
-        for Reading { target, export, missing, detail, carriers } in readings {
+        for Reading { target, export, missing, carriers } in readings {
             let book = self.books.entry(target).or_default();
             if export.lacking != Some(0.0) {
                 book.missing = Some((list.clone(), missing));
             }
             if book.read(epoch, export) {
                 mark(&mut self.queues, target, book, Changed::of([epoch]));
-            }
-            let packets = |detail: &Detail| {
-                detail.source_ports.iter().map(|(_, it)| it.packets).fold(0, u64::saturating_add)
-            };
-            if detail.as_deref().map(packets) > book.detail.as_deref().map(packets) {
-                book.detail = detail;
             }
             match carriers {
                 CarrierNews::Unchanged => {}

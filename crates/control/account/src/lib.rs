@@ -22,7 +22,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use floodwall_model::{Epoch, Limit, Missing, NodeName, Plan, ShardId, Volume};
-use floodwall_wire::delta::Detail;
 pub use floodwall_wire::drops::KEPT_SECONDS;
 use floodwall_wire::drops::rule_mark;
 use floodwall_wire::reading::Carriers;
@@ -248,11 +247,6 @@ impl Account {
             .flat_map(|(list, places)| places.iter().filter_map(|place| list.get(usize::from(*place))))
             .cloned()
             .collect()
-    }
-
-    /// Where the heaviest second since the last call came from.
-    pub fn take_detail(&mut self, target: IpNet) -> Option<Box<Detail>> {
-        self.books.get_mut(&target)?.detail.take()
     }
 
     /// For each shard, the seconds in which whatever could carry a flood was heard, and those that were read at all.

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::peers::Attacks;
 use crate::recorder::{BATCH, Tell};
-use crate::{store, upkeep};
+use crate::{Atlas, inquiries, store, upkeep};
 
 pub(crate) const LISTEN_EVERY: Duration = Duration::from_millis(100);
 const SAVE_EVERY: Duration = Duration::from_millis(800);
@@ -19,21 +19,27 @@ const SAVE_EVERY: Duration = Duration::from_millis(800);
 const WRITTEN_AT_ONCE: usize = 2000;
 
 /// Keeps a controller's records on a thread of their own, so that neither a block nor a request waits for that.
-pub fn start(controller: Handle, tell: Tell) -> std::io::Result<Arc<Attacks>> {
-    let (attacks, record) = keep(controller, tell);
+pub fn start(controller: Handle, tell: Tell, atlas: Atlas) -> std::io::Result<Arc<Attacks>> {
+    let (attacks, record) = keep(controller, tell, atlas);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::Builder::new().name("attacks".into()).spawn(move || runtime.block_on(record))?;
     Ok(attacks)
 }
 
 /// Keeps them for as long as the future is polled.
-pub fn keep(controller: Handle, tell: Tell) -> (Arc<Attacks>, impl Future<Output = ()> + Send) {
+pub fn keep(controller: Handle, tell: Tell, atlas: Atlas) -> (Arc<Attacks>, impl Future<Output = ()> + Send) {
     let peers = controller.peers();
     let attacks = Attacks::new(controller, &peers, tell);
     (attacks.clone(), async move {
         attacks.open(&*attacks.database.lock().await).await;
         attacks.on_disk(store::unfinished).await;
-        tokio::join!(answer(&attacks, peers), listen(&attacks), save(&attacks), upkeep::run(&attacks));
+        tokio::join!(
+            answer(&attacks, peers),
+            listen(&attacks),
+            save(&attacks),
+            upkeep::run(&attacks),
+            inquiries::run(&attacks.controller, atlas)
+        );
     })
 }
 

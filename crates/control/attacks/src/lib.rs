@@ -8,9 +8,15 @@
 //! [`recorder`] cuts the account into records by the ledger's attacks, [`reading`] judges a second by its limits, [`store`]
 //! keeps the records, [`peers`] asks the other controllers, [`upkeep`] copies what is lacking and deletes what is old,
 //! [`salvage`] reads a damaged file, [`watch`] knows when anyone was recording, and [`keep`] drives them.
+//!
+//! Where a flood comes from is small enough for the log, from which the hooks get it too. The leader's [`inquiries`] fetch
+//! some samples of it, [`describing`] sums them up, and the [`Atlas`] names their sources.
 
+mod atlas;
 mod curve;
+mod describing;
 mod driver;
+mod inquiries;
 pub mod packing;
 mod peers;
 mod reading;
@@ -25,6 +31,7 @@ mod totals;
 mod upkeep;
 mod watch;
 
+pub use atlas::{Atlas, BadDatabase};
 pub use curve::{Curve, CurveSecond, Steps};
 pub use driver::{keep, start};
 pub use peers::{Attacks, Merged, Unanswered};

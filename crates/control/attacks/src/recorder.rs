@@ -327,7 +327,7 @@ impl Recorder {
     }
 }
 
-fn in_force<'a>(ledger: &'a Ledger, attack: &Attack) -> Option<&'a Arc<Rule>> {
+pub(crate) fn in_force<'a>(ledger: &'a Ledger, attack: &Attack) -> Option<&'a Arc<Rule>> {
     let rule = if attack.is_alert { ledger.alert(attack.target) } else { ledger.rule(attack.target) };
     rule.filter(|rule| *rule.id() == attack.rule)
 }

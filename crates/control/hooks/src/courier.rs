@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use floodwall_config::Hook;
 use floodwall_controller::Handle;
 use floodwall_rules::{Command, HookNews, Ledger, Progress};
+use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +26,7 @@ const GIVEN_UP_FOR: Duration = Duration::from_secs(600);
 pub(crate) struct Courier {
     name: String,
     receiver: Receiver,
+    waits_for_sources: bool,
     metrics: Metrics,
     sender: Arc<Sender>,
     /// The last event that this process has dealt with, committed or not.
@@ -91,9 +94,17 @@ pub(crate) fn leads(controller: &Handle) -> bool {
 }
 
 impl Courier {
-    pub(crate) fn new(name: &str, receiver: Receiver, sender: Arc<Sender>, metrics: Metrics) -> Arc<Self> {
+    pub(crate) fn new(hook: &Hook, receiver: Receiver, sender: Arc<Sender>, metrics: Metrics) -> Arc<Self> {
         let (place, trouble) = Default::default();
-        Arc::new(Self { name: name.into(), receiver, metrics, sender, place, trouble })
+        Arc::new(Self {
+            name: hook.name.clone(),
+            waits_for_sources: hook.waits_for_sources,
+            receiver,
+            metrics,
+            sender,
+            place,
+            trouble,
+        })
     }
 
     /// The last event that this or another leader has dealt with.
@@ -176,12 +187,29 @@ impl Courier {
                     reconciler.handle_begun(&call);
                     let courier = self.clone();
                     running.spawn(async move {
-                        let outcome = courier.receiver.deliver(&call, &courier.sender).await;
+                        let call = courier.with_sources(call).await;
+                        let outcome = courier.deliver(&call).await;
                         (call, outcome)
                     });
                 }
             }
         }
+    }
+
+    async fn with_sources(&self, call: Call) -> Call {
+        match call {
+            Call::Events(events) if self.waits_for_sources => {
+                Call::Events(join_all(events.into_iter().map(|it| self.sender.with_description(it))).await)
+            }
+            other => other,
+        }
+    }
+
+    async fn deliver(&self, call: &Call) -> Result<(), Failure> {
+        if self.waits_for_sources {
+            self.sender.check_lead().await?;
+        }
+        self.receiver.deliver(call, &self.sender).await
     }
 
     /// The calls to make now, once the ledger has noted them.

@@ -38,7 +38,7 @@ use crate::reconciler::{Call, Style};
 use crate::script::Script;
 use crate::webhook::Webhook;
 
-/// A message for people waits this long for the edges to confirm its rule.
+/// A message for people waits this long for the edges to confirm its rule, and for its flood to be described.
 const INSTALLED_WITHIN_MS: i64 = 3000;
 const PEERS_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// The most events in one message to Slack.
@@ -60,12 +60,7 @@ pub fn start(
     let sender =
         Arc::new(Sender { describe, has_real_edge, dashboard, attacks, controller: controller.clone() });
     let courier = |hook: &Hook| {
-        courier::Courier::new(
-            &hook.name,
-            Receiver::new(hook, config),
-            sender.clone(),
-            families.of(&hook.name),
-        )
+        courier::Courier::new(hook, Receiver::new(hook, config), sender.clone(), families.of(&hook.name))
     };
     let couriers = config.file.hooks.iter().map(courier).collect();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -131,9 +126,33 @@ impl Sender {
         event
     }
 
+    /// Gives an event the latest description of its flood, once there is one or that has had its time.
+    async fn with_description(&self, mut event: Event) -> Event {
+        let target = event.rule.target();
+        loop {
+            let latest = self.controller.peek(|ledger| {
+                let mut there = ledger.rule(target).into_iter().chain(ledger.alert(target));
+                there.find(|it| it.id() == event.rule.id()).map(|it| it.description.clone())
+            });
+            let age_ms = self.controller.now().ms_since(event.rule.detected_at);
+            match latest {
+                Some(Some(description)) => Arc::make_mut(&mut event.rule).description = Some(description),
+                Some(None) if event.rule.evidence.is_some() && (0..INSTALLED_WITHIN_MS).contains(&age_ms) => {
+                    tokio::time::sleep(courier::LOOK_EVERY).await;
+                    continue;
+                }
+                _ => {}
+            }
+            return event;
+        }
+    }
+
     /// A read needs a majority, so a leader that wakes from a pause learns by one that it is deposed.
-    async fn still_leads(&self) -> bool {
-        self.controller.read(|_, _| courier::leads(&self.controller)).await.unwrap_or(false)
+    async fn check_lead(&self) -> Result<(), Failure> {
+        match self.controller.read(|_, _| courier::leads(&self.controller)).await {
+            Ok(true) => Ok(()),
+            _ => Err(Failure::Undelivered("this controller may no longer lead".into())),
+        }
     }
 
     /// How many edges have an event's rule, once all do or they have had their time.

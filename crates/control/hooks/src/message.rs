@@ -3,13 +3,15 @@
 use floodwall_config::rate::traffic;
 use floodwall_config::words;
 use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, Volume};
-use floodwall_rules::{Event, EventKind, Origin, Rule, Subject};
+use floodwall_rules::{Event, EventKind, Facet, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
 /// Slack takes 3,000 characters in a section, and PagerDuty 1,024 in a summary.
 const LONGEST_NAME: usize = 100;
 const SECTION_LINES: usize = 10;
+/// How many routers, sources and so on a message names.
+const NAMED_PARTS: usize = 3;
 
 /// How many of the edges have a rule in effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,11 +155,35 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
         ("Flood", rule.evidence.as_ref().map(|it| names(rule.filter.classes | it.classes.as_matched()))),
         ("Mitigation", Some(effect)),
         ("Collateral", collateral),
+        ("Enters by", heaviest(rule, &[Facet::Exporters, Facet::Interfaces])),
+        ("Sources", heaviest(rule, &[Facet::SourceAsns, Facet::SourceCountries, Facet::SourceNetworks])),
+        (
+            "Packets",
+            heaviest(rule, &[Facet::SourcePorts, Facet::DestinationPorts, Facet::Lengths, Facet::TcpFlags]),
+        ),
         ("Operator", operator),
         ("Latest step", rule.timeline.last().map(|step| step.change.to_string())),
     ];
-    // Slack refuses a whole message for one field of over 2,000 characters.
+    // Slack refuses a whole message for an eleventh field, or for one of over 2,000 characters.
     facts.into_iter().filter_map(|(name, value)| Some((name, value?.chars().take(500).collect())))
+}
+
+/// Such as `Router: ams-1 (70%), 10.0.0.2 (30%)`, with a line for each facet that has a heavy part.
+fn heaviest(rule: &Rule, facets: &[Facet]) -> Option<String> {
+    let description = rule.description.as_ref().filter(|it| it.samples > 0)?;
+    let lines = facets.iter().filter_map(|facet| {
+        let parts =
+            Vec::from_iter(description.facets.get(facet)?.heaviest.iter().take(NAMED_PARTS).map(|part| {
+                let share = words::percent(part.volume.packets as f64 / description.total.packets as f64);
+                match (facet, &part.label) {
+                    (Facet::SourceAsns, Some(label)) => format!("{} {label} ({share})", part.key),
+                    (_, label) => format!("{} ({share})", label.as_ref().unwrap_or(&part.key)),
+                }
+            }));
+        (!parts.is_empty()).then(|| format!("{}: {}", facet.heading(), parts.join(", ")))
+    });
+    let lack = if description.is_whole { "" } else { "\nSome routers may be missing." };
+    lines.reduce(|all, line| format!("{all}\n{line}")).map(|all| all + lack)
 }
 
 fn names(classes: ClassSet) -> String {

@@ -135,12 +135,13 @@ async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Rea
     let describe = async |event: &Event| {
         let blocks = event.kind != EventKind::End && !event.rule.is_alert() && !event.rule.is_lifted();
         let reach = if blocks { sender.reach(event).await } else { Reach::All };
-        (sender.with_kinds_of_edge(sender.with_recorded_peak(event).await), reach)
+        let event = sender.with_kinds_of_edge(sender.with_recorded_peak(event).await);
+        (sender.with_description(event).await, reach)
     };
     let news = futures_util::future::join_all(events.iter().map(describe)).await;
     // That took time, in which a successor may have delivered these events and later ones.
-    if !news.is_empty() && !sender.still_leads().await {
-        return Err(Failure::Undelivered("this controller may no longer lead".into()));
+    if !news.is_empty() {
+        sender.check_lead().await?;
     }
     Ok(news)
 }

@@ -3,14 +3,13 @@
 use floodwall_model::{
     Abilities, Action, ClassLimit, ClassSet, Crossing, Filter, Matching, Mitigation, RuleId, Time, Volume,
 };
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::ledger::MOST_ORDERS;
 use crate::policy::Forbidden;
-use crate::{HookNews, Measure, Progress, SealKey, Unblocked};
+use crate::{Description, HookNews, Measure, Progress, SealKey, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +21,7 @@ pub enum Command {
         rules: Vec<(IpNet, Time)>,
     },
     /// Records where floods come from.
-    Describe(Vec<(IpNet, Detail)>),
+    Describe(Vec<(IpNet, RuleId, Description)>),
     /// Ends rules and alerts that have been quiet for their hold, each named by its target, id and version.
     Quiet(Vec<(IpNet, RuleId, u64)>),
     /// As `Block`, but what operators have asked for on the target gives way to it, whatever that stopped.

@@ -24,7 +24,6 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use floodwall_model::{Abilities, Filter, Lineage, Matching, NodeName, Plan, Role, RuleId, Time, Volume};
-use floodwall_wire::delta::Detail;
 use floodwall_wire::veto::Vetoes;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -33,8 +32,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::journal::Journal;
 use crate::prefix::enclosing;
 use crate::{
-    Change, Command, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule, SealKey, Unblocked,
-    policy,
+    Change, Command, Description, EndedBy, Ending, Event, EventKind, Origin, Progress, Refusal, Rule,
+    SealKey, Unblocked, policy,
 };
 
 /// How many targets' last endings are remembered. Past this the older half go.
@@ -86,7 +85,7 @@ impl Ledger {
             Command::Renew(attacks) => self.attacks.renew(attacks, at),
             Command::Decide(decisions) => self.decide(decisions, at, plan),
             Command::Installed { version, rules } => self.installed(*version, rules),
-            Command::Describe(details) => self.describe(details),
+            Command::Describe(descriptions) => self.describe(descriptions),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
             Command::Lift(_) if self.is_paused() => {}
@@ -293,10 +292,12 @@ impl Ledger {
         }
     }
 
-    fn describe(&mut self, details: &[(IpNet, Detail)]) {
-        for (target, detail) in details {
-            if let Some(rule) = self.rules.get_mut(target).filter(|rule| rule.detail == Detail::default()) {
-                Arc::make_mut(rule).detail = detail.clone();
+    /// A description replaces only that of a smaller flood. It changes no filter, and so makes no event.
+    fn describe(&mut self, descriptions: &[(IpNet, RuleId, Description)]) {
+        for (target, id, new) in descriptions {
+            let mut there = self.rules.get_mut(target).into_iter().chain(self.alerts.get_mut(target));
+            if let Some(rule) = there.find(|rule| rule.id() == id && new.is_news_to(rule)) {
+                Arc::make_mut(rule).description = Some(new.clone().into());
             }
         }
     }

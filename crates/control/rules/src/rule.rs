@@ -1,17 +1,17 @@
 //! A rule, with its evidence and its story.
 
 use std::fmt;
+use std::sync::Arc;
 
 use floodwall_model::{
     ClassLimit, ClassSet, Crossing, Filter, Matching, Mitigation, RuleId, Selector, Time, Volume,
 };
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Forbidden;
-use crate::{Measure, Order};
+use crate::{Description, Measure, Order};
 
 /// A timeline keeps its first step and the latest ones, this many in all.
 const TIMELINE_STEPS: usize = 32;
@@ -31,8 +31,8 @@ pub struct Rule {
     pub evidence: Option<Crossing>,
     /// The limits that its flood has crossed.
     pub crossed: Vec<ClassLimit>,
-    /// The top ports, source networks and routers, from the first second in which they were seen.
-    pub detail: Detail,
+    /// Where the traffic that it matches comes from, and what it looks like.
+    pub description: Option<Arc<Description>>,
     pub detected_at: Time,
     pub acknowledged_at: Time,
     /// When the last enforcer confirmed it.
@@ -84,7 +84,7 @@ impl Rule {
             revision: 0,
             evidence: None,
             crossed: Vec::new(),
-            detail: Detail::default(),
+            description: None,
             detected_at: at,
             acknowledged_at: at,
             installed_at: None,

@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::routes::attacks::{CurvePoint, Record};
+use crate::routes::makeup::{Facet, Makeup};
 use crate::routes::rule::{Answer, Share, Simulated, Source};
 
 /// The plot is about this many pixels wide.
@@ -54,7 +55,12 @@ pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
             around.into_iter().chain(customers.inside(network)).all(|row| row.customer == customer)
         })
     };
-    record.source_networks.retain(|share| may_show(&share.key));
+    let Makeup { source_networks, described, .. } = &mut record.makeup;
+    for hidden in source_networks.extract_if(.., |share| !may_show(&share.key)) {
+        if let Some((described, share)) = described.as_mut().zip(hidden.share) {
+            *described.others.entry(Facet::SourceNetworks).or_default() += share;
+        }
+    }
     let answers = record.attack.answers.iter_mut().map(|answer| &mut answer.stopped);
     let steps = record.timeline.iter_mut().map(|step| &mut step.what);
     for text in answers.chain(steps).chain([&mut record.attack.rule.matches_text]) {
@@ -216,10 +222,8 @@ pub fn render(record: &Record, now: Time) -> String {
                 .tables {
                     (table("Vector", "Peak, at least", shares(&record.vectors)))
                     (table("Edge", if record.edges_complete { "Dropped" } else { "Dropped, at least" }, edges))
-                    (table("Source port", "In one second", shares(&record.source_ports)))
-                    (table("Destination port", "In one second", shares(&record.destination_ports)))
-                    (table("Source network", "In one second", shares(&record.source_networks)))
                 }
+                (makeup(&record.makeup))
                 p.muted {
                     "Traffic seen is estimated from the routers' samples, and may leave out what they dropped. "
                     "Source addresses may be forged. Reference " (rule.id) ", written " (moment(now)) "."
@@ -228,6 +232,27 @@ pub fn render(record: &Record, now: Time) -> String {
         }
     };
     page.into_string()
+}
+
+/// Routers and interfaces go by their labels alone.
+fn makeup(makeup: &Makeup) -> Markup {
+    let name = |facet, share: &Share| match (facet, &share.label) {
+        (Facet::Exporters | Facet::Interfaces, label) => label.clone().unwrap_or("unnamed".into()),
+        (_, Some(label)) => format!("{} {label}", share.key),
+        (_, None) => share.key.clone(),
+    };
+    html! {
+        @if makeup.tables().next().is_some() { h2 { "Where it came from, and what it looked like" } }
+        .tables {
+            @for (facet, lines) in makeup.tables() {
+                table {
+                    tr { th { (facet.heading()) } th { "Share" } th { "In one second" } }
+                    @for line in lines { tr { @for cell in line.cells(|it| name(facet, it), rates) { td { (cell) } } } }
+                }
+            }
+        }
+        @if let Some(described) = &makeup.described { p.muted { (described.caveat(moment)) } }
+    }
 }
 
 fn table(name: &str, figure: &str, rows: Vec<(String, String)>) -> Markup {

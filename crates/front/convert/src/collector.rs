@@ -91,7 +91,11 @@ fn frame(old: SketchDelta) -> Vec<u8> {
         // It was not noted. This is the slack of flow times in whole seconds.
         precision_ms: 1000,
     };
-    let attribution = |(target, epoch, detail)| Attribution { target, epoch, detail: same(&detail) };
+    let attribution = |(target, epoch, detail): (_, _, frozen::Detail)| Attribution {
+        target,
+        epoch,
+        exporters: same(&detail.exporters),
+    };
     let delta = Delta {
         incarnation: old.head.incarnation,
         sequence: old.head.sequence,

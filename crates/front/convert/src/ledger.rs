@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwall_model::{Abilities, Action, ClassSet, Crossing, EdgeKinds, Filter, Lineage, Time};
-use floodwall_rules::{Event, Ledger, Measure, Order, Origin, Rule};
+use floodwall_rules::{Description, Event, Facet, Ledger, Measure, Order, Origin, Part, Parts, Rule};
 use floodwall_wire::veto::{Cutoff, Veto, Vetoes};
 use ipnet::IpNet;
 use serde::Serialize;
@@ -136,7 +136,7 @@ fn rule_with(old: &frozen::Rule, own: Option<ClassSet>, by_row: Option<Action>) 
         orders,
         evidence: old.evidence.as_ref().map(crossing),
         crossed: same(&old.crossed),
-        detail: same(&old.detail),
+        description: description(&old.detail),
         detected_at: Time(old.detected_at.0),
         acknowledged_at: Time(old.acknowledged_at.0),
         installed_at: same(&old.installed_at),
@@ -149,6 +149,22 @@ fn rule_with(old: &frozen::Rule, own: Option<ClassSet>, by_row: Option<Action>) 
         timeline: same(&old.timeline),
         ending: same(&old.ending),
     }
+}
+
+fn description(old: &frozen::Detail) -> Option<Arc<Description>> {
+    fn parts(old: &[(impl ToString, impl Serialize)]) -> Parts {
+        let each =
+            old.iter().map(|(key, volume)| Part { key: key.to_string(), label: None, volume: same(volume) });
+        Parts { heaviest: each.collect(), ..Parts::default() }
+    }
+    let mut facets = BTreeMap::from([
+        (Facet::Exporters, parts(&old.exporters)),
+        (Facet::SourceNetworks, parts(&old.source_networks)),
+        (Facet::SourcePorts, parts(&old.source_ports)),
+        (Facet::DestinationPorts, parts(&old.destination_ports)),
+    ]);
+    facets.retain(|_, parts| !parts.heaviest.is_empty());
+    (!facets.is_empty()).then(|| Description { facets, ..Description::default() }.into())
 }
 
 pub(crate) fn filter(old: &frozen::Filter) -> Filter {

@@ -17,7 +17,11 @@ const cluster = new Cluster(6, 2);
 const [first, second] = cluster.routers;
 first.traffic.set("198.18.0.1", 1);
 second.traffic.set("198.18.1.7", 5);
-const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS));
+const { signedIn } = withBrowser(cluster, () =>
+  cluster.start(CUSTOMERS, {
+    config: (text) => `${text}\n[[exporters.router]]\naddress = "127.0.0.1"\nname = "<b>ams-1"\n`,
+  }),
+);
 
 /** @param {import("node:test").TestContext} t @param {string} address @param {number} packets @returns {Promise<string>} its rule's id */
 async function flood(t, address, packets) {
@@ -83,6 +87,15 @@ test("a report names no other customer's range as a source", async (t) => {
     ),
   );
   assert.doesNotMatch(await report(id), /198\.19\.0\./);
+});
+
+test("an attack's page names its router and its packets, and calls no unreported interface known", async (t) => {
+  const page = await signedIn(`attack?id=${await flood(t, "198.18.0.6", 150)}`);
+  const row = (/** @type {RegExp} */ hasText) => page.locator("tr", { hasText }).waitFor();
+  await row(/^<b>ams-1 127\.0\.0\.1.*100%/);
+  await row(/^192\.0\.2\.0\/24.*100%/);
+  await row(/^500.*100%/);
+  assert.equal(await page.getByRole("columnheader", { name: "Interface" }).count(), 0);
 });
 
 test("a row's page does not say that limits which nobody chose drop a flood", async () => {

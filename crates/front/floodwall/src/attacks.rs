@@ -182,13 +182,7 @@ fn show(record: Record) -> Result<()> {
         vec![edge.name.to_string(), figure(edge.dropped, units::amount), figure(edge.peak, units::traffic)]
     });
     section(&["EDGE", "DROPPED", "PEAK"], edges)?;
-    rules::shares([
-        record.vectors,
-        record.exporters,
-        record.source_ports,
-        record.destination_ports,
-        record.source_networks,
-    ])?;
+    rules::shares(&record.vectors, &record.makeup)?;
     let points = record.curve.iter().map(|point| {
         let figure = |volume| bounded(volume, point.complete, units::traffic);
         vec![moment(Time::start_of(point.epoch)), figure(point.seen), figure(point.dropped)]

@@ -44,6 +44,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         if nodes.iter().all(|node| node.role != Role::Controller) {
             return report(&args, &config.site_risks(), &[]);
         }
+        floodwall_attacks::Atlas::new(config.geoip_paths()).check()?;
         let source = config.customers_source()?;
         let plan = config.plan_with(&source)?;
         if let Some(why) = advice::objection(&config, &plan) {

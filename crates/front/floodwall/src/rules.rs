@@ -1,10 +1,11 @@
 //! `floodwall rules`: lists, adds and withdraws rules.
 
 use anyhow::{Result, bail};
+use floodwall_api::routes::makeup::Makeup;
 use floodwall_api::routes::rule::{Live, Rule, Share, Simulated, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
-use floodwall_model::{Mitigation, Volume};
+use floodwall_model::Mitigation;
 use ipnet::IpNet;
 use jiff::SignedDuration;
 use ureq::http::Method;
@@ -235,21 +236,18 @@ fn story(story: Story) -> Result<()> {
         vec![edge.name.to_string(), state, dropped, or_dash(edge.trouble.as_ref())]
     });
     section(&["EDGE", "STATE", "DROPPED", "TROUBLE"], edges)?;
-    shares([
-        story.classes,
-        story.exporters,
-        story.source_ports,
-        story.destination_ports,
-        story.source_networks,
-    ])
+    shares(&story.classes, &story.makeup)
 }
 
-pub(crate) fn shares(lists: [Vec<Share>; 5]) -> Result<()> {
-    for (heading, shares) in
-        ["CLASS", "ROUTER", "SOURCE PORT", "DESTINATION PORT", "SOURCE NETWORK"].into_iter().zip(lists)
-    {
-        let row = |Share { key, packets, bytes }| vec![key, units::traffic(Volume { packets, bytes })];
-        section(&[heading, "TRAFFIC"], shares.into_iter().map(row))?;
+pub(crate) fn shares(classes: &[Share], makeup: &Makeup) -> Result<()> {
+    section(
+        &["CLASS", "TRAFFIC"],
+        classes.iter().map(|it| vec![it.key.clone(), units::traffic(it.volume())]),
+    )?;
+    let name = |it: &Share| it.label.as_ref().map_or(it.key.clone(), |label| format!("{} ({label})", it.key));
+    for (facet, lines) in makeup.tables() {
+        let rows = lines.iter().map(|line| line.cells(name, units::traffic).into());
+        section(&[&facet.heading().to_uppercase(), "SHARE", "TRAFFIC"], rows)?;
     }
-    Ok(())
+    makeup.described.iter().try_for_each(|it| output::line(format!("\n{}", it.caveat(units::moment))))
 }

@@ -85,12 +85,18 @@ async fn serve(config: &Config, node: &Node) -> Result<()> {
             controller.offer_tokens(FolderTokens { digests: tokens.digests().cloned().collect(), replaces });
             tokio::spawn(note_base(config.clone(), controller.clone(), texts));
             tokio::spawn(floodwall_controller::keep_balanced(controller.clone()));
-            let attacks = floodwall_attacks::start(controller.clone(), floodwall_api::routes::rule::tell)?;
+            let atlas = floodwall_attacks::Atlas::new(config.geoip_paths());
+            let attacks =
+                floodwall_attacks::start(controller.clone(), floodwall_api::routes::rule::tell, atlas)?;
             attacks.register(&monitor);
             let api = floodwall_api::Api::new(controller.clone(), attacks.clone(), config.clone());
-            floodwall_hooks::start(controller, attacks, config, &monitor, |rule| {
-                serde_json::json!(floodwall_api::routes::rule::Rule::recorded(rule))
-            })?;
+            floodwall_hooks::start(
+                controller,
+                attacks,
+                config,
+                &monitor,
+                floodwall_api::routes::rule::for_hooks,
+            )?;
             let routes = api.router(&monitor).merge(floodwall_dashboard::router());
             process::apart(serve_http(routes)).await??;
             // As a task it shares a thread with the connection that wakes it. Here it would have its own.

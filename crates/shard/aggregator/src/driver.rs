@@ -319,6 +319,7 @@ impl Driver {
         match request {
             Request::Latest => respond(self.replica.latest(now)),
             Request::Shapes(target) => respond(self.replica.shapes(target, now)),
+            Request::Glimpse(target, proved) => respond(self.replica.glimpse(target, proved, now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
             Request::MarkReplicated(epoch) => respond(self.replica.mark_replicated(epoch, now)),
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {

@@ -212,8 +212,11 @@ async fn serve(env: Env, files: Files, keeps_records: bool, port: Arc<OnceLock<P
         Role::Controller => {
             let started = floodwall_controller::start(env, files).await;
             let (controller, run) = started.map_err(|error| format!("{error:?}"))?;
-            let (attacks, keep) =
-                floodwall_attacks::keep(controller.clone(), floodwall_api::routes::rule::tell);
+            let (attacks, keep) = floodwall_attacks::keep(
+                controller.clone(),
+                floodwall_api::routes::rule::tell,
+                Default::default(),
+            );
             port.get_or_init(|| {
                 Port::Api(Api { traffic: Traffic::new(controller.clone()), controller, attacks })
             });

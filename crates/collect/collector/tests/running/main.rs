@@ -241,14 +241,11 @@ async fn a_flood_that_ends_as_its_rule_arrives_is_still_sighted() {
     attributions.sort_by_key(|attribution| attribution.target);
     let targets: Vec<_> = attributions.iter().map(|attribution| attribution.target.to_string()).collect();
     assert_eq!(targets, ["10.0.0.1/32"], "a record counts only for the narrowest rule that matches it");
-    let [(exporter, Volume { packets, .. })] = attributions[0].detail.exporters[..] else {
-        panic!("one exporter")
-    };
+    let [(exporter, Volume { packets, .. })] = attributions[0].exporters[..] else { panic!("one exporter") };
     assert!(
         exporter == std::net::IpAddr::from(ROUTER.0) && (70_000..=100_000).contains(&packets),
         "{packets}"
     );
-    assert_eq!(attributions[0].detail.source_networks[0].0.to_string(), "192.0.2.0/24");
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,7 +57,8 @@ impl Cluster {
     async fn start(&mut self, name: &'static str) {
         let env = floodwall_convert::attach(self.world.env(name));
         let (controller, run) = floodwall_controller::start(env, plan().into()).await.unwrap();
-        let ((attacks, keep), mut tasks) = (crate::keep(controller, TELL), JoinSet::new());
+        let ((attacks, keep), mut tasks) =
+            (crate::keep(controller, TELL, Default::default()), JoinSet::new());
         tasks.spawn(async { panic!("{}", run.await) });
         tasks.spawn(keep);
         self.running.insert(name, (attacks, tasks));

@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use floodwall_account::{Account, DUE_SECONDS, KEPT_SECONDS, Terms, Verdict};
 use floodwall_model::{ClassSet, Epoch, Instant, Limit, Mitigation, RuleId, Volume};
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use super::Held;
-use super::usual::{Usual, describes_flood};
+use super::usual::Usual;
 use crate::ledger::HOLD_SECONDS;
 use crate::{Context, Rule, escalation};
 
@@ -55,8 +54,6 @@ pub(crate) struct Standing {
     pub(crate) dropped: Volume,
     /// The traffic seen in the newest second that has been read.
     pub(crate) seen: Volume,
-    /// Where its flood came from, if the ledger does not say.
-    pub(crate) detail: Option<Box<Detail>>,
 }
 
 #[derive(Debug)]
@@ -81,7 +78,6 @@ pub(super) struct Count {
     lifted_in: Option<Epoch>,
     peak: Volume,
     seen: (Epoch, Volume),
-    detail: Option<Box<Detail>>,
     /// When its size was last judged, for which version of the rule, and the result.
     step: (Instant, u64, Option<(Mitigation, Volume)>),
 }
@@ -120,7 +116,6 @@ impl Count {
             lifted_in: None,
             peak,
             seen,
-            detail: None,
             step,
         }
     }
@@ -217,14 +212,6 @@ impl Count {
         if context.instant - self.step.0 >= SIZE_EVERY || self.step.1 != rule.version {
             self.step = (context.instant, rule.version, escalation::due_step(account, rule, terms, context));
         }
-        // The first seconds that are read of a rule may be from before its flood, so those of the flood are waited for.
-        if self.seen.0 > rule.detected_at.epoch() {
-            self.detail = self
-                .detail
-                .take()
-                .or(account.take_detail(target).filter(|detail| describes_flood(detail, account, rule)))
-                .filter(|_| rule.detail == Detail::default());
-        }
         Standing {
             version: rule.version,
             quiet,
@@ -236,7 +223,6 @@ impl Count {
             peak: self.peak,
             dropped: account.dropped(target, rule.id()),
             seen: self.seen.1,
-            detail: self.detail.clone(),
         }
     }
 

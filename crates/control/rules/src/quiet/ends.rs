@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use floodwall_model::{Epoch, RuleId, Volume};
-use floodwall_wire::delta::Detail;
 use ipnet::IpNet;
 
 use super::{Counted, Held, Standing};
@@ -34,7 +33,6 @@ impl Standing {
             || self.seconds_to_look(Epoch::MIN) == 0
             || self.is_blind
             || self.step.is_some()
-            || self.detail.is_some()
             || !self.peak.within(rule.peak)
     }
 }
@@ -116,7 +114,6 @@ fn named(rule: &Rule) -> Named {
 /// What goes into each kind of command.
 #[derive(Default)]
 struct Lists {
-    details: Vec<(IpNet, Detail)>,
     peaks: Vec<(IpNet, RuleId, Volume)>,
     narrow: Vec<Named>,
     up: Vec<StepTo>,
@@ -128,8 +125,6 @@ struct Lists {
 
 impl Lists {
     fn add_records(&mut self, rule: &Rule, standing: &Standing) {
-        let detail = standing.detail.as_deref().filter(|_| rule.detail == Detail::default());
-        self.details.extend(detail.map(|detail| (rule.target(), detail.clone())));
         if !standing.peak.within(rule.peak) {
             self.peaks.push((rule.target(), rule.id().clone(), standing.peak));
         }
@@ -173,7 +168,6 @@ impl Lists {
             (!list.is_empty()).then(|| command(list))
         }
         let commands = [
-            of(self.details, Command::Describe),
             of(self.peaks, Command::Peaked),
             of(self.narrow, Command::Narrow),
             of(self.up, Command::Escalate),

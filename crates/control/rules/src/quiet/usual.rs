@@ -4,8 +4,7 @@
 //! where nothing points to a flood, the customer waits only a short while for the look that settles it.
 
 use floodwall_account::{Account, Second, Terms};
-use floodwall_model::{ClassSet, Epoch, Volume};
-use floodwall_wire::delta::Detail;
+use floodwall_model::{ClassSet, Epoch};
 
 use crate::Rule;
 
@@ -15,16 +14,6 @@ const BEFORE_PROOF: Epoch = 3;
 const ALIKE: f64 = 1.0 / 3.0;
 /// A kind of traffic has risen if it is this many times its usual load, and this much of its limit more.
 const RISE: (f64, f64) = (1.5, 0.1);
-
-/// Whether some ports and sources are mostly a flood's. Routers that do not export their drops go on exporting what a
-/// fingerprint spares, and those are the target's own clients.
-pub(super) fn describes_flood(detail: &Detail, account: &Account, rule: &Rule) -> bool {
-    let Some(proof) = rule.evidence.as_ref().filter(|_| !rule.filter.is_coarse()) else { return true };
-    let before = account.second(rule.target(), proof.span_end.plus_ms(-1).epoch() - BEFORE_PROOF);
-    let usual = before.seen(rule.filter.stopped()).least;
-    let described: Volume = detail.exporters.iter().map(|(_, volume)| *volume).sum();
-    described.packets >= 2 * usual.packets || proof.limit.limit.load(described) >= 1.0
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Usual {

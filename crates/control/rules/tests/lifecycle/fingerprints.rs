@@ -203,17 +203,6 @@ fn usual_traffic_that_a_fingerprint_drops_and_the_routers_export_counts_once() {
     assert_eq!(sent(&mut rig), [["udp length 1400"]]);
 }
 
-#[test]
-fn the_clients_that_a_fingerprint_spares_are_not_named_as_the_floods_sources() {
-    let usual = Second::seen(&[(Class::Udp, LIMIT * 3 / 10)]);
-    let mut rig = fingerprinted();
-    rig.send_readings(rig.now.epoch() - 4, &usual);
-    rig.pass(10, &usual.dropped([Some(2 * LIMIT), Some(0)]));
-    assert_eq!(rig.rule(VICTIM).detail.source_ports, []);
-    rig.pass(5, &Second::seen(&[(Class::Udp, 2 * LIMIT)]));
-    assert_eq!(rig.rule(VICTIM).detail.source_ports, [(123, packets(2 * LIMIT))]);
-}
-
 /// The second replica judges leaks against its own choice, which holds a length that the edges' does not.
 #[test]
 #[should_panic(expected = "the edges lack")]

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use floodwall_account::Account;
 use floodwall_model::*;
 use floodwall_rules::*;
-use floodwall_wire::delta::Detail;
 use floodwall_wire::drops::{Counter, Dropped, Drops, Scope, Total, rule_mark};
 use floodwall_wire::edge::{Counting, EdgeReport, Orphan};
 use floodwall_wire::evidence::Evidence;
@@ -491,11 +490,6 @@ impl Rig {
                 seen.map(|(class, count)| (*class, packets(count / of))).collect()
             };
             let missing_part = told.missing_part.max(told.allowance as f32 / (2 * LIMIT) as f32);
-            let source_ports = told.seen.iter().map(|(_, count)| (123, packets(*count))).collect();
-            let exporters =
-                told.seen.iter().map(|(_, count)| ([192, 0, 2, 1].into(), packets(*count))).collect();
-            let detail = Some(Box::new(Detail { exporters, source_ports, ..Detail::default() }))
-                .filter(|_| !told.seen.is_empty());
             let readings = self.ledger.filters().map(|filter| Reading {
                 target: filter.target,
                 export: Export {
@@ -511,7 +505,6 @@ impl Rig {
                     ..Export::default()
                 },
                 missing: Vec::from_iter((told.allowance > 0).then_some(0)),
-                detail: detail.clone(),
                 ..Reading::default()
             });
             let ruled =

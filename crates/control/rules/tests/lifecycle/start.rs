@@ -232,10 +232,7 @@ fn events_are_numbered_and_kept_until_delivered_and_history_keeps_the_evidence()
     assert_eq!(events(&rig), [(3, EventKind::End)]);
 
     let ended = rig.ledger.history().next().unwrap();
-    assert_eq!(
-        (ended.measured(), &ended.detail.source_ports[..]),
-        (packets(2000), &[(123, packets(2000))][..])
-    );
+    assert_eq!(ended.measured(), packets(2000));
     let timeline: Vec<_> = ended.timeline.iter().map(|step| step.change.clone()).collect();
     let widened = Change::Widened { added: ClassSet::from(Class::Icmp) };
     assert_eq!(
@@ -245,13 +242,20 @@ fn events_are_numbered_and_kept_until_delivered_and_history_keeps_the_evidence()
 }
 
 #[test]
-fn a_rule_is_described_by_its_flood_and_not_by_the_traffic_before_it() {
-    let mut rig = Rig::new();
-    rig.pass(3, &Second::seen(&[(Class::Tcp, 300)]));
-    rig.flood(VICTIM, Class::Ntp);
-    rig.pass(1, &Second::seen(&[(Class::Ntp, 2000)]));
-    rig.pass(5, &Second::seen(&[(Class::Tcp, 300)]));
-    assert_eq!(rig.rule(VICTIM).detail.source_ports, [(123, packets(2000))]);
+fn a_description_makes_no_event_gives_way_only_to_a_larger_flood_and_stays_in_history() {
+    let mut rig = Rig::flooded();
+    let (target, id, version) =
+        (rig.rule(VICTIM).target(), rig.rule(VICTIM).id().clone(), rig.ledger.version());
+    for (id, count) in [(&id, 2000), (&id, 5000), (&id, 5500), (&id, 300), (&"another".into(), 9000)] {
+        let description = floodwall_rules::Description { total: packets(count), ..Default::default() };
+        rig.apply(Command::Describe(vec![(target, id.clone(), description)])).unwrap();
+    }
+    assert_eq!(rig.ledger.version(), version);
+    rig.lasts(&Second::quiet()).unwrap();
+    let described = |rule: &floodwall_rules::Rule| rule.description.as_ref().map(|it| it.total.packets);
+    let told = Vec::from_iter(rig.ledger.events_after(0).map(|event| described(&event.rule)));
+    assert_eq!(told, [None, Some(5000)]);
+    assert_eq!(described(rig.ledger.history().next().unwrap()), Some(5000));
 }
 
 #[test]

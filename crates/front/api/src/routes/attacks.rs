@@ -10,12 +10,15 @@ use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::makeup::Makeup;
 use super::present::Moment;
 use super::rule::{Answer, Rule, Share, Stage, Step, Story, Totals, class_shares, known};
 use super::{DEFAULT_LIMIT, network};
 use crate::{Api, Error, schema};
 
 const MOST_ATTACKS: usize = 1000;
+/// A description is of up to this long before its time.
+const DESCRIBED_MS: i64 = 5000;
 const STRAY_SHARE: f64 = 0.05;
 /// The steps of a curve if the request does not say.
 const USUAL_STEPS: i64 = 1200;
@@ -68,11 +71,8 @@ pub struct Record {
     /// False if their figures are lower bounds. Edges count by rule, so that is always so if the target has changed hands.
     #[serde(default)]
     pub edges_complete: bool,
-    /// The routers, ports and source networks that were heaviest in one second of the flood.
-    pub exporters: Vec<Share>,
-    pub source_ports: Vec<Share>,
-    pub destination_ports: Vec<Share>,
-    pub source_networks: Vec<Share>,
+    #[serde(flatten)]
+    pub makeup: Makeup,
     /// The seconds from one point of the curve to the next. A point holds the busiest of its seconds.
     pub step: i64,
     pub curve: Vec<CurvePoint>,
@@ -147,6 +147,9 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
         if story.rule.ended_at != Some(ended_at) {
             let last = ended_at.max(story.rule.installed_at.unwrap_or(story.rule.acknowledged_at));
             story.timeline.retain(|step| step.at <= last);
+            if story.makeup.described.as_ref().is_some_and(|it| it.at > ended_at) {
+                story.makeup = Makeup::default();
+            }
         }
         (story.rule.state, story.rule.ended_at) = (Stage::Ended, Some(ended_at));
         if record.head.is_abandoned {
@@ -168,15 +171,14 @@ fn inherited(story: Story, head: &Head) -> Story {
         installed_at: story.rule.installed_at.map(|at| at.max(head.began_at)),
         ..story.rule
     };
+    let is_its_own =
+        story.makeup.described.as_ref().is_some_and(|it| it.at.ms_since(head.began_at) > DESCRIBED_MS);
     Story {
         rule,
         span_end: None,
         timeline: story.timeline.into_iter().filter(|step| step.at >= head.began_at).collect(),
         classes: Vec::new(),
-        exporters: Vec::new(),
-        source_ports: Vec::new(),
-        destination_ports: Vec::new(),
-        source_networks: Vec::new(),
+        makeup: if is_its_own { story.makeup } else { Makeup::default() },
         ..story
     }
 }
@@ -318,10 +320,7 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
         timeline: story.timeline.clone(),
         vectors: vectors(details.vectors),
         edges,
-        exporters: story.exporters.clone(),
-        source_ports: story.source_ports.clone(),
-        destination_ports: story.destination_ports.clone(),
-        source_networks: story.source_networks.clone(),
+        makeup: story.makeup.clone(),
         step: steps.step,
         curve: curve.collect(),
         unheard,

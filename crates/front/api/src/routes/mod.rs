@@ -9,6 +9,7 @@ pub mod history;
 pub mod hits;
 pub mod limits;
 pub(crate) mod live;
+pub mod makeup;
 pub mod new_rule;
 pub mod plans;
 mod present;

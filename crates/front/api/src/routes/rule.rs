@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::makeup::Makeup;
 pub use super::totals::Totals;
 use crate::schema;
 
@@ -342,11 +343,8 @@ pub struct Story {
     pub drops: Vec<(Epoch, Volume)>,
     /// The proving second's traffic, by signature or plain protocol.
     pub classes: Vec<Share>,
-    /// The routers that carried one second of the flood, and its heaviest ports and source networks.
-    pub exporters: Vec<Share>,
-    pub source_ports: Vec<Share>,
-    pub destination_ports: Vec<Share>,
-    pub source_networks: Vec<Share>,
+    #[serde(flatten)]
+    pub makeup: Makeup,
     /// For a rule in force, whatever would still keep traffic from its target if it were withdrawn now.
     pub would_still_drop: Vec<String>,
     /// For one that has ended, its peak, volume and duration.
@@ -405,8 +403,40 @@ pub fn tell(rule: &floodwall_rules::Rule, attack: &Attack) -> String {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Share {
     pub key: String,
+    /// Its name, in the operator's or a database's own words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     pub packets: u64,
     pub bytes: u64,
+    /// Its part of the flood's packets, from 0 to 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub share: Option<f64>,
+}
+
+impl Share {
+    pub(super) fn new(key: String, Volume { packets, bytes }: Volume) -> Self {
+        Self { key, label: None, packets, bytes, share: None }
+    }
+
+    pub fn volume(&self) -> Volume {
+        Volume { packets: self.packets, bytes: self.bytes }
+    }
+}
+
+fn makeup(rule: &floodwall_rules::Rule) -> Makeup {
+    rule.description.as_deref().map(Makeup::of).unwrap_or_default()
+}
+
+/// A rule as JSON hooks get it.
+pub fn for_hooks(rule: &floodwall_rules::Rule) -> serde_json::Value {
+    #[derive(Serialize)]
+    struct Both {
+        #[serde(flatten)]
+        rule: Rule,
+        #[serde(flatten)]
+        makeup: Makeup,
+    }
+    serde_json::json!(Both { rule: Rule::recorded(rule), makeup: makeup(rule) })
 }
 
 impl Story {
@@ -441,10 +471,7 @@ impl Story {
             edges: Vec::new(),
             drops: Vec::new(),
             classes: class_shares(record.evidence.iter().flat_map(|crossing| crossing.traffic.clone())),
-            exporters: shares(&record.detail.exporters),
-            source_ports: shares(&record.detail.source_ports),
-            destination_ports: shares(&record.detail.destination_ports),
-            source_networks: shares(&record.detail.source_networks),
+            makeup: makeup(record),
             would_still_drop: Vec::new(),
             totals: None,
         }
@@ -452,14 +479,8 @@ impl Story {
 }
 
 pub(super) fn class_shares(by_class: impl IntoIterator<Item = (Class, Volume)>) -> Vec<Share> {
-    shares(&Vec::from_iter(by_class.into_iter().map(|(class, volume)| (class.to_string(), volume))))
-}
-
-fn shares(volumes: &[(impl ToString, Volume)]) -> Vec<Share> {
-    let mut shares: Vec<_> = volumes
-        .iter()
-        .map(|(key, volume)| Share { key: key.to_string(), packets: volume.packets, bytes: volume.bytes })
-        .collect();
+    let mut shares =
+        Vec::from_iter(by_class.into_iter().map(|(class, volume)| Share::new(class.to_string(), volume)));
     shares.sort_by_key(|share| std::cmp::Reverse(share.packets));
     shares
 }

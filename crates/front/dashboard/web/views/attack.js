@@ -9,6 +9,7 @@ import { COLORS } from "../series.js";
 import { askToWithdraw } from "../ui/actions.js";
 import { askToBlock } from "../ui/block.js";
 import { chartPair } from "../ui/chart.js";
+import { packetTables, sourcesPanel } from "../ui/makeup.js";
 import { bar, empty, facts, figure, mainPanel, panel, slot, state, swatch, table } from "../ui/parts.js";
 import {
   collateral,
@@ -33,7 +34,7 @@ const ORIGINS = {
   operator: "by hand",
   alert: "alert",
 };
-const MOST_SHARES = 4;
+const MOST_VECTORS = 4;
 /** A record's last seconds come in for this long after its end. */
 const SETTLING_MS = 20_000;
 
@@ -100,8 +101,8 @@ export function attackView({ id = "?", ...query }) {
       recorded.error ? `No curve: ${recorded.error}.` : [remark, "Drag to zoom."],
     );
     story.draw(timelinePanel(rule), rulePanel(rule));
-    evidence.draw(evidencePanel(rule, record?.vectors));
-    edges.draw(edgesPanel(rule, record));
+    evidence.draw(sourcesPanel(rule));
+    edges.draw(evidencePanel(rule, record?.vectors), edgesPanel(rule, record));
   }
 
   /** @type {View} */
@@ -278,31 +279,14 @@ function rulePanel(rule) {
 /** @param {Story} rule @param {Share[] | undefined} vectors */
 function evidencePanel(rule, vectors) {
   const classes = vectors ?? rule.classes;
-  /** @type {[string, Share[]][]} */
-  const kinds = [
-    ["Vector", classes],
-    ["Source port", rule.source_ports],
-    ["Destination port", rule.destination_ports],
-    ["Source network", rule.source_networks],
-    ["Router", rule.exporters],
-  ];
-  const sum = (/** @type {Share[]} */ shares) => shares.reduce((sum, share) => sum + share.packets, 0);
-  // The lists after the first are of another second, and hold only its heaviest.
-  const sighted = Math.max(1, ...kinds.slice(1).map(([, shares]) => sum(shares)));
-  const tables = kinds
-    .filter(([, shares]) => shares.length > 0)
-    .map(([heading, shares]) =>
-      table(shares.slice(0, MOST_SHARES), [
-        [
-          shares.length > MOST_SHARES ? `${heading}, top ${MOST_SHARES}` : heading,
-          (share) => share.key,
-          "fill",
-        ],
-        ["Packets", (share) => rate(share, "packets"), "num"],
-        ["Bits", (share) => rate(share, "bytes"), "num"],
-        ["", (share) => bar(share.packets / (shares === classes ? sum(shares) : sighted)), "meter"],
-      ]),
-    );
+  const sum = classes.reduce((sum, share) => sum + share.packets, 0);
+  const byVector = table(classes.slice(0, MOST_VECTORS), [
+    [classes.length > MOST_VECTORS ? `Vector, top ${MOST_VECTORS}` : "Vector", (share) => share.key, "fill"],
+    ["Packets", (share) => rate(share, "packets"), "num"],
+    ["Bits", (share) => rate(share, "bytes"), "num"],
+    ["", (share) => bar(share.packets / sum), "meter"],
+  ]);
+  const tables = [...(classes.length > 0 ? [byVector] : []), ...packetTables(rule)];
   return mainPanel(
     "Evidence",
     tables.length > 0 && "the heaviest in one second",

@@ -12,7 +12,6 @@ use rangemap::RangeSet;
 
 use super::Sources;
 use super::absences::{Absence, Kind};
-use super::detail::Details;
 use super::doubt::{Doubt, has_carried, overlap, weigh};
 use crate::streams::CollectorId;
 
@@ -55,7 +54,6 @@ pub(super) struct Flood {
     unheard: BTreeMap<(Epoch, CollectorId), Volume>,
     /// What was read of its flooded seconds before their windows were complete, and beside how many narrower attacks.
     early: BTreeMap<Epoch, (usize, ByClass)>,
-    pub(super) details: Details,
 }
 
 fn insert(marks: &mut Vec<Mark>, mark: Mark) -> bool {
@@ -178,7 +176,7 @@ impl Flood {
     pub(super) fn handle_attribution(
         &mut self,
         collector: CollectorId,
-        Attribution { epoch, detail, .. }: Attribution,
+        Attribution { epoch, exporters, .. }: Attribution,
         counted_part: impl Fn(IpAddr) -> f64,
         sources: &Sources,
     ) {
@@ -187,8 +185,7 @@ impl Flood {
         let is_next = epoch == self.known().1 + 1;
         if (may_be_flooded || is_next) && self.onset.is_none_or(|onset| onset <= epoch) {
             let mark = collector_mark(sources.streams.name(collector));
-            let each = detail
-                .exporters
+            let each = exporters
                 .iter()
                 .map(|(address, volume)| ((mark, Some(exporter_mark(*address))), volume.packets));
             match Vec::from_iter(each) {
@@ -197,12 +194,8 @@ impl Flood {
             }
         }
         if sources.detector.has_heard(collector, epoch) != Some(true) {
-            let counted =
-                detail.exporters.iter().map(|(address, volume)| volume.times(counted_part(*address)));
+            let counted = exporters.iter().map(|(address, volume)| volume.times(counted_part(*address)));
             *self.unheard.entry((epoch, collector)).or_default() += counted.sum();
-        }
-        if !detail.source_networks.is_empty() {
-            self.details.add(epoch, detail, counted_part);
         }
     }
 

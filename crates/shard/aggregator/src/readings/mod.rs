@@ -4,7 +4,6 @@
 //! settled window changes. A target whose flood it left in doubt is read again as soon as that doubt is gone.
 
 mod absences;
-mod detail;
 mod doubt;
 mod flood;
 mod floods;
@@ -119,7 +118,7 @@ impl Readings {
             for attribution in attributions.iter_mut() {
                 if flood.from <= attribution.epoch {
                     let taken =
-                        Attribution { detail: std::mem::take(&mut attribution.detail), ..*attribution };
+                        Attribution { exporters: std::mem::take(&mut attribution.exporters), ..*attribution };
                     flood.handle_attribution(collector, taken, &counted_part, sources);
                 }
             }

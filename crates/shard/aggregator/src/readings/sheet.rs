@@ -141,8 +141,8 @@ impl<'a> Sheet<'a> {
             lacking: lacking.filter(|_| is_watched),
             busiest: seen.busiest.into_iter().map(|(level, it)| (level, it.into_iter().collect())).collect(),
         };
-        let (detail, carriers) = (flood.details.take(epoch), flood.poll_news(sources.epoch));
-        let reading = Reading { target, export, missing: Vec::new(), detail, carriers };
+        let carriers = flood.poll_news(sources.epoch);
+        let reading = Reading { target, export, missing: Vec::new(), carriers };
         Entry { reading, causes, to_mend, is_flooded }
     }
 

@@ -1,11 +1,9 @@
 //! The alarm lane at a replica: alarms go to the detector, and its crossings and watches go out.
 
-use floodwall_model::{Crossing, Level, NodeName, Portion, Time, Volume};
+use floodwall_model::{Crossing, Level, NodeName, Time};
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::Awaited;
-use floodwall_wire::query::{Reply, ShapeRate, Shapes};
-use ipnet::IpNet;
 
 use super::{Output, Replica};
 use crate::Now;
@@ -48,30 +46,6 @@ impl Replica {
         let place = self.plans.newest().replicas(self.shard).position(|replica| replica.name == self.me);
         self.detector.set_place(self.shard, place.unwrap_or(0));
         self.outputs.push_back(Output::Watch(Some(collector), self.detector.whole_watch()));
-    }
-
-    /// What the traffic to a prefix looks like. The first question about one that is not watched only asks the collectors.
-    pub fn shapes(&mut self, target: IpNet, now: Now) -> Reply {
-        if self.plans.at(now.time.epoch()).shard_for(target) != Some(self.shard) {
-            return Reply::NotFound;
-        }
-        self.detector.handle_time(now.time);
-        let shapes = self.detector.shapes(target.trunc());
-        self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
-        let rate = |portion: Portion, exporter| {
-            let [packets, bytes] = portion.amounts.map(|amount| amount.round() as u64);
-            ShapeRate { shape: portion.shape, exporter, volume: Volume { packets, bytes } }
-        };
-        Reply::Shapes(shapes.map(|shapes| {
-            Shapes {
-                now: shapes
-                    .now
-                    .into_iter()
-                    .map(|(it, id, source)| rate(it, self.streams.exporter_of(id, source)))
-                    .collect(),
-                usual: shapes.usual.map(|usual| usual.into_iter().map(|it| rate(it, None)).collect()),
-            }
-        }))
     }
 
     /// Looks for crossings. Returns when to call it again, if that is before the next alarm.

@@ -8,6 +8,7 @@ mod outdated;
 mod queries;
 mod reading;
 mod replay;
+mod shapes;
 mod tick;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -60,7 +60,7 @@ impl Replica {
         now: Now,
     ) {
         let (readings, sources, _, arbiter) = self.for_reading(now);
-        let exporters = attributions.iter().flat_map(|it| &it.detail.exporters).map(|(address, _)| *address);
+        let exporters = attributions.iter().flat_map(|it| &it.exporters).map(|(address, _)| *address);
         let mut parts = BTreeMap::new();
         exporters.for_each(|it| _ = parts.entry(it).or_insert_with(|| arbiter.counted_part(collector, it)));
         readings.handle_attributions(collector, attributions, |exporter| parts[&exporter], &sources);

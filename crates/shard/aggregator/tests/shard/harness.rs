@@ -15,7 +15,7 @@ use floodwall_model::{
 use floodwall_node::{Clock, Downlink, Env, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Sample, Scope, Sketcher};
 use floodwall_wire::Message;
-use floodwall_wire::delta::{Attribution, Close, Delta, Detail};
+use floodwall_wire::delta::{Attribution, Close, Delta};
 use floodwall_wire::dual::{Clues, Folded, Parcel, Source, Stretch};
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::{Awaited, Gap};
@@ -262,10 +262,7 @@ impl Collector {
         let carriers = routers.iter().filter(|(.., packets)| *packets > 0);
         let exporters: Vec<_> = carriers.map(|(_, router, packets)| (*router, second(*packets))).collect();
         let is_attributed = !exporters.is_empty() && now.0 % 1000 < 50;
-        let is_described = now.epoch() % 8 == 0;
-        let source_networks = Vec::from_iter(is_described.then(|| (victim(), second(1))));
-        let detail = Detail { exporters, source_networks, ..Detail::default() };
-        let attribution = Attribution { target: victim(), epoch: now.epoch() - 1, detail };
+        let attribution = Attribution { target: victim(), epoch: now.epoch() - 1, exporters };
         let mut delta = Delta {
             incarnation: self.incarnation,
             sequence: self.sent.len() as u64,

@@ -11,6 +11,7 @@ mod customers;
 mod filing;
 mod folding;
 mod gather;
+mod glimpse;
 mod hearing;
 mod judge;
 mod log;

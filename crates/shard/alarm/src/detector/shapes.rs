@@ -20,13 +20,13 @@ const STALE_MS: i64 = 1500;
 /// The most watched targets at which new floods still get finer matches.
 const STORM: usize = 6000;
 /// The present traffic is that of so many slices.
-const PRESENT: Slice = 3 * SECOND;
+pub(super) const PRESENT: Slice = 3 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Described {
     pub(super) summary: Summary,
     /// When a collector last described its past, and the number and the time of the last request for that.
-    described_at: Time,
+    pub(super) described_at: Time,
     asked: (u32, Time),
     pub(super) fitting: Option<Box<Fitting>>,
 }
@@ -117,7 +117,7 @@ impl Detector {
         }))
     }
 
-    fn is_copy(&self, specimen: &Specimen) -> bool {
+    pub(super) fn is_copy(&self, specimen: &Specimen) -> bool {
         self.tree.copies.is_second(Feed::new(specimen.source, specimen.collector))
     }
 

@@ -123,6 +123,10 @@ impl Summary {
         !self.known_from.is_empty()
     }
 
+    pub(super) fn is_known_from(&self, collector: CollectorId) -> bool {
+        self.known_from.get(usize::from(collector)).is_some_and(Option::is_some)
+    }
+
     /// Those that `counts` picks.
     pub(super) fn view(&self, present: Slice, counts: impl Fn(&Specimen) -> bool) -> View<'_> {
         View {
@@ -144,6 +148,11 @@ impl View<'_> {
     pub(super) fn timed(&self) -> Vec<Timed> {
         let new_from = self.specimens.iter().map(|it| it.arrived - NEW).max().unwrap_or(self.present);
         self.specimens.iter().map(|it| it.timed(self.present, new_from)).collect()
+    }
+
+    /// Where each of those was exported.
+    pub(super) fn origins(&self) -> impl Iterator<Item = (CollectorId, Source)> {
+        self.specimens.iter().map(|it| (it.collector, it.source))
     }
 
     /// The traffic that passed in a span, in amounts a second. A large flood is proved before it has filled the shortest span, so

@@ -1,0 +1,248 @@
+//! Sums up some samples of a target's traffic as the description of its flood.
+//!
+//! The flood is what its rule matches, or its alert would. A few hundred samples cannot tell one light part from another,
+//! so only the parts that stand out are named.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use floodwall_model::{Blend, Filter, Fragment, Headers, Protocol, Selector, Time, Volume, routers};
+use floodwall_rules::{Description, Facet, Part, Parts};
+use floodwall_wire::query::Glimpse;
+use ipnet::IpNet;
+
+use crate::atlas::Home;
+
+const MOST_PARTS: usize = 8;
+/// A part is named if it has so many samples and this share of the packets, by either pair.
+const STANDS_OUT: [(u32, f64); 2] = [(4, 0.02), (1, 0.2)];
+/// The lengths of source networks for IPv4 and IPv6, from the finest.
+const NETWORK_LENGTHS: [[u8; 2]; 3] = [[24, 48], [16, 32], [8, 16]];
+/// The widths of the bands of packet lengths, from the finest.
+const BANDS: [u16; 2] = [1, 256];
+/// A fine list is preferred if it names at least this part of what the coarsest does.
+const FINE_ENOUGH: f64 = 0.25;
+
+struct Sample {
+    headers: Headers,
+    exporter: Option<IpAddr>,
+    home: Home,
+    volume: Volume,
+}
+
+/// `None` if the filter matches none of the samples.
+pub(crate) fn describe(
+    (glimpse, at): (&Glimpse, Time),
+    filter: &Filter,
+    routers: &routers::Settings,
+    home_of: impl Fn(IpAddr) -> Home,
+) -> Option<Description> {
+    let mut selectors = Vec::from_iter(filter.matches().map(|it| it.selector));
+    if selectors.is_empty() {
+        // An operator's diversion or blackhole takes everything.
+        selectors.extend(Selector::for_classes(floodwall_model::ClassSet::ALL));
+    }
+    let all = Vec::from_iter(glimpse.rates.iter().filter_map(|rate| {
+        let (headers, exporter, volume) = (rate.shape.headers(), rate.exporter, rate.volume);
+        let home = || headers.src.map(&home_of).unwrap_or_default();
+        selectors.iter().any(|it| may_be_hit(headers, it)).then(|| Sample {
+            headers,
+            exporter,
+            home: home(),
+            volume,
+        })
+    }));
+    let total: Volume = all.iter().map(|it| it.volume).sum();
+    let squares: f64 = all.iter().map(|it| (it.volume.packets as f64).powi(2)).sum();
+    (total.packets > 0).then(|| Description {
+        at,
+        total,
+        samples: ((total.packets as f64).powi(2) / squares).round() as u32,
+        is_whole: glimpse.is_whole,
+        facets: facets(&all, routers),
+    })
+}
+
+/// A router that does not report a field must not vanish from a flood that is matched by it.
+fn may_be_hit(headers: Headers, selector: &Selector) -> bool {
+    let fragment = if headers.is_fragment() { Fragment::Yes } else { Fragment::No };
+    headers.seem_hit_by(selector)
+        || Headers { blend: Blend::Single, fragment, ..headers }.are_hit_by(selector) != Some(false)
+}
+
+fn facets(all: &[Sample], routers: &routers::Settings) -> BTreeMap<Facet, Parts> {
+    let any = |_: &Headers| true;
+    let has_flags = |it: &Headers| matches!(it.protocol, None | Some(Protocol::Tcp)) && !it.is_fragment();
+    let has_ports = |it: &Headers| has_flags(it) || (it.protocol == Some(Protocol::Udp) && !it.is_fragment());
+    let router = |address: IpAddr| (address.to_string(), routers.names(address, 0).router.map(String::from));
+    let interface = |(address, index): (IpAddr, u32)| {
+        let names = routers.names(address, index);
+        let label = match (names.router, names.interface) {
+            (Some(router), Some(interface)) => Some(format!("{router} {interface}")),
+            (Some(router), None) => Some(format!("{router} #{index}")),
+            (None, interface) => interface.map(String::from),
+        };
+        (format!("{address}#{index}"), label)
+    };
+    let networks = NETWORK_LENGTHS.map(|lengths| {
+        let network = |src: IpAddr| IpNet::new_assert(src, lengths[usize::from(src.is_ipv6())]).trunc();
+        divide(all, any, |it| it.headers.src.map(network), unlabelled)
+    });
+    let lengths = BANDS.map(|width| {
+        let band = |first: u16| match width {
+            1 => unlabelled(first),
+            _ => unlabelled(format!("{first}-{}", first + (width - 1))),
+        };
+        divide(all, any, |it| Some(it.headers.length? / width * width), band)
+    });
+    BTreeMap::from([
+        (Facet::Exporters, divide(all, any, |it| it.exporter, router)),
+        (Facet::Interfaces, divide(all, any, |it| it.exporter.zip(it.headers.interface), interface)),
+        (Facet::SourceAsns, divide(all, any, |it| it.home.system.as_ref(), Clone::clone)),
+        (Facet::SourceCountries, divide(all, any, |it| it.home.country.as_ref(), unlabelled)),
+        (Facet::SourceNetworks, finest(networks)),
+        (Facet::SourcePorts, divide(all, has_ports, |it| it.headers.src_port, unlabelled)),
+        (Facet::DestinationPorts, divide(all, has_ports, |it| it.headers.dst_port, unlabelled)),
+        (Facet::Lengths, finest(lengths)),
+        (Facet::TcpFlags, divide(all, has_flags, |it| it.headers.flag_names(), flags)),
+    ])
+}
+
+fn unlabelled(key: impl ToString) -> (String, Option<String>) {
+    (key.to_string(), None)
+}
+
+fn flags(names: Vec<&str>) -> (String, Option<String>) {
+    unlabelled(if names.is_empty() { "none".into() } else { names.join(",") })
+}
+
+/// Divides the samples that have a field by its value, which `name` turns into a key and a label.
+fn divide<'a, K: Ord>(
+    all: &'a [Sample],
+    has_field: impl Fn(&Headers) -> bool,
+    value: impl Fn(&'a Sample) -> Option<K>,
+    name: impl Fn(K) -> (String, Option<String>),
+) -> Parts {
+    let mut sums = BTreeMap::<Option<K>, (u32, Volume)>::new();
+    for sample in all.iter().filter(|it| has_field(&it.headers)) {
+        let (count, volume) = sums.entry(value(sample)).or_default();
+        *count += 1;
+        *volume += sample.volume;
+    }
+    let unknown = sums.remove(&None).unwrap_or_default().1.packets;
+    let known: Volume = sums.values().map(|(_, volume)| *volume).sum();
+    let total: Volume = all.iter().map(|it| it.volume).sum();
+    sums.retain(|_, (count, volume)| {
+        STANDS_OUT
+            .iter()
+            .any(|(least, share)| *count >= *least && volume.packets >= total.times(*share).packets)
+    });
+    let mut named = Vec::from_iter(sums.into_iter().filter_map(|(key, (_, volume))| Some((key?, volume))));
+    named.sort_by_key(|(_, volume)| Reverse(volume.packets));
+    named.truncate(MOST_PARTS);
+    let others = known.less(named.iter().map(|(_, volume)| *volume).sum()).packets;
+    let heaviest = named.into_iter().map(|(key, volume)| {
+        let (key, label) = name(key);
+        Part { key, label, volume }
+    });
+    Parts { heaviest: heaviest.collect(), others, unknown }
+}
+
+fn finest<const N: usize>(lists: [Parts; N]) -> Parts {
+    let named = |parts: &Parts| parts.heaviest.iter().map(|it| it.volume.packets as f64).sum::<f64>();
+    let enough = FINE_ENOUGH * named(&lists[N - 1]);
+    lists.into_iter().find(|parts| named(parts) >= enough).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwall_model::{ClassSet, Fingerprint};
+    use floodwall_wire::query::ShapeRate;
+
+    use super::*;
+
+    fn udp(number: u16, src_port: u16, length: u16) -> Headers {
+        Headers {
+            protocol: Some(Protocol::Udp),
+            src: Some([100, 64, number as u8, 1].into()),
+            src_port: Some(src_port),
+            dst_port: Some(2000 + number),
+            length: Some(length),
+            fragment: Fragment::No,
+            interface: Some(7),
+            ..Headers::default()
+        }
+    }
+
+    /// Each sample has its router's number and its packets.
+    fn described(
+        matching: &str,
+        samples: impl IntoIterator<Item = (Headers, u8, u64)>,
+    ) -> Option<Description> {
+        let rates = samples.into_iter().map(|(headers, router, packets)| ShapeRate {
+            shape: headers.into(),
+            exporter: Some([10, 0, 0, router].into()),
+            volume: Volume { packets, bytes: 100 * packets },
+        });
+        let selectors = vec![matching.parse().unwrap()];
+        let filter = Filter {
+            rule_id: "r".into(),
+            target: "198.18.0.7/32".parse().unwrap(),
+            classes: ClassSet::ALL,
+            fingerprint: Some(
+                Fingerprint { generation: 1, selectors, collateral: None, is_separable: true }.into(),
+            ),
+            manual: None,
+            except: Vec::new(),
+            action: Default::default(),
+            mitigation: Default::default(),
+            seniority: Default::default(),
+        };
+        let glimpse = Glimpse { rates: rates.collect(), is_whole: true };
+        describe((&glimpse, Time(0)), &filter, &Default::default(), |_| Home::default())
+    }
+
+    fn listed(description: &Description, facet: Facet) -> (Vec<(&str, u64)>, u64, u64) {
+        let Parts { heaviest, others, unknown } = &description.facets[&facet];
+        (heaviest.iter().map(|it| (&*it.key, it.volume.packets)).collect(), *others, *unknown)
+    }
+
+    #[test]
+    fn the_clients_that_a_filter_spares_are_no_part_of_the_flood() {
+        let clients = || (0..100).map(|number| (udp(number, 5000, 90), 1, 10));
+        assert_eq!(described("udp length 468", clients()), None);
+        assert_eq!(described("tcp", clients()), None);
+        let flood = (0..200).map(|number| (udp(number, 123, 468), 2, 10));
+        let both = described("udp length 468", clients().chain(flood)).unwrap();
+        assert_eq!(listed(&both, Facet::SourcePorts), (vec![("123", 2000)], 0, 0));
+        assert_eq!(listed(&both, Facet::Interfaces), (vec![("10.0.0.2#7", 2000)], 0, 0));
+    }
+
+    #[test]
+    fn scattered_values_are_named_by_wider_ranges_or_not_at_all() {
+        let flood = described("udp", (0..200).map(|number| (udp(number, 53, 1024 + number), 1, 10))).unwrap();
+        assert_eq!(listed(&flood, Facet::DestinationPorts), (vec![], 2000, 0));
+        assert_eq!(listed(&flood, Facet::SourceNetworks), (vec![("100.64.0.0/16", 2000)], 0, 0));
+        assert_eq!(listed(&flood, Facet::Lengths), (vec![("1024-1279", 2000)], 0, 0));
+    }
+
+    #[test]
+    fn what_a_router_does_not_report_is_unknown_and_what_a_packet_lacks_is_not() {
+        let bare = Headers { length: None, interface: None, ..udp(0, 123, 0) };
+        let flood = described("udp length 468", [(udp(0, 123, 468), 1, 30), (bare, 2, 70)]).unwrap();
+        assert_eq!(listed(&flood, Facet::Exporters), (vec![("10.0.0.2", 70), ("10.0.0.1", 30)], 0, 0));
+        assert_eq!(listed(&flood, Facet::Interfaces), (vec![("10.0.0.1#7", 30)], 0, 70));
+        assert_eq!(listed(&flood, Facet::SourceAsns), (vec![], 0, 100));
+        assert_eq!(listed(&flood, Facet::TcpFlags), (vec![], 0, 0));
+    }
+
+    #[test]
+    fn a_sparsely_sampled_router_has_its_full_share_and_makes_the_estimate_worth_less() {
+        let dense = (0..500).map(|number| (udp(number, 123, 468), 1, 1));
+        let sparse = (0..5).map(|number| (udp(number, 123, 468), 2, 100));
+        let flood = described("udp", dense.chain(sparse)).unwrap();
+        assert_eq!(listed(&flood, Facet::Exporters).0, [("10.0.0.1", 500), ("10.0.0.2", 500)]);
+        assert_eq!(flood.samples, 20);
+    }
+}

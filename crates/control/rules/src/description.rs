@@ -1,0 +1,82 @@
+//! Where a flood comes from, and what its packets look like.
+//!
+//! It is an estimate for people, and nothing is decided from it. Its names are those of its time.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Time, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::Rule;
+
+/// A later description must be of so many times the traffic, which chance does not give.
+const LARGER: f64 = 1.25;
+
+/// A way to divide a flood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Facet {
+    Exporters,
+    Interfaces,
+    SourceAsns,
+    SourceCountries,
+    SourceNetworks,
+    SourcePorts,
+    DestinationPorts,
+    Lengths,
+    TcpFlags,
+}
+
+impl Facet {
+    pub fn heading(self) -> &'static str {
+        match self {
+            Self::Exporters => "Router",
+            Self::Interfaces => "Interface",
+            Self::SourceAsns => "Source AS",
+            Self::SourceCountries => "Source country",
+            Self::SourceNetworks => "Source network",
+            Self::SourcePorts => "Source port",
+            Self::DestinationPorts => "Destination port",
+            Self::Lengths => "Packet length",
+            Self::TcpFlags => "TCP flags",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// When the traffic passed.
+    pub at: Time,
+    /// A second of it.
+    pub total: Volume,
+    /// How many samples of equal weight it is worth. It is zero in a converted rule, which has nothing but its lists.
+    pub samples: u32,
+    /// No router or collector is missing from it.
+    pub is_whole: bool,
+    pub facets: BTreeMap<Facet, Parts>,
+}
+
+impl Description {
+    pub fn is_news_to(&self, rule: &Rule) -> bool {
+        rule.description.as_ref().is_none_or(|old| !self.total.within(old.total.times(LARGER)))
+    }
+}
+
+/// Packets that have no such field, as ICMP has no port, are in none of these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// The most packets first.
+    pub heaviest: Vec<Part>,
+    /// The packets of the parts that are too light to list.
+    pub others: u64,
+    /// The packets of which the routers or the databases do not say.
+    pub unknown: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub key: String,
+    /// The operator's or a database's own text.
+    pub label: Option<String>,
+    pub volume: Volume,
+}

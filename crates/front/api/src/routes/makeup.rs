@@ -1,0 +1,148 @@
+//! Where a flood comes from and what it looks like, as JSON and as tables.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Time, Volume};
+pub use floodwall_rules::Facet;
+use floodwall_rules::{Description, Parts};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::rule::Share;
+use crate::schema;
+
+/// The heaviest parts of one second of the traffic that a rule matches, or that an alert's would. They are estimates.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Makeup {
+    /// The routers by which it came in. A `label` is a router's declared name.
+    pub exporters: Vec<Share>,
+    /// Each is a router's address, `#` and an SNMP index. A `label` has the declared names of both.
+    pub interfaces: Vec<Share>,
+    /// Such as `AS64500`, with its name as the `label`. These and the countries' ISO codes need a database under `[geoip]`.
+    pub source_asns: Vec<Share>,
+    pub source_countries: Vec<Share>,
+    /// Each is a /24 or a /48, or wider if the sources are scattered.
+    pub source_networks: Vec<Share>,
+    pub source_ports: Vec<Share>,
+    pub destination_ports: Vec<Share>,
+    /// Such as `468`, or `1024-1279` if the lengths are scattered.
+    pub lengths: Vec<Share>,
+    /// Such as `syn,ack`, or `none`.
+    pub tcp_flags: Vec<Share>,
+    /// What the lists rest on. Null if the flood has not been described, or that was not recorded.
+    pub described: Option<Described>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Described {
+    /// When the traffic passed.
+    #[schema(value_type = i64)]
+    pub at: Time,
+    /// The second of traffic that each `share` is of.
+    #[schema(value_type = schema::Volume)]
+    pub traffic: Volume,
+    /// How many samples of equal weight the shares are worth.
+    pub samples: u32,
+    /// Each share is within this much of the truth, 19 times in 20.
+    pub margin: f64,
+    /// False if a router or a collector was missing or had yet to export, so that the shares are only of the rest.
+    pub complete: bool,
+    /// By list, the share of the parts that are too light to name.
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub others: BTreeMap<Facet, f64>,
+    /// By list, the share of which the routers or the databases do not say.
+    #[schema(value_type = BTreeMap<String, f64>)]
+    pub unknown: BTreeMap<Facet, f64>,
+}
+
+impl Makeup {
+    pub(super) fn of(&Description { at, total, samples, is_whole, ref facets }: &Description) -> Self {
+        let rounded = |share: f64| (share * 1000.0).round() / 1000.0;
+        let share = |packets: u64| rounded(packets as f64 / total.packets as f64);
+        let list = |facet| {
+            let parts = facets.get(&facet).into_iter().flat_map(|parts| &parts.heaviest);
+            Vec::from_iter(parts.map(|part| Share {
+                label: part.label.clone(),
+                share: (samples > 0).then(|| share(part.volume.packets)),
+                ..Share::new(part.key.clone(), part.volume)
+            }))
+        };
+        let rest = |packets: fn(&Parts) -> u64| {
+            let some = facets.iter().filter(|(_, parts)| packets(parts) > 0);
+            some.map(|(facet, parts)| (*facet, share(packets(parts)))).collect()
+        };
+        Self {
+            exporters: list(Facet::Exporters),
+            interfaces: list(Facet::Interfaces),
+            source_asns: list(Facet::SourceAsns),
+            source_countries: list(Facet::SourceCountries),
+            source_networks: list(Facet::SourceNetworks),
+            source_ports: list(Facet::SourcePorts),
+            destination_ports: list(Facet::DestinationPorts),
+            lengths: list(Facet::Lengths),
+            tcp_flags: list(Facet::TcpFlags),
+            described: (samples > 0).then(|| Described {
+                at,
+                traffic: total,
+                samples,
+                margin: rounded(f64::from(samples).sqrt().recip()),
+                complete: is_whole,
+                others: rest(|parts| parts.others),
+                unknown: rest(|parts| parts.unknown),
+            }),
+        }
+    }
+
+    /// The lists of which anything is known. Each ends with its `others` and its `unknown`, which have only a share.
+    pub fn tables(&self) -> impl Iterator<Item = (Facet, Vec<Line<'_>>)> {
+        let lists = [
+            (Facet::Exporters, &self.exporters),
+            (Facet::Interfaces, &self.interfaces),
+            (Facet::SourceAsns, &self.source_asns),
+            (Facet::SourceCountries, &self.source_countries),
+            (Facet::SourceNetworks, &self.source_networks),
+            (Facet::SourcePorts, &self.source_ports),
+            (Facet::DestinationPorts, &self.destination_ports),
+            (Facet::Lengths, &self.lengths),
+            (Facet::TcpFlags, &self.tcp_flags),
+        ];
+        lists.into_iter().filter_map(|(facet, shares)| {
+            let (mut lines, described) =
+                (Vec::from_iter(shares.iter().map(Line::Named)), self.described.as_ref());
+            let others = if lines.is_empty() { "various" } else { "others" };
+            lines.extend(described.and_then(|it| Some(Line::Rest(others, *it.others.get(&facet)?))));
+            lines.first()?;
+            lines.extend(described.and_then(|it| Some(Line::Rest("unknown", *it.unknown.get(&facet)?))));
+            Some((facet, lines))
+        })
+    }
+}
+
+pub enum Line<'a> {
+    Named(&'a Share),
+    Rest(&'static str, f64),
+}
+
+impl Line<'_> {
+    /// Its name, its share and its traffic, of which the last two may be empty.
+    pub fn cells(&self, name: impl Fn(&Share) -> String, traffic: impl Fn(Volume) -> String) -> [String; 3] {
+        let percent = floodwall_config::words::percent;
+        match *self {
+            Self::Named(it) => [name(it), it.share.map(percent).unwrap_or_default(), traffic(it.volume())],
+            Self::Rest(name, share) => [name.into(), percent(share), String::new()],
+        }
+    }
+}
+
+impl Described {
+    /// How far the shares can be trusted.
+    pub fn caveat(&self, moment: impl Fn(Time) -> String) -> String {
+        let Self { at, samples, margin, complete, .. } = *self;
+        let lack = if complete { "" } else { " Some routers' traffic may be missing from them." };
+        let (at, points) = (moment(at), (100.0 * margin).ceil());
+        format!(
+            "Shares are of the flood's packets at {at}, from {samples} samples, to within {points} points.{lack}"
+        )
+    }
+}

@@ -1,0 +1,62 @@
+// Where a flood comes from, and what its packets look like.
+
+import { h } from "../dom.js";
+import { rate, time } from "../format.js";
+import { bar, empty, mainPanel, table } from "./parts.js";
+
+/** @type {[Facet, string][]} */
+const SOURCES = [
+  ["exporters", "Router"],
+  ["interfaces", "Interface"],
+  ["source_asns", "Source AS"],
+  ["source_countries", "Source country"],
+  ["source_networks", "Source network"],
+];
+/** @type {[Facet, string][]} */
+const PACKETS = [
+  ["source_ports", "Source port"],
+  ["destination_ports", "Destination port"],
+  ["lengths", "Packet length"],
+  ["tcp_flags", "TCP flags"],
+];
+
+/** @param {Makeup} makeup @param {[Facet, string][]} facets */
+function tables(makeup, facets) {
+  return facets.flatMap(([facet, heading]) => {
+    const [others, unknown] = [makeup.described?.others[facet], makeup.described?.unknown[facet]];
+    /** @type {{ name: Child, share?: number, volume?: Volume }[]} */
+    const lines = makeup[facet].map((part) => ({
+      name: part.label ? [part.label, " ", h("span.muted", null, part.key)] : part.key,
+      share: part.share,
+      volume: part,
+    }));
+    if (others)
+      lines.push({ name: h("span.muted", null, lines.length ? "others" : "various"), share: others });
+    if (lines.length === 0) return [];
+    if (unknown) lines.push({ name: h("span.muted", null, "unknown"), share: unknown });
+    return table(lines, [
+      [heading, (line) => line.name, "fill"],
+      ["Packets", ({ volume }) => volume && rate(volume, "packets"), "num"],
+      [
+        "Share",
+        ({ share }) => share !== undefined && (share < 0.01 ? "<1%" : `${Math.round(100 * share)}%`),
+        "num",
+      ],
+      ["", ({ share }) => share !== undefined && bar(share), "meter"],
+    ]);
+  });
+}
+
+/** @param {Makeup} makeup */
+export const packetTables = (makeup) => tables(makeup, PACKETS);
+
+/** @param {Makeup} makeup */
+export function sourcesPanel(makeup) {
+  const [content, { described }] = [tables(makeup, SOURCES), makeup];
+  return mainPanel(
+    "Where it comes from",
+    described && `at ${time(described.at)}, ±${Math.ceil(100 * described.margin)} points`,
+    described?.complete === false && h(".notice.warn", null, "Some routers' traffic may be missing."),
+    content.length > 0 ? content : empty("Not known."),
+  );
+}
