@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use floodwall_bench::Glimpse;
+use floodwall_bench::Sighting;
 use floodwall_model::Time;
 use floodwall_traffic::{Flood, World, wall_clock};
 
@@ -18,7 +18,7 @@ impl<'a> Narrator<'a> {
         Self { world, start, floods_told: 0 }
     }
 
-    pub(crate) fn tell(&mut self, out: &mut impl std::io::Write, changes: &[Glimpse]) -> Result<()> {
+    pub(crate) fn tell(&mut self, out: &mut impl std::io::Write, changes: &[Sighting]) -> Result<()> {
         let stamp = |ms: i64| format!("{:>7.1} s", Duration::from_millis(ms.max(0) as u64).as_secs_f64());
         let (floods, now_ms) = (self.world.floods(), wall_clock().ms_since(self.start));
         while let Some(flood) = floods.get(self.floods_told).filter(|flood| flood.start_ms <= now_ms) {
@@ -37,7 +37,7 @@ impl<'a> Narrator<'a> {
             )?;
             self.floods_told += 1;
         }
-        for Glimpse { target, matched, removed_at, .. } in changes {
+        for Sighting { target, matched, removed_at, .. } in changes {
             let (changed_at, matches) = matched.last().expect("a filter that was seen matched something");
             let at_ms = removed_at.unwrap_or(*changed_at).ms_since(self.start);
             if removed_at.is_some() {

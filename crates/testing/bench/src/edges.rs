@@ -76,7 +76,7 @@ pub(crate) fn filters(api: &Api, enforcer: &Node) -> Result<Vec<Filter>> {
 
 /// A filter's life at the edge that the routers obey, by our own clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct Sighting {
     pub rule_id: String,
     pub target: IpNet,
     /// What it has matched: first from `installed_at`, and then from the end of each poll that showed a change.
@@ -94,7 +94,7 @@ pub struct Traffic<'a> {
     enforcer: Option<&'a Node>,
     sender: Sender,
     hides_drops: bool,
-    glimpses: BTreeMap<String, Glimpse>,
+    sightings: BTreeMap<String, Sighting>,
     polled_at: Time,
     reported_at: Time,
 }
@@ -129,7 +129,7 @@ impl<'a> Traffic<'a> {
             enforcer,
             sender,
             hides_drops,
-            glimpses: BTreeMap::new(),
+            sightings: BTreeMap::new(),
             polled_at: never,
             reported_at: never,
         })
@@ -137,12 +137,12 @@ impl<'a> Traffic<'a> {
 
     /// Waits a moment, and then exchanges filters and drops with the edge. Returns the filters that came,
     /// changed or went. While the edge does not answer, the routers keep its last filters.
-    pub fn step(&mut self) -> Vec<Glimpse> {
+    pub fn step(&mut self) -> Vec<Sighting> {
         std::thread::sleep(POLL_EVERY);
         self.exchange()
     }
 
-    pub(crate) fn exchange(&mut self) -> Vec<Glimpse> {
+    pub(crate) fn exchange(&mut self) -> Vec<Sighting> {
         let Some(enforcer) = self.enforcer else { return Vec::new() };
         let began = wall_clock();
         if began.ms_since(self.reported_at) >= REPORT_EVERY_MS {
@@ -156,7 +156,7 @@ impl<'a> Traffic<'a> {
         let block = |Filter { rule_id, target, except, .. }| Block {
             target,
             except,
-            matched: self.glimpses[&rule_id].matched.clone(),
+            matched: self.sightings[&rule_id].matched.clone(),
         };
         self.sender.set_blocks(filters.into_iter().map(block).collect());
         changed
@@ -167,9 +167,9 @@ impl<'a> Traffic<'a> {
     }
 
     /// Stops the routers, and returns what they sent and every filter that they saw.
-    pub fn finish(self) -> (Truth, Pace, Vec<Glimpse>) {
+    pub fn finish(self) -> (Truth, Pace, Vec<Sighting>) {
         let (truth, pace) = self.sender.finish();
-        (truth, pace, self.glimpses.into_values().collect())
+        (truth, pace, self.sightings.into_values().collect())
     }
 
     fn report_drops(&self, enforcer: &Node) {
@@ -183,25 +183,25 @@ impl<'a> Traffic<'a> {
         }
     }
 
-    fn note(&mut self, filters: &[Filter], appeared: Range<Time>) -> Vec<Glimpse> {
+    fn note(&mut self, filters: &[Filter], appeared: Range<Time>) -> Vec<Sighting> {
         let mut changed = Vec::new();
         let mut listed: BTreeMap<&str, &Filter> =
             filters.iter().map(|filter| (&*filter.rule_id, filter)).collect();
-        for glimpse in self.glimpses.values_mut() {
-            match listed.remove(&*glimpse.rule_id) {
-                Some(filter) if glimpse.matched.last().is_some_and(|(_, last)| *last != filter.matches) => {
-                    glimpse.matched.push((appeared.end, filter.matches.clone()));
-                    changed.push(glimpse.clone());
+        for sighting in self.sightings.values_mut() {
+            match listed.remove(&*sighting.rule_id) {
+                Some(filter) if sighting.matched.last().is_some_and(|(_, last)| *last != filter.matches) => {
+                    sighting.matched.push((appeared.end, filter.matches.clone()));
+                    changed.push(sighting.clone());
                 }
-                None if glimpse.removed_at.is_none() => {
-                    glimpse.removed_at = Some(appeared.end);
-                    changed.push(glimpse.clone());
+                None if sighting.removed_at.is_none() => {
+                    sighting.removed_at = Some(appeared.end);
+                    changed.push(sighting.clone());
                 }
                 _ => {}
             }
         }
         for filter in listed.into_values() {
-            let glimpse = Glimpse {
+            let sighting = Sighting {
                 rule_id: filter.rule_id.clone(),
                 target: filter.target,
                 matched: vec![(filter.installed_at, filter.matches.clone())],
@@ -209,8 +209,8 @@ impl<'a> Traffic<'a> {
                 appeared: appeared.clone(),
                 removed_at: None,
             };
-            changed.push(glimpse.clone());
-            self.glimpses.insert(filter.rule_id.clone(), glimpse);
+            changed.push(sighting.clone());
+            self.sightings.insert(filter.rule_id.clone(), sighting);
         }
         changed
     }

@@ -24,7 +24,7 @@ mod usage;
 mod windows;
 
 pub use api::{Api, Node};
-pub use edges::{Glimpse, Traffic};
+pub use edges::{Sighting, Traffic};
 pub use judge::judge;
 pub use launch::LocalCluster;
 pub use outage::Outage;

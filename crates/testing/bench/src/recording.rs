@@ -11,7 +11,7 @@ use floodwall_traffic::{Matches, Pace, Scenario, Truth};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::Glimpse;
+use crate::Sighting;
 use crate::lanes::Lanes;
 use crate::usage::Usage;
 use crate::windows::Answer;
@@ -40,7 +40,7 @@ pub(crate) struct Observations {
     /// Those that were never faulted.
     pub(crate) enforcers: Vec<String>,
     pub(crate) rules: BTreeMap<String, Rule>,
-    pub(crate) glimpses: Vec<Glimpse>,
+    pub(crate) sightings: Vec<Sighting>,
     pub(crate) answers: Vec<Answer>,
     /// Questions about windows that no controller answered, and when that was.
     pub(crate) unanswered: Vec<(Time, String)>,

@@ -138,8 +138,8 @@ impl BenchRun<'_> {
         })?;
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         seen.lanes = Lanes::read(api);
-        let (truth, pace, glimpses) = traffic.finish();
-        seen.glimpses = glimpses;
+        let (truth, pace, sightings) = traffic.finish();
+        seen.sightings = sightings;
         Ok(Recording {
             scenario: self.world.scenario().clone(),
             start,

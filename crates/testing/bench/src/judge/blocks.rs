@@ -15,7 +15,7 @@ use ipnet::IpNet;
 
 use crate::recording::{Observations, Rule};
 use crate::report::{BlockScore, FloodKind, FloodOutcome};
-use crate::{Glimpse, Outage};
+use crate::{Outage, Sighting};
 
 const BLOCK_WITHIN_MS: i64 = 3000;
 /// Sixty quiet seconds, of which the first may hold the flood's faint end.
@@ -31,9 +31,10 @@ pub(super) fn judge(
     outages: &[Outage],
     wrong: &mut Vec<String>,
 ) -> (Vec<FloodOutcome>, BlockScore) {
-    let glimpses = seen.glimpses.iter().map(|glimpse| (&*glimpse.rule_id, glimpse)).collect();
+    let sightings = seen.sightings.iter().map(|sighting| (&*sighting.rule_id, sighting)).collect();
     let end = start.plus_ms(i64::from(world.scenario().seconds) * 1000);
-    let mut judge = Judge { truth, seen, outages, start, glimpses, end, score: BlockScore::default(), wrong };
+    let mut judge =
+        Judge { truth, seen, outages, start, sightings, end, score: BlockScore::default(), wrong };
     let mut rules = BTreeMap::<IpNet, Vec<(&str, &Rule)>>::new();
     seen.rules.iter().for_each(|(id, rule)| rules.entry(rule.target).or_default().push((id, rule)));
     let mut floods = BTreeMap::<IpNet, Vec<&Flood>>::new();
@@ -59,15 +60,15 @@ pub(super) fn judge(
         judge.victim(number, flood, rules.get(&flood.target).map_or(&[], Vec::as_slice));
     }
     let storm: BTreeMap<_, _> = storm.into_iter().filter(|_| has_room).map(|it| (it.target, it)).collect();
-    for glimpse in seen.glimpses.iter().filter(|glimpse| has_room && is_storms(glimpse.target)) {
-        match storm.get(&glimpse.target) {
-            Some(flood) => judge.glimpse(glimpse, &[flood]),
-            None => judge.stray(glimpse.target, true),
+    for sighting in seen.sightings.iter().filter(|sighting| has_room && is_storms(sighting.target)) {
+        match storm.get(&sighting.target) {
+            Some(flood) => judge.sighting(sighting, &[flood]),
+            None => judge.stray(sighting.target, true),
         }
     }
 
     let mut targets: Vec<IpNet> =
-        rules.keys().copied().chain(seen.glimpses.iter().map(|seen| seen.target)).collect();
+        rules.keys().copied().chain(seen.sightings.iter().map(|seen| seen.target)).collect();
     targets.sort();
     targets.dedup();
     for target in targets.into_iter().filter(|target| !floods.contains_key(target) && !is_storms(*target)) {
@@ -78,8 +79,8 @@ pub(super) fn judge(
             judge.wrong.push(format!("{target} had {} rules", rules.len()));
         }
     }
-    for glimpse in seen.glimpses.iter().filter(|glimpse| !is_storms(glimpse.target)) {
-        judge.glimpse(glimpse, floods.get(&glimpse.target).map_or(&[], Vec::as_slice));
+    for sighting in seen.sightings.iter().filter(|sighting| !is_storms(sighting.target)) {
+        judge.sighting(sighting, floods.get(&sighting.target).map_or(&[], Vec::as_slice));
     }
     let outcomes = world.floods().iter().enumerate().filter_map(|(number, flood)| {
         let is_first = std::ptr::eq(floods.get(&flood.target)?[0], flood);
@@ -118,7 +119,7 @@ struct Judge<'a> {
     seen: &'a Observations,
     outages: &'a [Outage],
     /// By rule.
-    glimpses: BTreeMap<&'a str, &'a Glimpse>,
+    sightings: BTreeMap<&'a str, &'a Sighting>,
     start: Time,
     /// When the routers stopped.
     end: Time,
@@ -138,8 +139,8 @@ impl Judge<'_> {
     }
 
     /// Checks what polling one edge showed: the filter's protocols, its stated time, and how long it stayed.
-    fn glimpse(&mut self, glimpse: &Glimpse, floods: &[&Flood]) {
-        let Glimpse { rule_id, target, matched, installed_at, appeared, removed_at } = glimpse;
+    fn sighting(&mut self, sighting: &Sighting, floods: &[&Flood]) {
+        let Sighting { rule_id, target, matched, installed_at, appeared, removed_at } = sighting;
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
             self.wrong
@@ -213,21 +214,21 @@ impl Judge<'_> {
     ///
     /// Only one edge is polled. A widening is taken to reach the others as the installation did.
     fn widening_ms(&self, flood: &Flood, id: &str, rule: &Rule) -> Option<i64> {
-        let glimpse = self.glimpses.get(id)?;
+        let sighting = self.sightings.get(id)?;
         let age_at = |at: Time| at.ms_since(self.start) - flood.start_ms;
         let stops =
             |matches: &[Selector], ages: &[i64]| ages.iter().any(|age| flood.is_stopped_by(matches, *age));
-        let (at, _) = glimpse.matched.iter().find(|(at, matches)| stops(matches, &[0, age_at(*at)]))?;
+        let (at, _) = sighting.matched.iter().find(|(at, matches)| stops(matches, &[0, age_at(*at)]))?;
         // The other edges are seen only now and then, when a flood that changes may have had any of its vectors.
         let turns = (0..flood.vectors.len().max(1) as i64).map(|turn| turn * flood.turn_ms);
         let ages: Vec<i64> = turns.filter(|age| *age <= age_at(self.end)).collect();
-        rule.matches.iter().all(|matches| stops(matches, &ages)).then(|| at.ms_since(glimpse.installed_at))
+        rule.matches.iter().all(|matches| stops(matches, &ages)).then(|| at.ms_since(sighting.installed_at))
     }
 
     /// Scores the polled edge's filter, and checks that a flood which it had stopped stayed stopped.
     fn filter(&mut self, flood: &Flood, id: &str, is_owed: bool) -> Option<Score> {
-        let (glimpse, began) = (self.glimpses.get(id)?, self.start.plus_ms(flood.start_ms));
-        let history = Vec::from_iter(glimpse.matched.iter().map(|(at, it)| (at.ms_since(began), &**it)));
+        let (sighting, began) = (self.sightings.get(id)?, self.start.plus_ms(flood.start_ms));
+        let history = Vec::from_iter(sighting.matched.iter().map(|(at, it)| (at.ms_since(began), &**it)));
         let score = flood.score(&history, self.end.ms_since(began));
         let name = flood.name.clone().unwrap_or_else(|| flood.target.to_string());
         for Leak { from_ms, to_ms, is_relapse } in score.leaks.iter().filter(|leak| leak.from_ms > 0) {

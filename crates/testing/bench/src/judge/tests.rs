@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use super::judge;
 use crate::recording::{Observations, Rule};
 use crate::windows::{Answer, Lack, Question, Row, Status, Window};
-use crate::{Glimpse, Outage, Recording, Report};
+use crate::{Outage, Recording, Report, Sighting};
 
 const START: Time = Time(1_800_000_000_000);
 const SCENARIO: &str = "
@@ -41,7 +41,7 @@ fn add_rule(seen: &mut Observations, target: IpNet, at: Time) {
         },
     );
     let (matched, appeared) = (vec![(at, udp)], at.plus_ms(-50)..at.plus_ms(50));
-    seen.glimpses.push(Glimpse { rule_id, target, matched, installed_at: at, appeared, removed_at: None });
+    seen.sightings.push(Sighting { rule_id, target, matched, installed_at: at, appeared, removed_at: None });
 }
 
 fn first_rule(seen: &mut Observations) -> &mut Rule {
@@ -112,21 +112,21 @@ fn a_faultless_cluster_passes_and_is_timed_by_its_slowest_edge() {
 fn a_flood_is_blocked_only_once_the_filter_stops_it() {
     let narrow = || matches("udp src-port 123; udp length 0-511; udp src-port 50000-65535");
     let widened = judged(|seen, _| {
-        let matched = &mut seen.glimpses[0].matched;
+        let matched = &mut seen.sightings[0].matched;
         *matched = vec![(matched[0].0, narrow()), (START.plus_ms(8000), matches("udp length 512"))];
     });
     assert_eq!((widened.passed(), widened.floods[0].block_ms), (true, Some(1007)));
-    assert_caught("never stopped", |seen, _| seen.glimpses[0].matched[0].1 = narrow());
+    assert_caught("never stopped", |seen, _| seen.sightings[0].matched[0].1 = narrow());
     assert_caught("never stopped", |seen, _| first_rule(seen).matches.push(narrow()));
     assert_caught("through for 2000 ms", |seen, _| {
-        seen.glimpses[0].matched.push((START.plus_ms(10_000), narrow()))
+        seen.sightings[0].matched.push((START.plus_ms(10_000), narrow()))
     });
 }
 
 #[test]
 fn the_result_has_the_collateral_the_routes_and_the_changes() {
     let report =
-        judged(|seen, _| seen.glimpses[0].matched[0].1 = matches("udp length 512; udp length 590-600"));
+        judged(|seen, _| seen.sightings[0].matched[0].1 = matches("udp length 512; udp length 590-600"));
     let line = "filters: 2 routes, changes 1 / 1 / 1 (1), floods dropped 100.0%, collateral 11.0%\n";
     assert!(report.to_string().contains(line), "{report}");
 }
@@ -155,7 +155,7 @@ fn a_false_premature_or_doubled_block_fails() {
 fn a_block_of_too_many_addresses_or_protocols_fails() {
     assert_caught("wider", |seen, world| add_rule(seen, world.floods()[0].target.supernet().unwrap(), START));
     assert_caught("matches tcp", |seen, _| {
-        seen.glimpses[0].matched.push((START, matches("udp; tcp length 40")))
+        seen.sightings[0].matched.push((START, matches("udp; tcp length 40")))
     });
 }
 
@@ -174,15 +174,15 @@ fn a_storm_may_be_covered_within_its_rows_and_no_wider() {
 
 #[test]
 fn a_flattering_install_time_or_an_early_withdrawal_fails() {
-    assert_caught("polling", |seen, _| seen.glimpses[0].appeared.start = START.plus_ms(7590));
-    assert_caught("early", |seen, _| seen.glimpses[0].removed_at = Some(START.plus_ms(60_000)));
+    assert_caught("polling", |seen, _| seen.sightings[0].appeared.start = START.plus_ms(7590));
+    assert_caught("early", |seen, _| seen.sightings[0].removed_at = Some(START.plus_ms(60_000)));
 }
 
 #[test]
 fn a_filter_that_lapses_unacknowledged_is_a_missed_flood_and_no_withdrawal() {
     let report = judged(|seen, _| {
         first_rule(seen).acknowledged_at = None;
-        seen.glimpses[0].removed_at = Some(START.plus_ms(17_000));
+        seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
     });
     assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.len()), (1, 0, 2));
 }
@@ -191,7 +191,7 @@ fn a_filter_that_lapses_unacknowledged_is_a_missed_flood_and_no_withdrawal() {
 fn a_filter_that_lapses_fails_even_if_its_rule_is_acknowledged_later() {
     assert_caught("lapsed", |seen, _| {
         first_rule(seen).acknowledged_at = Some(START.plus_ms(30_000));
-        seen.glimpses[0].removed_at = Some(START.plus_ms(17_000));
+        seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
     });
 }
 
