@@ -11,20 +11,25 @@ PAGE = 4096
 
 
 class History:
-    """Makes the minutes quickly, by moving every clock."""
+    """Makes the minutes quickly, by moving every clock. A minute that the cluster had no time to notice does not exist."""
 
     def __init__(self, cluster):
         self.cluster, self.replicas = cluster, cluster.role("aggregator")
         Router(cluster, lambda _: [(f"198.18.{random.randrange(256)}.{random.randrange(250)}", "udp", 1, 100) for _ in range(1500)])
         time.sleep(6)
-        for _ in range(60):
-            cluster.move_clocks(cluster.skew + 60)
-            time.sleep(0.7)
+        deadline = time.monotonic() + 400
+        while min(held := self.held()) < 55 or max(held) > min(held):
+            if time.monotonic() > deadline:
+                broken(f"the replicas have saved {held} minutes")
+            if min(held) < 55:
+                cluster.move_clocks(cluster.skew + 60)
+            time.sleep(1)
         time.sleep(15)
         self.last = int(cluster.now()) - 240
         self.minutes = self.saved_minutes()
-        if len(self.minutes) < 45:
-            broken(f"only {len(self.minutes)} minutes were saved")
+
+    def held(self):
+        return [sum(self.cluster.metrics(name, "archive_saved").values()) for name in self.replicas]
 
     def saved_minutes(self):
         points = self.cluster.must(f"/series/minutes?from={self.cluster.first_minute}&to={self.last}")["points"]

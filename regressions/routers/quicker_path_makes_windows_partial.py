@@ -15,7 +15,7 @@ from routers_rig import CONTROL, HOST
 with routers_rig.Cluster() as cluster:
     router, under_way, due = rig.Templated(10), [], 0
     began = routers_rig.next_second()
-    for tick, elapsed in rig.ticks(24, 0.005):
+    for tick, elapsed in rig.ticks(24, 0.005, within=0.04):
         sets = [router.template(), router.rate(100)] if tick % 200 == 0 else []
         due = max(elapsed + (0.06 if elapsed > 8 and elapsed % 4 < 2.5 else 0), due if CONTROL else 0)
         heapq.heappush(under_way, (due, tick, router.datagram(*sets, router.data([router.flow(HOST, 1)]))))
