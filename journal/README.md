@@ -50,6 +50,7 @@ the sketch. The files follow the data's path.
 - [One write to the edges for each flood](fan-out.md)
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
+- [Replacing owners, and keeping limits](sync.md)
 - [A restore is declared](restore.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone

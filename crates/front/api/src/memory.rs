@@ -79,7 +79,7 @@ pub(crate) async fn bound(
     request: Request,
     next: Next,
 ) -> Result<Response, Error> {
-    let has_files = ["/reload", "/preview"].iter().any(|end| route.as_str().ends_with(end));
+    let has_files = ["/reload", "/preview", "/sync"].iter().any(|end| route.as_str().ends_with(end));
     let (limit, budget) =
         if has_files { (FILES_LIMIT, &budgets.files) } else { (BODY_LIMIT, &budgets.bodies) };
     let (head, body) = request.into_parts();

@@ -28,6 +28,7 @@ mod run;
 mod sim;
 mod status;
 mod suggest;
+mod sync;
 mod token;
 mod top;
 mod units;
@@ -81,6 +82,8 @@ enum Command {
     Plan(plan::Args),
     /// Show, add, change or remove one customer
     Customer(customer::Args),
+    /// Replace who owns which prefixes, and keep every limit and note
+    Sync(sync::Args),
     /// Write a range of saved minutes as CSV or JSON Lines
     Export(export::Args),
     /// Learn limits from the saved traffic
@@ -143,6 +146,7 @@ fn main() -> ExitCode {
         Command::Preview(args) => preview::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Customer(args) => customer::run(args),
+        Command::Sync(args) => sync::run(args),
         Command::Audit(args) => audit::run(args),
         Command::Add(args) => resize::add(args),
         Command::Retire(args) => resize::retire(args),

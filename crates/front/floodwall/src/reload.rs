@@ -178,15 +178,20 @@ pub(crate) fn dry_run(cluster: &Cluster, config: &Config, client: &Client) -> Re
     }
 }
 
+pub(crate) fn await_effect(client: &Client, reloaded: &Reloaded) {
+    let from = Time::start_of(reloaded.from);
+    // A plan that replaces every controller's key leaves none that can answer.
+    let wait_ms = client.get::<Status>(Route::new("status")).map_or(0, |status| from.ms_since(status.now));
+    std::thread::sleep(Duration::from_millis(wait_ms.try_into().unwrap_or(0)));
+}
+
 /// Waits until a new plan is in effect, and says what it changed.
 pub(crate) fn report(cluster: &Cluster, client: &Client, reloaded: &Reloaded) -> Result<()> {
     if !cluster.json {
         print_differences(&reloaded.differences)?;
     }
     let from = Time::start_of(reloaded.from);
-    // A plan that replaces every controller's key leaves none that can answer.
-    let wait_ms = client.get::<Status>(Route::new("status")).map_or(0, |status| from.ms_since(status.now));
-    std::thread::sleep(Duration::from_millis(wait_ms.try_into().unwrap_or(0)));
+    await_effect(client, reloaded);
     match reloaded {
         _ if cluster.json => output::json(reloaded),
         Reloaded { changed: true, version, .. } => {

@@ -43,7 +43,10 @@ pub(crate) fn cells_by_prefix(source: &SourceFile) -> Result<BTreeMap<String, Ce
     Ok(rows)
 }
 
-fn filled_cells(names: &[String], record: &StringRecord) -> impl Iterator<Item = (String, String)> {
+pub(super) fn filled_cells(
+    names: &[String],
+    record: &StringRecord,
+) -> impl Iterator<Item = (String, String)> {
     let cells = names.iter().zip(record.iter().map(str::trim)).filter(|(_, cell)| !cell.is_empty());
     cells.map(|(name, cell)| (name.clone(), from_text_cell(cell).into()))
 }
@@ -51,6 +54,16 @@ fn filled_cells(names: &[String], record: &StringRecord) -> impl Iterator<Item =
 /// Whether a heading is that of a setting, and not of the operator's notes.
 pub fn is_setting(heading: &str) -> bool {
     Column::known(heading).is_some()
+}
+
+/// A record's text, with no line end.
+pub(super) fn line(header: &Header, cells: &[String]) -> String {
+    let mut builder = WriterBuilder::new();
+    let builder = builder.delimiter(header.delimiter).terminator(Terminator::CRLF).buffer_capacity(256);
+    let mut csv = builder.from_writer(Vec::new());
+    csv.write_record(cells).expect("a vector has room");
+    let line = String::from_utf8(csv.into_inner().expect("a vector has room")).expect("cells are text");
+    line.trim_end_matches("\r\n").to_owned()
 }
 
 /// The file's text after the edits. It gains a column for each setting that it lacked, and is not validated.
@@ -73,14 +86,7 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
 
     let text = &source.text;
     let line_end = ["\r\n", "\n", "\r"].into_iter().find(|end| text.contains(end)).unwrap_or("\n");
-    let line = |cells: &[String]| {
-        let mut builder = WriterBuilder::new();
-        let builder = builder.delimiter(header.delimiter).terminator(Terminator::CRLF).buffer_capacity(256);
-        let mut csv = builder.from_writer(Vec::new());
-        csv.write_record(cells).expect("a vector has room");
-        let line = String::from_utf8(csv.into_inner().expect("a vector has room")).expect("cells are text");
-        line.trim_end_matches("\r\n").to_owned()
-    };
+    let line = |cells: &[String]| line(&header, cells);
     let filled = |old: &StringRecord, new: &Cells| {
         let cell = |(place, name): (usize, &String)| match (new.get(name), old.get(place).unwrap_or_default())
         {

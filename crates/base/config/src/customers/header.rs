@@ -12,7 +12,7 @@ use crate::{Error, SourceFile};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many rows of titles and notes may stand above the header.
-const MOST_TITLE_ROWS: usize = 50;
+pub(super) const MOST_TITLE_ROWS: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Column {

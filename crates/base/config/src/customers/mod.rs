@@ -5,7 +5,9 @@ mod edit;
 mod escalation;
 mod header;
 mod key;
+mod owners;
 mod records;
+mod sync;
 #[cfg(test)]
 mod tests;
 mod unread;
@@ -23,6 +25,8 @@ use self::escalation::StepCells;
 use self::header::{Column, Header};
 use self::key::ANY_PREFIX;
 pub use self::key::RowKey;
+pub use self::owners::Owners;
+pub use self::sync::{Synced, sync_rows};
 pub use self::write::{as_text_cell, settings_of, write_customers};
 use crate::rate::{self, UNLIMITED, Unit};
 use crate::{Error, LimitTable, SourceFile, parse_network};

@@ -37,6 +37,7 @@ const DEFAULT_LIMIT: usize = 100;
 pub(crate) fn all() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(plans::reload::reload))
+        .routes(routes!(plans::sync::sync))
         .routes(routes!(plans::list))
         .routes(routes!(plans::show))
         .routes(routes!(plans::changes))

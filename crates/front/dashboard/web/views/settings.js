@@ -8,6 +8,7 @@ import { auditTab, tokensTab } from "./settings/access.js";
 import { customerTab } from "./settings/customer.js";
 import { limitsTab } from "./settings/limits.js";
 import { planTab } from "./settings/plan.js";
+import { syncTab } from "./settings/sync.js";
 
 /** @import { Tab } from "./settings/shared.js" */
 
@@ -15,6 +16,7 @@ import { planTab } from "./settings/plan.js";
 const TABS = new Map([
   ["plan", ["Plan", planTab]],
   ["customer", ["Customer", customerTab]],
+  ["sync", ["Sync prefixes", syncTab]],
   ["limits", ["Learn limits", limitsTab]],
   ["tokens", ["Tokens", tokensTab]],
   ["audit", ["Audit log", auditTab]],

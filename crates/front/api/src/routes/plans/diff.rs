@@ -98,7 +98,9 @@ impl std::fmt::Display for Differences {
 
 fn describe(row: &Row) -> (String, Settings) {
     let is_set = |(name, cell): &(String, String)| {
-        !(cell.is_empty() || cell == "no" || name == "action" && cell == "drop")
+        !(cell.is_empty()
+            || cell == "no"
+            || [("action", "drop"), ("filter", "matches")].contains(&(name, cell)))
     };
     let name = ("customer".into(), row.customer.clone());
     let settings = settings_of(row).into_iter().filter(is_set).chain([name]);

@@ -4,6 +4,7 @@ pub mod customer;
 pub mod diff;
 pub(super) mod owned;
 pub mod reload;
+pub mod sync;
 pub(super) mod texts;
 
 use std::collections::BTreeMap;

@@ -151,9 +151,7 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         )));
     }
     if let Some(removal) = removal.filter(|_| !query.allow_removal && (query.force || !stale)) {
-        return Err(Error::Refused(format!(
-            "{removal}; check that it is whole, and confirm it with `--allow-removal` (`?allow_removal=true`)"
-        )));
+        return Err(unconfirmed(&removal));
     }
     let action = if draft.route == Route::Forced { "forced-reload" } else { "reload" };
     let alert_only = draft.plan().policy.alert_only;
@@ -169,6 +167,12 @@ async fn run(api: Api, actor: Actor, query: ReloadQuery, body: Bytes) -> Result<
         drop(offload(move || own.note_base(digest)).await);
     }
     Ok(reloaded)
+}
+
+pub(super) fn unconfirmed(removal: &str) -> Error {
+    Error::Refused(format!(
+        "{removal}; check that it is whole, and confirm it with `--allow-removal` (`?allow_removal=true`)"
+    ))
 }
 
 pub(super) async fn commit(

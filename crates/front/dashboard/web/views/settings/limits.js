@@ -1,6 +1,6 @@
 // Learning limits from saved traffic, trying them against it, and applying them.
 
-import { Refusal, call } from "../../api.js";
+import { call } from "../../api.js";
 import { h } from "../../dom.js";
 import { duration, limit, rate, target, whole } from "../../format.js";
 import { confirm } from "../../ui/actions.js";
@@ -14,7 +14,9 @@ import {
   download,
   entered,
   moment,
+  removalFields,
   splitBase,
+  textOf,
   when,
   withBase,
 } from "./shared.js";
@@ -100,9 +102,7 @@ export const limitsTab = () => {
       stale && h("p.empty.warn", null, "This file names no plan, so it may undo what others have changed."),
       h("p", null, `It replaces the whole customer file: ${counts(diff)}.`),
       h(".scroll", null, differences(diff)),
-      removal && h("p.empty.warn", null, `Check that it is whole: ${removal}.`),
-      removal &&
-        h("label", null, h("input", { type: "checkbox", name: "removal", required: true }), "Remove them"),
+      removalFields(removal),
     ];
     confirm("Apply this file?", stale ? "Replace anyway" : "Apply", content, async (form) => {
       const files = { customers, based_on: based_on ?? inForce };
@@ -164,17 +164,6 @@ export const limitsTab = () => {
     ];
   };
 };
-
-/** Reads UTF-8, or UTF-16 that has a byte-order mark, as the command line does. @param {File} file */
-async function textOf(file) {
-  const bytes = new Uint8Array(await file.arrayBuffer());
-  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[`${bytes.subarray(0, 2)}`] ?? "utf-8";
-  try {
-    return new TextDecoder(encoding, { fatal: true }).decode(bytes);
-  } catch {
-    throw new Refusal(400, `${file.name} is not UTF-8 text; save the file as UTF-8 ("CSV UTF-8")`);
-  }
-}
 
 /** @param {Volume} second */
 const traffic = (second) => `${rate(second, "packets")} · ${rate(second, "bytes")}`;

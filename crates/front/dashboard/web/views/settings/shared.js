@@ -1,6 +1,6 @@
 // What the tabs of the settings share.
 
-import { describe, send } from "../../api.js";
+import { Refusal, describe, send } from "../../api.js";
 import { h } from "../../dom.js";
 import { day, time, whole } from "../../format.js";
 import { chip, cutShort, empty, table } from "../../ui/parts.js";
@@ -72,6 +72,24 @@ export function download(name, text) {
   h("a", { href, download: name }).click();
   URL.revokeObjectURL(href);
 }
+
+/** Reads UTF-8, or UTF-16 that has a byte-order mark, as the command line does. @param {File} file */
+export async function textOf(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[`${bytes.subarray(0, 2)}`] ?? "utf-8";
+  try {
+    return new TextDecoder(encoding, { fatal: true }).decode(bytes);
+  } catch {
+    throw new Refusal(400, `${file.name} is not UTF-8 text; save the file as UTF-8 ("CSV UTF-8")`);
+  }
+}
+
+/** What a dialog needs to have a doubtful file confirmed. @param {string | null} removal why it is doubted */
+export const removalFields = (removal) =>
+  removal && [
+    h("p.empty.warn", null, `Check that it is whole: ${removal}.`),
+    h("label", null, h("input", { type: "checkbox", name: "removal", required: true }), "Remove them"),
+  ];
 
 /** A customer file's first line while it is away. A spreadsheet may quote it, and add empty cells. */
 const BASE_LINE = /^"?# Based on plan (\d+)\b[^\r\n]*\r?\n?/;

@@ -1,0 +1,147 @@
+//! A list of who owns which prefixes, as an address database or `bgpq4 -j` writes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use csv::StringRecord;
+use ipnet::IpNet;
+use serde::Deserialize;
+
+use super::header::{Column, DELIMITERS, MOST_TITLE_ROWS};
+use super::records::records;
+use super::{ANY_PREFIX, parse_name};
+use crate::{Error, SourceFile, parse_network};
+
+/// What `bgpq4` calls a list that was given no name.
+const UNNAMED: &str = "NN";
+
+#[derive(Debug, Default)]
+pub struct Owners {
+    pub(super) by_prefix: BTreeMap<IpNet, String>,
+    /// It includes those whose lists are empty.
+    pub(super) named: BTreeSet<String>,
+    /// What was in the file and is not used.
+    pub(super) notes: Vec<String>,
+    /// Its last line has no end.
+    pub(super) may_be_cut: bool,
+}
+
+impl Owners {
+    pub fn parse(source: &SourceFile) -> Result<Self, Error> {
+        let mut owners = Self::default();
+        match source.text.trim_start_matches('\u{feff}') {
+            text if text.trim_start().starts_with('{') => owners.read_json(source, text)?,
+            text if text.trim().is_empty() => {}
+            _ => owners.read_csv(source)?,
+        }
+        if owners.by_prefix.is_empty() {
+            return Err(Error::in_file(&source.path, "it gives no prefix an owner"));
+        }
+        Ok(owners)
+    }
+
+    fn add(&mut self, customer: String, prefix: &str) -> Result<(), String> {
+        let prefix = parse_network(prefix)?;
+        let first = self.by_prefix.entry(prefix).or_insert_with(|| customer.clone());
+        if *first != customer {
+            return Err(format!("{prefix} is given to both {first:?} and {customer:?}"));
+        }
+        self.named.insert(customer);
+        Ok(())
+    }
+
+    /// Reads any number of objects, each with lists under their customers' names.
+    fn read_json(&mut self, source: &SourceFile, text: &str) -> Result<(), Error> {
+        #[derive(Deserialize)]
+        #[serde(expecting = "an object with a `prefix`")]
+        struct Entry {
+            prefix: String,
+        }
+        let failure = |cause: String| Error::in_file(&source.path, cause);
+        for lists in serde_json::Deserializer::from_str(text).into_iter::<BTreeMap<String, Vec<Entry>>>() {
+            let lists = lists
+                .map_err(|error| failure(format!("it is not the whole output of `bgpq4 -j`: {error}")))?;
+            for (name, entries) in lists {
+                if ["", UNNAMED].contains(&name.trim()) {
+                    return Err(failure("a list has no name; give bgpq4 its customer's with -l".into()));
+                }
+                let customer = parse_name(name.trim()).map_err(failure)?;
+                entries.iter().try_for_each(|it| self.add(customer.clone(), &it.prefix)).map_err(failure)?;
+                self.named.insert(customer);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_csv(&mut self, source: &SourceFile) -> Result<(), Error> {
+        let missing = "no header was found; it must name the columns `prefix` and either `customer` or `tenant`, \
+                       unless the file is the output of `bgpq4 -j`";
+        let layout = Layout::find(source).ok_or_else(|| source.error(0, missing))?;
+        let mut unowned = 0;
+        for record in records(source, layout.delimiter) {
+            let (span, record) = record?;
+            let (text, failure) =
+                (&source.text[span.clone()], |cause: String| source.error(span.start, cause));
+            let [customer, prefix] =
+                [layout.owner, layout.prefix].map(|at| record.get(at).unwrap_or_default().trim());
+            // Some versions of NetBox show a prefix's depth with bullets.
+            let prefix = prefix.trim_start_matches(|c: char| c == '•' || c.is_whitespace());
+            let is_title = span.start < layout.offset && parse_network(prefix).is_err();
+            let is_comment = record[0]
+                .trim()
+                .strip_prefix('#')
+                .is_some_and(|rest| rest.starts_with(' ') || prefix.is_empty());
+            let is_blank = record.iter().all(|cell| cell.trim().is_empty());
+            if text.contains(['\r', '\n']) && text.matches('"').count() % 2 == 1 {
+                return Err(failure("a quote is left open, and takes in the lines below".into()));
+            } else if is_title || is_comment || is_blank || prefix == ANY_PREFIX || record == layout.headings
+            {
+                continue;
+            } else if !customer.is_empty() {
+                parse_name(customer).and_then(|name| self.add(name, prefix)).map_err(failure)?;
+            } else if layout.has_tenants {
+                unowned += 1;
+            } else {
+                return Err(failure("the customer is empty".into()));
+            }
+        }
+        let settings = layout
+            .headings
+            .iter()
+            .filter_map(Column::known)
+            .filter(|it| !matches!(it, Column::Customer | Column::Prefix));
+        self.notes.extend(
+            settings.filter_map(Column::name).map(|name| format!("the list's column {name} is not read")),
+        );
+        self.notes
+            .extend((unowned > 0).then(|| format!("prefixes that have no tenant are left out ({unowned})")));
+        self.may_be_cut = !source.text.ends_with(['\r', '\n']);
+        Ok(())
+    }
+}
+
+/// Where a table has its owners and its prefixes.
+struct Layout {
+    delimiter: u8,
+    offset: usize,
+    headings: StringRecord,
+    owner: usize,
+    prefix: usize,
+    /// It is NetBox's, where a prefix need have no owner.
+    has_tenants: bool,
+}
+
+impl Layout {
+    fn find(source: &SourceFile) -> Option<Self> {
+        DELIMITERS.into_iter().find_map(|delimiter| {
+            records(source, delimiter).take(MOST_TITLE_ROWS).map_while(Result::ok).find_map(
+                |(span, headings)| {
+                    let place = |column| headings.iter().position(|it| Column::known(it) == Some(column));
+                    let tenant = headings.iter().position(|it| it.trim().eq_ignore_ascii_case("tenant"));
+                    let (customer, prefix) = (place(Column::Customer), place(Column::Prefix)?);
+                    let (owner, has_tenants) = (customer.or(tenant)?, customer.is_none());
+                    Some(Self { delimiter, offset: span.start, headings, owner, prefix, has_tenants })
+                },
+            )
+        })
+    }
+}

@@ -1,0 +1,228 @@
+//! Brings a customer file into line with a list of owners, and loses nothing that an operator wrote in it.
+//!
+//! Afterwards each address has the owner that the list gives it. Rows change no further than that needs, since a row is
+//! also where limits are set: an operator's narrower row stays, and a customer's narrower prefix makes none. A row that has
+//! to go becomes a comment if it has any setting or note, and returns with its prefix.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::ops::Range;
+
+use csv::StringRecord;
+use ipnet::IpNet;
+
+use super::edit::{filled_cells, line};
+use super::header::{Column, Header};
+use super::{Cells, Owners, RowEdits, RowKey, edit_rows, name_of};
+use crate::{Error, SourceFile};
+
+/// What makes a comment of a row.
+const UNLISTED: &str = "# unlisted: ";
+
+#[derive(Debug)]
+pub struct Synced {
+    /// The customer file's new text, which is not validated.
+    pub text: String,
+    pub notes: Vec<String>,
+    /// Why the list may not be what its maker meant.
+    pub doubt: Option<String>,
+}
+
+/// With `keeps_others`, the customers that the list does not name keep the prefixes that it gives to nobody else.
+pub fn sync_rows(source: &SourceFile, mut owners: Owners, keeps_others: bool) -> Result<Synced, Error> {
+    let file = Rows::read(source)?;
+    for (prefix, row) in
+        file.live.iter().filter(|(_, row)| keeps_others && !owners.named.contains(&row.customer))
+    {
+        owners.by_prefix.entry(*prefix).or_insert_with(|| row.customer.clone());
+    }
+    let mut changes = Changes::default();
+    file.live.iter().for_each(|(prefix, row)| changes.review(*prefix, row, &file, &owners));
+    changes.add_rows(&file, &owners);
+    let doubt = changes.doubt(&file, &owners);
+
+    let (mut text, mut copied) = (String::with_capacity(source.text.len()), 0);
+    changes.lines.sort_by_key(|(span, _)| span.start);
+    for (span, line) in &changes.lines {
+        text.extend([&source.text[copied..span.start], line]);
+        let line_end = ["\r\n", "\n", "\r"].into_iter().find(|end| source.text[span.end..].starts_with(end));
+        copied = span.end + line_end.filter(|_| line.is_empty()).map_or(0, str::len);
+    }
+    text.push_str(&source.text[copied..]);
+    let text = edit_rows(&SourceFile { path: source.path.clone(), text }, changes.edits)?;
+    let counted = changes.counts.into_iter().map(|(note, count)| format!("{note} ({count})"));
+    Ok(Synced { text, notes: owners.notes.iter().cloned().chain(counted).collect(), doubt })
+}
+
+struct Row {
+    customer: String,
+    span: Range<usize>,
+    record: StringRecord,
+}
+
+struct Rows {
+    header: Header,
+    headings: Vec<String>,
+    live: BTreeMap<IpNet, Row>,
+    /// Those that have been made comments.
+    unlisted: Vec<(IpNet, Row)>,
+    /// The customers that have a `*` row.
+    with_defaults: BTreeSet<String>,
+}
+
+impl Rows {
+    fn read(source: &SourceFile) -> Result<Self, Error> {
+        let (header, records) = Header::find(source)?;
+        let (mut live, mut unlisted, mut with_defaults) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
+        for record in records {
+            let (span, mut record) = record?;
+            let is_unlisted = record[0].starts_with(UNLISTED);
+            if is_unlisted {
+                record = record.iter().map(|cell| cell.strip_prefix(UNLISTED).unwrap_or(cell)).collect();
+            }
+            match RowKey::of(&record, &header).zip(name_of(&record, &header)) {
+                Some((RowKey::Prefix(prefix), customer)) if is_unlisted => {
+                    unlisted.push((prefix, Row { customer, span, record }))
+                }
+                Some((RowKey::Prefix(prefix), customer)) => {
+                    _ = live.insert(prefix, Row { customer, span, record })
+                }
+                Some((RowKey::Defaults(_), customer)) => _ = with_defaults.insert(customer),
+                None => {}
+            }
+        }
+        Ok(Self { headings: header.names(), header, live, unlisted, with_defaults })
+    }
+
+    /// A row's settings and notes.
+    fn cells(&self, row: &Row) -> Cells {
+        filled_cells(&self.headings, &row.record)
+            .filter(|(name, _)| name != "customer" && name != "prefix")
+            .collect()
+    }
+
+    /// Under a first column of notes, it takes a mark on the prefix too to make a comment.
+    fn as_comment(&self, row: &Row) -> String {
+        let also =
+            if self.header.columns[0] == Column::Remark { self.header.place(Column::Prefix) } else { 0 };
+        let mark = |(place, cell)| [if place == 0 || place == also { UNLISTED } else { "" }, cell].concat();
+        line(&self.header, &Vec::from_iter(row.record.iter().enumerate().map(mark)))
+    }
+}
+
+/// The narrowest entry that holds a prefix.
+fn holding<T>(all: &BTreeMap<IpNet, T>, prefix: IpNet) -> Option<(&IpNet, &T)> {
+    successors(Some(prefix), IpNet::supernet).find_map(|it| all.get_key_value(&it))
+}
+
+fn is_total(heading: &str) -> bool {
+    matches!(Column::known(heading), Some(Column::Limit(name)) if name.of_total().is_some())
+}
+
+fn is_opt_in(heading: &str) -> bool {
+    matches!(Column::known(heading), Some(Column::Divert(_) | Column::Blackhole(_)))
+}
+
+#[derive(Default)]
+struct Changes<'a> {
+    edits: RowEdits,
+    /// The new text of each row that goes or returns.
+    lines: Vec<(Range<usize>, String)>,
+    gone: BTreeSet<IpNet>,
+    /// Each customer that loses a row, and the one that gains it.
+    losses: BTreeSet<(&'a str, Option<&'a str>)>,
+    /// How many rows each note is about.
+    counts: BTreeMap<&'static str, usize>,
+}
+
+impl<'a> Changes<'a> {
+    fn count(&mut self, note: &'static str) {
+        *self.counts.entry(note).or_default() += 1;
+    }
+
+    /// A row changes hands if the listed prefix that holds it does.
+    fn review(&mut self, prefix: IpNet, row: &'a Row, file: &Rows, owners: &'a Owners) {
+        let listed = holding(&owners.by_prefix, prefix);
+        if listed.is_some_and(|(_, owner)| *owner == row.customer) {
+            return;
+        }
+        let heir =
+            listed.filter(|(around, _)| file.live.get(around).is_some_and(|it| it.customer == row.customer));
+        let cells = file.cells(row);
+        self.losses.insert((&row.customer, heir.map(|(_, owner)| &**owner)));
+        for (heading, total) in cells.iter().filter(|(heading, _)| is_total(heading)) {
+            let defaults = self.edits.entry(RowKey::Defaults(row.customer.clone())).or_default();
+            defaults.get_or_insert_default().insert(heading.clone(), total.clone());
+        }
+        if let Some((_, owner)) = heir {
+            let personal =
+                cells.keys().filter(|it| is_total(it) || is_opt_in(it)).map(|it| (it.clone(), String::new()));
+            self.edits
+                .insert(prefix.into(), Some(personal.chain([("customer".into(), owner.clone())]).collect()));
+            if !cells.is_empty() {
+                self.count(
+                    "rows that change hands keep their own limits and notes, but no diversion or blackhole",
+                );
+            }
+            return;
+        }
+        self.gone.insert(prefix);
+        if cells.is_empty() {
+            self.lines.push((row.span.clone(), String::new()));
+        } else {
+            self.lines.push((row.span.clone(), file.as_comment(row)));
+            self.count("removed rows that have settings or notes stay in the customer file as comments");
+        }
+    }
+
+    fn add_rows(&mut self, file: &Rows, owners: &Owners) {
+        let owner_of = |prefix| holding(&owners.by_prefix, prefix).map(|(_, owner)| owner);
+        let mut present = BTreeSet::from_iter(file.live.keys().filter(|it| !self.gone.contains(it)));
+        for (prefix, row) in file.unlisted.iter().rev() {
+            if owner_of(*prefix) == Some(&row.customer) && present.insert(prefix) {
+                // Its customer's total went to the `*` row, and may have changed since.
+                let cells = file
+                    .headings
+                    .iter()
+                    .zip(&row.record)
+                    .map(|(heading, cell)| if is_total(heading) { "" } else { cell });
+                self.lines
+                    .push((row.span.clone(), line(&file.header, &Vec::from_iter(cells.map(String::from)))));
+            }
+        }
+        for (prefix, owner) in owners.by_prefix.iter().filter(|(prefix, _)| !present.contains(prefix)) {
+            if prefix.supernet().and_then(owner_of) == Some(owner) {
+                self.count("prefixes inside another of the same customer's need no row");
+                continue;
+            }
+            let mut around =
+                successors(prefix.supernet(), IpNet::supernet).filter_map(|it| file.live.get(&it));
+            let inherited =
+                around.find(|row| row.customer == *owner).into_iter().flat_map(|row| file.cells(row));
+            let cells = inherited
+                .filter(|(heading, _)| !is_total(heading))
+                .map(|(heading, cell)| (heading, cell.replace(char::is_control, " ")));
+            self.edits
+                .insert((*prefix).into(), Some(cells.chain([("customer".into(), owner.clone())]).collect()));
+        }
+    }
+
+    fn doubt(&self, file: &Rows, owners: &Owners) -> Option<String> {
+        let owning = BTreeSet::from_iter(owners.by_prefix.values().map(String::as_str));
+        let known = BTreeSet::from_iter(
+            file.live.values().map(|row| &row.customer).chain(&file.with_defaults).map(String::as_str),
+        );
+        self.losses.iter().find_map(|&(loser, heir)| match heir {
+            _ if owners.may_be_cut => Some(format!("the list's last line has no line end, so it may have been cut short, and {loser:?} would lose a prefix")),
+            _ if owning.contains(loser) => None,
+            _ if owners.named.contains(loser) => Some(format!("the list of {loser:?} is empty, so it would lose every prefix")),
+            Some(heir) if file.with_defaults.contains(loser) && !known.contains(heir) => Some(format!(
+                "{heir:?} may be a new name for {loser:?}, and would lack its `*` row unless that is renamed first"
+            )),
+            _ => None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,143 @@
+use super::*;
+use crate::{LimitTable, parse_customers};
+
+const FILE: &str = "customer,prefix,host_pps,customer_pps,blackhole,Notes\n\
+                    acme,*,300k,,,gold\n\
+                    acme,10.0.0.0/16,,9M,,\"call,\nthen mail\"\n\
+                    acme,10.0.0.53/32,2M,,,resolver\n\
+                    # a comment\n\
+                    bolt,10.1.0.0/23,50k,,yes,\n\
+                    bolt,10.2.0.0/24\n";
+const SAME: &str = "acme,10.0.0.0/16\nbolt,10.1.0.0/23\nbolt,10.2.0.0/24\n";
+
+fn source(text: &str) -> SourceFile {
+    SourceFile { path: "file".into(), text: text.into() }
+}
+
+/// Every result can be read, and a second sync changes nothing.
+fn sync_with(file: &str, list: &str, keeps_others: bool) -> Synced {
+    let once =
+        |file: &str| sync_rows(&source(file), Owners::parse(&source(list)).unwrap(), keeps_others).unwrap();
+    let synced = once(file);
+    parse_customers(&source(&synced.text), &LimitTable::default()).unwrap();
+    assert_eq!(once(&synced.text).text, synced.text, "{file}\n{list}");
+    synced
+}
+
+fn sync(file: &str, rows: &str) -> Synced {
+    sync_with(file, &format!("customer,prefix\n{rows}"), false)
+}
+
+#[test]
+fn a_list_that_gives_no_address_another_owner_changes_no_byte() {
+    assert_eq!(sync(FILE, &format!("{SAME}{SAME}acme,10.0.7.0/24\n")).text, FILE);
+    assert_eq!(sync_with(FILE, "customer,prefix\nacme,10.0.0.0/16\n", true).text, FILE);
+}
+
+#[test]
+fn rows_that_leave_the_list_come_back_with_their_limits_and_notes() {
+    let without = sync(FILE, "acme,10.9.0.0/24\nbolt,10.1.0.0/23\n").text;
+    let rows = parse_customers(&source(&without), &LimitTable::default()).unwrap();
+    let rows = Vec::from_iter(
+        rows.rows().iter().map(|it| (it.prefix.to_string(), it.limits.total().map(|it| it.pps))),
+    );
+    assert_eq!(rows, [("10.1.0.0/23".into(), None), ("10.9.0.0/24".into(), Some(9_000_000))]);
+    let back =
+        FILE.replace(",9M,", ",,").replace("300k,", "300k,9M").replace("10.2.0.0/24", "10.2.0.0/24,,,,");
+    assert_eq!(sync(&without, SAME).text, back);
+
+    for file in [
+        "Notes;Prefix;Customer\r\n;10.0.0.0/16;acme\r\nold;10.1.0.0/16;\"b;c\"\r\n",
+        "prefix\tcustomer\thost_pps\n10.0.0.0/16\tacme\n10.1.0.0/16\tb;c\t5k\n",
+    ] {
+        let without = sync(file, "acme,10.0.0.0/16\n").text;
+        assert_eq!(parse_customers(&source(&without), &LimitTable::default()).unwrap().rows().len(), 1);
+        assert_eq!(sync(&without, "acme,10.0.0.0/16\nb;c,10.1.0.0/16\n").text, file);
+    }
+}
+
+#[test]
+fn a_prefix_that_is_split_or_merged_keeps_its_addresses_limits() {
+    let split = sync(FILE, &SAME.replace("10.1.0.0/23", "10.1.0.0/24\nbolt,10.1.1.0/24")).text;
+    assert!(split.ends_with("bolt,10.1.0.0/24,50k,,yes,\nbolt,10.1.1.0/24,50k,,yes,\n"), "{split}");
+    assert_eq!(sync(FILE, &SAME.replace("/23", "/22")).text, format!("{FILE}bolt,10.1.0.0/22,,,,\n"));
+}
+
+#[test]
+fn a_row_that_changes_hands_leaves_its_customers_total_and_opt_in_behind() {
+    let swapped = sync(FILE, "bolt,10.0.0.0/16\nacme,10.1.0.0/23\nbolt,10.2.0.0/24\n");
+    let expected =
+        (FILE.replace("acme,10", "bolt,10").replace("bolt,10.1.0.0/23,50k,,yes", "acme,10.1.0.0/23,50k,,"))
+            .replace(",9M,", ",,")
+            .replace("300k,", "300k,9M");
+    assert_eq!((swapped.text, swapped.doubt), (expected, None));
+}
+
+#[test]
+fn after_any_run_of_lists_each_address_has_the_last_ones_owner() {
+    let prefixes = ["10.0.0.0/29", "10.0.0.0/30", "10.0.0.0/31", "10.0.0.0/32", "10.0.0.4/30"];
+    let first = String::from_iter(prefixes.map(|it| format!("a,{it},5k\n")));
+    for stride in (1..1024).step_by(14) {
+        let mut file = format!("customer,prefix,host_pps\n{first}");
+        for choice in (1..20).map(|step| step * stride % 1024) {
+            let owner = |place: usize| [None, None, Some("a"), Some("b")][choice >> (2 * place) & 3];
+            let listed = Vec::from_iter(
+                (0..5).filter_map(|it| Some((prefixes[it].parse::<IpNet>().unwrap(), owner(it)?))),
+            );
+            let rows = String::from_iter(listed.iter().map(|(prefix, owner)| format!("{owner},{prefix}\n")));
+            file = sync(&file, &format!("{rows}c,10.9.0.0/16\n")).text;
+            let customers = parse_customers(&source(&file), &LimitTable::default()).unwrap();
+            for address in (0..8).map(|last| std::net::IpAddr::from([10, 0, 0, last])) {
+                let due =
+                    listed.iter().rfind(|(prefix, _)| prefix.contains(&address)).map(|(_, owner)| *owner);
+                assert_eq!(customers.owner(address).map(|it| &*customers.row(it).customer), due);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_list_that_may_be_cut_short_or_empty_or_renamed_by_mistake_is_doubted() {
+    assert_eq!(sync(FILE, &format!("{SAME}cora,10.3.0.0/24")).doubt, None);
+    assert_eq!(sync(FILE, "acme,10.0.0.0/16\n").doubt, None);
+    assert!(sync(FILE, "acme,10.0.0.0/16\nbolt,10.1.0.0").doubt.unwrap().contains("cut short"));
+    assert!(sync(FILE, &SAME.replace("acme", "Acme Ltd")).doubt.unwrap().contains("a new name"));
+    let empty = r#"{ "acme": [{ "prefix": "10.0.0.0\/16", "exact": true }] } { "bolt": [] }"#;
+    assert!(sync_with(FILE, empty, true).doubt.unwrap().contains("is empty"));
+}
+
+#[test]
+fn netbox_exports_are_read_as_they_are_saved() {
+    let export = "Prefix,Status,Children,VRF,Utilization,Tenant,Tenant Group,Site,VLAN,Role,Description\r\n\
+                  10.0.0.0/8,Container,3,Global,1,,,,,,\r\n\
+                  \"•\n   \n10.0.0.0/16\",Active,0,Global,0,acme,Transit,,,,\"two\r\nlines, 19\"\" rack\"\r\n\
+                  10.1.0.0/23,Active,0,Global,0,bolt,,,,,\r\n\
+                  10.2.0.0/24,Reserved,0,Global,0,bolt,,,,,\r\n";
+    for text in
+        [export.into(), format!("\u{feff}{export}"), format!("Prefixes\n\n{}", export.replace(',', ";"))]
+    {
+        let synced = sync_with(FILE, &text, false);
+        assert_eq!(
+            (&*synced.text, synced.notes),
+            (FILE, vec!["prefixes that have no tenant are left out (1)".into()])
+        );
+    }
+}
+
+#[test]
+fn a_faulty_list_is_refused_with_its_cause() {
+    for (text, cause) in [
+        ("", "gives no prefix"),
+        ("customer,prefix\n", "gives no prefix"),
+        ("<html>Sign in</html>\n", "no header"),
+        ("customer,prefix\n,10.0.0.0/8\n", "line 2: the customer is empty"),
+        ("customer,prefix\na,10.0.0.0/8\nb,10.1.0\n", "line 3: \"10.1.0\" is not a prefix"),
+        ("customer,prefix\na,10.0.0.0/8\nb,10.0.0.0/8\n", "line 3: 10.0.0.0/8 is given to both"),
+        ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
+        ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
+        ("{ \"NN\": [{ \"prefix\": \"10.0.0.0\\/8\" }] }", "with -l"),
+    ] {
+        let error = Owners::parse(&source(text)).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -1,0 +1,129 @@
+//! Replacing who owns which prefixes, and nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+use floodwall_config::{Owners, SourceFile, sync_rows};
+use floodwall_controller::{Actor, Base, Deed, Draft, Route};
+use floodwall_model::{LargeRemoval, Plan};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use utoipa::{IntoParams, ToSchema};
+
+use super::diff::Differences;
+use super::digest_text;
+use super::reload::{Reloaded, commit, unconfirmed};
+use super::texts::InForce;
+use crate::offload::offload;
+use crate::routes::{json, most};
+use crate::{Api, Error, advice};
+
+/// For how long a sync starts again when another writer's change comes first.
+const RETRY_FOR: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerList {
+    /// CSV with the columns `prefix` and either `customer` or `tenant`, or the output of `bgpq4 -j -l CUSTOMER`.
+    pub owners: String,
+    /// The version of the plan that a dry run was made on. If it is given and another is in force, the answer is 409.
+    pub based_on: Option<u64>,
+}
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+pub(in crate::routes) struct SyncQuery {
+    /// Only say what would change.
+    #[serde(default)]
+    dry_run: bool,
+    /// Customers that the list does not name keep their rows.
+    #[serde(default)]
+    keep_others: bool,
+    /// Confirms a list for which a dry run gives a `removal`.
+    #[serde(default)]
+    allow_removal: bool,
+    /// The most differences to list: 100 by default, and 0 for as many as an answer holds.
+    limit: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Synced {
+    #[serde(flatten)]
+    pub plan: Reloaded,
+    /// What the differences do not show.
+    pub notes: Vec<String>,
+}
+
+/// Gives each address the owner that a list does, and keeps every limit and note. A bad list changes nothing.
+#[utoipa::path(post, path = "/sync", tag = "plans", request_body = OwnerList, params(SyncQuery),
+    responses((status = OK, body = Synced)))]
+pub(in crate::routes) async fn sync(
+    State(api): State<Api>,
+    Extension(actor): Extension<Actor>,
+    Query(query): Query<SyncQuery>,
+    body: Bytes,
+) -> Result<Json<Synced>, Error> {
+    let lane = api.plan_lane.clone();
+    let work = async move {
+        let OwnerList { owners, based_on } = offload(move || json(&body)).await?;
+        let (list, began) = (Arc::new(SourceFile { path: "owners".into(), text: owners }), Instant::now());
+        loop {
+            match attempt(&api, &actor, query, list.clone(), based_on).await {
+                Err(Error::Conflict(_)) if based_on.is_none() && began.elapsed() < RETRY_FOR => {}
+                outcome => return outcome,
+            }
+        }
+    };
+    lane.run(work).await.map(Json)
+}
+
+async fn attempt(
+    api: &Api,
+    actor: &Actor,
+    query: SyncQuery,
+    list: Arc<SourceFile>,
+    based_on: Option<u64>,
+) -> Result<Synced, Error> {
+    let (now, shared) = (InForce::read(api).await?, api.clone());
+    let base = Base::Version(based_on.unwrap_or(now.version));
+    let (Synced { plan, notes }, draft) = offload(move || prepare(&shared, &now, query, &list, base)).await?;
+    let Some(draft) = draft.filter(|_| !query.dry_run) else { return Ok(Synced { plan, notes }) };
+    if let Some(removal) = plan.removal.filter(|_| !query.allow_removal) {
+        return Err(unconfirmed(&removal));
+    }
+    let deed = Deed::new(actor, "sync", &plan.differences);
+    Ok(Synced { plan: commit(api, deed, draft, plan.differences).await?, notes })
+}
+
+/// A dry run's answer, and the new plan unless nothing changes.
+fn prepare(
+    api: &Api,
+    now: &InForce,
+    query: SyncQuery,
+    list: &SourceFile,
+    base: Base,
+) -> Result<(Synced, Option<Draft>), Error> {
+    let mut texts = now.with(None, None)?;
+    let floodwall_config::Synced { text, mut notes, doubt } =
+        sync_rows(&texts.customers, Owners::parse(list)?, query.keep_others)?;
+    let files_differ = std::mem::replace(&mut texts.customers.text, text) != texts.customers.text;
+    let draft = files_differ.then(|| texts.into_draft(api, base, Route::Checked)).transpose()?;
+    let new: &Plan = draft.as_ref().map_or(&now.plan, |draft| draft.plan());
+    let is_new = |row: &&floodwall_model::Row| now.plan.customers.row_around(row.prefix) != Some(row);
+    notes.extend(advice::unchosen(&Vec::from_iter(new.customers.rows().iter().filter(is_new).cloned())));
+    let plan = Reloaded {
+        changed: false,
+        version: now.version,
+        digest: digest_text(now.digest),
+        from: now.plan.from,
+        stale: files_differ && !api.controller.registry(|it| it.accepts(base)),
+        removal: LargeRemoval::between(&now.plan.customers, &new.customers)
+            .map(|it| it.to_string())
+            .or(doubt),
+        files_differ,
+        differences: Differences::between(&now.plan, new, most(query.limit)),
+    };
+    Ok((Synced { plan, notes }, draft))
+}

@@ -1,0 +1,65 @@
+//! `floodwall sync`: replaces who owns which prefixes. It prints nothing if nothing changes, which suits cron.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use floodwall_api::routes::plans::sync::{OwnerList, Synced};
+use floodwall_config::{Config, Owners, SourceFile};
+use ureq::http::Method;
+
+use crate::client::{Client, Cluster, Route};
+use crate::{output, plan, reload};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// CSV with the columns prefix and either customer or tenant, or the output of `bgpq4 -j -l CUSTOMER`
+    file: PathBuf,
+    /// Only show what would change
+    #[arg(long)]
+    dry_run: bool,
+    /// Leave alone the customers that the file does not name
+    #[arg(long)]
+    keep_others: bool,
+    /// Confirm a file that removes many rows, or looks as if it were cut short
+    #[arg(long)]
+    allow_removal: bool,
+}
+
+pub(crate) fn run(Args { cluster, file, dry_run, keep_others, allow_removal }: Args) -> Result<()> {
+    let (config, list) = (Config::load(&cluster.dir)?, SourceFile::read(&file)?);
+    // The controller checks it too, but its errors could not name this file.
+    Owners::parse(&list)?;
+    let client = Client::new(&config)?.patient();
+    let route = Route::new("sync")
+        .with("dry_run", dry_run)
+        .with("keep_others", keep_others)
+        .with("allow_removal", allow_removal)
+        .with("limit", 0);
+    let synced: Synced =
+        client.send(Method::POST, route, &OwnerList { owners: list.text, based_on: None })?;
+    let Synced { plan, notes } = &synced;
+    if plan.changed
+        && let Err(error) = plan::pull(&config, &client)
+    {
+        reload::warn_of_stale_folder(error);
+    }
+    if cluster.json {
+        if plan.changed {
+            reload::await_effect(&client, plan);
+        }
+        return output::json(&synced);
+    } else if plan.changed {
+        reload::report(&cluster, &client, plan)?;
+    } else if dry_run {
+        reload::print_differences(&plan.differences)?;
+        output::line(format!("Against plan {}: {}.", plan.version, plan.differences))?;
+        plan.removal
+            .iter()
+            .try_for_each(|why| output::line(format!("A sync needs --allow-removal: {why}.")))?;
+    } else {
+        return Ok(());
+    }
+    notes.iter().try_for_each(|note| output::line(format!("note: {note}")))
+}

@@ -1,0 +1,31 @@
+# Replacing owners, and keeping limits
+
+## The problem
+
+A carrier's prefixes come from an address database or a routing registry, and change daily. Its limits and notes are in the customer file. A reload
+replaced both, so each carrier would have had to write the merge. The options below were compared by reasoning, and the losing ones were not built.
+
+## What a list replaces
+
+| option | against |
+| --- | --- |
+| The rows become the list's, and cells are kept where the prefix is the same. | A registry lists more specific routes, and each would become a row without its /16's limits. An operator's /32 for a busy resolver is in no registry, so it would go and the resolver be blocked. |
+| Two files, one of owners and one of settings. | Every reader, download and pull would have to know both, and settings for a prefix that is split still need a rule. |
+| **Each address gets the list's owner, and rows change no further than that needs.** | Chosen. A test plays 1,400 lists of nested prefixes and checks every address, and that a second sync changes no byte. |
+
+A route object that is missing for a night should not cost a row its limits. Earlier plans keep them only for a while, and refusing the sync would stop all others' changes. So the row stays as a marked comment, and comes back.
+
+A row that changes hands is either a transfer or a new name, and a list does not say which. Its own limits stay in both cases, since emptying them could leave it unprotected. An opt-in to blackholes does not.
+Where a `*` row would be left behind, the sync asks.
+
+## A list that is cut short
+
+A reload's test, of over 100 rows or most of the plan, misses a small cut. A cut can also leave a valid line: `198.18.0.0` is an address, and `bo` a name.
+Refusing every file with no last line end would refuse what some editors save, so such a file is refused only if somebody would lose a prefix by it.
+
+bgpq4 can print CSV with `-F`. The recipe uses its JSON, which shows a cut and also an empty answer. Version 1.9 exits with 0 when the registry knows no route, so CSV would have dropped that customer silently.
+The test runs the manual's own script, with the real bgpq4 and a stand-in registry. NetBox's columns are from its source, and the bullets before nested prefixes from a report on its version 3.2.2. No NetBox was run.
+
+## Other writers
+
+The controller merges, on the plan in force, and starts again if its commit is refused as stale. Merging in the command would have sent the whole file both ways for each try, and left the dashboard and the API without it.
