@@ -51,6 +51,7 @@ the sketch. The files follow the data's path.
 - [A controller that comes back](rejoining.md)
 - [Revoking a machine's keys](revocation.md)
 - [Replacing owners, and keeping limits](sync.md)
+- [Planned work](drains.md)
 - [A restore is declared](restore.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone

@@ -163,7 +163,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | screens 5 | 3 | 1 | Agree. |
 | screens 6 | 1 | 1 | Agree. |
 | screens 7 | 3 | 1 | Agree. |
-| screens 8 | 1 | 1 | **Not shown:** no test was found, and the fix was only read. |
+| screens 8 | 1 | 1 | The reading found no test. `a_stopped_collector_leaves_unprotected` is one, and a browser test was added after it. |
 | screens 9 | 1 | 1 | Agree. |
 | screens 10 | 3 | 1 | Agree. |
 | screens 11 | 3 | 1 | Agree. |

@@ -29,3 +29,5 @@ The test runs the manual's own script, with the real bgpq4 and a stand-in regist
 ## Other writers
 
 The controller merges, on the plan in force, and starts again if its commit is refused as stale. Merging in the command would have sent the whole file both ways for each try, and left the dashboard and the API without it.
+
+With 200,000 prefixes, a sync that changed nothing took 1.0 s, and a dry run of ten changes 1.4 s. Those are single runs of a development build on a busy machine.

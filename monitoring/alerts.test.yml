@@ -358,3 +358,35 @@ tests:
             exp_annotations:
               summary: "Some records arrive too late for detection"
               runbook: docs/monitoring.md#floodwallrecordstoolate
+  - name: a drain quiets its own nodes' alarms while it lasts, but not that no edge is left
+    interval: 10s
+    input_series:
+      - {series: 'floodwall_controller_drained{instance="controller-1",node="collector-0",kind="collector"}', values: 1x120 stale}
+      - {series: 'floodwall_controller_drained{instance="controller-2",node="collector-0",kind="collector"}', values: 1x120 stale}
+      - {series: 'floodwall_controller_drained{instance="controller-1",node="enforcer-0",kind="enforcer"}', values: 1x150}
+      - {series: 'up{job="floodwall",instance="collector-0"}', values: 0x150}
+      - {series: 'floodwall_ready{instance="enforcer-0",role="enforcer"}', values: 0x150}
+      - {series: 'floodwall_ready{instance="enforcer-1",role="enforcer"}', values: 1x120 stale}
+      - {series: 'floodwall_edge_failing{instance="enforcer-0"}', values: 1x150}
+      - {series: 'floodwall_controller_pending_rules{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_aggregator_windows_complete_total{shard="0"}', values: 0x150}
+    alert_rule_test:
+      - {alertname: FloodwallNodeDown, eval_time: 19m}
+      - {alertname: FloodwallNodeNotReady, eval_time: 19m}
+      - {alertname: FloodwallEdgeFailing, eval_time: 19m}
+      - {alertname: FloodwallWindowsPartial, eval_time: 19m}
+      - {alertname: FloodwallRulesNotInstalled, eval_time: 19m}
+      - alertname: FloodwallNodeDown
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "floodwall", instance: "collector-0"}
+            exp_annotations:
+              summary: "collector-0 does not answer"
+              runbook: docs/monitoring.md#floodwallnodedown
+      - alertname: FloodwallRulesNotInstalled
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: "critical"}
+            exp_annotations:
+              summary: "Rules are not reaching every edge"
+              runbook: docs/monitoring.md#floodwallrulesnotinstalled

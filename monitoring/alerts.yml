@@ -2,15 +2,18 @@
 groups:
   - name: floodwall-nodes
     rules:
+      # The nodes that `floodwall drain` has said may be away.
+      - record: floodwall:drained
+        expr: label_replace(max by (node, kind) (floodwall_controller_drained), "instance", "$1", "node", "(.+)")
       - alert: FloodwallNodeDown
-        expr: up{job="floodwall"} == 0
+        expr: up{job="floodwall"} == 0 unless on (instance) floodwall:drained
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/monitoring.md#floodwallnodedown
       - alert: FloodwallNodeNotReady
-        expr: floodwall_ready == 0
+        expr: floodwall_ready == 0 unless on (instance) floodwall:drained
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -48,8 +51,9 @@ groups:
           runbook: docs/monitoring.md#floodwalldatagramsrefused
       - alert: FloodwallCollectorLosingDeltas
         expr: >-
-          increase(floodwall_collector_abandoned_deltas_total[5m]) > 0
-          or increase(floodwall_collector_disk_errors_total[5m]) > 0
+          (increase(floodwall_collector_abandoned_deltas_total[5m]) > 0
+          or increase(floodwall_collector_disk_errors_total[5m]) > 0)
+          unless on (instance) floodwall:drained
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot deliver or spool what it counted"
@@ -99,7 +103,7 @@ groups:
           summary: "Shard {{ $labels.shard }} has fewer than two replicas serving"
           runbook: docs/monitoring.md#floodwallshardwithoutmajority
       - alert: FloodwallReplicaBehind
-        expr: avg_over_time(floodwall_aggregator_behind[2m]) > 0.25
+        expr: avg_over_time(floodwall_aggregator_behind[2m]) > 0.25 unless on (instance) floodwall:drained
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is short of processor time"
@@ -120,14 +124,18 @@ groups:
           summary: "No window of shard {{ $labels.shard }} settles"
           runbook: docs/monitoring.md#floodwallwindowsstalled
       - alert: FloodwallWindowsPartial
-        expr: max by (shard) (rate(floodwall_aggregator_windows_complete_total[5m])) < 0.9
+        expr: >-
+          max by (shard) (rate(floodwall_aggregator_windows_complete_total[5m])) < 0.9
+          unless on () floodwall:drained{kind="collector"}
         for: 6m
         labels: {severity: warning}
         annotations:
           summary: "Over a tenth of shard {{ $labels.shard }}'s windows are not complete"
           runbook: docs/monitoring.md#floodwallwindowspartial
       - alert: FloodwallMinutesNotSaved
-        expr: floodwall_archive_failing == 1 or floodwall_archive_unsaved_minutes > 2
+        expr: >-
+          (floodwall_archive_failing == 1 or floodwall_archive_unsaved_minutes > 2)
+          unless on (instance) floodwall:drained
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -164,13 +172,19 @@ groups:
         expr: >-
           max(floodwall_controller_pending_rules) > 0
           unless max(increase(floodwall_controller_install_seconds_count[1m])) > 0
+          unless on () (
+            floodwall:drained{kind="enforcer"}
+            and on () (floodwall_ready{role="enforcer"} == 1 unless on (instance) floodwall:drained)
+          )
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Rules are not reaching every edge"
           runbook: docs/monitoring.md#floodwallrulesnotinstalled
       - alert: FloodwallEdgeFailing
-        expr: floodwall_edge_failing == 1 or floodwall_edge_refused_filters > 0
+        expr: >-
+          (floodwall_edge_failing == 1 or floodwall_edge_refused_filters > 0)
+          unless on (instance) floodwall:drained
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -213,6 +213,7 @@ type Member = {
   since: number | null;
   plan: number | null;
   clock_error_ms: number | null;
+  drained_until: number | null;
   detail: null | {
     edge?: "simulated" | "nftables" | "bgp";
     filters?: number;
@@ -222,6 +223,7 @@ type Member = {
   };
 };
 type Exporter = {
+  only_collector: boolean;
   address: string;
   name: string | null;
   collector: string;
@@ -238,7 +240,9 @@ type Exporter = {
   warnings: string[];
   faults: string[];
 };
+type Drain = { target: string; nodes: string[]; until: number; by: string; comment: string };
 type Health = {
+  drains: Drain[];
   leader: string | null;
   controller: string;
   plan: number | null;

@@ -105,6 +105,21 @@ impl Config {
         self.nodes().find(|node| node.name == name).ok_or_else(unknown)
     }
 
+    /// The node with this name, or else the nodes of such a site or machine, with the name as this file spells it.
+    pub fn nodes_at(&self, name: &str) -> Option<(&str, Vec<&Node>)> {
+        let site = self
+            .nodes()
+            .filter_map(|it| it.site.as_deref())
+            .find(|it| site::essence(it) == site::essence(name));
+        let those = |wanted: Option<&str>, of: fn(&Node) -> Option<&str>| {
+            let nodes = Vec::from_iter(self.nodes().filter(|node| of(node) == wanted));
+            Some((of(nodes.first()?)?, nodes))
+        };
+        (those(Some(name), |it| Some(&it.name)))
+            .or_else(|| those(site, |it| it.site.as_deref()))
+            .or_else(|| those(Some(name), |it| Some(&it.host)))
+    }
+
     /// The nodes whose secrets this folder holds: one host's in a bundle, otherwise all.
     pub fn local_nodes(&self) -> Result<Vec<&Node>, Error> {
         let path = self.dir.join(THIS_HOST);

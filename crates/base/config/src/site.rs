@@ -12,7 +12,7 @@ pub(crate) fn unify<'a>(sites: impl Iterator<Item = &'a mut String>) {
 }
 
 /// A mark between two numbers stays, since racks `1-12` and `11-2` are two places.
-fn essence(site: &str) -> String {
+pub(crate) fn essence(site: &str) -> String {
     let mut essence = String::new();
     for word in site.to_lowercase().split(|c: char| !c.is_alphanumeric()) {
         if essence.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {

@@ -353,6 +353,13 @@ impl<M: Machine> Consensus<M> {
             (Request::CanSucceed, Some(seat)) => {
                 Some(Response::Able(self.can_succeed(&from, &seat.charter).await))
             }
+            // It would start a campaign even while elections are turned off.
+            (Request::HandOver(_), _) if !self.0.standing.borrow().caught_up || !self.has_reached_floor() => {
+                None
+            }
+            (Request::HandOver(request), Some(seat)) => {
+                Some(Response::Able(matches!(seat.raft.handle_transfer_leader(request).await, Ok(Ok(())))))
+            }
             (Request::Confirm, Some(seat)) => Some(self.confirm(&seat).await),
             (Request::Propose(command), Some(_)) => {
                 let Some(leadership) = self.0.standing.borrow().leadership else { return Response::Refused };

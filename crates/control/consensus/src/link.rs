@@ -8,7 +8,7 @@ use floodwall_model::NodeName;
 use floodwall_node::{Frame, Net};
 use floodwall_wire::Message;
 use floodwall_wire::consensus::{Mark, Note};
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::Account;
@@ -44,6 +44,8 @@ pub(crate) enum Request {
     CanWrite,
     /// From the leader: say whether you and a majority that leaves me out could.
     CanSucceed,
+    /// From the leader: this member is to campaign at once.
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]

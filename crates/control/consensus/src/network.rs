@@ -11,8 +11,8 @@ use openraft::EmptyNode;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use tokio::time::Instant;
 
@@ -114,6 +114,17 @@ impl RaftNetworkV2<Types> for Client {
         match self.call(Request::Vote(request), CAMPAIGN).await {
             // A paused process finds its answer before its timeout, so the clock is read again.
             Some(Response::Voted(response)) if began.elapsed() <= CAMPAIGN => Ok(response),
+            _ => Err(self.unreachable().into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(Request::HandOver(request), APPEND_TIMEOUT).await {
+            Some(Response::Able(true)) => Ok(Ok(())),
             _ => Err(self.unreachable().into()),
         }
     }

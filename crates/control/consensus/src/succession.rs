@@ -3,6 +3,8 @@
 //! Heartbeats need no witness, so Raft would keep such a leader though its own writes never count. It therefore falls
 //! silent for as long as some follower could commit without it, and the others hold an ordinary election. To Raft that is
 //! only a loss of messages. If nobody could do better, it goes on leading.
+//!
+//! A leader that is well can name its successor instead, which costs no election timeout.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -31,6 +33,19 @@ impl<M: Machine> Consensus<M> {
             biased;
             () = witnessed => gives_way.store(false, Ordering::Relaxed),
             never = reconsider => never,
+        }
+    }
+
+    /// If this member leads, asks the first of `heirs` that could commit without it to take over.
+    pub async fn hand_over(&self, heirs: &[NodeName]) {
+        let Some(seat) = self.seat().filter(|seat| seat.raft.is_leader()) else { return };
+        for heir in heirs {
+            if let Some(id) = seat.charter.id_of(heir)
+                && self.count_able(vec![heir], || Request::CanSucceed, 2 * ASK_TIMEOUT).await > 0
+            {
+                tracing::info!(%heir, "handing the lead over");
+                return drop(seat.raft.trigger().transfer_leader(id).await);
+            }
         }
     }
 

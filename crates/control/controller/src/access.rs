@@ -66,6 +66,8 @@ pub enum Denial {
         "the audit log is full of entries under {KEEP_DAYS} days old, and this token has made many of them; use another"
     )]
     TooManyChanges,
+    #[error("another drain has just begun; try again")]
+    OtherDrain,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ use crate::missed::Missed;
 use crate::publisher::{Publisher, Writes};
 use crate::relay::Relay;
 use crate::state::{Change, Proposal, State};
-use crate::{Base, Handle, PackedTexts, restore, startup, strangers};
+use crate::{Base, Handle, PackedTexts, drains, restore, startup, strangers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A plan that is due later than this dates from before a step in true time, and is not waited for.
@@ -62,6 +62,7 @@ pub(crate) async fn run(
     let mut ticker = clock.ticker(TICK);
     let mut report = std::pin::pin!(startup::report(&handle, base, texts).fuse());
     let mut nodes_ahead = std::pin::pin!(restore::watch_for_nodes_ahead(&handle));
+    let mut handovers = Box::pin(drains::keep_lead_away(&handle));
     let mut dismissals = std::pin::pin!(strangers::dismiss(&handle).fuse());
     loop {
         let may_act = tokio::select! {
@@ -71,6 +72,7 @@ pub(crate) async fn run(
             }
             has_new_files = &mut report => driver.handle_started(has_new_files),
             never = &mut nodes_ahead => match never {},
+            never = &mut handovers => match never {},
             () = &mut dismissals => false,
             Ok(()) = driver.state.changed() => driver.handle_state(),
             Ok(()) = driver.standing.changed() => driver.handle_standing(),
@@ -224,10 +226,14 @@ impl Driver {
         self.followed = leader.clone().filter(|leader| leader != self.handle.name());
         self.metrics.log_bytes.set(consensus.log_bytes() as i64);
         self.metrics.has_leader.set(leader.is_some().into());
+        let drains = self.handle.drains();
         // Edited files have taken effect by the time that a restarted cluster says it is ready.
         let now = env.clock.now().epoch();
         let is_imminent = |plans: &Plans| (1..=IMMINENT_SECONDS).contains(&(plans.newest().from - now));
         let plans = self.handle.0.plans.borrow();
+        // With no leader, it could not hear that a drain has been ended.
+        let current = plans.as_ref().filter(|_| leader.is_some()).map(|plans| &**plans.newest());
+        self.metrics.observe_drains(&drains, current, env.clock.now());
         self.has_served |= plans.as_ref().is_some_and(|plans| !(self.has_new_files && is_imminent(plans)));
         let trouble = self.handle.trouble().map(|trouble| trouble.to_string());
         env.monitor.set_ready(self.has_served && trouble.is_none());

@@ -1,13 +1,18 @@
 //! What a controller reports about itself.
 
-use floodwall_model::{NodeName, Plan};
+use std::collections::BTreeSet;
+
+use floodwall_model::{NodeName, Plan, Time};
 use floodwall_node::Monitor;
 use floodwall_rules::Ledger;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Metric;
 use serde::Serialize;
+
+use crate::Drains;
 
 pub(crate) struct Metrics {
     pub(crate) leads: Gauge,
@@ -24,6 +29,9 @@ pub(crate) struct Metrics {
     rule_budget: Gauge,
     alerts: Gauge,
     paused: Gauge,
+    drained: Family<[(&'static str, String); 2], Gauge>,
+    /// The nodes that `drained` has.
+    drained_nodes: BTreeSet<NodeName>,
     install_seconds: Histogram,
 }
 
@@ -58,6 +66,8 @@ impl Metrics {
             pending_rules: add(monitor, "pending_rules", "Rules that are not yet at every enforcer"),
             rule_budget: add(monitor, "rule_budget", "The most rules that may be in force"),
             paused: add(monitor, "paused", "Whether an operator has paused blocking"),
+            drained: add(monitor, "drained", "The nodes that are drained for planned work"),
+            drained_nodes: BTreeSet::new(),
             commit_seconds,
             install_seconds,
         }
@@ -68,6 +78,21 @@ impl Metrics {
         self.rule_budget.set(plan.policy.budget.into());
         self.alerts.set(ledger.unanswered() as i64);
         self.paused.set(ledger.is_paused().into());
+    }
+
+    /// With no plan, it shows none. The label is not `role`, which Prometheus gives the controller's own.
+    pub(crate) fn observe_drains(&mut self, drains: &Drains, plan: Option<&Plan>, now: Time) {
+        let shown = drains.in_force(now).filter(|_| plan.is_some());
+        let nodes = BTreeSet::from_iter(shown.flat_map(|drain| drain.nodes.keys().cloned()));
+        if nodes != self.drained_nodes {
+            self.drained.clear();
+            for it in plan.iter().flat_map(|plan| &plan.members).filter(|it| nodes.contains(&it.name)) {
+                self.drained
+                    .get_or_create(&[("node", it.name.to_string()), ("kind", it.role.to_string())])
+                    .set(1);
+            }
+            self.drained_nodes = nodes;
+        }
     }
 
     pub(crate) fn observe_installations(&self, (pending, took_ms): (usize, Vec<i64>)) {

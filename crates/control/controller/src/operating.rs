@@ -96,7 +96,7 @@ impl Handle {
         Some(state.registry.digest())
     }
 
-    async fn request(&self, deed: Deed, request: Request) -> Result<Outcome, Error> {
+    pub(crate) async fn request(&self, deed: Deed, request: Request) -> Result<Outcome, Error> {
         // An admin must always be able to replace the token that is filling the log.
         let is_on_tokens = matches!(request, Request::AddToken(_) | Request::RevokeToken(_));
         if !is_on_tokens && !self.access(|access| access.log.has_room_for(&deed.by.name, self.now())) {

@@ -10,6 +10,7 @@ use floodwall_wire::rules::Reached;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Access, Actor, Deed, Denial, FolderTokens, Token};
+use crate::drains::{Drain, Drains};
 use crate::files::Draft;
 use crate::plans::{Found, Registry, Rejection, Reloaded};
 
@@ -42,6 +43,9 @@ pub(crate) enum Request {
     AddToken(Token),
     RevokeToken(String),
     Reload(Box<Draft>),
+    /// With the count of drains against which it was judged.
+    BeginDrain(Drain, u64),
+    EndDrain(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +67,7 @@ pub(crate) struct State {
     first_plan: u64,
     /// When a restore began it.
     pub(crate) restored_at: Option<Time>,
+    pub(crate) drains: Drains,
 }
 
 impl Machine for State {
@@ -158,7 +163,7 @@ impl State {
         }
         self.begin_plans(at);
         self.ledger.begin_lineage(lineage, at);
-        self.restored_at = Some(at);
+        (self.restored_at, self.drains) = (Some(at), Drains::default());
     }
 
     fn command(&mut self, commands: &[Command], at: Time) -> Outcome {
@@ -204,6 +209,13 @@ impl State {
             Request::Reload(draft) => {
                 let fits = self.check_budget(&draft, at);
                 reloaded(fits.and_then(|()| self.registry.reload(*draft, &deed.by.name, at)))
+            }
+            Request::BeginDrain(drain, judged) => {
+                self.drains.begin(drain, judged, at).map(|()| (Outcome::Nothing, None))?
+            }
+            Request::EndDrain(target) => {
+                self.drains.end(&target);
+                (Outcome::Nothing, None)
             }
             Request::AddToken(token) => self.access.add(token).map(|()| (Outcome::Nothing, None))?,
             Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,

@@ -159,6 +159,7 @@ impl Sender {
     async fn reach(&self, event: &Event) -> Reach {
         let id = event.rule.id();
         loop {
+            let drains = self.controller.drains();
             let reach = self.controller.glance(|decider, context| {
                 let Some(rule) = context.ledger.rule(event.rule.target()).filter(|rule| rule.id() == id)
                 else {
@@ -169,16 +170,12 @@ impl Sender {
                         Reach::Unknown
                     };
                 };
-                let edges = decider.edges(rule, context);
-                match edges.iter().filter(|edge| edge.state == EdgeState::Installed).count() {
-                    0 => Reach::None,
-                    having if having == edges.len() => Reach::All,
-                    having => Reach::Some(having, edges.len()),
-                }
+                let edges = decider.edges(rule, context).into_iter();
+                Reach::of(edges.map(|edge| (edge.state, drains.until(&edge.name, context.now).is_some())))
             });
             let reach = reach.unwrap_or(Reach::Unknown);
             let may_wait = (0..INSTALLED_WITHIN_MS).contains(&self.controller.now().ms_since(event.at));
-            if matches!(reach, Reach::All | Reach::Unknown) || !may_wait {
+            if matches!(reach, Reach::All | Reach::Undrained | Reach::Unknown) || !may_wait {
                 return reach;
             }
             tokio::time::sleep(courier::LOOK_EVERY).await;

@@ -3,7 +3,7 @@
 use floodwall_config::rate::traffic;
 use floodwall_config::words;
 use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, Volume};
-use floodwall_rules::{Event, EventKind, Facet, Origin, Rule, Subject};
+use floodwall_rules::{EdgeState, Event, EventKind, Facet, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
@@ -17,11 +17,27 @@ const NAMED_PARTS: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reach {
     All,
+    /// All but some that are drained and out of reach.
+    Undrained,
     /// So many, of so many.
     Some(usize, usize),
     None,
     /// It has ended, and not every edge had confirmed it.
     Unknown,
+}
+
+impl Reach {
+    /// Takes each edge's state, and whether it is drained. A drain does not excuse a rule that no edge has.
+    pub(crate) fn of(edges: impl Iterator<Item = (EdgeState, bool)> + Clone) -> Self {
+        let having = edges.clone().filter(|(state, _)| *state == EdgeState::Installed).count();
+        let away = edges.clone().filter(|edge| *edge == (EdgeState::Unreachable, true)).count();
+        match edges.count() {
+            _ if having == 0 => Self::None,
+            all if all == having => Self::All,
+            all if all == having + away => Self::Undrained,
+            all => Self::Some(having, all),
+        }
+    }
 }
 
 /// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
@@ -113,10 +129,10 @@ fn headline(event: &Event, reach: Reach) -> String {
     let customer = if rule.customer.is_empty() { "no customer" } else { &rule.customer };
     let customer = String::from_iter(customer.chars().take(LONGEST_NAME)).replace(char::is_control, " ");
     let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
-    let part = if let Reach::Some(having, all) = reach {
-        format!(" at {having} of {all} edges")
-    } else {
-        String::new()
+    let part = match reach {
+        Reach::Some(having, all) => format!(" at {having} of {all} edges"),
+        Reach::Undrained => " at every edge that is not drained".into(),
+        _ => String::new(),
     };
     let simulated = match rule.edge_kinds {
         EdgeKinds { simulated: true, real: false } => "; only simulated, so no edge drops it",

@@ -55,7 +55,7 @@ pub(crate) fn released_state(snapshot: Option<&[u8]>, commands: &[Bytes]) -> Res
 
 /// The fields of the controller's `State`, in order.
 pub(crate) fn state(old: &frozen::State) -> impl serde::Serialize {
-    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger, old.registry.newest().map(|plan| &**plan)), access: access(&old.access), lineage: Lineage::FIRST, first_plan: 0_u64, restored_at: None::<floodwall_model::Time> }
+    fields! { registry: registry(&old.registry), ledger: ledger::ledger(&old.ledger, old.registry.newest().map(|plan| &**plan)), access: access(&old.access), lineage: Lineage::FIRST, first_plan: 0_u64, restored_at: None::<floodwall_model::Time>, drains: floodwall_controller::Drains::default() }
 }
 
 fn registry(old: &frozen::Registry) -> Registry {

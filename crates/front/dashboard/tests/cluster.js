@@ -28,7 +28,7 @@ export async function eventually(what, probe, patienceMs = PATIENCE_MS) {
 
 /** A range below the kernel's own, and below those of the Rust tests. @param {number} lane */
 async function freePorts(lane) {
-  const base = 9000 + 1000 * lane + randomInt(1000 - PORTS);
+  const base = 9000 + 500 * lane + randomInt(500 - PORTS);
   const isFree = (/** @type {number} */ port) =>
     new Promise((resolve) => {
       const server = createServer().on("error", () => resolve(false));
@@ -53,7 +53,7 @@ export class Cluster {
   /** Each exports to the collector with its own number. */
   routers;
 
-  /** @param {number} lane from 0 to 10, and another for each file of tests, as they run side by side */
+  /** @param {number} lane from 0 to 21, and another for each file of tests, as they run side by side */
   constructor(lane, routers = 1) {
     this.#lane = lane;
     this.routers = Array.from({ length: routers }, (_, number) => new Router(`127.0.0.${number + 1}`));

@@ -10,6 +10,7 @@ mod client;
 mod customer;
 mod decode;
 mod demo;
+mod drain;
 mod explain;
 mod export;
 mod https;
@@ -96,6 +97,8 @@ enum Command {
     Retire(resize::Retire),
     /// Move a machine's nodes to another machine
     Replace(resize::Replace),
+    /// Prepare a site, a machine or a node for planned work
+    Drain(drain::Args),
     /// Have the whole cluster go on from a backup, with new keys and tokens
     Restore(restore::Args),
     /// Print a shell's completion script
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
         Command::Add(args) => resize::add(args),
         Command::Retire(args) => resize::retire(args),
         Command::Replace(args) => resize::replace(args),
+        Command::Drain(args) => drain::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Decode(args) => decode::run(args),

@@ -36,7 +36,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let status: Status = client.get(Route::new("status"))?;
     let Exporters { exporters, unheard } = client.get(Route::new("exporters"))?;
     let rules = status.leader.as_ref().and_then(|_| client.get::<Rules>(Route::new("rules")).ok());
-    let Problems { problems: listed, notes } = client.get(Route::new("problems"))?;
+    let Problems { problems: listed, mut notes } = client.get(Route::new("problems"))?;
+    notes.extend(status.drains.iter().map(crate::drain::in_words));
     let problems = problems(&client, &listed, &status, rules.as_ref());
     let health = Health { status, exporters, problems, notes };
     if args.cluster.json {
@@ -101,7 +102,7 @@ fn node_table(nodes: &[Node]) -> Table {
             node.name.to_string(),
             node.role.to_string(),
             or_dash(node.shard),
-            state(node).into(),
+            [state(node), node.drained_until.map_or("", |_| ", drained")].concat(),
             or_dash(node.since.map(units::moment)),
             or_dash(node.plan),
             clock(node.clock_error_ms),
@@ -125,10 +126,10 @@ fn exporter_table(exporters: &[Exporter]) -> Table {
         "LOST",
         "WARNINGS",
     ]);
-    for Exporter { collector, health } in exporters {
+    for Exporter { collector, only_collector, health } in exporters {
         table.row([
             health.title(),
-            collector.to_string(),
+            if *only_collector { format!("{collector} only") } else { collector.to_string() },
             units::name(health.state),
             health.formats.join(" "),
             health.sampling_rates.iter().map(|rate| format!("1:{rate}")).collect::<Vec<_>>().join(" "),

@@ -64,6 +64,9 @@ fn every_alert_has_a_runbook_entry_and_a_test() {
 #[test]
 fn every_metric_in_the_alerts_and_the_dashboard_is_served() {
     let (cluster, _routers) = busy_cluster();
+    eventually("a drain", || {
+        cluster.command(&["drain", "enforcer-0", "--for=1h"]).status.success().then_some(())
+    });
     let mut unseen = metric_names(&[ALERTS, DASHBOARD].concat());
     assert!(unseen.len() > 30);
     eventually("every metric", || {

@@ -307,3 +307,25 @@ async fn a_slow_election_ends_in_a_leader_that_stays_and_commits() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_within_a_second_and_only_to_a_majority_that_can_do_without_it() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.world.set_conditions(BETWEEN_SITES);
+    for number in 0..10 {
+        let [leader, _, heir] = cluster.roles().await;
+        cluster.push(leader, number).await.unwrap();
+        cluster.members[leader].hand_over(&[heir.into()]).await;
+        let began = Instant::now();
+        let mut standing = cluster.members[heir].standing();
+        let leads = standing.wait_for(|it| it.leadership.is_some());
+        assert!(tokio::time::timeout(Duration::from_secs(1), leads).await.is_ok());
+        println!("handed over in {:?}", began.elapsed());
+        assert_eq!(cluster.read(heir).await.unwrap(), Vec::from_iter(0..=number));
+    }
+    let [leader, dead, heir] = cluster.roles().await;
+    cluster.kill(dead);
+    cluster.members[leader].hand_over(&[dead.into(), heir.into()]).await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.leader().await, leader);
+}

@@ -5,12 +5,14 @@ use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::State;
-use floodwall_model::{ExporterHealth, Member, NodeName, Role, ShardId, Suspicion, Time};
+use floodwall_model::{ExporterHealth, ExporterState, Member, NodeName, Role, ShardId, Suspicion, Time};
 use floodwall_node::NodeHealth;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use super::drains::{self, Drain};
+use super::hearing::Hearing;
 use crate::Api;
 use crate::offload::offload;
 
@@ -27,6 +29,8 @@ pub struct Status {
     /// The version of the newest plan: the customers, members and policy. Null while it catches up.
     pub plan: Option<u64>,
     pub nodes: Vec<Node>,
+    /// The planned work that is in force.
+    pub drains: Vec<Drain>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -48,12 +52,15 @@ pub struct Node {
     pub plan: Option<u64>,
     /// How far its clock is ahead of true time.
     pub clock_error_ms: Option<i64>,
+    /// Until when it is expected to be away, if it is drained.
+    #[schema(value_type = Option<i64>)]
+    pub drained_until: Option<Time>,
     /// What its role reports. A collector's report is under `/exporters`.
     pub detail: Option<Value>,
 }
 
 impl Node {
-    fn new(member: Member, health: Option<NodeHealth>) -> Self {
+    fn new(member: Member, health: Option<NodeHealth>, drained_until: Option<Time>) -> Self {
         let live = health.as_ref().filter(|health| health.up);
         let detail = live.filter(|_| member.role != Role::Collector);
         Self {
@@ -63,6 +70,7 @@ impl Node {
             plan: live.and_then(|health| health.plan),
             clock_error_ms: live.map(|health| health.clock_error_ms),
             detail: detail.and_then(|health| serde_json::from_str(&health.detail).ok()),
+            drained_until,
             name: member.name,
             role: member.role,
             shard: member.shard,
@@ -85,12 +93,18 @@ fn members(api: &Api) -> impl Iterator<Item = (Member, Option<NodeHealth>)> + us
 #[utoipa::path(get, path = "/status", tag = "cluster", responses((status = OK, body = Status)))]
 pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
     api.controller.await_roster().await;
+    let (drains, now) = (api.controller.drains(), api.controller.now());
+    let node = |(member, health): (Member, _)| {
+        let until = drains.until(&member.name, now);
+        Node::new(member, health, until)
+    };
     Json(Status {
         leader: api.controller.leader(),
         controller: api.controller.name().clone(),
-        now: api.controller.now(),
+        now,
         plan: api.controller.plans().map(|plans| plans.newest().version),
-        nodes: members(&api).map(|(member, health)| Node::new(member, health)).collect(),
+        nodes: members(&api).map(node).collect(),
+        drains: drains::in_force(&api),
     })
 }
 
@@ -107,9 +121,17 @@ pub struct Exporters {
 pub struct Exporter {
     #[schema(value_type = String)]
     pub collector: NodeName,
+    /// No other collector gets this export, so this one cannot be drained.
+    pub only_collector: bool,
     #[serde(flatten)]
     #[schema(value_type = Object)]
     pub health: ExporterHealth,
+}
+
+impl Exporter {
+    pub(super) fn is_live(&self) -> bool {
+        matches!(self.health.state, ExporterState::Live | ExporterState::WarmingUp)
+    }
 }
 
 #[derive(Deserialize)]
@@ -152,15 +174,22 @@ pub(super) async fn exporters(State(api): State<Api>) -> Json<Exporters> {
                 .filter(|health| health.up)
                 .and_then(|health| serde_json::from_str(&health.detail).ok())
             {
-                Some(Report { exporters }) => all
-                    .exporters
-                    .extend(exporters.into_iter().map(|health| Exporter { collector: name.clone(), health })),
+                Some(Report { exporters }) => {
+                    all.exporters.extend(exporters.into_iter().map(|health| Exporter {
+                        collector: name.clone(),
+                        only_collector: false,
+                        health,
+                    }))
+                }
                 None => all.unheard.push(name),
             }
         }
         let replicas = others.into_iter().filter(|(member, _)| member.role == Role::Aggregator);
         let suspicions = suspicions(replicas.filter_map(|(_, health)| health));
-        for Exporter { health, .. } in &mut all.exporters {
+        let hearing = Hearing::of(&api, &all.exporters);
+        for Exporter { collector, only_collector, health } in &mut all.exporters {
+            *only_collector = health.state != ExporterState::Gone
+                && hearing.collectors(health.address).all(|it| it == collector);
             health
                 .warnings
                 .extend(suspicions.get(&health.address).into_iter().flatten().map(Suspicion::warning));

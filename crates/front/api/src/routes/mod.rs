@@ -4,7 +4,9 @@ pub mod access;
 pub mod attacks;
 pub mod cluster;
 pub mod customers;
+pub mod drains;
 pub mod explain;
+mod hearing;
 pub mod history;
 pub mod hits;
 pub mod limits;
@@ -69,6 +71,8 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(explain::explain))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::exporters))
+        .routes(routes!(drains::list, drains::begin))
+        .routes(routes!(drains::end))
         .routes(routes!(problems::list))
         .routes(routes!(live::watch))
 }

@@ -1,16 +1,13 @@
 //! What needs an operator's attention, and what follows from it. The dashboard and `floodwall status` both show this.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
-
 use axum::Json;
 use axum::extract::State;
-use floodwall_model::routers::ExportKind;
-use floodwall_model::{ExporterState, Role};
+use floodwall_model::Role;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::cluster::{self, Exporter, Node, Status};
+use super::hearing::{Hearing, routers_of};
 use crate::offload::offload;
 use crate::{Api, advice};
 
@@ -48,6 +45,7 @@ async fn notes(api: &Api) -> Vec<String> {
     let Ok(plan) = api.plan() else { return Vec::new() };
     let sampling_rate = cluster::sparsest_rate(api).await;
     let simulated = simulated_edges(&cluster::status(State(api.clone())).await.nodes);
+    let single = single_exports(&cluster::exporters(State(api.clone())).await.exporters);
     offload(move || {
         let alert_only = plan.policy.alert_only.then(|| "alert_only is set, so no flood is blocked".into());
         let slow =
@@ -57,6 +55,7 @@ async fn notes(api: &Api) -> Vec<String> {
             .chain(advice::unchosen(plan.customers.rows()))
             .chain(slow)
             .chain(simulated)
+            .chain(single)
             .collect()
     })
     .await
@@ -68,6 +67,22 @@ fn simulated_edges(nodes: &[Node]) -> Option<String> {
     let names: Vec<_> = nodes.iter().filter(is_simulated).map(|node| node.name.to_string()).collect();
     (!names.is_empty())
         .then(|| format!("these edges are simulated, and drop nothing: {}", super::present::some_of(&names)))
+}
+
+fn single_exports(exporters: &[Exporter]) -> Option<String> {
+    let single = exporters.iter().filter(|one| one.only_collector);
+    let names = Vec::from_iter(single.map(|one| format!("{} to {}", one.health.title(), one.collector)));
+    (!names.is_empty()).then(|| {
+        format!(
+            "these routers export to only one collector, and are unheard while it is down: {}",
+            super::present::some_of(&names)
+        )
+    })
+}
+
+/// A drained node's faults are no problem, unless nobody is left to do its job.
+fn is_undrained(node: &&Node) -> bool {
+    node.drained_until.is_none()
 }
 
 fn not_serving<'a>(nodes: impl Iterator<Item = &'a Node>) -> Vec<String> {
@@ -84,24 +99,6 @@ fn behind<'a>(replicas: impl Iterator<Item = &'a Node>) -> Vec<String> {
     replicas.filter(is_behind).map(|node| format!("{} is short of processor time", node.name)).collect()
 }
 
-/// The addresses whose traffic the `live` exporters are taken to carry. A declared copy stands for all of its router's
-/// addresses, and a declared part for none.
-fn heard_whole<'a>(api: &Api, live: impl Iterator<Item = &'a Exporter>) -> BTreeSet<IpAddr> {
-    let plan = api.plan().ok();
-    let routers = plan.iter().flat_map(|plan| &plan.policy.exporters.routers);
-    let routers: BTreeMap<_, _> =
-        routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
-    let mut heard = BTreeSet::new();
-    for address in live.map(|one| one.health.address) {
-        match routers.get(&address).and_then(|router| Some((router, router.exports?))) {
-            Some((router, ExportKind::Copies)) => heard.extend(router.addresses()),
-            Some((_, ExportKind::Parts)) => {}
-            None => _ = heard.insert(address),
-        }
-    }
-    heard
-}
-
 pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add = |faults: Vec<String>, consequence: &str, hides_traffic| {
@@ -115,10 +112,11 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let reported = |role, field: &str| -> Vec<_> {
         let words =
             |node: &Node| Some(format!("{}: {}", node.name, node.detail.as_ref()?.pointer(field)?.as_str()?));
-        with_role(role).filter_map(words).collect()
+        with_role(role).filter(is_undrained).filter_map(words).collect()
     };
 
-    let mut controllers = not_serving(with_role(Role::Controller));
+    let mut controllers =
+        not_serving(with_role(Role::Controller).filter(|it| status.leader.is_none() || is_undrained(it)));
     if status.leader.is_none() {
         let faults =
             ["the controllers have no leader".into()].into_iter().chain(controllers.drain(..)).collect();
@@ -159,19 +157,20 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
                     true,
                 );
             }
-            _ => spare.extend(faults),
+            _ => spare.extend(not_serving(shard.iter().copied().filter(is_undrained))),
         }
     }
     if with_role(Role::Enforcer).next().is_none() {
         add(vec!["the cluster has no enforcer".into()], "no edge blocks any flood", false);
     }
     add(
-        behind(with_role(Role::Aggregator)),
+        behind(with_role(Role::Aggregator).filter(is_undrained)),
         "those replicas detect floods late and may miss short ones, so add a shard if it lasts",
         false,
     );
+    let has_an_edge = with_role(Role::Enforcer).any(|it| it.ready);
     add(
-        not_serving(with_role(Role::Enforcer)),
+        not_serving(with_role(Role::Enforcer).filter(|it| !has_an_edge || is_undrained(it))),
         "no filter is added or removed at those edges, and what they drop is unknown",
         false,
     );
@@ -179,21 +178,19 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     let hooks = api.controller.peek(|ledger| ledger.hooks().trouble.iter().map(hook).collect());
     add(hooks, "those hooks have not heard of every rule and alert", false);
     add(reported(Role::Enforcer, "/trouble"), "those edges may not hold the filters that they should", false);
-    let is_live = |one: &Exporter| matches!(one.health.state, ExporterState::Live | ExporterState::WarmingUp);
-    let heard = heard_whole(api, exporters.iter().filter(|one| is_live(one)));
+    let heard = Hearing::of(api, exporters);
     let (covered, alone): (Vec<_>, Vec<_>) =
         with_role(Role::Collector).filter(|it| !it.ready).partition(|node| {
-            let routers = cluster::last_routers(api, &node.name).filter(|it| !node.up && !it.is_empty());
-            routers.is_some_and(|all| {
-                all.iter().all(|it| it.state == ExporterState::Gone || heard.contains(&it.address))
-            })
+            let routers =
+                routers_of(api, &node.name).filter(|it| !is_undrained(node) || (!node.up && !it.is_empty()));
+            routers.is_some_and(|all| all.into_iter().all(|it| heard.has(it)))
         });
     add(
         not_serving(alone.into_iter()),
         "traffic through the routers that export only there is neither counted nor protected",
         true,
     );
-    let silence = |Exporter { collector, health }: &Exporter| {
+    let silence = |Exporter { collector, health, .. }: &Exporter| {
         format!(
             "router {} has sent {collector} nothing for {} s",
             health.title(),
@@ -201,13 +198,13 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
         )
     };
     let (elsewhere, silent): (Vec<_>, Vec<_>) =
-        exporters.iter().filter(|one| !is_live(one)).partition(|one| heard.contains(&one.health.address));
+        exporters.iter().filter(|one| !one.is_live()).partition(|one| heard.has(one.health.address));
     add(
         silent.into_iter().map(silence).collect(),
         "any traffic through those routers is neither counted nor protected",
         true,
     );
-    let faulty = exporters.iter().filter(|one| is_live(one) && !one.health.faults.is_empty());
+    let faulty = exporters.iter().filter(|one| one.is_live() && !one.health.faults.is_empty());
     let faults = faulty.clone().flat_map(|Exporter { health, .. }| {
         let verdict = if health.sampling_rates.is_empty() { " is not counted" } else { "" };
         health.faults.iter().map(move |fault| format!("router {}{verdict}: {fault}", health.title()))
@@ -234,7 +231,7 @@ pub(crate) fn of(api: &Api, status: &Status, exporters: &[Exporter]) -> Vec<Prob
     add(controllers, "the other controllers carry on, with fewer to spare", false);
     add(spare, "the other replicas carry on, and a shard that loses another has no majority", false);
     add(
-        not_serving(covered.into_iter()),
+        not_serving(covered.into_iter().filter(is_undrained)),
         "other collectors still hear all of their routers, with fewer to spare",
         false,
     );

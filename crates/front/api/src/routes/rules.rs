@@ -323,7 +323,11 @@ fn deed(actor: &Actor, action: &str, subject: String, by: &str, comment: &str) -
 }
 
 /// Who signs a rule or a withdrawal, and their comment.
-fn remarks(actor: &Actor, by: Option<String>, comment: Option<String>) -> Result<(String, String), Error> {
+pub(super) fn remarks(
+    actor: &Actor,
+    by: Option<String>,
+    comment: Option<String>,
+) -> Result<(String, String), Error> {
     let (by, comment) = (by.unwrap_or_default(), comment.unwrap_or_default());
     if [&by, &comment]
         .iter()

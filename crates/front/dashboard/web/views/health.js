@@ -5,6 +5,7 @@ import { h } from "../dom.js";
 import { UNKNOWN, bounded, delay, duration, si, whole } from "../format.js";
 import { live } from "../live.js";
 import { empty, figure, filterBox, mainPanel, panel, slot, state, table } from "../ui/parts.js";
+import { drainsPanel } from "./health/drains.js";
 
 /** @import { Tone } from "../ui/parts.js" */
 
@@ -23,6 +24,7 @@ export function healthView({ q = "" }) {
   const [figures, nodes, exporters] = [slot(".figures"), slot(".stack"), slot(".stack")];
   /** @type {Answer<{ notes: string[] }>} */
   const problems = new Answer(() => call("GET", "problems"), NOTES_LIFE_MS);
+  const drains = drainsPanel();
   const filter = filterBox("Filter nodes and exporters", q, (text) => {
     q = text;
     draw();
@@ -34,7 +36,8 @@ export function healthView({ q = "" }) {
     figures.draw(headline(health));
     const notes = problems.value?.notes.map((note) => empty(note)) ?? [];
     nodes.draw(
-      notes.length > 0 && panel("Slow to block, or never blocked", null, notes),
+      notes.length > 0 && panel("Gaps in protection", null, notes),
+      drains(health),
       shardsPanel(health),
       nodesPanel(health, text),
     );
@@ -99,7 +102,8 @@ function headline({ nodes, exporters, leader, plan, unheard }) {
 }
 
 /** @param {Member} node @returns {[Tone, string]} */
-function condition({ up, ready, since, detail }) {
+function condition({ up, ready, since, detail, drained_until }) {
+  if (drained_until && !ready) return ["warn", up ? "drained, not serving" : "drained, down"];
   if (!up) return ["bad", since === null ? "not heard" : "down"];
   if (detail?.trouble || detail?.archive?.failure) return ["bad", "failing"];
   return ready ? ["good", "ready"] : ["warn", "catching up"];
@@ -143,13 +147,14 @@ function shardsPanel({ nodes }) {
 }
 
 /** @param {Member} node @param {Health} health */
-function remarks({ name, role, up, plan, detail }, health) {
+function remarks({ name, role, up, plan, detail, drained_until }, health) {
   const exporters =
     role === "collector" && up
       ? health.exporters.filter((exporter) => exporter.collector === name).length
       : undefined;
   const all = [
     name === health.leader && "leader",
+    drained_until && "drained",
     detail?.trouble ?? detail?.archive?.failure,
     detail?.edge && `${detail.edge} edge`,
     detail?.filters !== undefined && `filters: ${whole(detail.filters)}`,
@@ -207,7 +212,7 @@ function exportersPanel({ exporters, unheard }, text) {
       "State",
       (one) => (isUncounted(one) ? state("bad", "not counted") : state(EXPORTER_TONES[one.state], word(one))),
     ],
-    ["Collector", (one) => h("span.muted", null, one.collector)],
+    ["Collector", (one) => h("span.muted", null, one.collector, one.only_collector && " only")],
     ["Format", (one) => one.formats.join(", ")],
     ["Sampling", (one) => one.sampling_rates.map((rate) => `1:${rate}`).join(", ") || "unknown", "num"],
     ["Records/s", (one) => whole(one.records_per_second), "num"],

@@ -1,5 +1,6 @@
 //! A carrier's routine, against real processes: prefixes that change, and planned work.
 
+mod drain;
 mod sync;
 
 use floodwall_testkit::{Cluster, eventually};

@@ -45,6 +45,16 @@ impl InForce {
         }
     }
 
+    fn packed(&self) -> Result<&PackedTexts, Error> {
+        let unseen =
+            "the cluster has not kept the files of its plan; reload those files once, or others with --force";
+        self.texts.as_ref().ok_or(Error::Refused(unseen.into()))
+    }
+
+    pub(in crate::routes) fn config(&self) -> Result<Config, Error> {
+        Ok(Texts::parse([self.packed()?.config(), String::new()])?.config)
+    }
+
     /// Its files, with either replaced.
     pub(in crate::routes) fn with(
         &self,
@@ -54,9 +64,7 @@ impl InForce {
         if let (Some(_), Some(_)) = (&config, &customers) {
             return Texts::parse([config, customers].map(Option::unwrap_or_default));
         }
-        let unseen =
-            "the cluster has not kept the files of its plan; reload those files once, or others with --force";
-        let [old_config, old_customers] = self.texts.as_ref().ok_or(Error::Refused(unseen.into()))?.unpack();
+        let [old_config, old_customers] = self.packed()?.unpack();
         Texts::parse([config.unwrap_or(old_config), customers.unwrap_or(old_customers)])
     }
 }

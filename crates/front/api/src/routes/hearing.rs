@@ -1,0 +1,54 @@
+//! Which collectors hear each router.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use floodwall_model::routers::ExportKind;
+use floodwall_model::{ExporterState, NodeName};
+
+use super::cluster::{self, Exporter};
+use crate::Api;
+
+/// By an exporter's address, the collectors that now get all of its traffic.
+#[derive(Default)]
+pub(super) struct Hearing(pub(super) BTreeMap<IpAddr, BTreeSet<NodeName>>);
+
+impl Hearing {
+    /// A declared copy stands for all of its router's addresses, and a declared part for none.
+    pub(super) fn of(api: &Api, exporters: &[Exporter]) -> Self {
+        let plan = api.plan().ok();
+        let routers = plan.iter().flat_map(|plan| &plan.policy.exporters.routers);
+        let routers: BTreeMap<_, _> =
+            routers.flat_map(|it| it.addresses().map(move |address| (address, it))).collect();
+        let mut hearing = Self::default();
+        for Exporter { collector, health, .. } in exporters.iter().filter(|one| one.is_live()) {
+            let mut add = |address| _ = hearing.0.entry(address).or_default().insert(collector.clone());
+            match routers.get(&health.address).and_then(|router| Some((router, router.exports?))) {
+                Some((router, ExportKind::Copies)) => router.addresses().for_each(add),
+                Some((_, ExportKind::Parts)) => {}
+                None => add(health.address),
+            }
+        }
+        hearing
+    }
+
+    pub(super) fn collectors(&self, router: IpAddr) -> impl Iterator<Item = &NodeName> {
+        self.0.get(&router).into_iter().flatten()
+    }
+
+    pub(super) fn has(&self, router: IpAddr) -> bool {
+        self.0.contains_key(&router)
+    }
+}
+
+/// The routers that a collector had when this controller last heard it, or else when it was drained.
+pub(super) fn routers_of(api: &Api, collector: &NodeName) -> Option<BTreeSet<IpAddr>> {
+    let Some(last) = cluster::last_routers(api, collector) else {
+        return api
+            .controller
+            .drains()
+            .in_force(api.controller.now())
+            .find_map(|it| it.nodes.get(collector).cloned());
+    };
+    Some(last.iter().filter(|it| it.state != ExporterState::Gone).map(|it| it.address).collect())
+}
