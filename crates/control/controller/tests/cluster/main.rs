@@ -1,6 +1,7 @@
 //! Real controllers and enforcers in a simulated world. The tests play the aggregators.
 
 mod blocking;
+mod draining;
 mod harness;
 mod missed_plans;
 mod pausing;

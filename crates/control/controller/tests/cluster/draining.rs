@@ -1,0 +1,40 @@
+use std::time::Duration;
+
+use floodwall_controller::{Actor, Deed, Drain};
+use floodwall_fakes::Conditions;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, host};
+
+#[tokio::test(start_paused = true)]
+async fn floods_are_blocked_while_a_drained_leader_hands_over_even_if_its_heir_dies_meanwhile() {
+    for dies_at in 0..8 {
+        let mut cluster = Cluster::running(1).await;
+        let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(10));
+        cluster.world.set_conditions(Conditions { delay, jitter, loss: 0.0 });
+        let [drained, heir, third] = cluster.roles();
+        let (nodes, until) = ([(drained.into(), [].into())].into(), cluster.world.now().plus_ms(3_600_000));
+        let drain =
+            Drain { target: drained.into(), nodes, until, by: "operator".into(), comment: String::new() };
+        let deed = Deed::new(&Actor { name: "operator".into(), digest: None }, "drain", drained);
+        let leader = &cluster.controllers[drained];
+        leader.begin_drain(deed, drain, &leader.drains()).await.unwrap();
+        for last in 0..20 {
+            if last == dies_at {
+                cluster.kill(heir);
+            }
+            cluster.flood(host(last));
+            let took = cluster.time_to_filter(host(last)).await;
+            assert!(
+                took <= Duration::from_millis(400),
+                "{took:?} for flood {last}, with a death at {dies_at}"
+            );
+        }
+        cluster.assert_filters_stay(12).await;
+        assert_eq!(cluster.rules(third).await.unwrap(), cluster.filters());
+
+        cluster.start(heir).await;
+        sleep(Duration::from_secs(15)).await;
+        assert_ne!(cluster.roles()[0], drained);
+    }
+}
