@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what went wrong. Start with
 the sketch. The files follow the data's path.
 
-[bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
+[bugs/](bugs/README.md) has one file for each bug, listed by kind: who found it, how it showed, its cause, its fix and its test.
 
 [Documents that disagreed](documents-that-disagreed.md) says how each conflict between the manual and its promises was settled.
 

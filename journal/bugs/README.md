@@ -1,0 +1,538 @@
+# Bugs, by kind
+
+Each file says how one bug was found, how it showed, its cause, its fix and its test. Many of those fixes were later replaced by a design that removes the whole kind.
+
+## Routers' clocks and flow caches
+
+[Intervals](../intervals.md) and [flow clocks](../flow-clocks.md) have the design that answers these.
+
+- [A cache's first seconds blocked 0.899 times a limit](a-caches-first-seconds.md)
+- [The mixes allowed more than the interface does](allowances-in-the-mixes.md)
+- [A flood that is exported over 160 s late gets no rule and no alert](flood-exported-minutes-late.md)
+- [A flood that was exported over two minutes late was never blocked](flood-two-minutes-late.md)
+- [An ordinary flow cache passed for a clock step](flow-cache-taken-for-a-step.md)
+- [Flow records were shortened when they should not be, and not when they should](flows-shortened-wrongly.md)
+- [One idle router kept every window open](idle-router-held-windows.md)
+- [A gap in an idle stream was excused](idle-stream-gap-excused.md)
+- [A replaced collector forgot a router's lag](lag-from-a-later-replica.md)
+- [Listed as bugs, but limits of what export shows](limits-of-what-export-shows.md)
+- [A router that moved to another collector was called silent](moved-router-called-silent.md)
+- [Short floods were missed in a new router's first seconds](new-router-hid-floods.md)
+- [Flows that ended over ten minutes ago were counted at their arrival](old-flows-squeezed-into-the-present.md)
+- [pmacct's microsecond stamps were not read](pmacct-microsecond-stamps.md)
+- [A rule never ended behind an active timeout of 150 s](rule-never-ends-behind-a-long-timeout.md)
+- [A cache's scan was judged before all of it had come](scan-judged-before-its-end.md)
+- [A scan that slipped hid short floods behind softflowd](slipped-scan-hides-a-flood.md)
+- [A steady IPFIX router's windows were partial after a small delay](steady-move-taken-for-a-step.md)
+- [A step back that shortens a one-second flow still blocks](step-back-shortens-a-one-second-flow.md)
+- [IPFIX uptimes with no boot time, or an outdated one, were misplaced](uptimes-without-a-boot-time.md)
+- [Flows in whole seconds were squeezed](whole-second-flows-squeezed.md)
+
+## sFlow turns and stalls
+
+[sFlow backlogs](../sflow-backlog.md) and [spans under slack](../spans-under-slack.md) have the design.
+
+- [Counters between an sFlow agent's turns blocked a steady host](counters-between-turns-blocked-a-steady-host.md)
+- [A dip in an sFlow agent's traffic hid another host's flood](dip-hid-another-hosts-flood.md)
+- [Host floods blocked their subnet when an sFlow turn was doubted](doubted-turn-blocked-a-subnet.md)
+- [An sFlow agent's first turn at a collector hid a flood](first-sflow-turn-hid-a-flood.md)
+- [An sFlow agent that was idle hides short floods](idle-sflow-agent-hides-short-floods.md)
+- [A large burst after an sFlow agent's usual pause was missed](large-burst-after-a-pause.md)
+- [A rule leaves part of a mixed flood after a missed sFlow turn](missed-turn-left-a-vector.md)
+- [A flood was never blocked if its sFlow agent missed one turn](missed-turn-left-no-room.md)
+- [Two turns a second apart added up in the detector's past](past-kept-by-tenths-crossed-a-limit.md)
+- [A quiet sFlow agent hid a burst for three seconds after a flood](quiet-sflow-agent-hid-a-burst.md)
+- [Repeated short stalls of an sFlow agent get a steady host blocked](repeated-sflow-stalls-block-a-steady-host.md)
+- [A datagram of counters was taken for a thin sFlow turn](sflow-counters-hid-a-flood.md)
+- [Swings in other traffic got steady hosts blocked behind pmacct's sFlow](sflow-swings-blocked-steady-hosts.md)
+- [Swings in other traffic hid floods behind pmacct's sFlow](sflow-swings-hid-floods.md)
+- [A thin sFlow turn hid a backlog, and steady traffic was blocked](sflow-thin-turn.md)
+- [An sFlow timer's jitter got 0.7 times a limit blocked](sflow-timer-jitter.md)
+- [A flood on one host got its neighbour blocked behind pmacct's sFlow](sflow-timer-quickens.md)
+- [An sFlow turn was taken to stand for less time than it did](sflow-turn-stood-for-too-short-a-time.md)
+- [pmacct's sFlow got a small flood's neighbour blocked](sflow-turns-at-uneven-times.md)
+- [A complete window behind pmacct's sFlow can still be far off](sfprobe-window-complete-and-wrong.md)
+- [A short pause of pmacct hides floods](short-pmacct-stall-hides-floods.md)
+- [pmacct's sFlow had no complete window at an even 1,600 samples a second](steady-uneven-turns-always-partial.md)
+- [An sFlow stream that thinned, or paused by habit, passed for stalled](thin-sflow-taken-for-a-stall.md)
+- [An sFlow turn passed for a rise of the victim's TCP](turn-passed-for-a-rise.md)
+- [Behind pmacct, one small flood in twenty was missed](uneven-sflow-turns-hid-small-floods.md)
+- [A steady sFlow timer's windows were partial when its traffic varied](varying-sflow-was-partial.md)
+
+## Decoding and sampling rates
+
+[What is a sample](../what-is-a-sample.md) has the design.
+
+- [An announced rate was never forgotten](announced-rates-never-lapsed.md)
+- [An IPv6 extension header was taken for a protocol](extension-header-as-protocol.md)
+- [A router with no ports got its UDP floods blocked as fragments only](no-ports-taken-for-fragments.md)
+- [A collector believed the sampling rates on an old disk](old-disks-sampling-rates.md)
+- [A router's only rate or timeout never lapsed](only-rate-never-lapsed.md)
+- [A rate that was announced in a domain of its own was lost for good](options-domain-lost-its-rate.md)
+- [A router whose datagrams each came from a new port was never followed](port-for-each-datagram.md)
+- [A router with no ports and no TCP got a rule on fragments alone](portless-export-with-no-tcp.md)
+- [A rate that was changed, changed back and changed again was not believed](rate-changed-three-times.md)
+- [A router's second reboot revived the rate from before its first](second-reboot-revived-a-rate.md)
+- [A slower sampler's rate lapsed once](slower-rate-lapsed-once.md)
+- [A rate that was announced less often than another lapsed in every round](slower-rate-lapses-in-every-round.md)
+- [A replica that was away erased a collector's current sampling rates](stale-replica-erased-rates.md)
+- [Two counters from one socket passed for one stream](two-counters-in-one-socket.md)
+- [A sparser NetFlow v5 rate got cached flows blocked](v5-rate-change-and-cached-flows.md)
+- [A NetFlow v5 router with several sampling rates hid floods for good](v5-samplers-taken-for-changes.md)
+
+## Copies of one router's export
+
+[Dual export](../dual-export.md) and [declared routers](../declared-routers.md) have the design.
+
+- [Two halves of a flood were taken for copies](balanced-flood-taken-for-copies.md)
+- [A rule's routers and sources were doubled when both copies went to one collector](copies-doubled-a-rules-sources.md)
+- [Copies from another address, format or domain counted twice](copies-from-another-address.md)
+- [Copies with their own sequence numbers counted twice](copies-with-their-own-numbers.md)
+- [A copy on a slow path counted twice](delayed-copy.md)
+- [A path that got quicker was taken for a second export](quicker-path-taken-for-a-second-export.md)
+- [A second export on a quicker path was added to the first](quicker-second-copy.md)
+- [A restarted replica forgot which exports were copies](restarted-replica-forgot-copies.md)
+- [Two copies at one collector counted twice](two-copies-at-one-collector.md)
+
+## A rule's width and protocols
+
+[Choosing a rule](../choosing-a-rule.md) has the design.
+
+- [Holding detection to a plain reference](detection-against-a-reference.md)
+- [A cache's first 50 ms of host floods were taken for a carpet](first-scan-taken-for-a-carpet.md)
+- [A /24's former shard blocked all of it for floods on single addresses](former-shard-blocked-a-subnet.md)
+- [Host floods that were half in a flow cache got their /24](half-cached-host-floods.md)
+- [A flood on one host widened the cover around it](host-flood-widened-a-cover.md)
+- [Floods on single addresses blocked their /24](host-floods-blocked-their-subnet.md)
+- [Each host's rule put off its subnet's deadline](hosts-rules-put-off-the-deadline.md)
+- [Innocent traffic in a flow cache delays a prompt carpet](innocent-cache-delays-a-carpet.md)
+- [A carpet far under its hosts' limits waited for them](light-carpet-waited.md)
+- [A flood of long flows had no past to be compared with](long-flows-had-no-past.md)
+- [A mixed flood of low worth was stopped late after collectors restarted](mixed-flood-after-restarts.md)
+- [A row's move restarted the proof of a flood](move-restarted-a-slow-proof.md)
+- [A narrow rule hid floods that it did not match](narrow-rule-hid-other-floods.md)
+- [A flood on never-block addresses blocked only their neighbours](never-block-flood-blocked-its-neighbours.md)
+- [One flooded address blocked a whole /13](one-flood-blocked-a-cut-row.md)
+- [A host's own traffic passed for a rise where its row had just moved](own-traffic-rose-where-its-row-moved.md)
+- [A UDP flood's rule takes the host's own pulsing TCP](pulsing-tcp-was-taken.md)
+- [Host floods blocked their subnet when their cache had a quiet collector](quiet-collectors-cache-blocked-a-subnet.md)
+- [Removing a nested row blocked the row around it](removed-row-blocked-the-row-around-it.md)
+- [A replica that had been cut off got a /24 blocked for floods that had their own rules](returning-replica-blocked-a-subnet.md)
+- [A new rule took a vector that had ended](rule-took-an-ended-vector.md)
+- [A rule took the innocent protocol](rule-took-the-innocent-protocol.md)
+- [The lags of a scanned cache passed for a rise of the victim's TCP](scanned-cache-passed-for-a-rise.md)
+- [One protocol of a mixed flood was never added to its rule](slow-rise-is-never-added.md)
+- [A /24 at ten times its limit was never blocked](subnet-hidden-by-its-hosts.md)
+- [A /24 at 2.6 times its limit waited four seconds](subnet-waited-past-its-deadline.md)
+- [Time that nobody saw counted against host floods](time-that-nobody-saw.md)
+
+## Rules that ended too soon or too late
+
+[The account](../account.md) has the design.
+
+- [Adding an enforcer restarted every count](added-enforcer-restarts-count.md)
+- [Adding a shard restarted the quiet count of a rule that moved to it](added-shard-restarted-a-quiet-count.md)
+- [An alert ended while its flood went on unseen](alert-ended-in-mid-flood.md)
+- [Floods that a cover blocked stayed listed as alerts](alert-outlives-its-cover.md)
+- [A cover did not know the floods that it had on other shards](cover-across-shards.md)
+- [A cover did not know its own floods' collectors](cover-forgets-dead-collector.md)
+- [A cover forgot the silent edge that held the rule it replaced](cover-forgets-silent-edge.md)
+- [A cover was judged by its sum, and not by its hosts](cover-judged-by-its-sum.md)
+- [A dissolved row's rule can end just after its flood is back](dissolved-rows-rule-ends-though-flood-is-back.md)
+- [Drops were judged by the wrong class's limit, both ways](drops-and-class-limits.md)
+- [A stall that was over held a later flood's rule](earlier-stall-held-a-rule.md)
+- [Five faults that came with the fixes to the ends of rules](ends-after-the-awaited-exporters.md)
+- [Ends that cannot be told from a flood](ends-that-cannot-be-told.md)
+- [A rule ended when its flood moved to a collector that was dead all along](flood-moves-to-dead-collector.md)
+- [A cover and a rule inside it both ended in mid-flood](flood-split-between-a-cover-and-a-rule.md)
+- [Behind a flow cache, rules ended in mid-flood](flow-cache-ends-rule.md)
+- [A follower's restart held every rule for ten minutes, if any edge was down](follower-restart-holds-rule.md)
+- [A stall from before a collector's restart held a later rule](inherited-stall-holds-a-rule.md)
+- [A blackhole or a rate limit never ended under ordinary traffic](innocent-traffic-counted-twice.md)
+- [A moved rule's last seconds were read without their late records](late-records-missed-the-former-shard.md)
+- [A share that an edge showed later excused its earlier silence](late-share-excused-an-earlier-silence.md)
+- [A rule was measured against a limit that had been raised](load-against-an-old-limit.md)
+- [Rules that ended 84 s after their floods, with "no fault"](lost-datagram-delays-a-rules-end.md)
+- [A row's move restarted the quiet count behind a flow cache](moved-row-behind-a-flow-cache.md)
+- [A moved rule ended while its flood's only router was silent](moved-rule-forgets-routers-share.md)
+- [An unrelated router held a moved rule without end](moved-rule-held-by-unrelated-router.md)
+- [A rule that had just changed shards missed its flood's return](moved-rule-missed-its-floods-return.md)
+- [Open seconds were valued by a guess, and not by the routers that they wait for](open-seconds-by-their-exporters.md)
+- [An operator's narrow rule kept a flood's protocol for good](operators-rule-keeps-flood.md)
+- [An operator's rule shed a flood's protocol in mid-flood](operators-rule-sheds-a-flood.md)
+- [A customer's own inner row holds a wide rule for ever](own-inner-row-holds-a-rule.md)
+- [A pulse during a cut was forgotten when the site returned](pulse-in-a-cut-is-forgotten.md)
+- [What a collector saw in a cut is judged by its routers' peaks](pulses-in-a-cut-are-judged-roughly.md)
+- [An enforcer's quick restart passed a second off as whole](quick-restart-passes-for-a-whole-second.md)
+- [A rate-limited flood did not escalate](rate-limited-flood-never-escalates.md)
+- [Restarted controllers forgot an edge's share, and ended its rule in mid-flood](restart-forgets-edges-shares.md)
+- [An edge that returned and died unheard let its rule end](returning-edge-ends-rule.md)
+- [The routers' counters made a diverted flood look quiet](routers-counters-end-a-diversion.md)
+- [An unrelated flow cache held alerts, and rules that were committed late](routers-of-a-flood-without-a-rule.md)
+- [A row's move restarted its rules' counts](row-move-restarts-count.md)
+- [A flood that ended as its filter went in left every edge with a share of nothing](short-flood-showed-no-shares.md)
+- [Counters posted every 1.3 s blackholed a flood under the size](slow-counter-loop.md)
+- [A flood split between two kinds of edge lost its rule](split-flood-looks-quiet.md)
+- [A wide filter's hidden drops may be an inner host's, or its neighbours'](split-floods-and-neighbours.md)
+- [A hidden SYN flood passed for its host's usual TCP](syn-flood-passed-for-usual-tcp.md)
+- [An uncommitted filter left an edge in mid-flood](uncommitted-filter-leaves.md)
+- [A limit that was turned off or raised still held a rule or a cover](unlimited-keeps-a-rule.md)
+- [A silent router that never carried a flood held its rule for eleven minutes](unrelated-silent-router.md)
+- [A subnet's rule ended while it dropped a host's flood](unruled-host-ends-subnets-rule.md)
+- [Ordinary TCP kept a host with a SYN limit blocked for 30 minutes](usual-tcp-held-a-rule.md)
+- [Innocent traffic through a flow cache held a rule for that cache's timeout](usual-traffic-through-a-cache.md)
+- [A cover that waited at a full edge ended in mid-flood](waiting-cover-ends-in-mid-flood.md)
+
+## Attack records and reports
+
+[The account](../account.md) and [attacks' heads](../attack-heads.md) have the design.
+
+- [A rule's record took a trusted transfer for the start of its flood](a-record-began-with-trusted-traffic.md)
+- [An alert's record counted a nested customer's traffic](alert-counted-a-nested-customer.md)
+- [An alert's record missed export that revised complete windows](alert-record-missed-revisions.md)
+- [Alerts that ended together left no record](alerts-that-end-together-leave-no-record.md)
+- [A past attack passed to the prefix's next customer](attack-passed-to-the-next-customer.md)
+- [Attack records were deleted early at 2 GiB](attack-records-deleted-early.md)
+- [Attack records missed late export, and `suggest` learned the attack](attack-records-missed-late-export.md)
+- [A flood under a wider rule was reported as not blocked, and counts twice](blocked-flood-reported-as-not-blocked.md)
+- [`attacks report` still listed other customers' ranges](command-line-report-names-other-customers.md)
+- [An earlier owner's record took the next owner's drops](cut-link-gave-drops-to-the-earlier-owner.md)
+- [An attack's dropped total was short after the controllers were away in turn](dropped-total-short-after-outages-in-turn.md)
+- [Exact attack records can be marked as lower bounds](exact-records-marked-as-lower-bounds.md)
+- [A late first report, or a reloaded ruleset, set a false peak](false-peak.md)
+- [Behind a flow cache, a flood was dated from its detection](flood-dated-from-its-detection.md)
+- [A rule that was committed late gave the next owner's drops to the first owner](late-commit-gave-drops-to-the-earlier-owner.md)
+- [A new owner's record holds the earlier owner's seconds](new-owners-record-has-earlier-owners-seconds.md)
+- [A target's next owner got the earlier owner's drops in its record](next-owner-got-the-earlier-owners-drops.md)
+- [A controller on an old disk invents a change of hands](old-disk-invents-a-change-of-hands.md)
+- [A rate-limited flood was reported at half its size](rate-limited-flood-halved.md)
+- [A rule's record began with trusted traffic of the flood's own kind](record-began-with-trusted-traffic-of-its-kind.md)
+- [A record lacked what was dropped ahead of a slow commit](record-lacked-drops-ahead-of-the-commit.md)
+- [A record left out a flood's second vector](record-missed-a-second-vector.md)
+- [Behind a flow cache, a record left out an earlier pulse](record-missed-an-earlier-pulse.md)
+- [An attack was recorded for the wrong owner of its target](record-of-the-wrong-owner.md)
+- [A record was a tenth of its complete window, and said complete](record-short-of-its-complete-window.md)
+- [An ended attack's record took in the next one on its target](record-took-in-the-next-attack.md)
+- [A rule's recorded peak was up to a third too high](recorded-peak-too-high.md)
+- [A reload made a record judge earlier seconds by the new limit](reload-rewrote-a-record.md)
+- [A report claimed filtering that never was, and named another customer](report-claimed-filtering.md)
+- [`attacks report ADDRESS` wrote another customer's report](report-was-another-customers.md)
+- [A report went by its rule's last state](report-went-by-the-rules-last-state.md)
+- [A controller's restart rewrote the records of ended attacks](restart-rewrote-ended-records.md)
+- [A returning controller made a second record of a new owner's attack](returning-controller-doubled-a-record.md)
+- [A controller whose sums of drops were short still called later seconds complete](short-sums-marked-complete.md)
+- [A subnet's record took in a host's flood](subnets-record-took-in-a-hosts-flood.md)
+- [A SYN flood's record held the customer's own traffic](syn-flood-had-the-customers-bytes.md)
+- [A record took the seconds of its target's previous record](two-records-counted-the-same-seconds.md)
+- [A rule's end and an alert's limit were told wrongly after a reload](untrue-words-on-a-rules-end.md)
+- [A withdrawal in mid-flood loses its last second's drops](withdrawal-loses-last-drops.md)
+- [The record of a rule that was withdrawn in mid-flood was short](withdrawn-rules-record-was-short.md)
+
+## Edges and their budgets
+
+[Safe routes](../safe-routes.md) and [installed](../installed.md) have the design.
+
+- [A wide diversion turned an inner row's drop into a rate limit](a-diversion-opens-an-inner-rows-drop.md)
+- [On a stale nftables bundle, a rule ended in mid-flood](a-stale-bundle-ends-a-hidden-rule.md)
+- [A stale bundle for the same GoBGP withdrew every block](a-stale-bundle-for-the-same-gobgp.md)
+- [At a full edge, a redirect that no router got was installed every other second](an-unexported-redirect-flaps.md)
+- [An edge that cannot filter confirmed filters](blackhole-only-edge.md)
+- [Blocks were withheld from a BGP session that came back](blocks-withheld-without-a-session.md)
+- [The budget's alert could not fire for ordinary floods](budget-alert-could-not-fire.md)
+- [A reload put the budget under the operators' rules](budget-below-operators-rules.md)
+- [A cover pushed other customers' filters off the routers](cover-displaces-filters.md)
+- [A dead edge that had been full held covers back](dead-edge-holds-covers-back.md)
+- [A diversion stopped at a row that owned none of its /24](diversion-stops-at-an-outer-row.md)
+- [A diversion took never-block addresses, and customers who had not opted in](diversion-takes-neighbours.md)
+- [An edge with an empty disk took no filter while no controller could vote](empty-edge-without-a-leader.md)
+- [A rule that ended inside a wider one never left a real edge](ended-filter-stays-inside-a-wider-one.md)
+- [An enforcer that restarted alone stopped watching its edge](enforcer-alone-stops-watching.md)
+- [A rule was installed though an export policy withheld its route](export-policy-withholds-a-route.md)
+- [A former edge that did not work kept a rule from the one that did](failed-former-edge-keeps-a-rule.md)
+- [With a former edge, ordinary traffic counted twice](former-edge-holds-a-rule-for-ever.md)
+- [A stale bundle or an unfinished move withdrew every blackhole](former-edge-loses-its-blackholes.md)
+- [A rule that only a former edge carried ended in mid-flood](former-edges-drops-are-not-counted.md)
+- [A former GoBGP ignored the never-block list, kept withdrawn rules and lost diversions](former-gobgp-is-not-followed.md)
+- [A former GoBGP kept a withdrawn wide rule](former-gobgp-keeps-a-wide-rule.md)
+- [A former GoBGP gave its last tenth to nobody](former-gobgp-keeps-no-last-tenth.md)
+- [Fragments passed a `dns` filter](fragments-passed-a-dns-filter.md)
+- [A FlowSpec rule on icmp missed the other family's number](icmp-of-the-other-family.md)
+- [Rules said `installed` while the routers had nothing](installed-while-nothing-is-dropped.md)
+- [With no enforcer left, rules said `installed`](installed-with-no-edge.md)
+- [A rule stayed `installed` though a new enforcer never had it](installed-without-the-new-edge.md)
+- [Later IPv6 fragments of AH passed an nftables rule on `other`](ipv6-ah-fragments-pass.md)
+- [A narrower rate limit lifted a wider, stricter one](looser-limit-hides-a-wider-one.md)
+- [After a lost disk, a waiting rule took a redirect's places](lost-disk-gives-a-redirects-places-away.md)
+- [A block with thousands of small customers inside got no FlowSpec route](many-spared-neighbours.md)
+- [More traffic undid a block](more-traffic-undid-a-proof.md)
+- [A narrower rule opened a hole in a wider one](narrower-rule-opens-a-wider-one.md)
+- [At a full edge, a never-block address is dropped between two BGP updates](never-block-dropped-while-its-route-is-exchanged.md)
+- [Three changes to the nftables table were never undone](nftables-changes-not-undone.md)
+- [nftables took 15 s for many rules on ICMP and other protocols](nftables-slow-with-icmp.md)
+- [At a full FlowSpec edge, no cover could spare a range](no-cover-over-a-spared-range.md)
+- [A FlowSpec edge kept no tenth for large floods](no-last-tenth-at-flowspec.md)
+- [An enforcer on an old disk turned a drop into an old rate limit](old-disk-weakens-a-block.md)
+- [One filter that could not be installed kept all later rules pending](one-stuck-filter.md)
+- [During a pause a blackhole never stepped down](pause-keeps-blackhole.md)
+- [A pause of GoBGP left a route with the wrong action](paused-gobgp-keeps-an-action.md)
+- [Redirects were counted short, and crowded out a never-block route](redirects-counted-short.md)
+- [A reload that left an edge short of routes took off an operator's rule](reload-evicts-an-operators-rule.md)
+- [A reload evicted floods that had grown large](reload-evicts-floods-that-grew.md)
+- [A reload under a wide rule passed the budget](reload-passes-the-budget.md)
+- [Repeated FlowSpec routes were outside the budget](repeated-routes-not-budgeted.md)
+- [A replaced machine's working edge was cleared too soon](replaced-edge-cleared-too-soon.md)
+- [A replaced machine that booted again blocked for good](replaced-machine-blocks-for-good.md)
+- [A restart at a full FlowSpec edge took a working filter off the routers](restart-at-a-full-edge.md)
+- [An enforcer's restart sent routers twice the budget](restart-doubles-the-budget.md)
+- [A restart at a full edge took off a redirect, or other customers' filters](restart-misreads-a-redirect.md)
+- [An enforcer that was retired while it was away kept its filters for good](retired-while-away.md)
+- [A returning BGP session got blocks before the routes that spare](returning-session-gets-blocks-first.md)
+- [One rival route in GoBGP ended the whole rule](rival-route-ends-a-rule.md)
+- [A row that was carved out of a cover had no filter for up to 2 s](row-carved-out-of-a-cover.md)
+- [An enforcer that restarted on a stale bundle cleared its edge](stale-bundle-clears-the-edge.md)
+- [A stopped enforcer came back with an old set](stopped-enforcer-has-an-old-set.md)
+- [A wide rule that did not fit displaced installed filters](waiting-rule-displaces-filters.md)
+- [A wide diversion took its customer's inner row that had not opted in](wide-diversion-takes-an-inner-row.md)
+- [A withdrawn rule went on dropping, and was listed nowhere](withdrawn-rule-still-drops.md)
+- [A redirect that GoBGP did not advertise took another route's place](withheld-redirect-takes-a-place.md)
+- [A working edge was cleared for one that carried nothing](working-edge-cleared.md)
+
+## Hooks
+
+[Hooks](../hooks.md) has the design.
+
+- [A webhook that answered with `Connection: close` got a reset](answered-webhook-gets-a-reset.md)
+- [A FastNetMon script had the wrong bans under a cover](bans-under-covers.md)
+- [`fastnetmon-cidr` missed a `ban`](cidr-script-misses-a-ban.md)
+- [A cover unbanned hosts in mid-flood](cover-unbans-hosts.md)
+- [A script's first rule could get an `unban` and no `ban`](first-rule-gets-only-an-unban.md)
+- [A hook that fell far behind was left out of step](hook-far-behind.md)
+- [A former leader's late message reopened an incident](late-message-reopens-an-incident.md)
+- [A new hook was called for old attacks](new-hook-hears-old-attacks.md)
+- [The pager said "Blocked" while nothing was dropped](pager-says-blocked.md)
+- [A paused leader reopened a resolved incident](paused-leader-reopens-an-incident.md)
+- [A script of 0.8 s banned the fortieth victim after 32 s](quick-script-bans-late.md)
+- [A hook that was put back replayed every attack in between](restored-hook-replays.md)
+- [A `Retry-After` date was ignored](retry-after-date.md)
+- [`Retry-After` was ignored](retry-after-ignored.md)
+- [`status` found no problem while no page could be delivered](status-hides-a-failing-hook.md)
+- [A former leader's unban lifted a later rule's ban](stray-unban-outlives-its-record.md)
+- [A webhook's attempt that had timed out arrived after the rule's end](timed-out-call-arrived-after-the-end.md)
+- [Two changes of leader during one slow `ban` left the host banned](two-failovers-left-a-ban.md)
+- [After a leader's restart, a FastNetMon `unban` overtook its `ban`](unban-overtakes-ban.md)
+
+## Windows, minutes and history
+
+[A minute's marks](../minutes-marks.md) and [the shelf](../shelf.md) have the design.
+
+- [A carved row's history had its neighbours' traffic](carved-rows-history-had-its-neighbours-traffic.md)
+- [Clocks that ran ahead saved later minutes as empty](clocks-ahead-save-empty-minutes.md)
+- [Clocks that were set back made the newest second a 503](clocks-set-back-blank-the-dashboard.md)
+- [A plan that was committed late took `complete` back](complete-taken-back-by-a-late-commit.md)
+- [Windows and minutes were complete under a plan that had been replaced](complete-under-a-replaced-plan.md)
+- [Minutes without a long-silent router claimed every exporter](complete-without-a-gone-router.md)
+- [Doubt about true time made the neighbouring windows partial](doubt-about-time-marks-its-neighbours.md)
+- [Unrelated edits turned a customer's saved zeros into gaps](edits-turn-zeros-into-gaps.md)
+- [A failed disk and a quick restart left a minute unsaved](failed-disk-is-not-absent.md)
+- [The time before a row existed was a complete zero](history-before-a-row-was-zero.md)
+- [A network's history was zero before its row was split](history-of-a-split-row-is-zero.md)
+- [History that spans an outage is refused while one replica stays away](history-refused-after-an-outage.md)
+- [Late data did not mark a minute superseded](late-record-marks-nothing.md)
+- [A minute was a 503 while it was being saved](minute-503-while-being-saved.md)
+- [A minute that one shard lost dropped out of every history](minute-that-one-shard-lost.md)
+- [A minute was not saved while one replica was dead and another had restarted](minute-unsaved-with-a-majority.md)
+- [Clocks that ran ahead cost minutes their traffic](minutes-saved-before-their-time.md)
+- [A minute under a replaced plan stayed complete if its replicas had restarted](outdated-minute-after-a-restart.md)
+- [`within` a part of a subnet broke the bound](part-of-a-subnet-broke-the-bound.md)
+- [A row's peak was too high after it was spread over shards](peak-too-high-after-a-move.md)
+- [`/peaks` answered from minutes that were not saved](peaks-of-an-unsaved-minute.md)
+- [A spread row's peak was too high if its pieces peaked in different seconds](pieces-peak-in-different-seconds.md)
+- [The present second's window named nobody when a collector failed while its routers were silent](present-window-names-nobody.md)
+- [A refill changed an hour's peaks](refill-changes-peaks.md)
+- [A refill takes a minute's `superseded` back](refill-takes-superseded-back.md)
+- [A replica was ready before it had its minutes](replica-ready-before-it-has-its-minutes.md)
+- [In a minute with a reload, a narrow row got its neighbour's traffic](row-got-its-neighbours-traffic.md)
+- [A saved minute was read under another plan](saved-minute-read-under-another-plan.md)
+- [The seconds before a row existed were complete zeros](seconds-before-a-row-were-zeros.md)
+- [Series and peaks left out saved minutes](series-and-peaks-leave-out-saved-minutes.md)
+- [A window was open again at a replica that had restarted](settled-window-opens-again.md)
+- [Slow disks stopped minutes being saved](slow-disks-stop-saves.md)
+- [One stalling replica stopped partial minutes being saved](stalling-replica-stops-saves.md)
+- [A step back into a saved minute left a complete zero](step-back-into-a-saved-minute.md)
+- [A superseded minute was exported as complete](superseded-minute-exported-as-complete.md)
+- [A short list of protocols was below the truth](top-protocols-too-low.md)
+- [Minutes that waited to be saved were lost in a restart](waiting-minutes-lost-in-a-restart.md)
+- [A window that was taken back could be copied again from a sibling](window-taken-back-is-copied-again.md)
+
+## Damaged and full disks
+
+[Stored files](../stored-files.md) has the design.
+
+- [One bad page on each replica lost minutes that had sound copies](bad-pages-lose-the-archive.md)
+- [Bad pages on two controllers could lose every attack record](bad-pages-lost-all-attack-records.md)
+- [A damaged `cluster` file kept a controller from starting](damaged-claim-stopped-a-controller.md)
+- [A damaged page ended a node at its first start](damaged-page-ends-the-node.md)
+- [A bit that flipped in a running controller's log moved a rule to another customer](flipped-bit-in-a-running-log.md)
+- [One flipped bit raised an attack's peak on every controller](flipped-bit-in-an-attack-record.md)
+- [A flipped bit in an index key turned history into zeros](flipped-index-key-gives-zeros.md)
+- [On a full disk, a shorter retention deleted nothing](full-disk-never-deletes.md)
+- [Full disks hid saved minutes](full-disks-hide-saved-minutes.md)
+- [A hung disk stopped a node from taking plans](hung-disk-stops-plans.md)
+- [One bad value made a controller give up all its attack records](one-bad-value-lost-all-attack-records.md)
+- [A replica on a new disk took over ten seconds to be ready](pledge-to-a-dead-life.md)
+- [Replacing disks in turn lost seconds of attack records](refills-lost-a-records-incomplete-seconds.md)
+- [Wrong clocks deleted every attack record](wrong-clocks-delete-attack-records.md)
+
+## Restores and upgrades
+
+[Restore](../restore.md) and [the converter](../converter.md) have the design.
+
+- [A backup from an abandoned history split the controllers](backup-from-an-abandoned-history.md)
+- [After going back to 0.3.0, history read as complete zeros](going-back-shows-zeros.md)
+- [Nodes ignored a restored cluster's rules and plans](nodes-ignore-a-restored-cluster.md)
+- [Nothing guarded what a released version's log does when it is replayed](nothing-guarded-the-replay-of-old-logs.md)
+- [One wrong clock could put an abandoned history ahead](one-wrong-clock-names-an-era.md)
+- [A backup from before new keys could not be restored](restore-after-new-keys.md)
+- [A restore from before a shard was added refused the history for good](restore-before-a-shard-refuses-history.md)
+- [Restoring the controllers deleted saved minutes](restore-deletes-minutes.md)
+- [After a restore from before a shard was added, complete windows lacked that shard](restore-halved-complete-windows.md)
+- [A restore from before a shard was added hid saved minutes](restore-hides-saved-minutes.md)
+- [A whole restore left hooks out of step](restore-leaves-hooks-out-of-step.md)
+- [After a restore, two customers' attack records merged](restore-merges-two-attacks.md)
+- [A restore used plan numbers again if the other nodes had been restarted](restore-reused-plan-numbers-after-restarts.md)
+- [A restore uses the numbers of changes to notes again](restore-reuses-numbers-of-notes.md)
+- [A restore revived revoked keys and tokens](restore-revives-what-was-revoked.md)
+- [A restore stranded an edge that was added since the backup](restore-strands-a-newer-edge.md)
+- [After a restore, minutes without a customer became that customer's complete zeros](restore-turns-gaps-into-zeros.md)
+- [A second restore superseded good minutes](second-restore-supersedes-good-minutes.md)
+- [A second folder brought back tokens that a restore had left behind](tokens-that-a-restore-left-behind.md)
+- [An upgrade from 0.3.0 took filters off an edge whose budget no longer held them](upgrade-from-0.3.0-passed-the-budget.md)
+- [An upgrade opened a hole in a rule in force](upgrade-opens-an-inner-row.md)
+- [An upgrade withdrew working redirects from routers that had room](upgrade-takes-redirects-off.md)
+- [An upgrade from 0.3.0 turned saved idle minutes into gaps](upgrade-turned-saved-zeros-into-gaps.md)
+- [After a restore, one dead controller and one restart stopped all commits](witnesses-remember-a-lost-history.md)
+- [After an upgrade, minutes from before a customer was added were zeros](zeros-before-the-first-plan-on-record.md)
+
+## Controllers, elections and provisional filters
+
+[Rejoining](../rejoining.md) and [vetoes](../vetoes.md) have the design.
+
+- [After a power cut, nodes that were added later were refused](added-node-after-a-power-cut.md)
+- [A controller was ready before it had the attack records](controller-ready-before-attack-records.md)
+- [A restarted controller was not ready for a minute among many alerts](controller-slow-to-be-ready-among-many-alerts.md)
+- [A cut-off controller answered what it could not know](cut-off-controller-answers.md)
+- [A dismissed filter came back as a rule](dismissed-filter-comes-back.md)
+- [A DNS outage stopped the healthy nodes' commits and answers](dns-outage-stops-commits.md)
+- [Elections fail between very distant sites](elections-between-distant-sites.md)
+- [An empty controller of five waited for a dead one](fifth-controller-waits-for-a-dead-one.md)
+- [A controller that was just cut off can send a filter during a pause](filter-from-a-cut-off-site-during-a-pause.md)
+- [No connection could be made while the first name server was down](first-name-server-down.md)
+- [A half-cut leader kept leading and committed nothing](half-cut-leader-committed-nothing.md)
+- [A late controller dropped its log too soon](late-controller-dropped-its-log-too-soon.md)
+- [A leader gave way though nobody could be elected](leader-gave-way-to-nobody.md)
+- [A leader that heard no replica made no cover or alert, and ended no rule](leader-without-replicas.md)
+- [A change whose answer was lost was reported as refused](lost-answer-called-a-refusal.md)
+- [No flood was blocked while the only controller with the newest plan was down](majority-without-the-newest-plan.md)
+- [A new era of terms could leave the controllers without a leader for good](new-era-stalled-the-controllers-for-good.md)
+- [A restarted controller called nodes down](restarted-controller-calls-nodes-down.md)
+- [A controller that died just after rejoining could not vote](short-life-loses-the-vote.md)
+
+## Plans and the customer file
+
+[Plans](../plans.md) and [the customer file](../customer-file.md) have the design.
+
+- [The number of an abandoned plan passed as a base](abandoned-plan-number-as-a-base.md)
+- [A reload whose client had gone was made later](abandoned-reload.md)
+- [A change that left the plan alone was lost](change-with-no-revision.md)
+- [A collector that reached one replica and no controller missed reloads](collector-with-one-replica.md)
+- [Rows of the customer file were dropped in silence](customers-dropped-in-silence.md)
+- [A collector that heard no controller hid floods on new customers](cut-off-collector-misses-a-plan.md)
+- [A faulty customer file kept a controller from starting](faulty-file-stops-a-controller.md)
+- [A row that began with `#N/A` was dropped as a comment](formula-error-taken-for-a-comment.md)
+- [`go-live` skipped its guard in a stale folder](go-live-in-a-stale-folder.md)
+- [A limit was read a thousand times too low](limit-read-a-thousand-times-low.md)
+- [`1500,000` was read as 1,500](lone-separator-after-four-digits.md)
+- [A collector that had missed a plan got a trusted source's traffic blocked](missed-plan-blocks-a-trusted-source.md)
+- [A move back to a repaired machine was refused as an older copy](move-back-taken-for-an-older-copy.md)
+- [An older copy passed when one pull had brought two changes](older-copy-between-two-pulled-changes.md)
+- [An older copy of a file undid a change](older-copy-borrows-a-base.md)
+- [An older copy passed once a value had been put back](older-copy-passes-after-a-value-returns.md)
+- [An open quote hid a faulty row](open-quote-hides-a-faulty-row.md)
+- [An edit that took nothing back was refused as an older copy](plain-edit-taken-for-an-older-copy.md)
+- [A plan was dated by a wrong clock](plan-dated-by-a-wrong-clock.md)
+- [Files with no base undid each other](post-with-no-base.md)
+- [`reload` ignored the plan that a downloaded file names](reload-ignores-a-downloads-base.md)
+- [A reload did not take effect at one second](reload-not-at-one-second.md)
+- [A reload undid a change that overlapped it](reload-races-a-pull.md)
+- [A reload that took effect said that nothing had changed](reload-said-nothing-changed.md)
+- [A retirement was refused as an older copy](retire-taken-for-an-older-copy.md)
+- [A site that had missed a reload got innocent traffic blocked when it returned](returning-site-blocked-by-an-old-plan.md)
+- [Rewriting a file lost its mode, its link and its notes](rewritten-file-loses-mode-and-notes.md)
+- [Under the package's unit, a second edit was ignored](second-edit-under-the-unit.md)
+- [A stale bundle replaced the plan at a restart](stale-bundle-borrows-a-base.md)
+- [A file from the dashboard undid a later change](upload-undoes-a-change.md)
+
+## Keys, tokens and bundles
+
+[Revocation](../revocation.md) has the design.
+
+- [A token's holder could push entries out of the audit log](audit-entries-pushed-out.md)
+- [A folder wrote bundles whose certificates named another host](bundles-with-another-hosts-certificate.md)
+- [Bundles held revoked keys, bad files and others' secrets](bundles-with-wrong-contents.md)
+- [The command line trusted a replaced key](command-line-trusts-a-replaced-key.md)
+- [A former node's name could not be given out again](former-name-cannot-be-added-again.md)
+- [With a named token, a stale folder shipped revoked tokens](named-token-ships-revoked-tokens.md)
+- [A new cluster took a breached cluster's tokens](new-cluster-on-old-data.md)
+- [One revocation was committed without end](one-revocation-committed-for-ever.md)
+- [A stale folder wrote bundles because its token was refused](refused-token-taken-for-silence.md)
+- [The old admin token outlived its renewal](renewed-token-not-taken.md)
+- [A node that 0.4.0 had retired could come back](retired-under-an-earlier-version.md)
+- [Revocations were lost with every controller's disk](revocations-lost-with-every-controller.md)
+- [A rotation of keys revoked nothing](rotation-revokes-nothing.md)
+- [A reload that revoked every controller's key sometimes ended in doubt](rotation-through-a-follower.md)
+- [A second folder revived a renewed token](second-folder-revives-a-token.md)
+- [A stale folder's bundles cleared an edge and shipped revoked keys](stale-folder-writes-bundles.md)
+- [Two machines had one name](two-machines-with-one-name.md)
+
+## Overload
+
+[Storms](../storms.md) and [replicas under load](../replicas-under-load.md) have the design.
+
+- [An alarm outgrew its bound, and the test looked away](alarm-outgrew-its-bound.md)
+- [Counting took the time that starved replicas needed for floods](counting-starved-detection.md)
+- [Idle connections could keep operators and peers out](idle-connections.md)
+- [A busy shard forgot the first half of a burst](late-half-of-a-burst.md)
+- [Replicas that were starved of processor time looked healthy](replica-behind-looked-healthy.md)
+- [Three starved replicas missed the same bursts](starved-replicas-shared-a-blind-spot.md)
+- [A storm on one row kept another row's flood from being judged](storm-held-up-another-row.md)
+
+## Screens, commands and advice
+
+[Screens](../screens.md) and [preview](../preview.md) have the design.
+
+- [An address was shown with its prefix's usage](address-had-its-prefixs-usage.md)
+- [The dashboard said that built-in limits drop a flood](dashboard-said-built-in-limits-drop.md)
+- [Dialogs, labels and searches said false things](dialogs-said-false-things.md)
+- [`explain` denied a filter that an edge kept while its widening waited](explain-denied-a-working-filter.md)
+- [`explain` listed another customer's rule that spares the address](explain-listed-a-rule-that-spares-the-address.md)
+- [`explain` said "blocked" while no edge had the rule](explain-said-blocked-with-no-edge.md)
+- [`export` hid upper bounds, and took in minutes before its range](export-hid-bounds-and-took-earlier-minutes.md)
+- [A customer's host was shown with its other owner's traffic](host-shown-with-other-owners-traffic.md)
+- [The live page showed 0 pps behind late routers](live-page-showed-zero.md)
+- [Long charts dropped spikes](long-charts-dropped-spikes.md)
+- [The page's clock ran ahead of the controller's](page-clock-ran-ahead.md)
+- [`preview` tried no limit by protocol, and did not name carved rows](preview-blind-spots.md)
+- [`preview` disagreed with detection](preview-differs-from-detection.md)
+- [`preview` said that nothing would be blocked when something would](preview-missed-blocks.md)
+- [A sixth dashboard window hung](sixth-window-hung.md)
+- [Two sets of documented steps led nowhere](steps-that-led-nowhere.md)
+- [What `suggest` and `preview` cannot see in saved traffic](suggest-and-preview-cannot-see.md)
+- [`suggest` learned trusted traffic, and its limits let a flood through](suggest-learned-trusted-traffic.md)
+- [After a restore, `suggest` learned a blocked flood](suggest-learns-a-flood-after-a-restore.md)
+- [A time of day was read as an age](time-of-day-read-as-an-age.md)
+- [`top` showed an open, empty second behind late export](top-showed-an-open-second.md)
+
+## Others
+
+- [A test's client lost a connection](test-client-reused-a-closed-connection.md)
+- [Two leads that were confirmed and are still open](two-leads-behind-real-probes.md)
