@@ -534,5 +534,8 @@ Each file says how one bug was found, how it showed, its cause, its fix and its 
 
 ## Others
 
+- [Known issues of commits and access that are limits](limits-of-commits-and-access.md)
+- [Five known issues of edges and hooks that are limits, and not bugs](limits-of-edges-and-hooks.md)
+- [Four known issues that are limits of the design](limits-of-history-and-time.md)
 - [A test's client lost a connection](test-client-reused-a-closed-connection.md)
 - [Two leads that were confirmed and are still open](two-leads-behind-real-probes.md)
