@@ -90,6 +90,8 @@ type Rule = {
   origin: "automatic" | "cover" | "operator" | "alert";
   reason: string | null;
   level: string | null;
+  direction: "inbound" | "outbound";
+  top_sources?: Share[];
   dropped_by?: string;
   crossed: Rate | null;
   crossed_limit: string | null;

@@ -34,9 +34,9 @@ impl Row {
     /// The target at `level` that holds `address`. It is never wider than the row.
     pub fn target(&self, level: Level, address: IpAddr) -> IpNet {
         match level {
-            Level::Host => address.into(),
+            Level::Host | Level::Outbound => address.into(),
             Level::Subnet if subnet_of(address).prefix_len() > self.prefix.prefix_len() => subnet_of(address),
-            Level::Subnet | Level::Prefix | Level::Customer => self.prefix,
+            Level::Subnet | Level::Prefix | Level::Customer | Level::Unlisted => self.prefix,
         }
     }
 

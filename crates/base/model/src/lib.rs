@@ -12,6 +12,7 @@ mod exporter;
 mod fingerprint;
 mod limits;
 mod lineage;
+mod lookout;
 mod match_text;
 mod matches;
 mod missing;
@@ -41,6 +42,7 @@ pub use exporter::{ExporterCounters, ExporterHealth, ExporterState, Ground, Susp
 pub use fingerprint::{Fingerprint, Matching};
 pub use limits::{BuiltIn, BySubject, ClassLimit, Extras, Level, Limit, Limits, Unit};
 pub use lineage::Lineage;
+pub use lookout::Lookout;
 pub use match_text::{BadMatch, JsonFlags, JsonMatch};
 pub use matches::{Match, Packet, Selector, TcpFlags};
 pub use missing::{Missing, MissingKind};

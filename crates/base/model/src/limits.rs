@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Class, ClassSet, Protocol, Volume};
 
-/// How much of the address space a limit is for.
+/// Which traffic a limit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Level {
@@ -13,6 +13,10 @@ pub enum Level {
     Prefix,
     /// All of a customer's rows together. Its rules are on targets of the other levels.
     Customer,
+    /// What one of a customer's addresses sends.
+    Outbound,
+    /// A subnet that no row owns.
+    Unlisted,
 }
 
 impl Level {
@@ -88,7 +92,7 @@ impl BuiltIn {
     pub const ALL: Self = Self(0b11_1111);
 
     fn bit(level: Level, unit: Unit) -> u8 {
-        1 << (2 * level as u8 + unit as u8)
+        1_u8.unbounded_shl(2 * level as u32 + unit as u32)
     }
 
     pub fn contains(self, level: Level, unit: Unit) -> bool {
@@ -204,6 +208,8 @@ impl Limits {
             Level::Subnet => self.subnet,
             Level::Prefix => self.prefix,
             Level::Customer => self.total().unwrap_or(Limit::NONE),
+            Level::Outbound => self.outbound().unwrap_or(Limit::NONE),
+            Level::Unlisted => Limit::NONE,
         }
     }
 

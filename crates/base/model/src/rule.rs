@@ -65,6 +65,11 @@ impl Crossing {
         self.traffic.is_empty() && self.fingerprint.is_some()
     }
 
+    /// All of the span's traffic.
+    pub fn volume(&self) -> Volume {
+        self.traffic.iter().map(|(_, volume)| *volume).sum()
+    }
+
     /// Its limit, as a rule keeps it.
     pub fn crossed(&self) -> ClassLimit {
         if self.level == Level::Customer { ClassLimit::of_total(self.limit.limit) } else { self.limit }

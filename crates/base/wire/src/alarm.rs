@@ -49,6 +49,11 @@ pub struct Alarm {
 }
 
 impl Alarm {
+    /// The number of a replica's watch that it answers.
+    pub fn answer_to(&self, replica: &NodeName) -> Option<u32> {
+        self.answered.iter().find(|(name, _)| name == replica).map(|(_, number)| *number)
+    }
+
     pub fn sign_count(&self) -> usize {
         [&self.signs, &self.spare_signs].iter().map(|signs| signs.0.len() + signs.1.len()).sum()
     }

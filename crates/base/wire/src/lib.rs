@@ -88,6 +88,9 @@ pub enum Message {
 
     /// The targets that have rules for the totals which a shard judges. It is sent every second while there are any.
     RuledForTotals(Vec<ipnet::IpNet>),
+    /// Each lookout has an alarm lane of its own.
+    LookoutAlarm(floodwall_model::Lookout, alarm::Alarm),
+    LookoutWatch(floodwall_model::Lookout, alarm::Watch),
 }
 
 impl Message {
@@ -110,6 +113,8 @@ impl Message {
 
             Self::Alarm(_) | Self::Delta(_) | Self::Awaited(_) => (from, to) == (Collector, Aggregator),
             Self::Watch(_) | Self::Ack(_) => (from, to) == (Aggregator, Collector),
+            Self::LookoutAlarm(..) => (from, to) == (Collector, Aggregator),
+            Self::LookoutWatch(..) => (from, to) == (Aggregator, Collector),
             Self::Roster(_) => matches!((from, to), (Collector, Aggregator) | (Aggregator, Collector)),
 
             Self::Replica(_) | Self::Minutes(_) => (from, to) == (Aggregator, Aggregator),

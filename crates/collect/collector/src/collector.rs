@@ -17,6 +17,7 @@ use crate::Received;
 use crate::attributions::Attributions;
 use crate::counting::Counting;
 use crate::intake::{Intake, Moment};
+use crate::lookouts::LookoutLanes;
 use crate::samples::Samples;
 use crate::shortage::Shortage;
 
@@ -50,6 +51,7 @@ pub(crate) struct Collector {
     counting: Counting,
     attributions: Attributions,
     plans: Plans,
+    incarnation: Incarnation,
     /// Empty, except while the lanes work beside the intake.
     spare: Samples,
     /// When [`Self::read_beside_lanes`] was last needed.
@@ -76,11 +78,19 @@ impl Collector {
         let mut exporters = Exporters::new(settings, learned.decoder, since.instant, since.time);
         exporters.inherit(&learned.roster);
         exporters.await_recollection();
+        let mut intake = Intake::new(exporters, plans.clone(), since);
+        intake.sink.lookouts.set_plans(plans.clone(), incarnation, since.time);
         Self {
             forwarder: Forwarder::new(plans.clone(), incarnation, since.time),
-            counting: Counting::new(plans.clone(), incarnation, exporters.first_window(), since.instant),
+            counting: Counting::new(
+                plans.clone(),
+                incarnation,
+                intake.exporters.first_window(),
+                since.instant,
+            ),
             attributions: Attributions::default(),
-            intake: Intake::new(exporters, plans.clone(), since),
+            intake,
+            incarnation,
             plans,
             spare: Samples::default(),
             heavy_at: Instant(i64::MIN),
@@ -108,6 +118,10 @@ impl Collector {
         &mut self.forwarder
     }
 
+    pub(crate) fn lookouts(&mut self) -> &mut LookoutLanes {
+        &mut self.intake.sink.lookouts
+    }
+
     pub(crate) fn poll_alarm(&mut self) -> Option<(ShardId, Alarm)> {
         self.alarms.pop_front()
     }
@@ -117,6 +131,8 @@ impl Collector {
         self.intake.set_plans(plans.clone());
         self.counting.set_plans(plans.clone());
         self.forwarder.set_plans(plans.clone());
+        let sink = &mut self.intake.sink;
+        sink.lookouts.set_plans(plans.clone(), self.incarnation, sink.now.time);
         self.plans = plans;
     }
 
@@ -252,7 +268,9 @@ impl Collector {
         let clues = self.intake.sink.printer.take_clues(&self.intake.exporters, now);
         self.clues.resize(self.plans.at(read_at.epoch()).shards.into(), Vec::new());
         self.clues.iter_mut().for_each(|unsent| unsent.extend_from_slice(&clues));
+        self.intake.sink.lookouts.handle_tick(now, read_at);
         self.forwarder.poll_alarms(now, read_at, |shard, alarm| {
+            self.intake.sink.lookouts.release(shard);
             let clues = self.clues.get_mut(usize::from(shard)).map(std::mem::take).unwrap_or_default();
             self.alarms.push_back((shard, Alarm { clues, ..alarm }));
         });

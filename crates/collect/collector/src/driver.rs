@@ -156,7 +156,13 @@ impl<S: Socket> Driver<S> {
                     }
                     Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
                     Input::Message(peer, Message::Watch(watch)) => self.collector.forwarder().handle_watch(&peer.name, &watch),
+                    Input::Message(peer, Message::LookoutWatch(lookout, watch)) => {
+                        let forwarder = self.collector.lookouts().forwarders.get_mut(lookout);
+                        forwarder.into_iter().for_each(|it| it.handle_watch(&peer.name, &watch));
+                    }
                     Input::Down(peer) => {
+                        let lookouts = self.collector.lookouts().forwarders.iter_mut();
+                        lookouts.for_each(|(_, it)| it.handle_lost(&peer.name, clock.instant()));
                         self.rationed.remove(&peer.name);
                         self.collector.forwarder().handle_lost(&peer.name, clock.instant());
                     }
@@ -233,6 +239,12 @@ impl<S: Socket> Driver<S> {
     fn send_alarms(&mut self) {
         while let Some((shard, alarm)) = self.collector.poll_alarm() {
             self.uplink.env.net.broadcast(self.outbox.replicas(shard), &Message::Alarm(alarm));
+        }
+        for (shard, lookout, alarm) in self.collector.lookouts().take_alarms() {
+            self.uplink
+                .env
+                .net
+                .broadcast(self.outbox.replicas(shard), &Message::LookoutAlarm(lookout, alarm));
         }
     }
 

@@ -11,6 +11,7 @@ use floodwall_wire::dual::Stretch;
 use crate::Received;
 use crate::apart::Apart;
 use crate::declared::Declared;
+use crate::lookouts::LookoutLanes;
 use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
 use crate::shapes::{Lengths, shape_of};
@@ -51,6 +52,7 @@ pub(crate) struct Sink {
     pub(crate) samples: Samples,
     pub(crate) apart: Apart,
     pub(crate) printer: Printer,
+    pub(crate) lookouts: LookoutLanes,
     lengths: Lengths,
     trusted: Trusted,
 }
@@ -64,6 +66,7 @@ impl Sink {
         self.printer.add(flows, |print| self.apart.note(print));
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
         let may_count_link = self.lengths.may_count_link(flows.stream, flows.records);
+        let first = self.samples.all.len();
         // Written in place: a sample that is made elsewhere and then moved stalls the processor.
         self.samples.all.extend(flows.records.iter().map(
             #[inline(always)]
@@ -92,6 +95,12 @@ impl Sink {
         ));
         if flows.records[0].is_sampled_whole {
             self.samples.doubt_unexported_flows(flows.records.len());
+        }
+        if !self.lookouts.forwarders.is_empty()
+            && let Some(run) = self.samples.runs.last()
+        {
+            self.lookouts
+                .add(run, self.samples.all[first..].iter().zip(flows.records.iter().map(|it| it.src)));
         }
     }
 
@@ -123,6 +132,7 @@ impl Intake {
                 samples: Samples::default(),
                 apart,
                 printer: Printer::default(),
+                lookouts: LookoutLanes::default(),
                 lengths: Lengths::default(),
                 trusted,
             },

@@ -18,6 +18,7 @@ mod declared;
 mod driver;
 mod intake;
 mod keepers;
+mod lookouts;
 pub mod memory;
 mod metrics;
 mod outbox;

@@ -1,7 +1,7 @@
 //! What the account's seconds say of one attack. Nothing is added up here.
 
 use floodwall_account::{Account, Load, Second};
-use floodwall_model::{Bounds, Class, ClassLimit, ClassSet, Crossing, Epoch, Limit, Plan, Volume};
+use floodwall_model::{Bounds, Class, ClassLimit, ClassSet, Crossing, Epoch, Limit, Plan, Time, Volume};
 use floodwall_rules::Rule;
 
 use crate::curve::CurveSecond;
@@ -118,6 +118,17 @@ pub struct Present {
 
 impl Present {
     pub(crate) fn of(rule: &Rule, plan: &Plan, account: &Account, now: Epoch) -> Self {
+        if let Some(sighting) = &rule.sighting {
+            let (seen, limit) =
+                (sighting.present(Time::start_of(now)).map(Bounds::at_least), sighting.proof.limit);
+            let load = seen.map(|seen| Load { least: limit.limit.load(seen.least), most: None, limit });
+            return Self {
+                seen,
+                dropping: Bounds::exactly(Volume::ZERO),
+                offered: seen.unwrap_or(Bounds::UNKNOWN),
+                load,
+            };
+        }
         let (limits, latest) = (TargetLimits::of(rule, plan), account.latest(rule.target(), now));
         let second = latest.as_ref().map(|(_, second)| second.clone()).unwrap_or_default();
         let classes = limits.flood_classes(&second, ClassSet::ALL, rule.filter.stopped());

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use floodwall_account::{Account, KEPT_SECONDS, Second};
 use floodwall_model::{Bounds, ClassSet, Epoch, NodeName, Plans, RuleId, Time, Volume};
-use floodwall_rules::{Attack, Ledger, Rule};
+use floodwall_rules::{Attack, Ledger, Rule, Sighting};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use rangemap::RangeSet;
@@ -74,7 +74,8 @@ impl Open {
 
     /// Those seconds as the account has them, from its first word on the target.
     fn in_account(&self, end: Epoch, account: &Account) -> impl Iterator<Item = (Epoch, Second)> {
-        let (target, kept) = (self.attack.target, account.seconds(self.attack.target));
+        let target = self.attack.target;
+        let kept = if self.attack.is_sighting { 0..0 } else { account.seconds(target) };
         let known = self.unsaved_before(end).filter(move |epoch| !kept.is_empty() && kept.start <= *epoch);
         known.map(move |epoch| (epoch, account.second(target, epoch)))
     }
@@ -88,7 +89,7 @@ impl Open {
             self.rescued.iter().filter(|(it, _)| *it < end && attack.seconds().contains(it)).cloned();
         for (epoch, second) in rescued.chain(self.in_account(end, account)) {
             // A rule and an alert that share a second divide it by what the rule matches.
-            let mut others = on_target.iter().map(|open| &open.attack);
+            let mut others = on_target.iter().map(|open| &open.attack).filter(|it| !it.is_sighting);
             let beside = others.find(|it| it.is_alert != attack.is_alert && it.seconds().contains(&epoch));
             let stopped = if attack.is_alert { self.rule.filter.classes } else { attack.matched_in(epoch) };
             let own = match beside {
@@ -117,6 +118,13 @@ impl Open {
                 epoch.max(attack.counts_from),
                 CurveSecond { is_flood: true, ..CurveSecond::UNKNOWN },
             )]);
+        }
+        if let Some(Sighting { proof, .. }) = self.rule.sighting.as_deref() {
+            let (epoch, seen) = (proof.span_end.plus_ms(-1).epoch(), Bounds::at_least(proof.volume()));
+            totals.peak = self.rule.peak;
+            details.raise_vectors(proof.traffic.clone());
+            let second = CurveSecond { seen, is_flood: true, ..CurveSecond::UNKNOWN };
+            curve.merge([(epoch.max(attack.counts_from), second)]);
         }
         Record { head: Head::of(attack, totals, now), details: Some(details), curve }
     }
@@ -328,8 +336,7 @@ impl Recorder {
 }
 
 pub(crate) fn in_force<'a>(ledger: &'a Ledger, attack: &Attack) -> Option<&'a Arc<Rule>> {
-    let rule = if attack.is_alert { ledger.alert(attack.target) } else { ledger.rule(attack.target) };
-    rule.filter(|rule| *rule.id() == attack.rule)
+    ledger.standing(attack.target, &attack.rule)
 }
 
 fn after(target: Option<IpNet>) -> (Bound<IpNet>, Bound<IpNet>) {

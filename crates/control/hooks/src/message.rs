@@ -117,6 +117,7 @@ fn headline(event: &Event, reach: Reach) -> String {
     let state = match (rule.filter.step(), rule.filter.actions()[0]) {
         _ if event.kind == EventKind::End => "Ended",
         _ if rule.dropped_by().is_some() => "Flood under a wider rule",
+        _ if rule.is_outbound() => "Outbound flood",
         _ if rule.is_alert() => "Flood not blocked",
         _ if rule.is_lifted() => "Block lifted, to see whether the flood goes on",
         _ if reach == Reach::None => "Not blocked, since no edge has its rule yet",
@@ -165,10 +166,12 @@ fn facts(rule: &Rule) -> impl Iterator<Item = (&'static str, String)> {
         share.into_iter().chain(warning).reduce(|share, warning| format!("{share}; {warning}"))
     });
     let operator = if let Origin::Operator { by, .. } = &rule.origin { Some(by.clone()) } else { None };
+    let senders = rule.top_sources().map(|(address, peak)| format!("{address} ({})", traffic(peak)));
     let facts = [
         ("Customer", Some(rule.customer.clone()).filter(|name| !name.is_empty())),
         ("Peak so far", peak(rule)),
         ("Flood", rule.evidence.as_ref().map(|it| names(rule.filter.classes | it.classes.as_matched()))),
+        ("Top sources", senders.reduce(|all, next| format!("{all}, {next}"))),
         ("Mitigation", Some(effect)),
         ("Collateral", collateral),
         ("Enters by", heaviest(rule, &[Facet::Exporters, Facet::Interfaces])),

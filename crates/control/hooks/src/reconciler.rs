@@ -197,7 +197,7 @@ impl Reconciler {
             return None;
         }
         if let Some((through, is_restore)) = self.read_ahead(ledger) {
-            let open = ledger.rules().chain(ledger.alerts()).cloned().collect();
+            let open = ledger.all_standing().cloned().collect();
             return Some(Call::Sync(Gap { through, is_restore, at: now, open }));
         }
         let unbroken =
@@ -250,7 +250,7 @@ impl Reconciler {
         if read.is_none() {
             subjects
                 .extend(ledger.hooks().told.get(&self.hook).into_iter().flat_map(BTreeMap::keys).cloned());
-            rules.extend(ledger.rules().chain(ledger.alerts()));
+            rules.extend(ledger.all_standing());
             rules.sort_by_key(|rule| rule.first_version);
         }
         rules.extend(events.iter().map(|event| &event.rule));
@@ -348,8 +348,7 @@ impl Reconciler {
                 bans.wish(*target, is_banned, ledger)
             }
             (Subject::Incident(target, id, _), Style::Incidents) => {
-                let mut there = ledger.rule(*target).into_iter().chain(ledger.alert(*target));
-                there.find(|rule| rule.id() == id).cloned().map_or(Wish::Off, Wish::On)
+                ledger.standing(*target, id).cloned().map_or(Wish::Off, Wish::On)
             }
             _ => Wish::Off,
         }

@@ -21,6 +21,8 @@ pub struct Attack {
     /// The rule or alert that began it, and with which it ends.
     pub rule: RuleId,
     pub is_alert: bool,
+    /// Its alert has a [sighting](Rule::sighting), so the account of its target is of other traffic.
+    pub is_sighting: bool,
     pub target: IpNet,
     /// Empty outside customer space.
     pub customer: String,
@@ -82,6 +84,7 @@ impl Attack {
             id: rule.id().clone(),
             rule: rule.id().clone(),
             is_alert: rule.is_alert(),
+            is_sighting: rule.sighting.is_some(),
             target: rule.target(),
             customer: rule.customer.clone(),
             began_at: rule.detected_at,

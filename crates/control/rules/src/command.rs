@@ -9,7 +9,7 @@ use thiserror::Error;
 
 use crate::ledger::MOST_ORDERS;
 use crate::policy::Forbidden;
-use crate::{Description, HookNews, Measure, Progress, SealKey, Unblocked};
+use crate::{Description, HookNews, Measure, Progress, SealKey, Sighting, Unblocked};
 
 /// A change to the ledger. A decider's commands are harmless when repeated or out of date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,8 @@ pub enum Command {
     Hooked(HookNews),
     /// Has the edges remove these targets' provisional filters, unless they rest on proofs that arrived after these times.
     Dismiss(Vec<(IpNet, Time)>),
+    /// Raises alerts for these floods, or renews their figures.
+    Sight(Vec<Sighting>),
 }
 
 /// A rule, named by its target, id and version, and its next step.

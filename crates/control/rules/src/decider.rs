@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwall_model::{Crossing, Epoch, Instant, Matching, NodeName, Plan, Plans, RuleId, Time, Volume};
+use floodwall_model::{
+    Crossing, Epoch, Instant, Lookout, Matching, NodeName, Plan, Plans, RuleId, Time, Volume,
+};
 use floodwall_wire::edge::EdgeReport;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::rules::Provisional;
@@ -19,6 +21,7 @@ use crate::installations::Installations;
 use crate::orphans::Hearing;
 use crate::pending::Pending;
 use crate::quiet::{Alerts, Heard, Standing, TimeSteps};
+use crate::sightings::Sightings;
 use crate::{Ledger, Origin, Rule, Unblocked, budget, is_fresh};
 
 /// How often the leader looks for what else there is to commit.
@@ -55,6 +58,7 @@ pub struct Decider {
     pub(crate) watches: BTreeMap<IpNet, RuleTracker>,
     pub(crate) alerts: BTreeMap<IpNet, AlertWatch>,
     pub(crate) alert_ends: Alerts,
+    pub(crate) sightings: Sightings,
     /// The rules whose standings may call for a command.
     pub(crate) called: BTreeSet<IpNet>,
     /// Those that are being proposed, which can take several entries of the log.
@@ -220,6 +224,7 @@ impl Decider {
         if context.instant >= self.next_recount {
             self.next_recount = context.instant + RECOUNT;
             self.follow_alerts(context);
+            self.sightings.follow(context);
             self.hearings.retain(|_, hearing| hearing.is_open(context.instant));
             self.recounted = true;
             self.edges.follow(context.plan);
@@ -258,6 +263,9 @@ impl Decider {
         let (ledger, target) = (context.ledger, crossing.target);
         if !is_fresh(crossing.arrived_at, context.now) {
             return;
+        }
+        if Lookout::of(crossing.level).is_some() {
+            return self.sightings.handle_proof(crossing, context.now);
         }
         let proved_in = crossing.span_end.plus_ms(-1).min(context.now).epoch();
         if crossing.classes.is_empty() {
@@ -383,6 +391,7 @@ impl Decider {
             (self.since, self.heard) = (context.now.epoch(), Heard::default());
             self.edges.forget_seconds();
             self.alert_ends.start_over(self.since);
+            self.sightings.ends.start_over(self.since);
             for watch in self.watches.values_mut() {
                 (watch.known_since, watch.proved_in, watch.standing) =
                     (context.now, self.since, Standing::default());

@@ -12,6 +12,7 @@ mod hooks;
 pub(crate) mod notes;
 mod operator;
 mod seniority;
+mod sightings;
 mod vetoes;
 
 pub use attacks::Attacks;
@@ -55,6 +56,7 @@ pub struct Ledger {
     abilities: Abilities,
     rules: BTreeMap<IpNet, Arc<Rule>>,
     alerts: BTreeMap<IpNet, Arc<Rule>>,
+    sightings: BTreeMap<IpNet, Arc<Rule>>,
     /// The number in the id of the latest alert, or more.
     alerts_raised: u64,
     past: BTreeMap<IpNet, Past>,
@@ -107,6 +109,7 @@ impl Ledger {
             Command::Unsuppress(target) => self.unsuppress(*target, at)?,
             Command::Pause(paused) => self.pause(*paused),
             Command::Dismiss(orphans) => self.dismiss(orphans, at),
+            Command::Sight(all) => all.iter().for_each(|sighting| _ = self.sight(sighting, at, plan)),
             Command::Hooked(news) => self.hooked(news, plan),
             Command::Delivered(progress) => self.delivered(progress),
         }
@@ -124,6 +127,7 @@ impl Ledger {
     /// Brings the rules into line with a newly committed plan.
     pub fn apply_plan(&mut self, plan: &Plan, at: Time) {
         self.attacks.hand_over(at);
+        self.review_sightings(plan, at);
         let enforcers = || plan.with_role(Role::Enforcer).map(|member| &member.name);
         if enforcers().ne(&self.enforcers) {
             (self.enforcers, self.installed_version) = (enforcers().cloned().collect(), 0);
@@ -180,6 +184,19 @@ impl Ledger {
 
     pub fn alert(&self, target: IpNet) -> Option<&Arc<Rule>> {
         self.alerts.get(&target)
+    }
+
+    /// Every rule and alert in force, of any kind.
+    pub fn all_standing(&self) -> impl Iterator<Item = &Arc<Rule>> {
+        self.rules().chain(self.alerts()).chain(self.sightings())
+    }
+
+    /// The one of those with this target and id.
+    pub fn standing(&self, target: IpNet, id: &str) -> Option<&Arc<Rule>> {
+        [self.rule(target), self.alert(target), self.sighting(target)]
+            .into_iter()
+            .flatten()
+            .find(|it| **it.id() == *id)
     }
 
     /// The alerts inside a range.

@@ -28,6 +28,7 @@ impl Decider {
             commands
                 .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
             commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));
+            commands.extend(self.sightings.poll_commands(&self.heard, context));
         }
         if recounted || !self.calling.is_empty() {
             commands.extend(self.poll_counted(context));

@@ -1,6 +1,7 @@
 //! A rule, with its evidence and its story.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwall_model::{
@@ -11,7 +12,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::Forbidden;
-use crate::{Description, Measure, Order};
+use crate::{Description, Measure, Order, Sighting};
 
 /// A timeline keeps its first step and the latest ones, this many in all.
 const TIMELINE_STEPS: usize = 32;
@@ -33,6 +34,8 @@ pub struct Rule {
     pub crossed: Vec<ClassLimit>,
     /// Where the traffic that it matches comes from, and what it looks like.
     pub description: Option<Arc<Description>>,
+    /// Set for an alert on what a customer sends, or on what goes to no customer.
+    pub sighting: Option<Box<Sighting>>,
     pub detected_at: Time,
     pub acknowledged_at: Time,
     /// When the last enforcer confirmed it.
@@ -85,6 +88,7 @@ impl Rule {
             evidence: None,
             crossed: Vec::new(),
             description: None,
+            sighting: None,
             detected_at: at,
             acknowledged_at: at,
             installed_at: None,
@@ -127,6 +131,15 @@ impl Rule {
     /// Whether any of its floods was picked for its customer's total.
     pub fn is_for_total(&self) -> bool {
         self.crossed.iter().any(ClassLimit::is_of_total)
+    }
+
+    pub fn is_outbound(&self) -> bool {
+        self.origin == Origin::Alert(Unblocked::Outbound)
+    }
+
+    /// As in [`Sighting`].
+    pub fn top_sources(&self) -> impl Iterator<Item = (IpAddr, Volume)> {
+        self.sighting.iter().flat_map(|it| &it.top_sources).map(|(source, peak)| (source.addr(), *peak))
     }
 
     pub fn is_alert(&self) -> bool {
@@ -229,12 +242,15 @@ pub enum Unblocked {
     Budget,
     /// The flood crossed only a limit that nobody chose.
     BuiltInLimit,
+    /// The target is sending it.
+    Outbound,
 }
 
 impl fmt::Display for Unblocked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::AlertOnly => f.write_str("alert-only is set"),
+            Self::Outbound => f.write_str("the address is sending it, and no rule stops outbound traffic"),
             Self::Paused => f.write_str("blocking is paused"),
             Self::Suppressed { .. } => f.write_str("an operator withdrew its rule"),
             Self::Forbidden(why) => why.fmt(f),
@@ -356,6 +372,8 @@ pub enum EndedBy {
     Replaced(RuleId),
     /// Its last order has run out, or its row no longer accepts that.
     Expired,
+    /// A new plan removes an alert's limit, or gives its addresses to somebody else.
+    Unwatched,
 }
 
 impl fmt::Display for EndedBy {
@@ -365,6 +383,7 @@ impl fmt::Display for EndedBy {
             Self::Operator { by, comment, .. } if comment.is_empty() => write!(f, "withdrawn by {by}"),
             Self::Operator { by, comment, .. } => write!(f, "withdrawn by {by}: {comment}"),
             Self::Plan(why) => write!(f, "the new configuration forbids it: {why}"),
+            Self::Unwatched => f.write_str("the new configuration removes its limit, or changes its owner"),
             Self::Expired => f.write_str("its operator's order ended"),
             Self::Replaced(id) => write!(f, "replaced by rule {id}"),
         }

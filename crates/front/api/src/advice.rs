@@ -1,6 +1,6 @@
 //! What is wrong or doubtful in a plan whose files are well formed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_config::edge::Settings;
 use floodwall_config::{Config, named_limits, rate};
@@ -66,10 +66,19 @@ pub fn slow_limits(row: &Row, sampling_rate: u32) -> impl Iterator<Item = SlowLi
     })
 }
 
+/// Those of all the rows. A customer's total comes only with the first of its rows.
+pub fn all_slow_limits(rows: &[Row], sampling_rate: u32) -> impl Iterator<Item = (&Row, SlowLimit)> {
+    let mut named = BTreeSet::new();
+    let all = rows.iter().flat_map(move |row| slow_limits(row, sampling_rate).map(move |slow| (row, slow)));
+    all.filter(move |(row, slow)| {
+        !slow.name.starts_with("customer") || named.insert((&row.customer, slow.name.clone()))
+    })
+}
+
 /// Names the slowest few limits of all the rows, and counts the rest.
 pub fn slowest_limits(rows: &[Row], sampling_rate: u32) -> Vec<String> {
     let mut count = 0;
-    let all = rows.iter().flat_map(|row| slow_limits(row, sampling_rate).map(move |slow| (row, slow)));
+    let all = all_slow_limits(rows, sampling_rate);
     let slowest =
         all.inspect(|_| count += 1).k_smallest_by(MOST_NAMED, |a, b| a.1.worth.total_cmp(&b.1.worth));
     let mut notes: Vec<_> =
@@ -123,6 +132,10 @@ pub fn warnings(config: &Config, plan: &Plan) -> Vec<String> {
         let whole = list.iter().filter(|net| net.prefix_len() == 0);
         warnings
             .extend(whole.map(|net| format!("`{key}` holds {net}, so no flood of that family is blocked")));
+    }
+    let has_outbound = plan.customers.rows().iter().any(|row| row.limits.outbound().is_some());
+    if has_outbound && plan.policy.exporters.routers.iter().any(|it| !it.external_interfaces.is_empty()) {
+        warnings.push("an outbound limit sees only what enters by a router's `external_interfaces`; list the customers' ports there too".into());
     }
     warnings.extend(unchosen(plan.customers.rows()));
     warnings

@@ -43,6 +43,9 @@ pub(crate) struct Args {
     /// The same for each collector
     #[arg(long, value_name = "PART", conflicts_with_all = ["kill", "pause", "hold_aggregators"])]
     hold_collectors: Option<f64>,
+    /// Set these keys of [limits], such as customer_pps=1G,outbound_pps=500k,unlisted_pps=1M, to see what they cost
+    #[arg(long, value_name = "NAME=RATE", value_delimiter = ',', conflicts_with = "attach")]
+    limits: Vec<String>,
     /// Run the cluster from another build of floodwall
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -114,6 +117,10 @@ fn record(args: Args) -> Result<(Arc<World>, Recording)> {
             &world,
             sizes,
         )?);
+        for limit in &args.limits {
+            let (name, rate) = limit.split_once('=').context("--limits takes NAME=RATE")?;
+            cluster.set_limit(name, rate)?;
+        }
         if args.keep {
             eprintln!("The cluster's folder and logs are in {}", cluster.keep_folder().display());
         }

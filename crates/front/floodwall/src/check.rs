@@ -61,6 +61,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         )
     };
     warnings.extend(unread_columns(&source)?);
+    let idle = floodwall_config::idle_defaults(&source, &customers).into_iter();
+    warnings.extend(idle.map(|name| format!("{name:?} has a * row and no prefix; is the name misspelt?")));
     warnings.extend(slow_limits(&customers, sampling_rate.unwrap_or(advice::USUAL_SAMPLING_RATE)));
     report(&args, &warnings, customers.rows())
 }
@@ -92,7 +94,9 @@ fn describe(
         "prefix": prefix,
         "limits": {
             "host": limits.host, "subnet": limits.subnet, "prefix": limits.prefix, "by_class": limits.by_class,
+            "customer": limits.total(), "outbound": limits.outbound(),
         },
+        "hold_s": limits.hold_s(),
         "built_in": floodwall_config::built_in_limits(limits),
         "action": action,
         "alert_only": alert_only,
@@ -131,7 +135,6 @@ fn sparsest_rate(config: &Config, heard: &[ExporterHealth]) -> Option<u32> {
 }
 
 fn slow_limits(customers: &Customers, sampling_rate: u32) -> impl Iterator<Item = String> {
-    customers.rows().iter().flat_map(move |row| {
-        advice::slow_limits(row, sampling_rate).map(|slow| format!("{} {}: {slow}", row.customer, row.prefix))
-    })
+    let all = advice::all_slow_limits(customers.rows(), sampling_rate);
+    all.map(|(row, slow)| format!("{} {}: {slow}", row.customer, row.prefix))
 }

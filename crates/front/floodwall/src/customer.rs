@@ -3,8 +3,7 @@
 use anyhow::{Result, ensure};
 use floodwall_api::routes::plans::Plans;
 use floodwall_api::routes::plans::customer::Customer;
-use floodwall_config::{Config, parse_network};
-use ipnet::IpNet;
+use floodwall_config::{Config, RowKey};
 use ureq::http::Method;
 
 use crate::client::{Client, Cluster, Route};
@@ -26,8 +25,9 @@ enum Action {
     /// Add a row, or change some of its cells
     Set {
         name: String,
-        #[arg(value_parser = parse_network)]
-        prefix: IpNet,
+        /// A network, an address, or * for the customer's defaults
+        #[arg(value_parser = prefix_cell)]
+        prefix: String,
         /// Such as host_bps=5G. With nothing after the =, the cell is emptied
         #[arg(value_name = "COLUMN=VALUE", value_parser = parse_cell)]
         cells: Vec<(String, String)>,
@@ -35,9 +35,13 @@ enum Action {
     /// Remove one of a customer's rows, or all of them
     Remove {
         name: String,
-        #[arg(value_parser = parse_network)]
-        prefix: Option<IpNet>,
+        #[arg(value_parser = prefix_cell)]
+        prefix: Option<String>,
     },
+}
+
+fn prefix_cell(text: &str) -> Result<String, String> {
+    RowKey::parse("", text).map(|key| key.cell())
 }
 
 fn parse_cell(text: &str) -> Result<(String, String), &'static str> {
@@ -59,20 +63,23 @@ pub(crate) fn run(Args { cluster, action }: Args) -> Result<()> {
         }
         found => found?,
     };
-    let place = |customer: &Customer, prefix: IpNet| {
-        customer.rows.iter().position(|row| row["prefix"].as_str().map(parse_network) == Some(Ok(prefix)))
+    let place = |customer: &Customer, prefix: &String| {
+        customer
+            .rows
+            .iter()
+            .position(|row| row["prefix"].as_str().map(prefix_cell) == Some(Ok(prefix.clone())))
     };
     match &action {
         Action::Show { .. } if cluster.json => return output::json(&customer),
         Action::Show { .. } => return print(&customer),
         Action::Set { prefix, cells, .. } => {
-            let mut row = place(&customer, *prefix).map(|at| customer.rows.remove(at)).unwrap_or_default();
+            let mut row = place(&customer, prefix).map(|at| customer.rows.remove(at)).unwrap_or_default();
             row.extend(cells.iter().map(|(heading, cell)| (heading.clone(), cell.as_str().into())));
             row.insert("prefix".into(), prefix.to_string().into());
             customer.rows.push(row);
         }
         Action::Remove { prefix: Some(prefix), .. } => {
-            let removed = place(&customer, *prefix).map(|at| customer.rows.remove(at));
+            let removed = place(&customer, prefix).map(|at| customer.rows.remove(at));
             ensure!(removed.is_some(), Exit::NotFound(format!("{name:?} has no row for {prefix}")));
         }
         Action::Remove { prefix: None, .. } => customer.rows.clear(),

@@ -63,6 +63,7 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
             }
             None => (it.target.to_string(), last),
         };
+        let target = if it.level == Level::Customer { "total of all rows".into() } else { target };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
         let outcome = it.doubt.iter().fold(outcome, |_, why| format!("cannot tell: {why}"));
         table.row([

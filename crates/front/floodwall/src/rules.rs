@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use floodwall_api::routes::makeup::Makeup;
-use floodwall_api::routes::rule::{Live, Rule, Share, Simulated, Stage, Story};
+use floodwall_api::routes::rule::{Direction, Live, Rule, Share, Simulated, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
 use floodwall_model::Mitigation;
@@ -160,6 +160,7 @@ pub(crate) fn state(rule: &Rule) -> String {
         rule.live.as_ref().filter(|_| rule.state != Stage::Alert).map_or(0, |live| live.edges_unreachable);
     let stage = if rule.lifted { "lifted".into() } else { units::name(rule.state) };
     let mut words = vec![stage];
+    words.extend((rule.direction == Direction::Outbound).then(|| units::name(rule.direction)));
     words
         .extend((rule.mitigation != Mitigation::Filter).then(|| units::name(rule.mitigation).to_uppercase()));
     words.extend(
@@ -184,7 +185,9 @@ fn note(rule: &Rule) -> String {
     let hits = rule.collateral.filter(|_| rule.state != Stage::Alert);
     let hits = hits.map(|share| format!("hits {:.1}% of the usual traffic", 100.0 * share));
     let mimic = (rule.separable == Some(false)).then(|| "the flood imitates the service".into());
-    let notes = [first, expiry, hits, mimic, suppression].into_iter().flatten();
+    let senders = Vec::from_iter(rule.top_sources.iter().take(3).map(|source| &*source.key));
+    let senders = (!senders.is_empty()).then(|| format!("top sources: {}", senders.join(", ")));
+    let notes = [first, senders, expiry, hits, mimic, suppression].into_iter().flatten();
     notes.chain(rule.still_dropped.clone()).collect::<Vec<_>>().join("; ")
 }
 
@@ -219,6 +222,10 @@ fn story(story: Story) -> Result<()> {
     }
     story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;
+    section(
+        &["TOP SOURCE", "PEAK"],
+        rule.top_sources.iter().map(|it| vec![it.key.clone(), units::traffic(it.volume())]),
+    )?;
     let orders = rule.orders.iter().map(|order| {
         let limit = order.rate_limit_bps.map(|bps| units::scaled(bps as f64, "bps"));
         vec![order.what.clone(), or_dash(limit), order.by.clone(), or_dash(order.expires_at.map(moment))]

@@ -49,6 +49,9 @@ pub(crate) struct Args {
     /// Let limits fall, down to the floor
     #[arg(long)]
     lower: bool,
+    /// Also give a total to each customer that has several rows and none
+    #[arg(long)]
+    totals: bool,
     /// Learn the recurring alerts of the rows in this network as their own traffic; it can be repeated
     #[arg(long, value_name = "NETWORK")]
     own: Vec<String>,
@@ -66,7 +69,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let route = args.period.route("suggestions", &args.cluster).with("headroom", args.headroom);
     let route = route.maybe("floor_pps", args.floor_pps).maybe("floor_bps", args.floor_bps);
     let route = route.maybe("own", Some(args.own.join(",")).filter(|own| !own.is_empty()));
-    let mut all: Suggestions = client.get(route.with("lower", args.lower))?;
+    let mut all: Suggestions = client.get(route.with("lower", args.lower).with("totals", args.totals))?;
     all.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     let customers = std::mem::take(&mut all.customers);
     if args.write {
@@ -114,7 +117,9 @@ fn print(all: &Suggestions) -> Result<()> {
     for it in &all.proposals {
         let [limit, proposed] = [it.limit, it.proposed].map(|limit| units::limit(limit.into()));
         let (level, sustained) = (units::name(it.level), units::traffic(it.sustained));
-        table.row([it.customer.clone(), it.prefix.to_string(), level, sustained, limit, proposed]);
+        let prefix =
+            if it.level == floodwall_model::Level::Customer { "*".into() } else { it.prefix.to_string() };
+        table.row([it.customer.clone(), prefix, level, sustained, limit, proposed]);
     }
     print_part(&table, "Limits that change", all.proposals.len(), all.proposals_total)?;
     let mut table = Table::new(&["CUSTOMER", "PREFIX", "AROUND", "PEAK", "SUSTAINED"]);

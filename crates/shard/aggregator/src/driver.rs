@@ -256,6 +256,9 @@ impl Driver {
             Input::Message(peer, Message::Alarm(alarm)) => self.replica.handle_alarm(&peer.name, &alarm, now),
             Input::Up(peer) if peer.role == Role::Collector => self.handle_collector_up(peer.name),
             Input::Message(peer, Message::Roster(roster)) => _ = self.rosters.insert(peer.name, roster),
+            Input::Message(peer, Message::LookoutAlarm(lookout, alarm)) => {
+                self.replica.handle_lookout_alarm(&peer.name, lookout, &alarm, now);
+            }
             Input::Message(_, Message::Carriers(carriers)) => self.replica.handle_carriers(carriers),
             Input::Message(_, Message::RuledForTotals(targets)) => {
                 self.replica.handle_ruled_for_totals(&targets)
@@ -353,6 +356,12 @@ impl Driver {
                 }
                 Output::Watch(Some(to), watch) => _ = net.send(&to, &Message::Watch(watch)),
                 Output::Watch(None, watch) => net.broadcast_role(Role::Collector, &Message::Watch(watch)),
+                Output::LookoutWatch(Some(to), lookout, watch) => {
+                    _ = net.send(&to, &Message::LookoutWatch(lookout, watch))
+                }
+                Output::LookoutWatch(None, lookout, watch) => {
+                    net.broadcast_role(Role::Collector, &Message::LookoutWatch(lookout, watch))
+                }
                 Output::Ack(to, ack) => {
                     net.send(&to, &Message::Ack(ack));
                 }

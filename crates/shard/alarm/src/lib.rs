@@ -17,6 +17,7 @@ mod combiner;
 mod crew;
 mod detector;
 mod forwarder;
+mod lookouts;
 mod ruling;
 mod scale;
 mod sieves;
@@ -29,6 +30,7 @@ use floodwall_model::{Time, subnet_of};
 use floodwall_wire::alarm::SLICE_MS;
 pub use forwarder::Forwarder;
 use ipnet::IpNet;
+pub use lookouts::Lookouts;
 
 /// The slices in a second.
 const SECOND: i32 = (1000 / SLICE_MS) as i32;

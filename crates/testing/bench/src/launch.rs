@@ -61,6 +61,14 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// Sets a key of `[limits]`, before any node runs.
+    pub fn set_limit(&self, name: &str, value: &str) -> Result<()> {
+        let path = self.dir().join("floodwall.toml");
+        let text = fs::read_to_string(&path)?;
+        fs::write(&path, text.replacen("\n[limits]\n", &format!("\n[limits]\n{name:?} = {value:?}\n"), 1))?;
+        command(&self.binary, "nodes", &self.dir(), &[]).map(drop)
+    }
+
     /// The folder that other `floodwall` commands take.
     pub fn dir(&self) -> PathBuf {
         self.folder.path().join("cluster")

@@ -1,6 +1,6 @@
 //! The first sieges, and seeds in which a rule or a filter once went too early, or too late.
 
-use floodwall_simulator::{FIRST_SIEGE, run, run_many};
+use floodwall_simulator::{FIRST_RAID, FIRST_SIEGE, run, run_many};
 
 #[track_caller]
 fn assert_holds(seed: u64) {
@@ -13,6 +13,13 @@ fn every_end_and_every_record_of_the_first_sieges_agrees_with_the_true_traffic()
         run_many(FIRST_SIEGE..FIRST_SIEGE + 48, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty() && batch.counters["ends under faults"] > 100, "{batch}");
     assert!(batch.counters["records: changes of hands"] > 10, "{batch}");
+}
+
+#[test]
+fn totals_are_blocked_and_outbound_and_unlisted_floods_are_reported_in_the_first_raids() {
+    let batch =
+        run_many(FIRST_RAID..FIRST_RAID + 16, std::thread::available_parallelism().map_or(1, usize::from));
+    assert!(batch.failures.is_empty() && batch.counters["raids under faults"] > 10, "{batch}");
 }
 
 /// One replica gets the subnet's rule before it has proved that flood itself.

@@ -1,8 +1,8 @@
 //! What is given once for a customer: its row whose prefix is `*`, and its total.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use floodwall_model::{Action, Limit, Row, Unit};
+use floodwall_model::{Action, Customers, Limit, Row, Unit};
 use ipnet::IpNet;
 
 use super::escalation::{self, StepCells};
@@ -40,6 +40,13 @@ pub(super) fn by_customer(source: &SourceFile, general: Settings) -> HashMap<Str
         .filter_map(|(_, record)| parse_line(&record, &header, general).ok())
         .map(|line| (line.customer, line.settings))
         .collect()
+}
+
+/// The customers that have a `*` row and no other, in order.
+pub fn idle_defaults(source: &SourceFile, customers: &Customers) -> BTreeSet<String> {
+    let mut names = BTreeSet::from_iter(by_customer(source, Settings::default()).into_keys());
+    customers.rows().iter().for_each(|row| _ = names.remove(&row.customer));
+    names
 }
 
 /// Each customer's total in each unit, with the offset of the first row that gives it.

@@ -6,7 +6,7 @@ use csv::{StringRecord, Terminator, WriterBuilder};
 
 use super::header::{Column, Header};
 use super::write::{as_text_cell, from_text_cell, name_cell};
-use super::{ANY_PREFIX, RowKey, is_filler, name_of};
+use super::{RowKey, is_filler, name_of};
 use crate::limits::LimitName;
 use crate::{Error, SourceFile};
 
@@ -124,7 +124,7 @@ pub fn edit_rows(source: &SourceFile, mut edits: RowEdits) -> Result<String, Err
         if !edited.ends_with(['\r', '\n']) {
             edited.push_str(line_end);
         }
-        cells.insert("prefix".into(), key.prefix().map_or(ANY_PREFIX.into(), |prefix| prefix.to_string()));
+        cells.insert("prefix".into(), key.cell());
         if let RowKey::Defaults(customer) = key {
             cells.insert("customer".into(), customer);
         }

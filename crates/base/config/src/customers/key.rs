@@ -37,6 +37,11 @@ impl RowKey {
         (!is_filler(record, header)).then_some(key)
     }
 
+    /// What its row has under `prefix`.
+    pub fn cell(&self) -> String {
+        self.prefix().map_or(ANY_PREFIX.into(), |prefix| prefix.to_string())
+    }
+
     pub fn prefix(&self) -> Option<IpNet> {
         match self {
             Self::Defaults(_) => None,

@@ -18,6 +18,7 @@ use std::collections::HashMap;
 use csv::StringRecord;
 use floodwall_model::{Action, Customers};
 
+pub use self::defaults::idle_defaults;
 use self::defaults::{Settings, Totals};
 pub(crate) use self::edit::cells_by_prefix;
 pub use self::edit::{Cells, RowEdits, edit_rows, is_setting, rows_of};

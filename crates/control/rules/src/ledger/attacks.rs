@@ -17,8 +17,27 @@ const CROWD_MS: i64 = 300_000;
 /// A rule's filter may have been at the edges for this long before the rule was proposed.
 const AHEAD_MS: i64 = 60_000;
 
-/// A target, and whether its alert is meant and not its rule.
-type Slot = (IpNet, bool);
+/// A target can have an attack of each kind at once.
+type Slot = (IpNet, Kind);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Kind {
+    Rule,
+    Alert,
+    Sighting,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::Rule, Self::Alert, Self::Sighting];
+
+    fn new(is_alert: bool, is_sighting: bool) -> Self {
+        Self::ALL[usize::from(is_alert) + usize::from(is_sighting)]
+    }
+}
+
+fn slot_of(rule: &Rule) -> Slot {
+    (rule.target(), Kind::new(rule.is_alert(), rule.sighting.is_some()))
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attacks {
@@ -49,7 +68,7 @@ impl Attacks {
 
     /// The attack for which a rule or an alert in force stands now.
     pub fn of(&self, rule: &Rule) -> Option<&Arc<Attack>> {
-        self.going_on((rule.target(), rule.is_alert())).filter(|attack| attack.rule == *rule.id())
+        self.going_on(slot_of(rule)).filter(|attack| attack.rule == *rule.id())
     }
 
     /// Whether some target has changed hands, and its attack has yet to.
@@ -67,16 +86,17 @@ impl Attacks {
 
     /// Adds an attack, in place of the one that goes on in its slot.
     fn put(&mut self, attack: Attack) {
-        let (slot, serial) = ((attack.target, attack.is_alert), self.serial() + 1);
+        let (slot, serial) =
+            ((attack.target, Kind::new(attack.is_alert, attack.is_sighting)), self.serial() + 1);
         let handover = |attack: &Attack| attack.next_owners.first().map(|(from, _)| (*from, slot));
         if let Some(before) = self.going_on(slot) {
             handover(before).inspect(|it| _ = self.handovers.remove(it));
             self.by_change.remove(&self.newest[&slot]);
         }
         self.handovers.extend(handover(&attack));
-        if attack.is_alert && attack.is_dropped() {
+        if slot.1 == Kind::Alert && attack.is_dropped() {
             self.dropped_alerts.insert(attack.target);
-        } else if attack.is_alert {
+        } else if slot.1 == Kind::Alert {
             self.dropped_alerts.remove(&attack.target);
         }
         let ended_at = attack.ended_at;
@@ -101,7 +121,7 @@ impl Attacks {
             if self.ended.len() < 2 * ALERTS && oldest.ended_at > Some(now.plus_ms(-CROWD_MS)) {
                 break;
             }
-            let slot = (oldest.target, oldest.is_alert);
+            let slot = (oldest.target, Kind::new(oldest.is_alert, oldest.is_sighting));
             if self.newest.get(&slot) == Some(&serial) {
                 self.newest.remove(&slot);
             }
@@ -113,22 +133,23 @@ impl Attacks {
     /// The first second that a new rule's or alert's attack may count. A second that a rule shares with an alert is
     /// divided by class, and the rule needs all those in which its filter may have dropped something.
     fn first_free_second(&self, new: &Rule) -> Epoch {
-        let taken_until = |is_alert| {
-            let (other, detected_in) = (self.newest((new.target(), is_alert))?, new.detected_at.epoch());
-            let shared_from = match (is_alert, new.is_alert()) {
-                (true, false) => detected_in.max(new.acknowledged_at.plus_ms(-AHEAD_MS).epoch()),
-                (false, true) if other.ended_at.is_none() => detected_in - 1,
+        let taken_until = |kind| {
+            let (other, detected_in) = (self.newest((new.target(), kind))?, new.detected_at.epoch());
+            let shared_from = match (kind, slot_of(new).1) {
+                (Kind::Alert, Kind::Rule) => detected_in.max(new.acknowledged_at.plus_ms(-AHEAD_MS).epoch()),
+                (Kind::Rule, Kind::Alert) if other.ended_at.is_none() => detected_in - 1,
                 _ => Epoch::MAX,
             };
             // An end that a wrong clock dated must not take the next attack's seconds.
             Some(other.seconds().end.min(shared_from).min(new.acknowledged_at.epoch() + 1))
         };
-        taken_until(false).max(taken_until(true)).unwrap_or(Epoch::MIN)
+        let rivals = Kind::ALL.into_iter().filter(|kind| (*kind == Kind::Sighting) == new.sighting.is_some());
+        rivals.filter_map(taken_until).max().unwrap_or(Epoch::MIN)
     }
 
     /// Hands some attacks over to their own customers.
     pub(super) fn renew(&mut self, named: &[(IpNet, RuleId)], now: Time) {
-        for (slot, id) in named.iter().flat_map(|(target, id)| [false, true].map(|it| ((*target, it), id))) {
+        for (slot, id) in named.iter().flat_map(|(target, id)| Kind::ALL.map(|it| ((*target, it), id))) {
             if self.going_on(slot).is_some_and(|attack| attack.id == *id) {
                 self.edit(slot, |attack| {
                     attack.next_owners.insert(0, (now.epoch(), attack.customer.clone()))
@@ -157,17 +178,17 @@ impl Ledger {
 
     /// How many alerts have floods that no wider rule drops.
     pub fn unanswered(&self) -> usize {
-        self.alerts().len().saturating_sub(self.attacks.dropped_alerts.len())
+        self.alerts().len().saturating_sub(self.attacks.dropped_alerts.len()) + self.sightings().len()
     }
 
     /// Those alerts, by target.
     pub fn unanswered_alerts(&self) -> impl Iterator<Item = &Arc<Rule>> {
-        self.alerts().filter(|alert| !self.is_dropped(alert))
+        self.alerts().filter(|alert| !self.is_dropped(alert)).chain(self.sightings())
     }
 
     /// Whether a rule drops an alert's flood.
     pub fn is_dropped(&self, alert: &Rule) -> bool {
-        self.attacks.dropped_alerts.contains(&alert.target())
+        alert.sighting.is_none() && self.attacks.dropped_alerts.contains(&alert.target())
     }
 
     /// Whether a flood has a class beyond those of its alert, which is taken to be dropped, or now shows otherwise whether a
@@ -215,13 +236,14 @@ impl Ledger {
 
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.
     pub(super) fn follow(&mut self, rule: &Rule, at: Time) {
-        let slot = (rule.target(), rule.is_alert());
+        let slot = slot_of(rule);
         let mut attack = self.attacks.of(rule).map(|attack| Attack::clone(attack)).unwrap_or_else(|| {
             self.attacks.unowned.push(slot);
             Attack::begun_by(rule, self.attacks.first_free_second(rule))
         });
         match rule {
             Rule { ending: Some(_), .. } => attack.end(at),
+            Rule { sighting: Some(_), .. } => {}
             alert if alert.is_alert() => attack.answer_with(self.rule_over(alert).map(|rule| &**rule), at),
             rule => attack.answer_with(Some(rule).filter(|rule| !rule.is_lifted()), at),
         }
@@ -234,7 +256,7 @@ impl Ledger {
             (!self.attacks.of(alert)?.is_answered_by(over.as_deref())).then(|| (alert.target(), over))
         });
         for (target, over) in Vec::from_iter(inside) {
-            self.attacks.edit((target, true), |attack| attack.answer_with(over.as_deref(), at));
+            self.attacks.edit((target, Kind::Alert), |attack| attack.answer_with(over.as_deref(), at));
             if let Some(alert) = self.alert(target).filter(|alert| alert.dropped_by() != self.dropping(alert))
             {
                 self.put_alert(Rule::clone(alert), EventKind::Change, at);

@@ -109,6 +109,8 @@ impl Ledger {
                 self.end(*target, at, by.clone());
             } else if self.alert(*target).is_some_and(is_meant) {
                 self.end_alert(*target, at, by.clone());
+            } else if self.sighting(*target).is_some_and(is_meant) {
+                self.end_sighting(*target, at, by.clone());
             }
         }
     }
@@ -201,6 +203,20 @@ impl Ledger {
             }
             return;
         }
+        let alert = self.new_alert(customer, evidence, why, at);
+        if self.alerts.len() >= ALERTS {
+            self.end_oldest_alerts(ALERTS / 10, alert.id(), at);
+        }
+        self.put_alert(alert, EventKind::Start, at);
+    }
+
+    pub(super) fn new_alert(
+        &mut self,
+        customer: &str,
+        evidence: &Crossing,
+        why: Unblocked,
+        at: Time,
+    ) -> Rule {
         self.alerts_raised += 1;
         let Matching { classes, fingerprint } = evidence.matching();
         let filter = Filter {
@@ -216,10 +232,7 @@ impl Ledger {
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);
-        if self.alerts.len() >= ALERTS {
-            self.end_oldest_alerts(ALERTS / 10, alert.id(), at);
-        }
-        self.put_alert(alert, EventKind::Start, at);
+        alert
     }
 
     /// Notes what now becomes of an alert's flood, and tells the hooks.

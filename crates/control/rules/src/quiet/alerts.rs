@@ -4,6 +4,7 @@
 //! floods. So a second is also quiet for an alert if its flood was not proved, and its shard heard everything.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodwall_account::DOUBTED_SECONDS;
 use floodwall_model::{Epoch, Plan};
@@ -13,7 +14,7 @@ use rangemap::RangeSet;
 use super::Heard;
 use super::count::run;
 use crate::ledger::HOLD_SECONDS;
-use crate::{Context, Rule};
+use crate::{Context, Ledger, Rule};
 
 /// The most alerts that are looked at in one go, so that a storm's hold up no new flood.
 const AT_ONCE: usize = 4000;
@@ -49,6 +50,11 @@ impl Alerts {
             .for_each(|course| _ = self.due.remove(&(course.due_in, target)));
     }
 
+    pub(crate) fn retain(&mut self, stands: impl Fn(IpNet) -> bool) {
+        self.courses.retain(|target, _| stands(*target));
+        self.due.retain(|(_, target)| self.courses.contains_key(target));
+    }
+
     pub(crate) fn start_over(&mut self, now: Epoch) {
         std::mem::take(self).courses.into_keys().for_each(|target| self.begin(target, now));
     }
@@ -73,12 +79,17 @@ impl Alerts {
     }
 
     /// Alerts that have been quiet for long enough. Each is given again every second until it has ended.
-    pub(crate) fn poll_ends<'a>(&mut self, heard: &Heard, context: Context<'a>) -> Vec<&'a Rule> {
+    pub(crate) fn poll_ends<'a>(
+        &mut self,
+        heard: &Heard,
+        find: fn(&Ledger, IpNet) -> Option<&Arc<Rule>>,
+        context: Context<'a>,
+    ) -> Vec<&'a Rule> {
         let (now, mut ends) = (context.now.epoch(), Vec::new());
         let due = self.due.iter().take_while(|(due_in, _)| *due_in <= now).take(AT_ONCE);
         for (due_in, target) in Vec::from_iter(due.copied()) {
             if self.quiet_seconds(target, heard, context.plan, now) >= HOLD_SECONDS {
-                ends.extend(context.ledger.alert(target).map(|alert| &**alert));
+                ends.extend(find(context.ledger, target).map(|alert| &**alert));
             }
             self.due.remove(&(due_in, target));
             if let Some(course) = self.courses.get_mut(&target) {

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 
 use super::{Counted, Held, Standing};
 use crate::ledger::HOLD_SECONDS;
-use crate::{Command, Context, Decider, Rule, StepTo};
+use crate::{Command, Context, Decider, Ledger, Rule, StepTo};
 
 /// The most rules in one entry of the log.
 const CALLED_AT_ONCE: usize = 4096;
@@ -60,7 +60,8 @@ impl Decider {
 
     pub(crate) fn quiet_seconds(&self, rule: &Rule, context: Context<'_>) -> u32 {
         if rule.is_alert() {
-            self.alert_ends.quiet_seconds(rule.target(), &self.heard, context.plan, context.now.epoch())
+            let ends = if rule.sighting.is_some() { &self.sightings.ends } else { &self.alert_ends };
+            ends.quiet_seconds(rule.target(), &self.heard, context.plan, context.now.epoch())
         } else {
             self.watch_of(rule).map_or(0, |watch| watch.standing.quiet_after(watch.proved_in))
         }
@@ -99,7 +100,7 @@ impl Decider {
                 }
             }
         }
-        let alerts = self.alert_ends.poll_ends(&self.heard, context).into_iter();
+        let alerts = self.alert_ends.poll_ends(&self.heard, Ledger::alert, context).into_iter();
         alerts.for_each(|alert| lists.quiet.push(named(alert)));
         lists.into_commands()
     }

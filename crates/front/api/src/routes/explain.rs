@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use axum::Json;
 use axum::extract::{Path, State};
 use floodwall_model::{ClassLimit, ClassSet, Level, Missing, Mitigation, Plan, Row, Time, Volume};
-use floodwall_sketch::Question;
+use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::present::some_of;
 use super::problems;
 use super::rule::{Live, Rate, Rule, Simulated, Stage, limit_name, limited};
 use super::rules::{InForce, Suppression, in_force, show_alerts};
-use crate::traffic::{Period, View};
+use crate::traffic::{Breakdown, Period, Report, View};
 use crate::{Api, Error, schema};
 
 /// An undisturbed window settles within this many seconds of its end.
@@ -40,7 +40,8 @@ pub struct Explanation {
     pub missing: Vec<Missing>,
     /// What else bears on how soon a flood would be blocked.
     pub notes: Vec<String>,
-    /// The address, its subnet and its row, and then the limits on parts of the address's traffic.
+    /// The address, its subnet and its row, and then the limits on parts of the address's traffic. Last comes its
+    /// customer's total, if there is one, under the row's prefix.
     pub targets: Vec<Target>,
     /// The rules and alerts whose targets hold the address.
     pub rules: Vec<Rule>,
@@ -96,7 +97,8 @@ pub(super) async fn explain(
             load,
         }
     });
-    let targets: Vec<_> = targets.collect();
+    let total = total(&api, row, view.as_ref(), doubt.is_none()).await;
+    let targets: Vec<_> = targets.chain(total).collect();
 
     let InForce { views, moment, paused, suppressions, .. } = in_force(&api).await?;
     // What is wider than its row is about another row's traffic.
@@ -140,6 +142,10 @@ pub(super) async fn explain(
         (None, Some(why)) => (false, format!("perhaps still blocked: its rule has ended, but {why}")),
         (None, None) => (false, format!("not blocked: {}", facts.excuse(&plan, row.alert_only, &targets))),
     };
+    let outbound = Vec::from_iter(api.controller.peek(|ledger| ledger.sighting(address.into()).cloned()));
+    let verdict =
+        verdict + if outbound.is_empty() { "" } else { "; it has an alert for a flood that it sends" };
+    let outbound = show_alerts(&api, &outbound).await;
     Ok(Json(Explanation {
         address,
         blocked,
@@ -150,8 +156,30 @@ pub(super) async fn explain(
         missing: view.map(|view| view.missing).unwrap_or_default(),
         notes: [notes(row, super::cluster::sparsest_rate(&api).await), slack_note(&api).await].concat(),
         targets,
-        rules: facts.rules,
+        rules: [facts.rules, outbound].concat(),
     }))
+}
+
+/// The customer's total in the second that `view` is of.
+async fn total(api: &Api, row: &Row, view: Option<&View>, is_whole: bool) -> Option<Target> {
+    let (limit, level) = (row.limits.total()?, Level::Customer);
+    let question = Question::rows(Breakdown {
+        by: By::Customer,
+        protocol: None,
+        scope: Scope::Customer(row.customer.clone()),
+        limit: 1,
+    });
+    let view = match view {
+        Some(view) => api.traffic.ask(view.period, &question).await.ok(),
+        None => None,
+    };
+    let is_whole = is_whole && view.as_ref().is_some_and(|view| view.status == Status::Complete);
+    let rows = view.map(|view| Report::of_rows(view, api.traffic.now()).rows);
+    let seen: Option<Volume> = rows.map(|rows| rows.iter().map(|row| row.count().volume()).sum());
+    let (name, at_most) =
+        (limit_name(level, ClassLimit { classes: ClassSet::ALL, limit }), seen.filter(|_| is_whole));
+    let load = at_most.map(|second| limit.load(second));
+    Some(Target { level, target: row.prefix, name, limit: limit.into(), seen, at_most, load })
 }
 
 async fn slack_note(api: &Api) -> Vec<String> {
@@ -321,7 +349,7 @@ impl Facts {
     }
 
     fn traffic(&self, targets: &[Target]) -> String {
-        let loads = targets.iter().filter_map(|target| Some((target.load?, target.target)));
+        let loads = targets.iter().filter_map(|target| Some((target.load?, target)));
         match loads.max_by(|a, b| a.0.total_cmp(&b.0)) {
             None => format!(
                 "whether it is flooded cannot be told, since {}",
@@ -330,7 +358,10 @@ impl Facts {
             Some((load, _)) if load < 1.0 => {
                 format!("its traffic is at most {:.0}% of a limit", (load * 100.0).ceil())
             }
-            Some((_, target)) => format!(
+            Some((_, Target { level: Level::Customer, .. })) => {
+                "its customer may be over its total, for which only the fewest targets that bring it under get rules".into()
+            }
+            Some((_, Target { target, .. })) => format!(
                 "{target} may be over its limit, but no crossing has been proved once narrower targets and trusted sources are left out"
             ),
         }

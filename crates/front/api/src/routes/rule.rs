@@ -21,7 +21,14 @@ pub struct Rule {
     pub id: RuleId,
     #[schema(value_type = String)]
     pub target: IpNet,
+    /// Empty for an alert on a subnet that no row owns.
     pub customer: String,
+    /// `outbound` for an alert on what the target sends.
+    #[serde(default)]
+    pub direction: Direction,
+    /// For an outbound alert, the customer's addresses that have sent the most while over their limits, each with its peak.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub top_sources: Vec<Share>,
     /// `filter`; `divert`, when its traffic goes through a scrubbing centre; or `blackhole`, when all of it is dropped.
     #[schema(value_type = String)]
     pub mitigation: Mitigation,
@@ -69,12 +76,12 @@ pub struct Rule {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub dropped_by: Option<IpNet>,
-    /// `host`, `subnet` or `prefix`: the level whose limit was crossed.
+    /// `host`, `subnet`, `prefix`, `customer`, `outbound` or `unlisted`: the level whose limit was crossed.
     #[schema(value_type = Option<String>)]
     pub level: Option<Level>,
     /// The limit that was crossed.
     pub crossed: Option<Rate>,
-    /// Its name in the customer file, without the unit: `host`, `subnet`, `prefix`, a protocol or `syn`.
+    /// Its name in the customer file, without the unit: that level, a protocol or `syn`.
     pub crossed_limit: Option<String>,
     /// The second of traffic that proved the flood. A flood is proved as soon as it is over the limit, so this is
     /// seldom its size: `/attacks` has the peak.
@@ -101,6 +108,14 @@ pub struct Rule {
     pub still_dropped: Vec<String>,
     /// How it fares now. Null once it has ended.
     pub live: Option<Live>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    #[default]
+    Inbound,
+    Outbound,
 }
 
 /// One thing that an operator has asked of a rule.
@@ -237,6 +252,11 @@ impl Rule {
             id: rule.id().clone(),
             target: rule.target(),
             customer: rule.customer.clone(),
+            direction: if rule.is_outbound() { Direction::Outbound } else { Direction::Inbound },
+            top_sources: rule
+                .top_sources()
+                .map(|(address, it)| Share::new(address.to_string(), it))
+                .collect(),
             mitigation: rule.filter.step(),
             protocols: rule.filter.stopped().protocols().collect(),
             signatures: rule.filter.stopped().signatures().collect(),

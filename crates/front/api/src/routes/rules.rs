@@ -184,8 +184,14 @@ async fn story(api: &Api, id: &str) -> Result<Option<Story>, Error> {
     let InForce { views, moment, .. } = in_force(api).await?;
     let view = views.into_iter().find(|view| **view.rule.id() == *id);
     let Some(record) = view.as_ref().map(|view| view.rule.clone()).or_else(|| {
-        api.controller
-            .peek(|ledger| ledger.alerts().chain(ledger.history()).find(|rule| **rule.id() == *id).cloned())
+        api.controller.peek(|ledger| {
+            ledger
+                .alerts()
+                .chain(ledger.sightings())
+                .chain(ledger.history())
+                .find(|rule| **rule.id() == *id)
+                .cloned()
+        })
     }) else {
         return Ok(None);
     };

@@ -21,6 +21,7 @@ export function ruleState(rule) {
   if (rule.still_dropped?.length) return state("warn", "ended, still dropped");
   if (rule.state === "alert" && rule.dropped_by)
     return state("warn", `under the rule on ${target(rule.dropped_by)}`);
+  if (rule.state === "alert" && rule.direction === "outbound") return state("bad", "outbound");
   const [tone, word] = STATES[rule.state];
   if (rule.state !== "installed") return state(tone, word);
   const done = {

@@ -84,7 +84,8 @@ export function attackView({ id = "?", ...query }) {
     const isSettled = rule.ended_at !== null && live.now() - rule.ended_at > SETTLING_MS;
     recorded.lifeMs = isSettled ? 30_000 : 1000 * Math.min(record?.step ?? 1, 30);
     const isAttack = rule.origin !== "operator" || rule.measured || record?.totals.flood_from;
-    view.title = `${isAttack ? "Attack on" : "Block of"} ${target(rule.target)}`;
+    const attack = rule.direction === "outbound" ? "Flood from" : "Attack on";
+    view.title = `${isAttack ? attack : "Block of"} ${target(rule.target)}`;
     heading.draw(
       title(rule),
       goesOn && h("a.button.warn", { href: link("attack", { id: goesOn }) }, "It goes on in another record"),
@@ -160,6 +161,7 @@ function curve(rule, record) {
 /** @param {Story} rule */
 function title(rule) {
   const name = target(rule.target);
+  const goesToCustomer = rule.level !== "outbound" && rule.level !== "unlisted";
   const [label, act] =
     rule.state === "alert" ? ["Block…", () => askToBlock(name)] : ["Withdraw…", () => askToWithdraw(rule)];
   return [
@@ -171,12 +173,12 @@ function title(rule) {
       ruleState(rule),
       customerLink(rule.customer),
     ),
-    h("a.button", { href: link("", { within: name }) }, "Its traffic"),
+    goesToCustomer && h("a.button", { href: link("", { within: name }) }, "Its traffic"),
     live.operator &&
       rule.live &&
       rule.state !== "alert" &&
       h("button", { type: "button", onclick: () => askToBlock(name) }, "Add to it…"),
-    live.operator && rule.live && h("button", { type: "button", onclick: act }, label),
+    live.operator && rule.live && goesToCustomer && h("button", { type: "button", onclick: act }, label),
   ];
 }
 
@@ -271,7 +273,16 @@ function rulePanel(rule) {
     ["Origin", ORIGINS[rule.origin]],
     ["Reason", rule.reason],
     ["Crossed", rule.crossed && `the ${rule.crossed_limit} limit of ${limit(rule.crossed)}`],
-    ["Proved at", rule.measured && `${rate(rule.measured, "packets")} · ${rate(rule.measured, "bytes")}`],
+    [
+      "Top sources",
+      rule.top_sources?.map((source) =>
+        h("div", null, h("code", null, source.key), ` ${rate(source, "packets")} · ${rate(source, "bytes")}`),
+      ),
+    ],
+    [
+      rule.level === "customer" ? "Its part" : "Proved at",
+      rule.measured && `${rate(rule.measured, "packets")} · ${rate(rule.measured, "bytes")}`,
+    ],
   ]);
   return panel(rule.origin === "alert" ? "Alert" : "Rule", h("code", null, rule.id), content);
 }

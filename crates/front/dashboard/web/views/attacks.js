@@ -213,6 +213,7 @@ function began({ detected_at, totals }) {
 function stopped(attack) {
   const wider = attack.origin === "alert" && attack.answers.at(-1);
   if (wider) return `${wider.stopped}, by the rule on ${target(wider.target)}`;
+  if (attack.direction === "outbound") return h("span.bad", null, "outbound, so not blocked");
   if (attack.origin === "alert") return h("span.bad", null, "not blocked");
   if (attack.installed_at !== null) return matched(attack);
   return attack.totals.dropped?.packets

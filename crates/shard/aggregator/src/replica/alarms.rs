@@ -12,13 +12,12 @@ use crate::readings::reads;
 
 impl Replica {
     pub fn handle_alarm(&mut self, from: &NodeName, alarm: &Alarm, now: Now) {
-        let answered =
-            alarm.answered.iter().find(|(replica, _)| *replica == self.me).map(|(_, number)| *number);
+        let answered = alarm.answer_to(&self.me);
         self.detector.handle_time(now.time);
         self.arbiter.spares.is_behind = self.is_short_of_time(now);
         self.detector.set_behind(self.is_short_of_time(now));
         if self.arbiter.handle_clues(self.streams.id(from), from, &alarm.clues, now.instant) {
-            self.detector.set_relations(self.arbiter.relations());
+            self.share_relations();
         }
         let collector = self.streams.id(from);
         self.streams.name_sources(collector, &alarm.clues);
@@ -45,6 +44,7 @@ impl Replica {
     pub fn handle_collector_up(&mut self, collector: NodeName) {
         let place = self.plans.newest().replicas(self.shard).position(|replica| replica.name == self.me);
         self.detector.set_place(self.shard, place.unwrap_or(0));
+        self.tell_lookouts_watches(&collector);
         self.outputs.push_back(Output::Watch(Some(collector), self.detector.whole_watch()));
     }
 
@@ -73,6 +73,6 @@ impl Replica {
             }));
         }
         self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
-        self.detector.due()
+        self.look_out(now).into_iter().chain(self.detector.due()).min()
     }
 }

@@ -3,6 +3,7 @@
 mod alarms;
 mod deltas;
 mod exchange;
+mod lookouts;
 mod minutes;
 mod outdated;
 mod queries;
@@ -14,9 +15,9 @@ mod tick;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use floodwall_alarm::Detector;
+use floodwall_alarm::{Detector, Lookouts};
 use floodwall_archive::{Draft, Late, WindowCounts};
-use floodwall_model::{Epoch, Instant, NodeName, Plan, Plans, Role, ShardId, Suspicion, Time};
+use floodwall_model::{Epoch, Instant, Lookout, NodeName, Plan, Plans, Role, ShardId, Suspicion, Time};
 use floodwall_sketch::Snapshot;
 use floodwall_wire::alarm::Watch;
 use floodwall_wire::delta::Ack;
@@ -38,6 +39,7 @@ pub enum Output {
     Evidence(Evidence),
     /// For one collector, or else for all.
     Watch(Option<NodeName>, Watch),
+    LookoutWatch(Option<NodeName>, Lookout, Watch),
     Ack(NodeName, Ack),
     Sibling(NodeName, Exchange),
     /// For another thread: a sibling has asked for this window, whose sum may have yet to be made.
@@ -76,6 +78,7 @@ pub struct Replica {
     siblings: Siblings,
     readings: Readings,
     detector: Detector,
+    lookouts: Lookouts<Detector>,
     arbiter: Arbiter,
     is_behind: bool,
     is_rationed: bool,
@@ -115,6 +118,7 @@ impl Replica {
             siblings: Siblings::new(now.instant),
             readings: Readings::new(now.instant),
             detector: Detector::new(plans.clone(), now.time),
+            lookouts: Lookouts::default(),
             arbiter: Arbiter::default(),
             is_behind: false,
             is_rationed: false,
@@ -134,6 +138,7 @@ impl Replica {
             metrics,
         };
         replica.index_members();
+        replica.plan_lookouts();
         replica
     }
 
@@ -163,6 +168,7 @@ impl Replica {
         self.detector.set_plans(plans.clone());
         self.plans = plans;
         self.index_members();
+        self.plan_lookouts();
     }
 
     fn index_members(&mut self) {

@@ -121,7 +121,7 @@ fn a_flood_that_one_router_shows_is_stopped_in_time_whatever_other_traffic_is_ad
         let hosts = match level {
             Level::Host => addresses("10.0.17.1", 1, 1),
             Level::Subnet => addresses("10.0.17.1", rng.random_range(6..60), 1),
-            Level::Prefix | Level::Customer => addresses("10.0.20.1", rng.random_range(60..900), 53),
+            _ => addresses("10.0.20.1", rng.random_range(60..900), 53),
         };
         let kpps = load * network.row.limit(target).pps as f64 / 1000.0;
         let router = any_router(rng);

@@ -5,6 +5,7 @@
 //! every packet, and each rule's end and record are judged by that [`Truth`].
 
 mod ends;
+mod raid;
 mod records;
 mod routers;
 mod script;
@@ -29,6 +30,8 @@ use crate::record::seconds;
 
 /// The seeds from this one on are sieges.
 pub const FIRST_SIEGE: u64 = 4_000_000_000;
+/// Those from this one on are [raids](raid).
+pub const FIRST_RAID: u64 = 4_900_000_000;
 const STEP_MS: i64 = 20;
 
 /// What a siege's checks have to go by.
@@ -45,6 +48,10 @@ pub(crate) struct Siege {
 pub(crate) fn run(seed: u64) -> Outcome {
     let mut rng = StdRng::seed_from_u64(seed);
     crate::runtime(seed).block_on(async {
+        if seed >= FIRST_RAID {
+            let (script, raid) = raid::draw(&mut rng);
+            return raid.check(&play(script, rng.random()).await);
+        }
         let (siege, mut outcome) = (play(Script::draw(&mut rng), rng.random()).await, Outcome::default());
         ends::check(&siege, &mut outcome);
         records::check(&siege, &mut outcome);
@@ -120,7 +127,7 @@ fn note_rules(cluster: &Cluster, rules: &mut BTreeMap<RuleId, Arc<Rule>>) {
     for api in cluster.names(|member| member.role == Role::Controller).iter().filter_map(|it| cluster.api(it))
     {
         api.controller.peek(|ledger| {
-            for rule in ledger.rules().chain(ledger.alerts()).chain(ledger.history()) {
+            for rule in ledger.all_standing().chain(ledger.history()) {
                 if rules.get(rule.id()).is_none_or(|known| known.ending.is_none()) {
                     rules.insert(rule.id().clone(), rule.clone());
                 }

@@ -167,7 +167,7 @@ impl Router {
             };
             let (bytes, ports) = ((LOT.bytes / LOT.packets) as u32, 4000 << 16 | 80);
             [
-                0xcb00_7101,
+                super::raid::source_of(host),
                 host,
                 0,
                 1 << 16 | 2,

@@ -84,11 +84,11 @@ pub(crate) fn enforcer_of(router: usize) -> NodeName {
     format!("enforcer-{router}").into()
 }
 
-fn at(second: f64) -> Time {
+pub(super) fn at(second: f64) -> Time {
     World::START.plus_ms((1000.0 * second) as i64)
 }
 
-fn row(customer: &str, prefix: IpNet, [host, subnet, whole]: [f64; 3]) -> Row {
+pub(super) fn row(customer: &str, prefix: IpNet, [host, subnet, whole]: [f64; 3]) -> Row {
     let [host, subnet, whole] = [host, subnet, whole].map(|pps| Limit { pps: pps as u64, ..Limit::NONE });
     let limits = Limits { host, subnet, prefix: whole, ..Limits::NONE };
     Row {
@@ -228,6 +228,12 @@ impl Stage<'_> {
     }
 }
 
+pub(super) fn members(shards: u16) -> Vec<Member> {
+    let named = |(role, count)| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
+    let roles = [(Role::Controller, 3), (Role::Collector, COLLECTORS), (Role::Enforcer, ROUTERS)];
+    Vec::from_iter(roles.into_iter().flat_map(named).chain((0..shards).flat_map(replicas)))
+}
+
 fn troubles(rng: &mut StdRng, members: &[Member]) -> Vec<(Range<Time>, Trouble)> {
     let mut troubles = Vec::new();
     for _ in 0..pick(rng, &[0, 1, 1, 1, 2]) {
@@ -280,9 +286,7 @@ impl Script {
             pick(stage.rng, &scenes)(&mut stage);
         }
         let shards = pick(stage.rng, &[1, 1, 2]);
-        let named = |(role, count)| (0..count).map(move |n| member(&format!("{role}-{n}"), role, None));
-        let roles = [(Role::Controller, 3), (Role::Collector, COLLECTORS), (Role::Enforcer, ROUTERS)];
-        let members = Vec::from_iter(roles.into_iter().flat_map(named).chain((0..shards).flat_map(replicas)));
+        let members = members(shards);
         let troubles = troubles(stage.rng, &members);
         if stage.rng.random_bool(0.08) {
             edges[stage.rng.random_range(0..ROUTERS)] = Hides;

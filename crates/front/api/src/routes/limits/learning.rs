@@ -163,10 +163,25 @@ pub(super) struct Terms {
 }
 
 impl Terms {
+    /// The limit for some traffic, whatever the present one.
+    pub(super) fn learn(&self, sustained: Volume) -> Limit {
+        let learn = |of: fn(Limit) -> u64, rate| {
+            round_up(self.needed(rate).max(of(self.floor)).max(of(self.least_worth)))
+        };
+        Limit {
+            pps: learn(|limit| limit.pps, sustained.packets),
+            bps: learn(|limit| limit.bps, sustained.bytes.saturating_mul(8)),
+        }
+    }
+
+    fn needed(&self, rate: u64) -> u64 {
+        (rate as f64 * self.headroom).ceil() as u64
+    }
+
     pub(super) fn propose(&self, limits: &Limits, level: Level, sustained: Volume) -> Limit {
         let propose = |unit, of: fn(Limit) -> u64, rate: u64| {
-            let (present, needed) = (of(limits.at(level)), (rate as f64 * self.headroom).ceil() as u64);
-            let learned = round_up(needed.max(of(self.floor)).max(of(self.least_worth)));
+            let (present, needed) = (of(limits.at(level)), self.needed(rate));
+            let learned = of(self.learn(sustained));
             let is_chosen = !limits.built_in.contains(level, unit);
             match present {
                 UNLIMITED => present,

@@ -3,6 +3,7 @@
 mod learning;
 pub mod preview;
 pub mod suggest;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -102,6 +103,7 @@ impl Period {
                     reader.handle_peaks(row, &slice, peaks);
                     reader.handle_subjects(row, &slice, hosts.get(&row).ok_or(peaks[0]));
                 }
+                reader.end_slice(&slice);
                 (reader, saved)
             };
             (reader, saved) = offload(visit).await;
@@ -186,6 +188,7 @@ trait Reader: Send + 'static {
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
     /// Follows those with its busiest host in each set of classes, or in all together if no more was saved.
     fn handle_subjects(&mut self, _: RowId, _: &Range<Epoch>, _: Result<&BySubject, Volume>) {}
+    fn end_slice(&mut self, slice: &Range<Epoch>);
 }
 
 #[cfg(test)]

@@ -81,7 +81,7 @@ pub struct Findings {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
     pub customer: String,
-    /// The target. Where that is not known, the row or the subnet that holds it.
+    /// The target. Where that is not known, the row or the subnet that holds it. For a total, one of its rows.
     #[schema(value_type = String)]
     pub target: IpNet,
     #[schema(value_type = String)]
@@ -111,6 +111,19 @@ impl Finding {
             _ => return None,
         };
         Some(Self::once(row, level, target, (peak, limit), alert, at))
+    }
+
+    /// `row` stands for all of its customer's.
+    fn judge_total(row: &Row, peak: Volume, at: Epoch) -> Option<Self> {
+        let limit = row.limits.total().filter(|limit| limit.load(peak) > 1.0)?;
+        Some(Self::once(
+            row,
+            Level::Customer,
+            row.prefix,
+            (peak, limit),
+            row.alert_only.then_some(ALERT_ONLY),
+            at,
+        ))
     }
 
     /// The first of its row's limits by protocol that a host is over.
@@ -187,6 +200,13 @@ impl Trial {
         (&new.trusted, &new.never_block) == (&old.trusted, &old.never_block)
             && limits.all(|(new, old)| new.tighter(old) == old)
     }
+
+    /// The same for its customer's total.
+    fn is_total_no_stricter(&self, row: &Row) -> bool {
+        let was = self.in_force.customers.row_around(row.prefix).filter(|was| was.customer == row.customer);
+        let totals = row.limits.total().zip(was.and_then(|was| was.limits.total()));
+        totals.is_some_and(|(new, old)| new.tighter(old) == old) && self.is_no_stricter(row)
+    }
 }
 
 /// What proposed files would have blocked in the saved period, and what they would block now. Nothing is changed.
@@ -211,10 +231,7 @@ pub(in crate::routes) async fn preview(
         let (mut warnings, trial) = api.plan_lane.run(read).await?;
         let now = present::judge(&api, &trial, &mut warnings).await?;
         let mut replay = Replay::new(trial.clone(), api.attacks.unwatched().await);
-        let add = |record: &_| {
-            replay.handle_attack(record, &period);
-            Ok(())
-        };
+        let add = |record: &_| replay.handle_attack(record, &period);
         period.attacks(&api, add).await?;
         let (replay, saved) = period.read(&api, replay).await?;
         warnings.extend(saved.warnings(&trial.plan.customers));
@@ -238,5 +255,8 @@ fn blind_spots(plan: &Plan, in_force: &Plan) -> Vec<String> {
     let is_new =
         |row: &&Row| in_force.customers.inside(row.prefix).next().is_none_or(|old| old.prefix != row.prefix);
     let count = Some(rows().filter(is_new).count()).filter(|count| *count > 0);
-    Vec::from_iter(count.map(|count| format!("{count} row(s) are new, and have no saved traffic to try")))
+    let new = count.map(|count| format!("{count} row(s) are new, and have no saved traffic to try"));
+    let untried = (plan.policy.unlisted.is_some() || rows().any(|row| row.limits.outbound().is_some()))
+        .then(|| "outbound and unlisted limits are not tried, since that traffic is not saved".into());
+    new.into_iter().chain(untried).collect()
 }

@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use floodwall_config::{Cells, RowEdits, edit_rows, rate};
-use floodwall_model::{Customers, Epoch, Level, Limit, Plan, Protocol, RowId, Time, Unit, Volume, chance};
+use floodwall_config::{Cells, RowEdits, RowKey, edit_rows, rate};
+use floodwall_model::{
+    Customers, Epoch, Level, Limit, Lookout, Plan, Protocol, Row, RowId, Time, Unit, Volume, chance,
+};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::learning::{Alert, Flood, History, SLICES_TO_SUSTAIN, Terms, sort_alerts};
+use super::totals::Totals;
 use super::{DAY, Peaks, Period, Reader, rows_with_exempt_traffic};
 use crate::advice::{USUAL_SAMPLING_RATE, limit_worth};
 use crate::offload::offload;
@@ -48,6 +51,9 @@ pub(in crate::routes) struct SuggestQuery {
     /// Let a limit fall.
     #[serde(default)]
     lower: bool,
+    /// Also give a total to each customer that has several rows and none.
+    #[serde(default)]
+    totals: bool,
     /// Networks, with commas between. The recurring alerts of the rows in them are their own traffic, and are learned.
     own: Option<String>,
     /// The most proposals and floods to list: 100 by default, and 0 for all.
@@ -80,6 +86,7 @@ pub struct Suggestions {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Proposal {
     pub customer: String,
+    /// At the level `customer`, the first of its rows.
     #[schema(value_type = String)]
     pub prefix: IpNet,
     #[schema(value_type = String)]
@@ -119,6 +126,7 @@ struct Learner {
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
     histories: HashMap<RowId, History>,
+    totals: Totals,
 }
 
 impl Reader for Learner {
@@ -132,6 +140,11 @@ impl Reader for Learner {
         let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Unwatched);
         let flood = during.map(|(_, flood)| *flood).chain(unseen).max();
         self.histories.entry(row).or_default().add(slice.start, peaks, flood);
+        self.totals.handle_peak(self.plan.customers.row(row), peaks[Level::Prefix as usize], flood);
+    }
+
+    fn end_slice(&mut self, slice: &Range<Epoch>) {
+        self.totals.end_slice(slice.start);
     }
 }
 
@@ -151,7 +164,9 @@ pub(in crate::routes) async fn suggest(
         let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
         let times = api.attacks.unwatched().await;
         let unwatched = period.slices().filter(|it| times.touches(it)).map(|it| it.start).collect();
-        let learner = Learner { plan, own, floods, unwatched, histories: HashMap::new() };
+        let mut learner =
+            Learner { plan, own, floods, unwatched, histories: HashMap::new(), totals: Totals::default() };
+        learner.totals.adds = query.totals;
         let (learner, saved) = period.read(&api, learner).await?;
         let is_late = |first: &Epoch| first - period.epochs.start >= DAY;
         // A new cluster's first quiet hour would otherwise pass for a week.
@@ -204,8 +219,11 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
 async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
     let (mut floods, mut alerts) = (Floods::new(), HashMap::<RowId, Vec<Alert>>::new());
     let add = |record: &floodwall_attacks::Record| {
-        let Rule { origin, target, protocols, signatures, .. } = story_of(record)?.rule;
-        let Some(row) = plan.customers.covering(target) else { return Ok(()) };
+        let Rule { origin, target, protocols, signatures, level, .. } = story_of(record)?.rule;
+        let Some(row) = plan.customers.covering(target).filter(|_| level.and_then(Lookout::of).is_none())
+        else {
+            return Ok(());
+        };
         let head = &record.head;
         let last_second = head.totals.flood.map(|(_, last)| last);
         let measured = head.totals.flood.map(|(first, last)| first - 1..last + 2);
@@ -280,10 +298,11 @@ impl Learner {
         let (mut proposals, mut left_out, mut edits) = (Vec::new(), Vec::new(), RowEdits::new());
         let (idle, mut undecided, mut always_over) = (History::default(), BTreeSet::new(), BTreeSet::new());
         let (with_exempt, mut not_raised) = (rows_with_exempt_traffic(&self.plan), BTreeSet::new());
+        let is_own = |row: &Row| self.own.iter().any(|network| network.contains(&row.prefix));
         for (row, id) in self.plan.customers.rows().iter().zip(0..) {
             let history = self.histories.get(&id).unwrap_or(&idle);
             let (peaks, learned) = (history.peaks(), history.sustained(saved.len()));
-            let is_vouched_for = self.own.iter().any(|network| network.contains(&row.prefix));
+            let is_vouched_for = is_own(row);
             let is_undecided = history.has_recurring_alerts(saved.len()) && !is_vouched_for;
             let learned = learned.filter(|_| !is_undecided);
             undecided.extend(is_undecided.then_some(row.prefix));
@@ -332,6 +351,7 @@ impl Learner {
                 edits.insert(prefix.into(), Some(cells));
             }
         }
+        proposals.extend(self.totals.propose(&self.plan, (terms, saved.len()), is_own, &mut edits));
         let rise = |it: &Proposal| {
             (it.proposed.pps as f64 / it.limit.pps as f64).max(it.proposed.bps as f64 / it.limit.bps as f64)
         };
@@ -353,7 +373,7 @@ impl Learner {
             slices: saved.len(),
             slice_seconds: period.slice_seconds,
             warnings,
-            rows_changed: edits.len(),
+            rows_changed: edits.keys().filter_map(RowKey::prefix).count(),
             proposals,
             proposals_total,
             left_out,
@@ -392,8 +412,32 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, unwatched, histories) = Default::default();
-        Learner { plan, own, floods, unwatched, histories }
+        let (own, floods, unwatched, histories, totals) = Default::default();
+        Learner { plan, own, floods, unwatched, histories, totals }
+    }
+
+    #[test]
+    fn a_total_is_learned_from_all_its_rows_and_added_only_on_request() {
+        let text = "customer,prefix,customer_pps\na,10.0.0.0/24,1M\na,10.0.1.0/24\nb,10.1.0.0/24\nb,10.1.1.0/24\nc,::1\n";
+        let file = |text| floodwall_config::SourceFile { path: "customers.csv".into(), text };
+        let read = |text| floodwall_config::parse_customers(&file(text), &Default::default()).unwrap();
+        let period = Period { epochs: 0..240, slice_seconds: 60 };
+        for (adds, added) in [(false, None), (true, Some(2_400_000))] {
+            let mut learner = learner("a,::1", Policy::default());
+            (Arc::make_mut(&mut learner.plan).customers, learner.totals.adds) = (read(text.into()), adds);
+            learner.floods.insert(1, vec![(0..180, Flood::Rule)]);
+            for slice in period.slices() {
+                for row in 0..5 {
+                    let packets = if row == 0 && slice.start < 180 { 900_000 } else { 400_000 };
+                    learner.handle_peaks(row, &slice, [Volume { packets, bytes: 0 }; 3]);
+                }
+                learner.end_slice(&slice);
+            }
+            let (_, edits) = learner.conclude(&period, &[0, 60, 120, 180], TERMS, 9);
+            let rows = read(edit_rows(&file(text.into()), edits).unwrap());
+            let totals = Vec::from_iter(rows.rows().iter().map(|row| Some(row.limits.total()?.pps)));
+            assert_eq!(totals, [Some(2_400_000), Some(2_400_000), added, added, None]);
+        }
     }
 
     #[test]

@@ -60,6 +60,7 @@ export const limitsTab = () => {
     const terms = {
       headroom: entered("headroom"),
       lower: entered("lower"),
+      totals: entered("totals"),
       own: entered("own") || undefined,
     };
     propose((from) =>
@@ -121,6 +122,10 @@ export const limitsTab = () => {
       h("option", { value: "false" }, "Never lower a limit"),
       h("option", { value: "true" }, "Let limits fall"),
     ];
+    const totals = [
+      h("option", { value: "false" }, "Add no totals"),
+      h("option", { value: "true" }, "Add customers' totals"),
+    ];
     const controls = h(
       ".controls",
       null,
@@ -132,6 +137,7 @@ export const limitsTab = () => {
         h("input", { name: "headroom", type: "number", value: 3, min: 1.25, step: 0.25 }),
       ),
       h("select", { name: "lower", "aria-label": "Lowering" }, lower),
+      h("select", { name: "totals", "aria-label": "Totals" }, totals),
       h("input", {
         name: "own",
         placeholder: "Rows whose alerts are their own",
@@ -186,7 +192,7 @@ function learned(all) {
         ? empty("No limit changes its value.")
         : table(proposals, [
             ["Customer", (row) => row.customer, "name"],
-            ["Row", (row) => row.prefix],
+            ["Row", (row) => (row.level === "customer" ? "*" : row.prefix)],
             ["Level", (row) => row.level],
             ["Sustained", (row) => traffic(row.sustained), "num"],
             ["Limit", (row) => limitOf(row.limit), "num"],
@@ -230,9 +236,11 @@ function previewed({ past, now, from, slices, warnings: notes }) {
           [
             "Target",
             (row) =>
-              isPast || (row.level === "host" && target(row.target) === row.target)
-                ? `${row.level} of ${row.target}`
-                : row.target,
+              row.level === "customer"
+                ? "total of all rows"
+                : isPast || (row.level === "host" && target(row.target) === row.target)
+                  ? `${row.level} of ${row.target}`
+                  : row.target,
           ],
           ["Peak", (row) => traffic(row.peak), "num"],
           ["Limit", (row) => limitOf(row.limit), "num"],

@@ -5,13 +5,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwall_attacks::{Record, Unwatched};
-use floodwall_model::{BySubject, Class, ClassSet, Customers, Epoch, Level, RowId, Volume};
+use floodwall_model::{
+    BySubject, Class, ClassSet, Customers, Epoch, Level, Limit, Lookout, Row, RowId, Volume,
+};
 use ipnet::IpNet;
 
 use super::super::{Peaks, Period, Reader};
 use super::{Finding, MAY_BE_EXEMPT, MAY_BE_NEIGHBOURS, Trial};
+use crate::Error;
+use crate::routes::attacks::story_of;
+use crate::routes::rule::Rule;
 
 const MAY_BE_NARROWER: &str = "it may be the traffic of narrower targets that are blocked";
+const MAY_BE_APART: &str = "its rows may have had their peaks in different seconds";
 const OF_ALL_PROTOCOLS: &str = "only the peak of all protocols together was saved";
 
 /// A row, a level, whether it is only an alert, and whether it is in doubt.
@@ -23,13 +29,18 @@ pub(super) struct Replay {
     unwatched: Unwatched,
     /// That of the slice which is being read.
     total: Volume,
+    /// The peaks of that slice's rows that have totals, by customer.
+    rows: BTreeMap<String, Vec<(RowId, Peaks)>>,
+    /// The row that stands for each customer's total.
+    standing_for: BTreeMap<String, RowId>,
     /// Each with the starts of its slices.
     found: BTreeMap<Kind, (Finding, BTreeSet<Epoch>)>,
 }
 
 impl Replay {
     pub(super) fn new(trial: Arc<Trial>, unwatched: Unwatched) -> Self {
-        Self { trial, unwatched, total: Volume::ZERO, found: BTreeMap::new() }
+        let (total, rows, standing_for, found) = Default::default();
+        Self { trial, unwatched, total, rows, standing_for, found }
     }
 
     /// A doubt adds nothing to the same finding that is sure.
@@ -41,11 +52,28 @@ impl Replay {
         telling.map(|(_, (finding, slices))| Finding { slices: slices.len(), ..finding }).collect()
     }
 
-    pub(super) fn handle_attack(&mut self, Record { head, details, .. }: &Record, period: &Period) {
-        if let (Some((first, last)), Some(details)) = (head.totals.flood, details) {
-            for slice in period.slices().filter(|slice| slice.start <= last && first < slice.end) {
-                self.handle_flood(head.target, head.totals.peak, &details.vectors, slice.start);
-            }
+    pub(super) fn handle_attack(&mut self, record: &Record, period: &Period) -> Result<(), Error> {
+        let (Record { head, details, .. }, Rule { level, crossed, .. }) = (record, story_of(record)?.rule);
+        let flood = head.totals.flood.filter(|_| level.and_then(Lookout::of).is_none());
+        let Some(((first, last), details)) = flood.zip(details.as_ref()) else { return Ok(()) };
+        let total = crossed.filter(|_| level == Some(Level::Customer));
+        let total =
+            total.map(|it| Limit { pps: it.pps.unwrap_or(u64::MAX), bps: it.bps.unwrap_or(u64::MAX) });
+        for slice in period.slices().filter(|slice| slice.start <= last && first < slice.end) {
+            self.handle_flood(head.target, head.totals.peak, &details.vectors, slice.start);
+            total.into_iter().for_each(|total| self.handle_crossed_total(head.target, total, slice.start));
+        }
+        Ok(())
+    }
+
+    /// A record has only its own target's part of a total. The whole was over the limit of that time, in one unit at least.
+    fn handle_crossed_total(&mut self, target: IpNet, crossed: Limit, at: Epoch) {
+        let is_no_higher =
+            |id: &RowId| self.customers().row(*id).limits.total().is_some_and(|it| it.tighter(crossed) == it);
+        if let Some(id) = self.customers().covering(target).filter(is_no_higher) {
+            let [packets, bits] =
+                [crossed.pps.checked_add(1), crossed.bps.checked_add(8)].map(Option::unwrap_or_default);
+            self.add_total(id, Volume { packets, bytes: bits / 8 }, at, None);
         }
     }
 
@@ -83,6 +111,18 @@ impl Replay {
         slices.insert(at);
     }
 
+    fn was_watched(&self, slice: &Range<Epoch>) -> bool {
+        let in_force = &self.trial.in_force;
+        (in_force.version == 1 || in_force.from <= slice.start) && !self.unwatched.touches(slice)
+    }
+
+    fn add_total(&mut self, id: RowId, peak: Volume, at: Epoch, doubt: Option<&str>) {
+        if let Some(finding) = Finding::judge_total(self.customers().row(id), peak, at) {
+            let id = *self.standing_for.entry(finding.customer.clone()).or_insert(id);
+            self.add(id, finding, doubt);
+        }
+    }
+
     /// Adds what saved peaks show. If that is in doubt, the attacks' records settle it wherever it would have had one.
     fn add_saved(&mut self, id: RowId, slice: &Range<Epoch>, mut new: Finding, doubt: Option<&'static str>) {
         let (trial, row) = (&self.trial, self.trial.plan.customers.row(id));
@@ -93,14 +133,17 @@ impl Replay {
         }
         let doubt = doubt.or(trial.with_exempt.contains(&id).then_some(MAY_BE_EXEMPT));
         let doubt = doubt.or(new.rests_on_doubt(self.total).then_some(MAY_BE_NEIGHBOURS));
-        let was_watched = || {
-            (trial.in_force.version == 1 || trial.in_force.from <= slice.start)
-                && !self.unwatched.touches(slice)
-        };
-        if doubt.is_none() || !(trial.is_no_stricter(row) && was_watched()) {
+        if doubt.is_none() || !(trial.is_no_stricter(row) && self.was_watched(slice)) {
             self.add(id, new, doubt);
         }
     }
+}
+
+fn over_limits(row: &Row, peaks: Peaks, at: Epoch) -> impl Iterator<Item = Finding> {
+    let levels = Level::ALL.into_iter().zip(peaks);
+    levels.filter_map(move |(level, peak)| {
+        Finding::judge(row, level, row.target(level, row.prefix.addr()), peak, at)
+    })
 }
 
 impl Reader for Replay {
@@ -114,15 +157,35 @@ impl Reader for Replay {
 
     fn handle_peaks(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Peaks) {
         let row = self.trial.plan.customers.row(id);
-        let over = Level::ALL.into_iter().zip(peaks).filter_map(|(level, peak)| {
-            Finding::judge(row, level, row.target(level, row.prefix.addr()), peak, slice.start)
-        });
-        let mut over = Vec::from_iter(over);
+        if row.limits.total().is_some() {
+            self.rows.entry(row.customer.clone()).or_default().push((id, peaks));
+        }
+        let mut over = Vec::from_iter(over_limits(row, peaks, slice.start));
         over.sort_by_key(|finding| finding.alert.is_some());
         over.dedup_by_key(|finding| finding.target);
         for (place, finding) in over.into_iter().enumerate() {
             if place == 0 || finding.alert.is_none() {
                 self.add_saved(id, slice, finding, (place > 0).then_some(MAY_BE_NARROWER));
+            }
+        }
+    }
+
+    fn end_slice(&mut self, slice: &Range<Epoch>) {
+        let trial = self.trial.clone();
+        for rows in std::mem::take(&mut self.rows).into_values() {
+            let (row, peaks) = (|id: &RowId| trial.plan.customers.row(*id), rows.iter().map(|(_, it)| it[2]));
+            let is_blocked =
+                |(id, peaks): &(RowId, Peaks)| over_limits(row(id), *peaks, 0).any(|it| it.alert.is_none());
+            let is_plain = |it: &&(RowId, Peaks)| !is_blocked(it) && !trial.with_exempt.contains(&it.0);
+            let least = rows.iter().filter(is_plain).map(|(_, it)| it[2]).fold(Volume::ZERO, Volume::larger);
+            self.add_total(rows[0].0, least, slice.start, None);
+            if !(self.was_watched(slice) && rows.iter().all(|(id, _)| trial.is_total_no_stricter(row(id)))) {
+                let doubt = match rows.iter().find(|it| !is_plain(it)) {
+                    Some(it) if is_blocked(it) => MAY_BE_NARROWER,
+                    Some(_) => MAY_BE_EXEMPT,
+                    None => MAY_BE_APART,
+                };
+                self.add_total(rows[0].0, peaks.sum(), slice.start, Some(doubt));
             }
         }
     }
@@ -150,7 +213,9 @@ mod tests {
     /// Each plan gives a /22 its `host_pps`, `subnet_pps` and `udp_pps`.
     fn replay(proposed: &str, in_force: &str, policy: &Policy) -> Replay {
         let [plan, in_force] = [proposed, in_force].map(|limits| {
-            let text = format!("customer,prefix,host_pps,subnet_pps,udp_pps\nacme,10.0.0.0/22,{limits}");
+            let text = format!(
+                "customer,prefix,host_pps,subnet_pps,udp_pps,customer_pps\nacme,10.0.0.0/22,{limits}"
+            );
             let file = SourceFile { path: "customers.csv".into(), text };
             let (customers, policy) =
                 (parse_customers(&file, &LimitTable::default()).unwrap(), policy.clone());
@@ -216,6 +281,18 @@ mod tests {
             let mut replay = replay("100k,9M,", in_force, &Policy::default());
             replay.handle_total(packets(total));
             replay.handle_peaks(0, &(0..60), [packets(500_000); 3]);
+            assert_eq!(blocks(replay), expected);
+        }
+    }
+
+    #[test]
+    fn a_total_is_surely_crossed_by_one_rows_peak_and_perhaps_by_the_sum_of_several() {
+        for (peak, expected) in
+            [(60_000, &[][..]), (90_000, &[(Level::Customer, false)]), (160_000, &[(Level::Customer, true)])]
+        {
+            let mut replay = replay("1M,9M,,150k\nacme,10.1.0.0/22", "1M,9M,", &Policy::default());
+            (0..2).for_each(|row| replay.handle_peaks(row, &(0..60), [packets(peak); 3]));
+            replay.end_slice(&(0..60));
             assert_eq!(blocks(replay), expected);
         }
     }

@@ -123,6 +123,36 @@ impl Second {
         }));
         found
     }
+
+    /// Judges each customer's total, less the traffic of what has been `found` to be blocked.
+    fn judge_totals(&self, found: &[Finding]) -> Vec<Finding> {
+        let (customers, mut sums) = (&self.trial.plan.customers, BTreeMap::new());
+        for (id, volume) in
+            self.volumes(Level::Prefix).filter_map(|(it, volume)| Some((customers.covering(it)?, volume)))
+        {
+            if customers.row(id).limits.total().is_some() {
+                let (_, sum, may_be_exempt) =
+                    sums.entry(&customers.row(id).customer).or_insert((id, Volume::ZERO, false));
+                let is_spared = self
+                    .trial
+                    .plan
+                    .policy
+                    .never_block
+                    .iter()
+                    .any(|it| it.contains(&customers.row(id).prefix));
+                *sum += if is_spared { Volume::ZERO } else { volume };
+                *may_be_exempt |= self.trial.with_exempt.contains(&id);
+            }
+        }
+        for blocked in found.iter().filter(|it| it.alert.is_none()) {
+            sums.entry(&blocked.customer).and_modify(|(_, sum, _)| *sum = sum.less(blocked.peak));
+        }
+        let judged = sums.into_values().filter_map(|(id, sum, may_be_exempt)| {
+            let finding = Finding::judge_total(customers.row(id), sum, self.epoch)?;
+            Some(Finding { doubt: may_be_exempt.then(|| MAY_BE_EXEMPT.into()), ..finding })
+        });
+        judged.collect()
+    }
 }
 
 fn within<T>(networks: &BTreeMap<IpNet, T>, target: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
@@ -182,7 +212,8 @@ pub(super) async fn judge(
         }));
         found.extend(over_limits_by_protocol(api, plan, epoch, hosts.into_iter().collect()).await?);
     }
-    let targets = found.iter().map(|finding| finding.target).collect();
+    let (targets, shared) = (found.iter().map(|finding| finding.target).collect(), second.clone());
+    let (totals, mut found) = offload(move || (shared.judge_totals(&found), found)).await;
     let busy =
         offload(move || busy_subnets(&second.trial.plan, &second.counts[Level::Subnet as usize], &targets))
             .await;
@@ -207,6 +238,7 @@ pub(super) async fn judge(
         let may_be_neighbours = !exact.contains(&finding.target) && finding.rests_on_doubt(total.volume());
         weigh(finding, may_be_neighbours, trial, &attacks)
     });
+    found.extend(totals);
     Ok(found)
 }
 

@@ -1,0 +1,53 @@
+// A customer's total, an outbound flood and one that no row owns, on the command line and in the dashboard.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SERVER, see, withBrowser } from "./browser.js";
+import { Cluster, eventually } from "./cluster.js";
+
+const CUSTOMERS = `customer,prefix,host_pps
+acme,*,1M
+acme,198.18.0.0/24
+acme,198.18.1.0/24
+acme,198.18.2.0/24
+`;
+
+const cluster = new Cluster(17, 2);
+const [inbound, outbound] = cluster.routers;
+inbound.traffic.set("198.18.2.1", 10);
+outbound.source = "198.18.2.66";
+outbound.traffic.set("203.0.113.9", 1);
+const config = (/** @type {string} */ text) =>
+  text.replace('# unlisted_bps = "10G"', 'unlisted_pps = "200k"');
+const { signedIn } = withBrowser(cluster, () => cluster.start(CUSTOMERS, { config }));
+
+/** @param {"rules" | "alerts"} list @param {string} level @returns {Promise<Rule>} */
+const listed = (list, level) =>
+  eventually(`${list} have one at the level ${level}`, async () =>
+    (await cluster.get(SERVER, list))[list]?.find((/** @type {Rule} */ rule) => rule.level === level),
+  );
+
+test("a total that is set on a running cluster gets a rule on its heaviest flood", async () => {
+  await cluster.output("customer", "set", "acme", "*", "customer_pps=600k");
+  inbound.traffic.set("198.18.0.7", 80).set("198.18.1.7", 20);
+  const rule = await listed("rules", "customer");
+  assert.deepEqual([rule.target, rule.direction], ["198.18.0.7/32", "inbound"]);
+  await see(await signedIn(`attack?id=${rule.id}`), "the customer limit of 600 kpps");
+  await cluster.prints(
+    /its customer may be over its total[^]*customer +198.18.1.0\/24 +600 kpps/,
+    "explain",
+    "198.18.1.7",
+  );
+  await cluster.prints(/acme +total of .* 600 kpps .* blocked/, "preview");
+});
+
+test("a flood that a customer sends to no row raises both alerts, and names its source", async () => {
+  await cluster.output("customer", "set", "acme", "*", "outbound_pps=100k");
+  outbound.traffic.set("203.0.113.9", 50);
+  const [sent, unlisted] = [await listed("alerts", "outbound"), await listed("alerts", "unlisted")];
+  assert.deepEqual([sent.target, sent.direction, sent.customer], ["198.18.2.66/32", "outbound", "acme"]);
+  assert.deepEqual([unlisted.target, unlisted.customer], ["203.0.113.0/24", ""]);
+  await cluster.prints(/TOP SOURCE +PEAK\n198.18.2.66 /, "rules", "show", sent.id);
+  await see(await signedIn(`attack?id=${sent.id}`), "Top sources");
+  await see(await signedIn(`attack?id=${unlisted.id}`), "the unlisted limit of 200 kpps");
+});
