@@ -24,9 +24,7 @@ it, so its fingerprint must not replace one that hides a flood. It adds its sele
 A follower takes the fingerprint that the leader says it has sent, so a failover before the commit changes no route. If that word is lost too, the
 new leader's own first choice replaces it once.
 
-One case is left. With no leader, each replica judges leaks against its own choice, and only the one whose choice the edges have is sure to see a leak
-past it. If that replica is lost too, and the flood moves to a shape that only the others' choices hold, the leak lasts until there is a leader. Taking the union
-once a commit is overdue would end that, but three choices often make more than eight matches, so every long election would cost services their protocol.
+That left two ways for a flood to get through, which [Giving up a match](giving-up-a-match.md) closes.
 
 ## An edge that is short of routes
 

@@ -315,7 +315,7 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 | 33023278 | [A rule ended late.](bugs/inherited-stall-holds-a-rule.md) | mended |
 | 33021048, 33021235, 44000338, S5002138 | [A window was partial for true time.](bugs/doubt-about-time-marks-its-neighbours.md) | mended |
 | 33000603 | [A thin sFlow stream was called stalled.](bugs/thin-sflow-taken-for-a-stall.md) | mended |
-| 1000411519 | A replacement of a SYN flood's matches left out the larger of two. It is not traced. | `known_issue_a_replacement_keeps` |
+| 1000411519, 310000685 | [A replacement of a SYN flood's matches left out the larger of two.](giving-up-a-match.md) | mended |
 | 33021226 | [A window was open again.](bugs/settled-window-opens-again.md) | mended |
 
 ### Allowances that were taken back

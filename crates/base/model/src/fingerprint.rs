@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClassSet, Selector};
 
-/// Selectors that leave less than the limit, and spare what they can of the usual traffic. It is a whole answer to its
-/// flood, and never an addition to another.
+/// Selectors that leave less than the limit, and spare what they can of the usual traffic.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// One more than that of the fingerprint which it was chosen to replace. Replicas that choose at the same time use the
@@ -18,6 +17,9 @@ pub struct Fingerprint {
     pub collateral: Option<u16>,
     /// False if the flood imitates the service, so that stopping the one takes much of the other.
     pub is_separable: bool,
+    /// It gives up nothing that its replica knew of, and so has not been shown to stop the flood by itself. The filter may have
+    /// another replica's selectors, and those stay.
+    pub only_adds: bool,
 }
 
 impl Fingerprint {
@@ -26,12 +28,34 @@ impl Fingerprint {
 
     /// One that spares nothing of some classes.
     pub fn coarse(generation: u32, classes: ClassSet) -> Self {
-        Self { generation, selectors: fewest(classes), collateral: None, is_separable: true }
+        Self {
+            generation,
+            selectors: fewest(classes),
+            collateral: None,
+            is_separable: true,
+            only_adds: false,
+        }
     }
 
     /// The narrowest classes that hold all of its selectors.
     pub fn classes(&self) -> ClassSet {
         self.selectors.iter().fold(ClassSet::NONE, |all, selector| all | selector.classes())
+    }
+
+    /// The same with more selectors. If that makes too many, they give way to the coarse form of `classes`.
+    fn with(&self, more: impl Iterator<Item = Selector>, classes: ClassSet) -> Self {
+        let mut wider = self.clone();
+        for new in more {
+            if !wider.selectors.iter().any(|old| old.holds(new)) {
+                wider.selectors.retain(|old| !new.holds(*old));
+                wider.selectors.push(new);
+                wider.collateral = None;
+            }
+        }
+        if wider.selectors.len() > Self::MOST_SELECTORS {
+            wider.selectors = fewest(classes);
+        }
+        wider
     }
 
     pub fn collateral_share(&self) -> Option<f64> {
@@ -80,32 +104,37 @@ impl Matching {
         other.classes.without(self.classes).is_empty() && !other.replaces(self)
     }
 
-    /// A later generation replaces the selectors. Any other was chosen without knowing of them, and they may be hiding a
-    /// flood from it, so it only adds what it has in other classes. If that makes too many, they give way to the coarse form.
+    /// A later generation replaces the selectors in its classes, unless it only adds. Any other was chosen without knowing of
+    /// them, and they may be hiding a flood from it, so it only adds what it has in other classes.
     pub fn join(&self, other: &Self) -> Self {
         if self.is_empty() {
             return other.clone();
         }
         let classes = (self.classes | other.classes).as_matched();
         let fingerprint = match &self.fingerprint {
-            Some(_) if other.replaces(self) => other.fingerprint.clone(),
+            Some(own) if other.replaces(self) => other.fingerprint.as_deref().map(|next| {
+                let stays = |it: &Selector| next.only_adds || !it.classes().without(other.classes).is_empty();
+                let only_adds = own.only_adds && next.only_adds;
+                Arc::new(Fingerprint { only_adds, ..next.with(self.selectors().filter(stays), classes) })
+            }),
             Some(own) if classes != self.classes => {
                 let added = other.selectors().filter(|it| !it.classes().without(self.classes).is_empty());
-                let mut selectors = own.selectors.clone();
-                for new in added {
-                    selectors.retain(|old| !new.holds(*old));
-                    selectors.push(new);
-                }
-                if selectors.len() > Fingerprint::MOST_SELECTORS {
-                    selectors = fewest(classes);
-                }
                 let is_separable =
                     own.is_separable && other.fingerprint.as_ref().is_none_or(|it| it.is_separable);
-                Some(Arc::new(Fingerprint { selectors, collateral: None, is_separable, ..**own }))
+                Some(Arc::new(Fingerprint { is_separable, ..own.with(added, classes) }))
             }
             own => own.clone(),
         };
         Self::new(classes, fingerprint)
+    }
+
+    /// A next generation that also hits all that a rival's fingerprint does, unless this one does so already.
+    pub fn with_rival(&self, rival: &Self) -> Option<Self> {
+        let (own, theirs) = self.fingerprint.as_ref().zip(rival.fingerprint.as_ref())?;
+        let inside = rival.selectors().filter(|it| it.classes().without(self.classes).is_empty());
+        let both = Some(own.with(inside, self.classes)).filter(|it| it.selectors != own.selectors)?;
+        let generation = own.generation.max(theirs.generation).saturating_add(1);
+        Some(Self::new(self.classes, Some(Fingerprint { generation, only_adds: true, ..both }.into())))
     }
 }
 
@@ -137,7 +166,8 @@ mod tests {
 
     fn chosen(generation: u32, texts: &[&str]) -> Matching {
         let selectors = texts.iter().map(|text| text.parse().unwrap()).collect();
-        let fingerprint = Fingerprint { generation, selectors, collateral: Some(7), is_separable: true };
+        let fingerprint =
+            Fingerprint { generation, selectors, collateral: Some(7), is_separable: true, only_adds: false };
         Matching::new(ClassSet::NONE, Some(fingerprint.into()))
     }
 
@@ -158,6 +188,16 @@ mod tests {
         assert_eq!(texts(&joined), ["udp length 90", "tcp flags rst"]);
         assert_eq!(texts(&joined.join(&ClassSet::from(Class::Gre).into()))[2..], ["gre"]);
         assert!(joined.holds(&chosen(3, &["tcp flags ack"])));
+    }
+
+    #[test]
+    fn a_successor_of_a_rival_takes_away_only_what_it_has_shown_to_be_needless() {
+        let first = chosen(1, &["udp length 90", "gre"]);
+        let sure = chosen(2, &["udp length 1400"]);
+        let adding = Fingerprint { only_adds: true, ..sure.fingerprint.as_deref().unwrap().clone() };
+        let adding = Matching::new(sure.classes, Some(adding.into()));
+        assert_eq!(texts(&first.join(&sure)), ["udp length 1400", "gre"]);
+        assert_eq!(texts(&first.join(&adding)), ["udp length 1400", "udp length 90", "gre"]);
     }
 
     #[test]

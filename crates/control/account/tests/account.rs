@@ -165,7 +165,8 @@ fn a_wider_rules_drops_hold_a_hosts_rule_only_if_they_may_be_the_hosts() {
 fn usual_traffic_that_a_fingerprint_hits_is_taken_for_no_other_class_and_no_other_target() {
     let fingerprinted = |protocol: Protocol| {
         let selectors = [format!("{protocol} length 100").parse().unwrap()].into_iter().collect();
-        let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+        let fingerprint =
+            Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
         Effect::of(&Filter {
             rule_id: "rule".into(),
             target: net(SUBNET),

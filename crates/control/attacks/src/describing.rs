@@ -191,7 +191,14 @@ mod tests {
             target: "198.18.0.7/32".parse().unwrap(),
             classes: ClassSet::ALL,
             fingerprint: Some(
-                Fingerprint { generation: 1, selectors, collateral: None, is_separable: true }.into(),
+                Fingerprint {
+                    generation: 1,
+                    selectors,
+                    collateral: None,
+                    is_separable: true,
+                    only_adds: false,
+                }
+                .into(),
             ),
             manual: None,
             except: Vec::new(),

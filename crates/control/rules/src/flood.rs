@@ -19,6 +19,8 @@ pub(crate) const LARGE: f64 = 9.5;
 /// A provisional filter may hide its flood from the export. It is still committed up to this long after the flood
 /// was last seen, which is as long as its rule would have stood.
 const PROVISIONAL_FOR: Duration = Duration::from_secs(60);
+/// A provisional filter that is this old also takes the other replicas' choices. Their third repetitions come just after.
+const RIVALS_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub(crate) struct Flood {
@@ -143,11 +145,20 @@ impl Flood {
             self.matching = self.matching.join(&later.matching);
             add_crossed(&mut self.crossed, &later.crossed);
         }
+        let has_rival = self.take_rival(later);
         self.arrived_at = self.arrived_at.max(later.arrived_at);
         (self.load, self.seen_at) = (self.load.max(later.load), self.seen_at.max(later.seen_at));
         self.provisional_since = self.provisional_since.or(later.provisional_since);
         self.provisional_id = self.provisional_id.take().or_else(|| later.provisional_id.clone());
-        grows || self.is_large() != was_large
+        grows || has_rival || self.is_large() != was_large
+    }
+
+    /// Until a commit tells it better, each replica looks for leaks only past its own choice. So when that commit is overdue,
+    /// the edges get every choice. Returns whether the filter has to change.
+    pub(crate) fn take_rival(&mut self, later: &Self) -> bool {
+        let is_overdue = self.provisional_since.is_some_and(|since| later.seen_at >= since + RIVALS_AFTER);
+        let both = is_overdue.then(|| self.matching.with_rival(&later.matching)).flatten();
+        both.map(|both| self.matching = both).is_some()
     }
 
     /// Takes in what one edge dropped in a second. Drops over the limit show the flood as well as a crossing does.

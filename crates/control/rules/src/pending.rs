@@ -138,8 +138,12 @@ impl Pending {
             }
             None if self.will_block(target, context) && !new.evidence.built_in => {
                 let known = self.floods.get_mut(&target).expect("it will block");
-                if new.matching.replaces(&known.matching) {
-                    (known.matching, self.has_news) = (known.matching.join(&new.matching), true);
+                let is_later = new.matching.replaces(&known.matching);
+                if is_later {
+                    known.matching = known.matching.join(&new.matching);
+                }
+                if is_later || known.take_rival(&new) {
+                    self.has_news = true;
                     self.queue(target, context.instant);
                 }
             }

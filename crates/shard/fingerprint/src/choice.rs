@@ -26,7 +26,8 @@ const LEAST_MTU: u16 = 1280;
 pub struct Scope<'a> {
     pub classes: ClassSet,
     pub limits: &'a [ClassLimit],
-    /// The selectors that another replica chose on samples which this one may lack. No replacement may drop them.
+    /// The selectors that another replica chose on samples which this one may lack. Every replacement must hit all that they
+    /// do, even after wider ones have taken their place.
     pub foreign: &'a [Selector],
 }
 
@@ -75,10 +76,23 @@ impl Answer {
         Self::new(scope.coarse(), None, scope)
     }
 
-    pub fn into_fingerprint(self, generation: u32) -> Fingerprint {
+    /// The fingerprint that follows `last`.
+    pub fn into_fingerprint(self, last: &Fingerprint) -> Fingerprint {
         let Self { selectors, collateral, is_separable, .. } = self;
-        Fingerprint { generation, selectors, collateral, is_separable }
+        let only_adds = last.selectors.iter().all(|old| is_held(*old, &selectors));
+        Fingerprint {
+            generation: last.generation.saturating_add(1),
+            selectors,
+            collateral,
+            is_separable,
+            only_adds,
+        }
     }
+}
+
+/// Whether one of some selectors hits all that another does.
+pub fn is_held(selector: Selector, by: &[Selector]) -> bool {
+    by.iter().any(|it| it.holds(selector))
 }
 
 pub(crate) fn is_hit(portion: &Portion, selectors: &[Selector]) -> bool {
@@ -125,14 +139,19 @@ impl<'a> Choice<'a> {
         Measure::highest(Measure::all(self.scope.limits).filter(applies), left.into_iter().chain(outside))
     }
 
-    /// Those of a rule's selectors of which too few samples show why they are there. No replacement may drop them.
+    /// The parts of a rule's selectors of which too few samples show why they are there. No replacement may drop them.
     fn unexplained(&self, selectors: &[Selector]) -> Vec<Selector> {
         let samples = |selector: &Selector| self.now.iter().filter(|it| is_hit(it, &[*selector])).count();
-        selectors
-            .iter()
-            .copied()
-            .filter(|it| self.scope.foreign.contains(it) || samples(it) < SUPPORT as usize)
-            .collect()
+        let unseen = selectors.iter().filter(|it| samples(it) < SUPPORT as usize);
+        let foreign = self.scope.foreign.iter().filter(|it| is_held(**it, selectors));
+        let mut kept = Vec::new();
+        for selector in unseen.chain(foreign) {
+            if !is_held(*selector, &kept) {
+                kept.retain(|it| !selector.holds(*it));
+                kept.push(*selector);
+            }
+        }
+        kept
     }
 
     /// Whether most of the rise is in too few flows to show what the next will be like. The service's samples could still lend a
@@ -175,7 +194,7 @@ impl<'a> Choice<'a> {
             let is_dear = search.harm(&wider) > search.harm(&matches) + 0.01 || wider.len() > CROWDED;
             if done.is_empty() && !matches.is_empty() && is_dear {
                 let afresh = search.choose(&self.unexplained(&matches), most, need);
-                let afresh = Some(afresh).filter(|afresh| search.may_replace(&matches, afresh));
+                let afresh = Some(afresh).filter(|afresh| self.may_replace(&matches, afresh));
                 wider = search.best([wider].into_iter().chain(afresh), need);
             }
             (matches, self.work) = (wider, self.work + search.work);
@@ -208,7 +227,8 @@ impl<'a> Choice<'a> {
     }
 
     fn may_replace(&self, old: &[Selector], new: &[Selector]) -> bool {
-        Measure::all(self.scope.limits).all(|measure| self.search(measure).may_replace(old, new))
+        old.iter().all(|it| is_held(*it, new))
+            || Measure::all(self.scope.limits).all(|measure| self.search(measure).may_replace(old, new))
     }
 
     /// Matches that are plainly better than a rule's, and as sure to leave less than every limit.

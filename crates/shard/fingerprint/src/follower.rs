@@ -12,7 +12,7 @@ use crate::leak::{self, Allowance};
 use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{Timed, thin, vectors};
+use crate::{SUPPORT, Timed, thin, vectors};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -252,10 +252,19 @@ impl Follower {
         self.usual.as_deref()
     }
 
-    /// A scope in which a rule's selectors all stay, if the size of the flood behind them is not known.
+    /// Whether it has samples of what a selector hits.
+    pub fn explains(&self, selector: Selector) -> bool {
+        self.seen.iter().filter(|it| is_hit(it, &[selector])).count() >= SUPPORT as usize
+    }
+
+    /// A scope in which a rule's selectors all stay, if the size of the flood behind them is not known. Samples that show no
+    /// flood at all would make any selector look needless.
     fn keeping<'a>(&self, scope: Scope<'a>, selectors: &'a [Selector]) -> Scope<'a> {
         let is_unknown = !self.is_in_sight && Measure::all(scope.limits).any(|it| it.sum(&self.seen) > LARGE);
-        Scope { foreign: if is_unknown { selectors } else { scope.foreign }, ..scope }
+        let outside = self.usual.iter().flatten().filter(|it| !scope.holds(it));
+        let is_unseen = Measure::highest(Measure::all(scope.limits), self.seen.iter().chain(outside))
+            .is_none_or(|(_, load)| load < chance::INNOCENT_LOAD as f32);
+        Scope { foreign: if is_unknown || is_unseen { selectors } else { scope.foreign }, ..scope }
     }
 
     fn is_open(&self, now: Time) -> bool {

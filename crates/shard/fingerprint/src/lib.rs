@@ -18,7 +18,7 @@ mod terms;
 mod thin;
 mod vectors;
 
-pub use choice::{Answer, Scope};
+pub use choice::{Answer, Scope, is_held};
 use floodwall_model::{Blend, Portion};
 pub use follower::Follower;
 pub use thin::thin;

@@ -1,12 +1,10 @@
 //! The seeded simulator, as part of the test suite.
 
-use std::collections::BTreeMap;
 use std::thread::available_parallelism;
 
 use floodwall_simulator::{run, run_many, run_without_a_majority};
 
 const SEEDS: u64 = 200;
-const DROPS_A_NEEDED_MATCH: u64 = 1_000_411_519;
 
 /// Each of these must have applied, or passing would mean little.
 const EXERCISED: &[&str] = &[
@@ -62,28 +60,6 @@ fn every_promise_holds_under_the_seeds_that_once_failed() {
     let seeds = include_str!("failed-seeds.txt").split_whitespace().map(|seed| seed.parse().unwrap());
     let batch = run_many(seeds, available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty(), "{batch}");
-}
-
-/// Each of these may break the checks that its known issue explains, and no other. A change of timing redraws a seed's
-/// faults, so the expected failures are tests of their own, which `journal/simulator.md` names.
-#[test]
-fn the_seeds_that_show_known_issues_break_no_other_promise() {
-    let issues =
-        BTreeMap::from([(DROPS_A_NEEDED_MATCH, ("never let a stopped flood through", "10.0.0.193/32"))]);
-    let batch = run_many(issues.keys().copied(), available_parallelism().map_or(1, usize::from));
-    for (seed, violations) in &batch.failures {
-        let (check, detail) = issues[seed];
-        assert!(
-            violations.iter().all(|it| it.check.contains(check) && it.detail.contains(detail)),
-            "seed {seed}: {violations:?}"
-        );
-    }
-}
-
-#[test]
-#[should_panic(expected = "never let a stopped flood through")]
-fn known_issue_a_replacement_keeps_every_match_that_its_flood_needs() {
-    assert_eq!(run(DROPS_A_NEEDED_MATCH).violations, []);
 }
 
 #[test]

@@ -13,7 +13,8 @@ const FLOWSPEC: &str = "kind = 'bgp'\napi = '127.0.0.1:50051'\nflowspec = {}";
 
 fn fine(target: &str, generation: u32, texts: &[&str]) -> Filter {
     let selectors = texts.iter().map(|text| text.parse().unwrap()).collect();
-    let fingerprint = Fingerprint { generation, selectors, collateral: None, is_separable: true };
+    let fingerprint =
+        Fingerprint { generation, selectors, collateral: None, is_separable: true, only_adds: false };
     let mut filter = filter(target, &[]);
     filter.set_matching(Matching::new(ClassSet::NONE, Some(fingerprint.into())));
     filter

@@ -8,7 +8,7 @@ use crate::rig::*;
 
 fn fingerprint(generation: u32, texts: &[&str]) -> Fingerprint {
     let selectors = texts.iter().map(|text| text.parse().unwrap()).collect();
-    Fingerprint { generation, selectors, collateral: Some(100), is_separable: true }
+    Fingerprint { generation, selectors, collateral: Some(100), is_separable: true, only_adds: false }
 }
 
 /// A proof of UDP at twice the limit.
@@ -205,8 +205,7 @@ fn usual_traffic_that_a_fingerprint_drops_and_the_routers_export_counts_once() {
 
 /// The second replica judges leaks against its own choice, which holds a length that the edges' does not.
 #[test]
-#[should_panic(expected = "the edges lack")]
-fn known_issue_a_surviving_replicas_fingerprint_reaches_the_edges_while_nothing_can_be_committed() {
+fn a_surviving_replicas_fingerprint_reaches_the_edges_while_nothing_can_be_committed() {
     let mut rig = Rig::new();
     rig.hear(proof(&rig, 1, "udp length 90"));
     let mut at_edges = rig.provisional().remove(0);

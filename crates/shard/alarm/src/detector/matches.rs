@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_fingerprint::{Answer, Follower, Scope};
+use floodwall_fingerprint::{Answer, Follower, Scope, is_held};
 use floodwall_model::{
     Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
@@ -55,7 +55,7 @@ pub(super) struct Fitting {
     fingerprint: Arc<Fingerprint>,
     /// In the latter case, when to send it again, and how often that has been done.
     repeat: Option<(Time, u32)>,
-    /// Those of its selectors that came with the rule while this replica had seen no need for a change.
+    /// The selectors that came with the rule, for a need that this replica has not seen. Its own hold them all.
     foreign: Vec<Selector>,
     /// `None` until there has been time for one.
     follower: Option<Follower>,
@@ -123,7 +123,7 @@ impl Fitting {
             && selectors.iter().all(|it| answer.selectors.contains(it));
         let is_new = *generation == 0 || !is_same || (*is_separable && !answer.is_separable);
         if is_new {
-            let mut next = answer.into_fingerprint(generation.saturating_add(1));
+            let mut next = answer.into_fingerprint(&self.fingerprint);
             if next.selectors.len() > Fingerprint::MOST_SELECTORS {
                 next.selectors = scope.classes.protocols().map(Selector::whole).collect();
             }
@@ -242,14 +242,13 @@ impl Detector {
                         now,
                     );
                 }
-                let is_new =
-                    |it: &Selector| fitting.repeat.is_none() && !fitting.fingerprint.selectors.contains(it);
-                fitting.foreign = theirs
-                    .selectors
-                    .iter()
-                    .copied()
-                    .filter(|it| is_new(it) || fitting.foreign.contains(it))
-                    .collect();
+                let rival = fitting.follower.as_ref().filter(|_| fitting.repeat.is_some());
+                let new = theirs.selectors.iter().filter(|it| {
+                    !fitting.fingerprint.selectors.contains(it)
+                        && !rival.is_some_and(|own| own.explains(**it))
+                });
+                let old = fitting.foreign.iter().filter(|it| is_held(**it, &theirs.selectors));
+                fitting.foreign = old.chain(new).copied().sorted_unstable().dedup().collect();
                 (fitting.fingerprint, fitting.repeat) = (theirs, None);
                 (fitting.classes, fitting.added) = (classes, ClassSet::NONE);
                 Some(fitting)
@@ -354,8 +353,10 @@ impl Detector {
         });
         let left: Volume =
             left.map(|it| Volume { packets: it.amounts[0] as u64, bytes: it.amounts[1] as u64 }).sum();
-        (!selectors.is_empty() && limit.limit.load(left) < 1.0)
-            .then(|| Fingerprint { generation: 1, selectors, collateral: None, is_separable: true }.into())
+        (!selectors.is_empty() && limit.limit.load(left) < 1.0).then(|| {
+            Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false }
+                .into()
+        })
     }
 
     /// Chooses the matches for a new proof.
@@ -473,5 +474,12 @@ impl Detector {
 
 /// What a flood has before its first fingerprint.
 fn unchosen() -> Arc<Fingerprint> {
-    Fingerprint { generation: 0, selectors: Vec::new(), collateral: None, is_separable: true }.into()
+    Fingerprint {
+        generation: 0,
+        selectors: Vec::new(),
+        collateral: None,
+        is_separable: true,
+        only_adds: false,
+    }
+    .into()
 }

@@ -156,13 +156,15 @@ impl View<'_> {
     }
 
     /// The traffic that passed in a span, in amounts a second. A large flood is proved before it has filled the shortest span, so
-    /// this starts where nearly all of the packets are still to come.
+    /// this starts where nearly all of the packets are still to come. It ends with the newest of them, since late routers have
+    /// yet to report the rest.
     pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
         let inside = self
             .specimens
             .iter()
             .map(|it| (it.arrived - Slice::from(it.lag), it))
             .filter(|(last, it)| *last >= span.start && last - Slice::from(it.length) < span.end);
+        let reported = inside.clone().map(|(last, _)| last + 1).max().unwrap_or(span.end);
         let firsts = inside.map(|(last, it)| (last - Slice::from(it.length), it.portion.amounts[0]));
         let firsts = firsts.sorted_unstable_by_key(|(first, _)| *first).collect_vec();
         let mut lead = LEAD * firsts.iter().map(|(_, packets)| packets).sum::<f32>();
@@ -172,8 +174,8 @@ impl View<'_> {
             lead < 0.0
         });
         let start = start.filter(|_| is_large).map_or(span.start, |(first, _)| first.max(span.start));
-        let ago =
-            [start, span.end].map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
+        let end = reported.max(start + SECOND / 2).min(span.end);
+        let ago = [start, end].map(|slice| seconds(self.present + 1 - slice.min(self.present + 1)) as f32);
         self.specimens.iter().filter_map(|it| it.timed(self.present, 0).rate_in(ago)).collect()
     }
 

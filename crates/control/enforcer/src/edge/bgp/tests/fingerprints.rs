@@ -11,7 +11,8 @@ fn host(last: usize) -> IpNet {
 /// A filter for UDP of these lengths.
 fn by_lengths(target: IpNet, lengths: &[u16]) -> Filter {
     let selectors = lengths.iter().map(|length| format!("udp length {length}").parse().unwrap()).collect();
-    let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+    let fingerprint =
+        Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
     Filter { fingerprint: Some(fingerprint.into()), ..filter(target, &[Class::Udp]) }
 }
 
@@ -121,7 +122,13 @@ fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_s
         let (mut bench, dice) = (Bench::new(100_000), &mut Dice(seed));
         for target in ["10.0.0.6/31", "10.0.0.7/32"] {
             let selectors = (0..3).map(|_| dice.any_match().selector).collect();
-            let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+            let fingerprint = Fingerprint {
+                generation: 1,
+                selectors,
+                collateral: None,
+                is_separable: true,
+                only_adds: false,
+            };
             let mut new = Filter { action: dice.action(), ..filter(net(target), &[]) };
             new.set_matching(Matching::new(ClassSet::NONE, Some(fingerprint.into())));
             let Match { selector, action } = dice.any_match();
@@ -141,7 +148,8 @@ fn nested_filters_with_any_fingerprints_and_orders_do_what_the_strictest_match_s
 
 fn matching(target: IpNet, matches: &[&str]) -> Filter {
     let selectors = matches.iter().map(|it| it.parse().unwrap()).collect();
-    let fingerprint = Fingerprint { generation: 1, selectors, collateral: None, is_separable: true };
+    let fingerprint =
+        Fingerprint { generation: 1, selectors, collateral: None, is_separable: true, only_adds: false };
     let mut filter = filter(target, &[]);
     filter.set_matching(Matching::new(ClassSet::NONE, Some(fingerprint.into())));
     filter
