@@ -27,6 +27,6 @@ with rig.Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,100k\n", slow_dis
     time.sleep(15)
     record = cluster.get("/attacks/" + cluster.rule(HOST + "/32")["id"])
 totals = record["totals"]
-rig.finish(not totals["complete"] or totals["dropped"]["packets"] >= 0.95 * drops.total,
+rig.finish(not totals["dropped_complete"] or totals["dropped"]["packets"] >= 0.95 * drops.total,
            f"the commit took {record['acknowledged_at'] - record['detected_at']} ms; the edge reported {drops.total} packets, "
-           f"and the record has {totals['dropped']['packets']} with complete={totals['complete']}")
+           f"and the record has {totals['dropped']['packets']} with complete={totals['dropped_complete']}")

@@ -30,6 +30,6 @@ with rig.Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,100k\n") as clust
     time.sleep(12)
     record = cluster.get("/attacks/" + rule["id"])
 totals, curve = record["totals"], sum((it["dropped"] or {"packets": 0})["packets"] for it in record["curve"])
-rig.finish(not totals["complete"] or totals["dropped"]["packets"] >= 0.97 * drops.total,
+rig.finish(not totals["dropped_complete"] or totals["dropped"]["packets"] >= 0.97 * drops.total,
            f"the edge reported {drops.total} packets and the curve adds up to {curve}; the total is {totals['dropped']['packets']}, "
-           f"the volume {totals['volume']['packets']}, with complete={totals['complete']}")
+           f"the volume {totals['volume']['packets']}, with complete={totals['dropped_complete']}")

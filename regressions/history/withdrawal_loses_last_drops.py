@@ -31,6 +31,6 @@ with h.Cluster("customer,prefix,host_pps\nacme,198.18.0.0/16,100000\n") as c:
     record, last = c.get("/attacks/" + rule), max(posted)
     totals, point = record["totals"], next(it for it in record["curve"] if it["epoch"] == last)
     packets = lambda it: (it["dropped"] or {"packets": 0})["packets"]
-    h.finish((not totals["complete"] or packets(totals) == sum(posted.values())) and (not point["complete"] or packets(point) > 0),
-             f"posted {sum(posted.values())}, recorded {packets(totals)}, complete {totals['complete']}; "
+    h.finish((not totals["dropped_complete"] or packets(totals) == sum(posted.values())) and (not point["complete"] or packets(point) > 0 or point["dropped_at_most"]),
+             f"posted {sum(posted.values())}, recorded {packets(totals)}, complete {totals['dropped_complete']}; "
              f"last second: posted {posted[last]}, recorded {point['dropped'] and packets(point)}, complete {point['complete']}")

@@ -166,6 +166,7 @@ type Story = Rule &
   };
 type Totals = {
   peak: Volume | null;
+  peak_at_most: Volume | null;
   volume: Volume | null;
   volume_at_most: Volume | null;
   dropped: Volume | null;
@@ -184,7 +185,13 @@ type AttackRecord = Attack &
     edges: { name: string; dropped: Volume; peak: Volume }[];
     edges_complete: boolean;
     step: number;
-    curve: { epoch: number; seen: Volume | null; dropped: Volume | null; complete: boolean }[];
+    curve: {
+      epoch: number;
+      seen: Volume | null;
+      dropped: Volume | null;
+      dropped_at_most: Volume | null;
+      complete: boolean;
+    }[];
   };
 type Problem = { faults: string[]; consequence: string; hides_traffic: boolean };
 type Tally = {

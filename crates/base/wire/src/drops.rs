@@ -90,6 +90,8 @@ pub struct Counter {
     pub scope: Scope,
     /// By how much it rose.
     pub added: Volume,
+    /// The part of that which its first reading in the second brought, and which may have been dropped before the second began.
+    pub early: Volume,
     /// The most that can have been dropped in a one-second span that ended in this second.
     pub rate: Volume,
     /// The part of `rate` that may belong to earlier seconds, in which the counter was not read.

@@ -167,6 +167,7 @@ impl Book {
         let mut periods = self.periods_in(roll);
         let first = periods.next().unwrap_or_default();
         let is_steady = periods.clone().next().is_none();
+        let last = periods.clone().last().unwrap_or(first);
         let may_have_dropped =
             self.first_began.is_some_and(|began| began <= epoch) || !entry.counted.is_empty();
         Second {
@@ -177,6 +178,10 @@ impl Book {
             edges: edges.count(),
             inner_allowance: self.inner_allowance,
             is_closed: is_steady && !first.effect.is_mixed && roll.open_edge(&first).is_none(),
+            is_changing: !is_steady
+                && !last.effect.is_mixed
+                && roll.open_edge(&Period { version: 0, ..last }).is_none(),
+            unexported: None,
             is_reported: roll.silent.is_clear() || !may_have_dropped,
             lacks_counters: roll.lacks_counters,
         }

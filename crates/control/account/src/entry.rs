@@ -29,6 +29,7 @@ pub(crate) struct Counted {
     pub(crate) classes: ClassSet,
     pub(crate) place: Place,
     pub(crate) added: Volume,
+    pub(crate) early: Volume,
     pub(crate) rate: Volume,
     pub(crate) backlog: Volume,
     /// The part of `rate` that is known to be in the export too.
@@ -60,6 +61,7 @@ impl Entry {
         });
         let sum = &mut self.counted[at];
         sum.added += counter.added;
+        sum.early += counter.early;
         sum.rate += counter.rate;
         sum.backlog += counter.backlog;
         sum.counters += 1;

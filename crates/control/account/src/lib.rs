@@ -21,7 +21,7 @@ mod verdict;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
-use floodwall_model::{Epoch, Limit, Missing, NodeName, Plan, ShardId, Volume};
+use floodwall_model::{ClassSet, Epoch, Limit, Missing, NodeName, Plan, ShardId, Volume};
 pub use floodwall_wire::drops::KEPT_SECONDS;
 use floodwall_wire::drops::rule_mark;
 use floodwall_wire::reading::Carriers;
@@ -42,6 +42,8 @@ pub use crate::verdict::{Ceiling, Terms, Verdict};
 pub const DOUBTED_SECONDS: Epoch = 600;
 /// A second's readings and drops have normally arrived this many seconds after its start.
 pub const DUE_SECONDS: Epoch = 5;
+/// [`Account::in_hindsight`] reads this many seconds to either side.
+pub const HINDSIGHT_SECONDS: Epoch = 3;
 /// The edges' reports alone have by then.
 const REPORTED_SECONDS: Epoch = 2;
 
@@ -185,6 +187,30 @@ impl Account {
     /// What is known of a target's second, which may be nothing.
     pub fn second(&self, target: IpNet, epoch: Epoch) -> Second {
         self.books.get(&target).map_or_else(Second::default, |book| book.second(epoch, &self.edges))
+    }
+
+    /// The same in the light of the seconds around it, as a record keeps it.
+    ///
+    /// Counters lag the export, so as a flood falls they seem to hold other packets. So they do while a filter is being
+    /// installed. They do not if, in two seconds just before the fall or just after the change, the export showed drops of
+    /// that rate whole. Until those are in, a changing second has no upper end.
+    pub fn in_hindsight(&self, target: IpNet, epoch: Epoch) -> Second {
+        let mut second = self.second(target, epoch);
+        let may_hide = second.is_read() && second.hidden(ClassSet::ALL).is_some_and(|it| it != Volume::ZERO);
+        if may_hide && (second.is_changing || second.may_only_lag()) {
+            let way = if second.is_changing { 1 } else { -1 };
+            let near = |distance: Epoch| self.second(target, epoch + way * distance);
+            second.unexported = near(2).shown_drops().and_then(|middle| {
+                let beside = [1, 3].into_iter().filter_map(|distance| near(distance).shown_drops());
+                let mut both = beside.map(|(rate, short)| (rate.larger(middle.0), short.larger(middle.1)));
+                both.find(|(rate, _)| second.drops_no_more_than(*rate)).map(|(_, short)| short)
+            });
+            let is_awaited = |it: Second| !it.is_read() || !it.is_reported;
+            if second.is_changing && second.unexported.is_none() && self.books[&target].is_ruled() {
+                second.is_reported = !(1..=HINDSIGHT_SECONDS).map(near).any(is_awaited);
+            }
+        }
+        second
     }
 
     /// From the first second of which anything is kept for a target to the last. Replicas read back to before a flood began.

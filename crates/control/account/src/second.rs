@@ -16,8 +16,8 @@ use floodwall_model::{Bounds, ByClass, Class, ClassLimit, ClassSet, Volume};
 
 use crate::entry::{Counted, Entry, Place};
 
-/// So many times the larger of the export and the drops is more than sampling explains.
-const SPLIT: f64 = 1.1;
+/// Drops of so many times the matched export are more than sampling explains.
+const UNEXPLAINED: f64 = 1.1;
 
 /// What is known of one attack in one second. A bound has no upper end while any record or report is missing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -33,6 +33,10 @@ pub struct Second {
     pub(crate) inner_allowance: Volume,
     /// The second was not open.
     pub(crate) is_closed: bool,
+    /// It was open only because the edges were taking a new filter.
+    pub(crate) is_changing: bool,
+    /// The seconds around it show that the routers export what they drop, but for this much.
+    pub(crate) unexported: Option<Volume>,
     /// Every edge that may have had a filter has reported.
     pub(crate) is_reported: bool,
     /// Some edge exports what it drops, and counts none of it.
@@ -87,22 +91,81 @@ impl Second {
         self.lacks_counters && self.seen(self.stopped).least != Volume::ZERO
     }
 
-    /// Whether the counters and the export may hold such different packets that the larger of them is well short of the
-    /// traffic. That is so where the routers do not export their drops, and the filter spares much.
-    pub fn is_split(&self, classes: ClassSet) -> bool {
-        let larger = self.seen(classes).least.larger(self.dropping().most.unwrap_or_default());
-        self.is_closed && self.offered(classes).most.is_some_and(|most| !most.within(larger.times(SPLIT)))
+    /// The part of what was dropped that may be from before the second.
+    pub fn dropped_early(&self) -> Volume {
+        self.counters().map(|it| it.early).sum()
+    }
+
+    /// The classes that share a counter with another, and so have no lower bound from it.
+    pub fn counted_together(&self) -> ClassSet {
+        let shared = self.counters().filter(|it| it.classes.iter().nth(1).is_some());
+        shared.fold(ClassSet::NONE, |all, it| all | it.classes)
+    }
+
+    /// Whether some edge neither exported nor counted its drops.
+    pub fn is_uncounted(&self) -> bool {
+        self.entry.uncounted.is_some()
+    }
+
+    /// If the export shows all of its drops, as far as sampling lets it: their rate, and by how much it falls short.
+    pub(crate) fn shown_drops(&self) -> Option<(Volume, Volume)> {
+        let shown = self.counted_of(self.matched(&self.entry.export.as_ref()?.own, ClassSet::ALL));
+        let rate = self.dropping().most.filter(|rate| *rate != Volume::ZERO)?;
+        rate.within(shown.times(UNEXPLAINED)).then(|| (rate, rate.less(shown)))
+    }
+
+    /// Whether the export falls short of its drops, but not of those that surely are its own.
+    pub(crate) fn may_only_lag(&self) -> bool {
+        let is_shown = |own: Self| own.dropped().least == Volume::ZERO || own.shown_drops().is_some();
+        self.is_closed && self.shown_drops().is_none() && is_shown(self.surely_within())
+    }
+
+    /// Whether drops at this rate, all of which were exported, account for its own.
+    pub(crate) fn drops_no_more_than(&self, rate: Volume) -> bool {
+        self.dropping().most.is_some_and(|own| own.within(rate.times(UNEXPLAINED)))
     }
 
     /// What was sent at the target, whether it was exported, dropped or both.
     pub fn offered(&self, classes: ClassSet) -> Bounds {
         let nothing = ByClass::default();
-        let export = self.entry.export.as_deref();
-        let own = export.map_or(&nothing, |export| &export.own);
+        let own = self.entry.export.as_ref().map_or(&nothing, |export| &export.own);
         let least = self.least(own, classes, |it| it.place != Place::InnerRow);
-        let most = export.and_then(|export| export.more).filter(|_| self.is_counted());
-        let most = most.map(|more| self.most(own, classes, self.shown_beside(own, classes)) + more);
-        Bounds { least, most: most.map(|most| most.larger(least)) }
+        let most = self.seen(classes).most.zip(self.hidden(classes));
+        Bounds { least, most: most.map(|(seen, hidden)| least.larger(seen + hidden)) }
+    }
+
+    /// The most that was dropped and is not in the export. `None` if some edge has not counted.
+    pub fn hidden(&self, classes: ClassSet) -> Option<Volume> {
+        let nothing = ByClass::default();
+        let own = self.entry.export.as_ref().map_or(&nothing, |export| &export.own);
+        let hidden = || self.most(own, classes, self.shown_beside(own, classes)).less(own.sum(classes));
+        self.is_counted().then(|| self.unexported.iter().fold(hidden(), |own, most| own.zip(*most, u64::min)))
+    }
+
+    /// The same second, going by how much its counters rose. Such seconds add up, as rates do not.
+    pub fn by_amounts(&self) -> Self {
+        self.going_by(|it| it.added)
+    }
+
+    /// The same second, with only the drops that cannot be from an earlier one.
+    pub fn surely_within(&self) -> Self {
+        self.going_by(|it| it.added.less(it.early))
+    }
+
+    fn going_by(&self, amount: impl Fn(&Counted) -> Volume) -> Self {
+        let mut second = self.clone();
+        for it in &mut second.entry.counted {
+            let (rate, share) = (amount(it), it.exported.packets as f64 / it.rate.packets.max(1) as f64);
+            *it = Counted {
+                rate,
+                added: rate,
+                early: Volume::ZERO,
+                exported: rate.times(share),
+                backlog: Volume::ZERO,
+                ..*it
+            };
+        }
+        second
     }
 
     /// The least that was sent in each class. A counter that covers several classes adds to none of them.
@@ -163,6 +226,9 @@ impl Second {
         classes: ClassSet,
         is_its_own: impl Fn(&Counted) -> bool,
     ) -> Volume {
+        if self.unexported.is_some() {
+            return seen.sum(classes);
+        }
         let (mut covered, mut dropped, mut edges) = (ClassSet::NONE, Volume::ZERO, 0);
         for it in self.counters().filter(|it| it.classes.without(classes).is_empty() && is_its_own(it)) {
             dropped += it.rate.less(it.backlog).less(self.inner_rows_in(it));

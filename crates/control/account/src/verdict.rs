@@ -199,6 +199,15 @@ impl Account {
         }
     }
 
+    /// The classes whose own limits a shared counter may be over, if the second is quiet by every other limit.
+    pub fn doubted_classes(&self, target: IpNet, epoch: Epoch, terms: &Terms) -> Option<ClassSet> {
+        let judge = |ceilings| self.judge(target, epoch, &Terms { ceilings, ..*terms });
+        let (doubted, others): (Vec<_>, _) =
+            terms.ceilings.iter().partition(|it| judge(vec![**it]) == Verdict::OtherClass);
+        let classes = doubted.iter().fold(ClassSet::NONE, |all, it: &Ceiling| all | it.on.classes);
+        (judge(others) == Verdict::Quiet).then_some(classes)
+    }
+
     fn why_over(&self, case: &Case<'_>, second: &Second, book: &Book, epoch: Epoch) -> Verdict {
         let ClassLimit { classes, .. } = case.ceiling.on;
         let mut counters = second.counters_of(classes);

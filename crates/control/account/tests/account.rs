@@ -55,7 +55,13 @@ fn account_with(edges: usize, effect: impl Fn(Protocol) -> Effect) -> Account {
 }
 
 fn line(target: &str, scope: Scope, count: u64, total: u64) -> Dropped {
-    let counter = Counter { scope, added: packets(count), rate: packets(count), backlog: Volume::ZERO };
+    let counter = Counter {
+        scope,
+        added: packets(count),
+        rate: packets(count),
+        backlog: Volume::ZERO,
+        early: Volume::ZERO,
+    };
     let total = Total { rule: rule_mark(target), since: 0, volume: packets(total) };
     Dropped { target: net(target), is_provisional: false, total, counters: [counter].into() }
 }

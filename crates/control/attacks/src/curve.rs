@@ -10,14 +10,22 @@ use serde::{Deserialize, Serialize};
 pub struct CurveSecond {
     /// What the routers exported.
     pub seen: Bounds,
-    /// The rate at which the edges dropped.
+    /// The rate at which the edges dropped, in the busiest one-second span that ended in it.
     pub dropping: Bounds,
     /// What was sent at the target, whether it was seen, dropped or both.
     pub offered: Bounds,
     /// The least by which the edges' counters rose. These add up to all that was dropped.
     pub dropped: Volume,
-    /// The traffic was surely at or over a limit.
+    /// The part of that which may be from before the second, since the counters were not read as it began.
+    pub early: Volume,
+    /// The most of it that the export may lack. `None` if some edge has not counted.
+    pub hidden: Option<Volume>,
+    /// The traffic was surely at or over a limit, in a one-second span that ended in it.
     pub is_flood: bool,
+    /// The flood surely had not ended before it.
+    pub is_reached: bool,
+    /// One reading of the counters covers a part of it, and a part of a second that may be flooded.
+    pub is_beside_flood: bool,
     /// Nothing is missing, and it may still have been: a counter can cover classes that have different limits.
     pub may_be_flood: bool,
 }
@@ -28,7 +36,11 @@ impl CurveSecond {
         dropping: Bounds::UNKNOWN,
         offered: Bounds::UNKNOWN,
         dropped: Volume::ZERO,
+        early: Volume::ZERO,
+        hidden: None,
         is_flood: false,
+        is_reached: false,
+        is_beside_flood: false,
         may_be_flood: false,
     };
 
@@ -37,13 +49,22 @@ impl CurveSecond {
         self.seen.most.is_some() && self.dropping.most.is_some()
     }
 
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.is_flood || self.may_be_flood
+    }
+
     fn join(self, other: Self, bounds: impl Fn(Bounds, Bounds) -> Bounds) -> Self {
+        let hidden = |it: Self| Bounds { least: Volume::ZERO, most: it.hidden };
         Self {
             seen: bounds(self.seen, other.seen),
             dropping: bounds(self.dropping, other.dropping),
             offered: bounds(self.offered, other.offered),
             dropped: self.dropped.larger(other.dropped),
+            early: self.early.larger(other.early),
+            hidden: bounds(hidden(self), hidden(other)).most,
             is_flood: self.is_flood || other.is_flood,
+            is_reached: self.is_reached || other.is_reached,
+            is_beside_flood: self.is_beside_flood || other.is_beside_flood,
             may_be_flood: self.may_be_flood || other.may_be_flood,
         }
     }
@@ -59,6 +80,35 @@ fn busier(a: Bounds, b: Bounds) -> Bounds {
 pub struct Curve(pub BTreeMap<Epoch, CurveSecond>);
 
 impl Curve {
+    /// What was dropped between a second's start and its end. That lies between the rates of the two readings around its end.
+    pub fn dropped_in(&self, epoch: Epoch) -> Bounds {
+        let own = self.0.get(&epoch).unwrap_or(&CurveSecond::UNKNOWN);
+        let next = self.0.get(&(epoch + 1)).filter(|next| own.early + next.early != Volume::ZERO);
+        let Some(next) = next else { return own.dropping };
+        let smaller = |a: Volume, b: Volume| a.zip(b, u64::min);
+        let reach = own.dropped + next.early;
+        let between = smaller(own.dropping.least, next.dropping.least);
+        let least = smaller(between, reach).larger(own.dropped.less(own.early));
+        let most =
+            own.dropping.most.zip(next.dropping.most).map(|(own, next)| smaller(own.larger(next), reach));
+        Bounds { least, most: most.map(|most| most.larger(least)) }
+    }
+
+    /// Marks what each second shows of its neighbours.
+    pub(crate) fn relate(&mut self) {
+        let mut seconds = self.0.iter_mut().peekable();
+        while let Some((epoch, second)) = seconds.next() {
+            let Some((_, next)) = seconds.peek_mut().filter(|(next, _)| **next == epoch + 1) else {
+                continue;
+            };
+            second.is_reached |= next.is_flood && second.dropped != Volume::ZERO;
+            if next.early != Volume::ZERO {
+                second.is_beside_flood |= next.is_suspect() && next.hidden != Some(Volume::ZERO);
+                next.is_beside_flood |= second.is_suspect();
+            }
+        }
+    }
+
     /// Takes in other views of its seconds, which only narrow their bounds.
     pub(crate) fn merge(&mut self, seconds: impl IntoIterator<Item = (Epoch, CurveSecond)>) {
         for (epoch, second) in seconds {

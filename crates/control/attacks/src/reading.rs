@@ -76,25 +76,31 @@ impl TargetLimits {
         own & crossed.chain(self.all.first().copied()).fold(stopped, |all, limit| all | limit.classes)
     }
 
-    /// The `own` classes of a second as the record keeps them, their vectors if they are a flood, and the classes counted.
+    /// The `own` classes of a second as the record keeps them, and their vectors if they are a flood.
     pub(crate) fn read(
         &self,
         second: &Second,
         own: ClassSet,
         stopped: ClassSet,
-    ) -> (CurveSecond, Vec<(Class, Volume)>, ClassSet) {
+    ) -> (CurveSecond, Vec<(Class, Volume)>) {
         let classes = self.flood_classes(second, own, stopped);
+        let is_over = |second: &Second| self.loads(second, own).any(|load| load.least >= 1.0);
+        let is_flood = is_over(second);
         let read = CurveSecond {
             seen: second.seen(classes),
             dropping: second.dropping(),
             offered: second.offered(classes),
             dropped: second.dropped().least,
-            is_flood: self.loads(second, own).any(|load| load.least >= 1.0),
+            early: second.dropped_early(),
+            hidden: second.by_amounts().hidden(classes),
+            is_flood,
+            is_reached: is_flood && is_over(&second.surely_within()),
+            is_beside_flood: false,
             may_be_flood: self.loads(second, own).any(|load| load.most >= Some(1.0)),
         };
         let mut vectors = if read.is_flood { second.vectors() } else { Vec::new() };
         vectors.retain(|(class, _)| classes.contains(*class));
-        (read, vectors, classes)
+        (read, vectors)
     }
 }
 

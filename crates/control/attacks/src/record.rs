@@ -68,6 +68,12 @@ impl Head {
             && self.totals.flood.is_none_or(is_over)
     }
 
+    /// Whether it has every second up to its last few, even if its flood outlasted it.
+    pub fn has_its_seconds(&self) -> bool {
+        !self.totals.was_uncounted
+            && !self.lacks_any(self.began_at.epoch()..self.last_known().epoch() - UNREAD_SECONDS)
+    }
+
     /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.
     pub(crate) fn has_gaps(&self) -> bool {
         let first = self.first_second();
@@ -75,7 +81,7 @@ impl Head {
     }
 
     fn lacks_any(&self, seconds: Range<Epoch>) -> bool {
-        self.totals.sums.complete.gaps(&seconds).next().is_some()
+        !seconds.is_empty() && self.totals.sums.complete.gaps(&seconds).next().is_some()
     }
 
     /// Behind late export a flood begins well before it is detected.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use floodwall_account::{Account, KEPT_SECONDS, Second};
+use floodwall_account::{Account, HINDSIGHT_SECONDS, KEPT_SECONDS, Second};
 use floodwall_model::{Bounds, ClassSet, Epoch, NodeName, Plans, RuleId, Time, Volume};
 use floodwall_rules::{Attack, Ledger, Rule, Sighting};
 use foldhash::HashMap;
@@ -26,8 +26,8 @@ pub(crate) const BATCH: usize = 256;
 const COMMIT_SECONDS: Epoch = 3;
 /// A wide target's second can lose a flood to a narrower target that is proved this much later.
 const NARROWER_SECONDS: Epoch = 8;
-/// Posted counters lag the export, so for less than this long they can seem to hold different packets.
-const SPLIT_SECONDS: Epoch = 3;
+/// This part of a second's drops may count in the next one. It allows for counters that are read at every moment.
+const NEXT_DOOR: f64 = 0.08;
 /// Readers are shown the seconds up to this long after the ledger was last known to be current.
 const SHOWN_AHEAD_SECONDS: Epoch = 2;
 /// How often an attack's curve is saved while it goes on and after its end, and how often its details, which name every edge.
@@ -67,27 +67,41 @@ struct Open {
 }
 
 impl Open {
+    fn has_ended_with_rule(&self) -> bool {
+        self.rule.ending.as_ref().is_some_and(|it| Some(it.at) == self.attack.ended_at)
+    }
+
     fn unsaved_before(&self, end: Epoch) -> impl Iterator<Item = Epoch> {
         let own = self.attack.seconds();
         self.unsaved.iter().flat_map(move |it| it.start.max(own.start)..it.end.min(own.end).min(end))
     }
 
-    /// Those seconds as the account has them, from its first word on the target.
-    fn in_account(&self, end: Epoch, account: &Account) -> impl Iterator<Item = (Epoch, Second)> {
+    /// Those seconds, and the saved ones on which they bear or which bear on them.
+    fn unsaved_in_context(&self, end: Epoch) -> impl Iterator<Item = Epoch> {
+        let own = self.attack.seconds();
+        let around = |epoch: Epoch| own.start.max(epoch - HINDSIGHT_SECONDS)..own.end.min(end).min(epoch + 2);
+        RangeSet::from_iter(self.unsaved_before(end).map(around)).into_iter().flatten()
+    }
+
+    /// Some seconds as the account has them, from its first word on the target.
+    fn in_account(
+        &self,
+        epochs: impl Iterator<Item = Epoch>,
+        account: &Account,
+    ) -> impl Iterator<Item = (Epoch, Second)> {
         let target = self.attack.target;
         let kept = if self.attack.is_sighting { 0..0 } else { account.seconds(target) };
-        let known = self.unsaved_before(end).filter(move |epoch| !kept.is_empty() && kept.start <= *epoch);
-        known.map(move |epoch| (epoch, account.second(target, epoch)))
+        let known = epochs.filter(move |epoch| !kept.is_empty() && kept.start <= *epoch);
+        known.map(move |epoch| (epoch, account.in_hindsight(target, epoch)))
     }
 
     /// Its unsaved seconds before `end`, with no story. `on_target` are all the attacks on its target.
     fn read(&self, end: Epoch, on_target: &[Self], Sources { account, plans, now }: Sources<'_>) -> Record {
         let (attack, mut details, mut curve) = (&self.attack, Details::default(), Curve::default());
         let mut totals = Totals::default();
-        let was_limited = attack.answers.iter().any(|answer| answer.is_rate_limit());
         let rescued =
             self.rescued.iter().filter(|(it, _)| *it < end && attack.seconds().contains(it)).cloned();
-        for (epoch, second) in rescued.chain(self.in_account(end, account)) {
+        for (epoch, second) in rescued.chain(self.in_account(self.unsaved_in_context(end), account)) {
             // A rule and an alert that share a second divide it by what the rule matches.
             let mut others = on_target.iter().map(|open| &open.attack).filter(|it| !it.is_sighting);
             let beside = others.find(|it| it.is_alert != attack.is_alert && it.seconds().contains(&epoch));
@@ -98,16 +112,25 @@ impl Open {
                 Some(_) => stopped,
             };
             let limits = TargetLimits::of(&self.rule, plans.at(epoch));
-            let (mut read, vectors, classes) = limits.read(&second, own, stopped);
+            // A reading across a change of hands holds both owners' drops.
+            let is_taken_over = attack.id != attack.rule && epoch == attack.counts_from;
+            let is_handed_on = epoch + 1 == attack.seconds().end && !self.has_ended_with_rule();
+            let is_shared = (is_taken_over || is_handed_on)
+                && !second.dropped_early().within(second.dropping().least.times(NEXT_DOOR));
+            totals.lacks_its_end |= is_shared && !attack.is_alert;
+            let second = if is_shared && is_taken_over { second.surely_within() } else { second };
+            let (mut read, vectors) = limits.read(&second, own, stopped);
             if attack.is_alert {
                 (read.dropping, read.dropped) = (Bounds::exactly(Volume::ZERO), Volume::ZERO);
+                read.hidden = Some(Volume::ZERO);
             } else {
-                let was_split = |ago| account.second(attack.target, epoch - ago).is_split(classes);
-                totals.was_split |=
-                    read.is_flood && second.is_split(classes) && (1..SPLIT_SECONDS).all(was_split);
+                totals.counted_together = totals.counted_together | second.counted_together();
+                totals.was_uncounted |= second.is_uncounted();
                 totals.lacks_drops |= second.may_lack_drops();
             }
-            totals.was_limited |= was_limited && read.dropped != Volume::ZERO;
+            if attack.is_alert || epoch <= attack.began_at.epoch() {
+                read.early = Volume::ZERO;
+            }
             details.raise_vectors(vectors);
             curve.merge((read != CurveSecond::UNKNOWN).then_some((epoch, read)));
         }
@@ -116,16 +139,17 @@ impl Open {
             details.raise_vectors(proof(&self.rule));
             curve.merge([(
                 epoch.max(attack.counts_from),
-                CurveSecond { is_flood: true, ..CurveSecond::UNKNOWN },
+                CurveSecond { is_flood: true, is_reached: true, ..CurveSecond::UNKNOWN },
             )]);
         }
         if let Some(Sighting { proof, .. }) = self.rule.sighting.as_deref() {
             let (epoch, seen) = (proof.span_end.plus_ms(-1).epoch(), Bounds::at_least(proof.volume()));
             totals.peak = self.rule.peak;
             details.raise_vectors(proof.traffic.clone());
-            let second = CurveSecond { seen, is_flood: true, ..CurveSecond::UNKNOWN };
+            let second = CurveSecond { seen, is_flood: true, is_reached: true, ..CurveSecond::UNKNOWN };
             curve.merge([(epoch.max(attack.counts_from), second)]);
         }
+        curve.relate();
         Record { head: Head::of(attack, totals, now), details: Some(details), curve }
     }
 
@@ -137,9 +161,8 @@ impl Open {
         Sources { account, now, .. }: Sources<'_>,
     ) -> BTreeMap<NodeName, AtEdge> {
         let attack = &self.attack;
-        let has_ended_with_rule = self.rule.ending.as_ref().is_some_and(|it| Some(it.at) == attack.ended_at);
         let is_all_its_own = attack.id == attack.rule
-            && (has_ended_with_rule || (is_current && now.epoch() < attack.seconds().end));
+            && (self.has_ended_with_rule() || (is_current && now.epoch() < attack.seconds().end));
         let edges = is_all_its_own.then(|| account.edges(attack.target, &attack.rule)).into_iter().flatten();
         let dropping = edges.filter(|(_, it)| it.dropped != Volume::ZERO);
         dropping.map(|(name, it)| (name, AtEdge { dropped: it.dropped, peak: it.peak })).collect()
@@ -240,6 +263,10 @@ impl Recorder {
             let last = open.attack.ended_at.map_or(Epoch::MAX, Time::epoch);
             let own = epochs.iter().filter(|epoch| (open.attack.counts_from..=last).contains(epoch));
             open.unsaved.extend(own.map(|epoch| *epoch..epoch + 1));
+            let end = open.attack.seconds().end;
+            if epochs.iter().any(|epoch| (0..HINDSIGHT_SECONDS).contains(&epoch.saturating_sub(end))) {
+                open.unsaved.insert(end - 1..end);
+            }
         }
     }
 
@@ -250,7 +277,8 @@ impl Recorder {
         self.visit_next(|place, on_target| {
             let open = &mut on_target[place];
             let room = most.saturating_sub(open.rescued.len());
-            let seconds = Vec::from_iter(open.in_account(end, sources.account).take(room));
+            let seconds =
+                Vec::from_iter(open.in_account(open.unsaved_before(end), sources.account).take(room));
             open.rescued.extend(seconds);
             open.unsaved.remove(before(end));
         })

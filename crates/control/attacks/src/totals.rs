@@ -1,6 +1,6 @@
-//! What an attack's curve comes to.
+//! What an attack's curve comes to. Each figure has a lower end, and an upper one that holds if no second is missing.
 
-use floodwall_model::{Epoch, Volume};
+use floodwall_model::{ClassSet, Epoch, Volume};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -14,18 +14,25 @@ pub struct Totals {
     pub peak_at_most: Volume,
     /// The least that the edges dropped.
     pub dropped: Volume,
-    /// The first and the last second that was surely over a limit.
+    /// The first and the last second in which a span ended that was surely over a limit.
     pub flood: Option<(Epoch, Epoch)>,
-    /// The last complete second that may have been.
+    /// The last second that the flood surely reached.
+    pub(crate) reached: Option<Epoch>,
+    /// The first and the last complete second that may have been over a limit.
+    pub(crate) may_begin_in: Option<Epoch>,
     pub(crate) may_last_to: Option<Epoch>,
-    /// Some of it was dropped by a rule that has had a rate limit.
-    pub was_limited: bool,
-    /// For some seconds of the flood, much of the traffic was spared while the routers did not export the rest.
-    pub was_split: bool,
+    /// The most that the edges may have dropped in a second without its being exported, as far as they counted.
+    pub hidden: Volume,
+    /// The classes that have shared a counter, so that the vectors may lack their drops.
+    pub counted_together: ClassSet,
+    /// Some edge neither exported nor counted its drops.
+    pub was_uncounted: bool,
     /// An edge that exports its drops and counts none may have dropped some of it.
     pub lacks_drops: bool,
-    /// Its last drops may be missing, whatever its seconds say.
+    /// Its first or last drops may be missing, whatever its seconds say.
     pub(crate) lacks_its_end: bool,
+    /// The two ends that a converted record's volume had. Its curve lacks what they could be summed from.
+    pub(crate) converted_volume: [Volume; 2],
     pub(crate) sums: Sums,
 }
 
@@ -36,8 +43,30 @@ pub(crate) struct Sums {
     seen_before: Volume,
     seen_after: Volume,
     dropped: Volume,
+    dropped_in_flood: Volume,
+    doubt: Doubt,
     /// The seconds for which every router and edge had reported.
     pub(crate) complete: RangeSet<Epoch>,
+}
+
+/// The sums that can fall as more becomes known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Doubt {
+    /// The most that was sent in all seconds which may have been flooded.
+    most: Volume,
+    /// The drops of the seconds next to those. They may hold the flood's first or last packets. Or they are usual traffic, as
+    /// much of which may be in the flood's own first and last readings.
+    fringe: Volume,
+}
+
+impl Doubt {
+    fn zip(self, other: Self, join: impl Fn(Volume, Volume) -> Volume) -> Self {
+        Self { most: join(self.most, other.most), fringe: join(self.fringe, other.fringe) }
+    }
+}
+
+fn widest(spans: [Option<(Epoch, Epoch)>; 2]) -> Option<(Epoch, Epoch)> {
+    spans.into_iter().flatten().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
 }
 
 impl Sums {
@@ -45,7 +74,17 @@ impl Sums {
         let mut sums = Self::default();
         for (&epoch, second) in &curve.0 {
             let seen = if epoch < detected_in { &mut sums.seen_before } else { &mut sums.seen_after };
-            *seen += if second.is_flood { second.seen.least } else { Volume::ZERO };
+            if second.is_flood {
+                *seen += second.seen.least;
+                sums.dropped_in_flood += second.dropped;
+            }
+            let hidden = second.hidden.unwrap_or(second.dropped);
+            if second.is_suspect() {
+                sums.doubt.most += second.seen.most.unwrap_or(second.seen.least) + hidden;
+            } else if second.is_beside_flood {
+                sums.doubt.most += hidden;
+                sums.doubt.fringe += second.dropped;
+            }
             sums.dropped += second.dropped;
             sums.complete.extend(second.is_complete().then_some(epoch..epoch + 1));
         }
@@ -57,6 +96,8 @@ impl Sums {
         self.seen_before += new.seen_before.less(old.seen_before);
         self.seen_after += new.seen_after.less(old.seen_after);
         self.dropped += new.dropped.less(old.dropped);
+        self.dropped_in_flood += new.dropped_in_flood.less(old.dropped_in_flood);
+        self.doubt = self.doubt.zip(new.doubt, |a, b| a + b).zip(old.doubt, Volume::less);
         self.complete.extend(new.complete);
     }
 
@@ -66,8 +107,11 @@ impl Sums {
         self.seen_after = self.seen_after.larger(other.seen_after);
         self.dropped = self.dropped.larger(other.dropped);
         let count = |sums: &Self| sums.complete.iter().map(|it| it.end - it.start).sum::<i64>();
+        self.dropped_in_flood = self.dropped_in_flood.larger(other.dropped_in_flood);
         if count(self) < count(&other) {
-            self.complete = other.complete;
+            (self.doubt, self.complete) = (other.doubt, other.complete);
+        } else if count(self) == count(&other) {
+            self.doubt = self.doubt.zip(other.doubt, Volume::larger);
         }
     }
 }
@@ -79,25 +123,31 @@ impl Totals {
         for (&epoch, second) in &curve.0 {
             self.peak = self.peak.larger(second.offered.least);
             self.peak_at_most = self.peak_at_most.larger(second.offered.most.unwrap_or_default());
-            self.widen(second.is_flood.then_some((epoch, epoch)));
+            let unseen = second.offered.most.zip(second.seen.most).map(|(all, seen)| all.less(seen));
+            self.hidden = self.hidden.larger(unseen.unwrap_or_default());
+            self.flood = widest([self.flood, second.is_flood.then_some((epoch, epoch))]);
+            self.reached = self.reached.max(second.is_reached.then_some(epoch));
+            let may_begin = (second.may_be_flood || second.is_beside_flood).then_some(epoch);
+            self.may_begin_in = self.may_begin_in.into_iter().chain(may_begin).min();
             self.may_last_to = self.may_last_to.max(second.may_be_flood.then_some(epoch));
         }
-    }
-
-    fn widen(&mut self, flood: Option<(Epoch, Epoch)>) {
-        self.flood = self.flood.into_iter().chain(flood).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.peak = self.peak.larger(other.peak);
         self.peak_at_most = self.peak_at_most.larger(other.peak_at_most);
         self.dropped = self.dropped.larger(other.dropped);
-        self.widen(other.flood);
+        self.flood = widest([self.flood, other.flood]);
+        self.reached = self.reached.max(other.reached);
+        self.may_begin_in = self.may_begin_in.into_iter().chain(other.may_begin_in).min();
         self.may_last_to = self.may_last_to.max(other.may_last_to);
-        self.was_limited |= other.was_limited;
-        self.was_split |= other.was_split;
+        self.hidden = self.hidden.larger(other.hidden);
+        self.counted_together = self.counted_together | other.counted_together;
+        self.was_uncounted |= other.was_uncounted;
         self.lacks_drops |= other.lacks_drops;
         self.lacks_its_end |= other.lacks_its_end;
+        self.converted_volume =
+            [0, 1].map(|end| self.converted_volume[end].larger(other.converted_volume[end]));
         self.sums.raise(other.sums);
     }
 
@@ -105,26 +155,30 @@ impl Totals {
     pub(crate) fn is_behind(&self, other: &Self) -> bool {
         let mut merged = self.clone();
         merged.merge(other.clone());
+        merged.sums.doubt = self.sums.doubt;
         merged != *self || other.sums.complete.iter().any(|it| self.sums.complete.gaps(it).next().is_some())
     }
 
-    /// The least that the flood came to. Some routers export what they drop, so the two are not added under a filter.
+    /// The least that was sent in the flood's seconds, or with no flood what was dropped. Some routers export what they drop,
+    /// so the two are not added under a filter.
     pub fn volume(&self) -> Volume {
-        self.sums.seen_before + self.sums.seen_after.larger(self.dropped)
+        let Sums { seen_before, seen_after, dropped_in_flood, doubt, .. } = self.sums;
+        let in_flood = seen_before + seen_after.larger(dropped_in_flood.less(doubt.fringe));
+        self.flood.map_or(self.dropped, |_| in_flood).larger(self.converted_volume[0])
     }
 
-    /// What it came to if no router exports what it drops.
     pub fn volume_at_most(&self) -> Volume {
-        self.sums.seen_before + self.sums.seen_after + self.dropped
+        self.sums.doubt.most.larger(self.volume()).larger(self.converted_volume[1])
     }
 
+    /// For how long the flood lasted at the least.
     pub fn flood_seconds(&self) -> Option<u64> {
-        self.flood.map(|(first, last)| last.abs_diff(first) + 1)
+        self.flood.map(|(first, _)| self.reached.map_or(first, |last| last.max(first)).abs_diff(first) + 1)
     }
 
-    /// For how long the flood may have lasted, if the counters leave that open by more than its last second.
+    /// For how long it may have lasted, if that is longer.
     pub fn flood_seconds_at_most(&self) -> Option<u64> {
-        let (first, last) = self.flood?;
-        self.may_last_to.filter(|latest| *latest > last + 1).map(|latest| latest.abs_diff(first) + 1)
+        let (first, last) = widest([self.flood, self.may_begin_in.zip(self.may_last_to)])?;
+        Some(last.abs_diff(first) + 1).filter(|most| Some(*most) > self.flood_seconds())
     }
 }

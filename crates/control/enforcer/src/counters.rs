@@ -19,7 +19,7 @@ const LINGER_SECONDS: Epoch = 2;
 
 /// One filter's counters.
 #[derive(Debug)]
-struct Tally {
+pub(crate) struct Tally {
     filter: Arc<Filter>,
     /// What it has stopped since the last report.
     stopped: ClassSet,
@@ -47,6 +47,21 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
+    /// The counters of a filter that the edge has in this second.
+    pub(crate) fn tally(&mut self, filter: &Arc<Filter>, now: Epoch) -> &mut Tally {
+        let total = Total { rule: rule_mark(&filter.rule_id), since: now, volume: Volume::ZERO };
+        let new = || Tally {
+            filter: filter.clone(),
+            stopped: ClassSet::NONE,
+            total,
+            meters: Vec::new(),
+            held_in: now,
+        };
+        let tally = self.tallies.entry((filter.target, total.rule)).or_insert_with(new);
+        tally.filter.clone_from(filter);
+        tally
+    }
+
     /// Takes a rise in a counter on a target. `held` is the edge's filter there, and when it got that. Returns false if the
     /// edge has not had one lately.
     pub(crate) fn add(
@@ -56,20 +71,7 @@ impl Counters {
         (now, instant): (Time, Instant),
     ) -> bool {
         let tally = match held {
-            Some((filter, _)) => {
-                let total =
-                    Total { rule: rule_mark(&filter.rule_id), since: now.epoch(), volume: Volume::ZERO };
-                let new = || Tally {
-                    filter: filter.clone(),
-                    stopped: ClassSet::NONE,
-                    total,
-                    meters: Vec::new(),
-                    held_in: now.epoch(),
-                };
-                let tally = self.tallies.entry((target, total.rule)).or_insert_with(new);
-                tally.filter.clone_from(filter);
-                Some(tally)
-            }
+            Some((filter, _)) => Some(self.tally(filter, now.epoch())),
             None => self.tallies.range_mut((target, 0)..=(target, u16::MAX)).next().map(|(_, tally)| tally),
         };
         let Some(tally) = tally else { return false };

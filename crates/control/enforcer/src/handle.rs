@@ -68,6 +68,11 @@ impl Handle {
         self.installed().plays_blind = true;
     }
 
+    /// Has a simulated edge play one that has `exports_discarded`, and gets no counters.
+    pub fn declare_export(&self) {
+        self.installed().plays_exporting = true;
+    }
+
     fn count_posted(&self, drops: impl IntoIterator<Item = (IpNet, Volume)>) -> usize {
         self.count_drops(
             self.by_filter(drops).into_iter().map(|(target, dropped)| (target, Scope::WHOLE, dropped)),

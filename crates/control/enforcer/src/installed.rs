@@ -66,6 +66,8 @@ pub(crate) struct Installed {
     pub(crate) counters: Counters,
     /// A simulated edge plays one that can neither count nor export its drops.
     pub(crate) plays_blind: bool,
+    /// It plays one that only exports them.
+    pub(crate) plays_exporting: bool,
 }
 
 impl Installed {
@@ -97,7 +99,12 @@ impl Installed {
                     (entry.filter, entry.carried) = (filter.clone(), Some(filter.clone()))
                 }
                 (Some(filter), _) => self.insert(filter.clone(), now),
-                (None, _) => drop(self.entries.remove(&target)),
+                (None, _) => {
+                    // Its first drops may be posted only after it has gone.
+                    self.entries
+                        .remove(&target)
+                        .inspect(|gone| _ = self.counters.tally(&gone.filter, now.epoch()));
+                }
             }
         }
         if let Some(version) = version.filter(|version| self.version() != Some(*version)) {
@@ -204,7 +211,8 @@ impl Installed {
             self.entries.get(&filter.target).is_some_and(|it| it.filter.rule_id == filter.rule_id)
         };
         let filters = self.counters.take((second.epoch, instant), is_held, |held| wanted.rule_of(held));
-        let is_only_exported = second.counting == Counting::Exported && is_old(self.posted_at);
+        let is_only_exported =
+            (second.counting == Counting::Exported && is_old(self.posted_at)) || self.plays_exporting;
         let counting = if is_only_exported { Counting::OnlyExported } else { second.counting };
         let drops = Drops { filters, counting, uncounted: uncounted.into_iter().collect(), ..second };
         self.counters.keep(&drops);

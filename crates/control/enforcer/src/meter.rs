@@ -30,6 +30,8 @@ pub(crate) struct Meter {
     /// The same without backlogs.
     sure_rate: Volume,
     added: Volume,
+    /// When the first of that was reported, and how much it was.
+    early: Option<(Instant, Volume)>,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,10 @@ impl Meter {
     /// `installed` is when the edge got the filter.
     pub(crate) fn add(&mut self, dropped: Volume, installed: Instant, now: Instant) {
         self.added += dropped;
+        let (first_at, early) = self.early.get_or_insert((now, Volume::ZERO));
+        if now - *first_at < TOGETHER {
+            *early += dropped;
+        }
         let second_ago = Instant(now.0 - SECOND_US);
         match self.reports.back_mut() {
             Some(last) if now - last.to < TOGETHER => last.dropped += dropped,
@@ -76,12 +82,14 @@ impl Meter {
                 self.reports.retain(|report| report.to > second_ago);
             }
         }
-        let Some((first, last)) = self.reports.front().zip(self.reports.back()) else { return };
+        // Of reports that come once a second, every other one reaches into the last second by a hair.
+        let reaching = || self.reports.iter().filter(|report| report.to - second_ago >= TOGETHER);
+        let Some((first, last)) = reaching().next().zip(self.reports.back()) else { return };
         let start = last.to.0 - SECOND_US;
         let span: Volume = self.reports.iter().map(|it| it.during(it.to.0 - it.from.0.max(start))).sum();
         let rate = span.zip(last.during(SECOND_US), u64::min);
         let covered = (last.to.0 - first.since.0).max(SECOND_US);
-        let mean = part(self.reports.iter().map(|report| report.dropped).sum(), SECOND_US, covered);
+        let mean = part(reaching().map(|report| report.dropped).sum(), SECOND_US, covered);
         self.rate = self.rate.zip(rate, u64::max);
         self.sure_rate = self.sure_rate.zip(rate.zip(mean, u64::min), u64::max);
     }
@@ -100,7 +108,8 @@ impl Meter {
             (rate, sure) = (last.during(SECOND_US), last.during(SECOND_US));
         }
         let backlog = rate.zip(sure, u64::saturating_sub);
-        (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, added })
+        let early = self.early.take().map_or(Volume::ZERO, |(_, early)| early);
+        (added + rate != Volume::ZERO).then_some(Counter { scope, rate, backlog, added, early })
     }
 }
 
@@ -189,5 +198,20 @@ mod tests {
     fn reports_from_several_routers_at_once_add_up_once() {
         let rounds = (0..3).flat_map(|second| (0..4).map(move |router| (second * 1000 + router, 100)));
         assert_eq!(peak(&mut Meter::default(), rounds), 400);
+    }
+
+    #[test]
+    fn a_rise_shows_whole_in_the_first_report_that_covers_it() {
+        let mut meter = Meter::default();
+        measure(&mut meter, [(1300, 100), (2300, 100)]);
+        let Counter { rate, backlog, .. } = measure(&mut meter, [(3295, 400)]);
+        assert_eq!(rate.less(backlog).packets, 400);
+    }
+
+    #[test]
+    fn only_a_seconds_first_report_can_hold_earlier_drops() {
+        let mut meter = Meter::default();
+        assert_eq!(measure(&mut meter, (0..10).map(|tenth| (tenth * 100, 7))).early.packets, 7);
+        assert_eq!(measure(&mut meter, [(1900, 30), (1905, 40)]).early.packets, 70);
     }
 }

@@ -57,6 +57,8 @@ pub enum Command {
     StepDown(Vec<StepTo>),
     /// Has these operators' rules match only what was ordered, since their floods are over.
     Narrow(Vec<(IpNet, RuleId, u64)>),
+    /// Has these rules match only some classes for their floods, since the others are surely quiet.
+    Sift(Vec<(IpNet, RuleId, u64, ClassSet)>),
     /// Ends the orders whose time is up.
     Expire,
     /// Ends these alerts, whose floods rules have come to block.

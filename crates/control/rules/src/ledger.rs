@@ -90,7 +90,7 @@ impl Ledger {
             Command::Describe(descriptions) => self.describe(descriptions),
             Command::Quiet(ended) => self.expire(ended, at, &EndedBy::Quiet),
             Command::Evict(ended) => self.expire(ended, at, &EndedBy::Plan(Unblocked::Budget)),
-            Command::Lift(_) if self.is_paused() => {}
+            Command::Lift(_) | Command::Sift(_) if self.is_paused() => {}
             Command::Lift(rules) => self.note_each(rules, at, &Change::Lifted, plan),
             Command::Restore(rules) => self.note_each(rules, at, &Change::Restored, plan),
             Command::Escalate(_) if self.is_paused() => {}
@@ -101,6 +101,7 @@ impl Ledger {
             Command::Acknowledged(rules) => self.acknowledged(rules),
             Command::Peaked(rules) => self.peaked(rules, at),
             Command::Narrow(rules) => self.narrow(rules, at, plan),
+            Command::Sift(rules) => self.sift(rules, at),
             Command::Expire => self.expire_orders(at, plan),
             Command::Answered(alerts) => self.answered(alerts, at),
             Command::Block(block) => return self.block(block, false, at, plan).map(Some),

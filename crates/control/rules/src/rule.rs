@@ -301,6 +301,10 @@ pub enum Change {
     Narrowed {
         removed: ClassSet,
     },
+    /// Only these classes may still be flooded, so that its counters come to hold no others.
+    Sifted {
+        kept: ClassSet,
+    },
     /// An alert's flood is now dropped by the rule on this wider target.
     DroppedBy(IpNet),
     /// Its flood is now matched by these.
@@ -326,6 +330,9 @@ impl fmt::Display for Change {
             }
             Self::Narrowed { removed } => {
                 write!(f, "its flood is over, so {} is matched only as operators asked", names(*removed))
+            }
+            Self::Sifted { kept } => {
+                write!(f, "narrowed to {}, since all else has been under its limits", names(*kept))
             }
             Self::TakenOver { by } => write!(f, "taken over by {by}"),
             Self::Replanned => f.write_str("adjusted to a new configuration"),

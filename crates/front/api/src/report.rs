@@ -174,13 +174,13 @@ pub fn render(record: &Record, now: Time) -> String {
                 p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
                 dl {
                     dt { "Peak" } dd {
-                        (known(totals.peak, totals.complete, rates))
+                        (known(totals.peak, totals.has_all() && totals.peak_at_most.is_none(), rates))
                         @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
                     }
                     dt { "Volume" } dd {
-                        (known(totals.volume, totals.complete, amounts))
+                        (known(totals.volume, totals.has_all() && totals.volume_at_most.is_none(), amounts))
                         @if let Some(most) = totals.volume_at_most {
-                            br; (amounts(most)) ", if the routers do not export what they drop"
+                            br; "at most " (amounts(most))
                         }
                     }
                     dt { "Duration" }
@@ -190,7 +190,7 @@ pub fn render(record: &Record, now: Time) -> String {
                             None => "no second was measured over the limit",
                         }
                         @if totals.flood_seconds_at_most.is_some() {
-                            br; "The edges counted traffic under different limits together, so the last second over one is not known."
+                            br; "The edges' counters do not show exactly which seconds were over a limit."
                         }
                     }
                     dt { "Response" }
@@ -295,7 +295,7 @@ fn plot(record: &Record, title: &str, unit: &str, amount: fn(Volume) -> f64, lim
     html! {
         h2 { (title) }
         svg viewBox={ "0 -10 " (LEFT + WIDTH + 30.0) " " (HEIGHT + 34.0) } role="img" aria-label=(title) {
-            path.incomplete d=(columns(&|point| (!point.complete).then_some(top))) {}
+            path.incomplete d=(columns(&|point| (!point.complete || point.dropped_at_most.is_some()).then_some(top))) {}
             path.dropped d=(columns(&|point| point.dropped.map(amount))) {}
             path.seen d=(columns(&|point| point.seen.map(amount))) {}
             @for value in (0..=ticks).map(|number| tick * f64::from(number)) {

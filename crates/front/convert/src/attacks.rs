@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use floodwall_attacks::packing::{decompress, pack, seal, unseal};
 use floodwall_attacks::{Curve, CurveSecond, Head};
-use floodwall_model::{Bounds, Epoch, Volume};
+use floodwall_model::{Bounds, ClassSet, Epoch, Volume};
 use rangemap::RangeSet;
 use redb::{ReadableTable, WriteTransaction};
 use serde::de::DeserializeOwned;
@@ -76,9 +76,18 @@ fn second(old: &old::Second) -> CurveSecond {
         let least = figure.volume.unwrap_or_default();
         Bounds { least, most: figure.is_complete.then_some(least) }
     });
-    let offered = Bounds { least: seen.least.larger(dropping.least), most: (seen + dropping).most };
-    // The seconds have only rates of drops. Their sum is in the head.
-    CurveSecond { seen, dropping, offered, is_flood: old.is_flood, ..CurveSecond::UNKNOWN }
+    let least = seen.least.larger(dropping.least);
+    let offered = Bounds { least, most: (seen + dropping).most.and(Some(least)) };
+    // The seconds have only rates of drops. Their sum is in the head, and so is what they may add to the export.
+    CurveSecond {
+        seen,
+        dropping,
+        offered,
+        hidden: dropping.most.and(Some(Volume::ZERO)),
+        is_flood: old.is_flood,
+        is_reached: old.is_flood,
+        ..CurveSecond::UNKNOWN
+    }
 }
 
 fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
@@ -92,9 +101,9 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
         old.flood.iter().flat_map(|(first, last)| (first - first.rem_euclid(60)..=*last).step_by(60));
     for (epoch, it) in minutes.filter_map(|minute| stored::<old::Minute>(curves, (minute, &old.id))).flatten()
     {
-        let CurveSecond { seen, offered, is_flood, .. } = second(&it);
+        let CurveSecond { seen, dropping, is_flood, .. } = second(&it);
         seen_before += if is_flood && epoch < old.began_at.epoch() { seen.least } else { Volume::ZERO };
-        peak_at_most = peak_at_most.larger(offered.most.unwrap_or_default());
+        peak_at_most = peak_at_most.larger((seen + dropping).most.unwrap_or_default());
     }
     // The releases vouched for a flood's onset by calling the second after its detection complete.
     let (judged_from, mut complete) = (old.began_at.epoch() + 1, RangeSet::from_iter(old.complete));
@@ -102,6 +111,13 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
     complete.extend(onset.filter(|it| !it.is_empty() && complete.contains(&judged_from)));
     let ends = old.ended_at.zip(old.flood);
     let lacks_its_end = ends.is_some_and(|(at, (_, flood_end))| flood_end > at.epoch() - UNREAD_SECONDS);
+    // The releases gave two ends only behind a rate limit.
+    let (has_dropped, seen_after) = (old.dropped != Volume::ZERO, old.seen.less(seen_before));
+    let (peak_at_most, volume_at_most) = if was_limited && has_dropped {
+        (peak_at_most, old.seen + old.dropped)
+    } else {
+        (old.peak, Volume::ZERO)
+    };
     assemble! {
         id: &old.id,
         target: old.target,
@@ -115,15 +131,21 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
             peak_at_most: peak_at_most,
             dropped: old.dropped,
             flood: old.flood,
+            reached: old.flood.map(|(_, last)| last),
+            may_begin_in: None::<Epoch>,
             may_last_to: None::<Epoch>,
-            was_limited: was_limited && old.dropped != Volume::ZERO,
-            was_split: false,
+            hidden: if old.dropped.within(seen_after) { Volume::ZERO } else { old.peak },
+            counted_together: if has_dropped { ClassSet::ALL } else { ClassSet::NONE },
+            was_uncounted: false,
             lacks_drops: false,
             lacks_its_end: lacks_its_end,
+            converted_volume: [seen_before + seen_after.larger(old.dropped), volume_at_most],
             sums: fields! {
                 seen_before: seen_before,
-                seen_after: old.seen.less(seen_before),
+                seen_after: seen_after,
                 dropped: Volume::ZERO,
+                dropped_in_flood: Volume::ZERO,
+                doubt: fields! { most: old.seen, fringe: Volume::ZERO, },
                 complete: complete,
             },
         },
@@ -190,7 +212,7 @@ mod tests {
                 );
                 assert_eq!(totals.dropped.packets, said["dropped"]["packets"].as_u64().unwrap_or(0));
                 assert_eq!(
-                    (head.is_complete(), totals.was_limited),
+                    (head.is_complete(), totals.volume_at_most() != totals.volume()),
                     (true, head.customer == "bolt"),
                     "{head:?}"
                 );

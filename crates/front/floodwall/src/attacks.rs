@@ -153,8 +153,8 @@ fn table(attacks: &[Attack]) -> Result<()> {
             },
             rules::state(rule),
             units::lasted(totals),
-            bounded(totals.peak, totals.complete, units::traffic),
-            bounded(totals.volume, totals.complete, units::amount),
+            units::peak(totals),
+            units::volume(totals),
         ]);
     }
     table.print()
@@ -184,8 +184,9 @@ fn show(record: Record) -> Result<()> {
     section(&["EDGE", "DROPPED", "PEAK"], edges)?;
     rules::shares(&record.vectors, &record.makeup)?;
     let points = record.curve.iter().map(|point| {
-        let figure = |volume| bounded(volume, point.complete, units::traffic);
-        vec![moment(Time::start_of(point.epoch)), figure(point.seen), figure(point.dropped)]
+        let seen = bounded(point.seen, point.complete, units::traffic);
+        let dropped = units::between([point.dropped, point.dropped_at_most], point.complete, units::traffic);
+        vec![moment(Time::start_of(point.epoch)), seen, dropped]
     });
     let first =
         if record.step == 1 { "SECOND".into() } else { format!("BUSIEST OF {} SECONDS", record.step) };

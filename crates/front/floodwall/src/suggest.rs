@@ -124,8 +124,10 @@ fn print(all: &Suggestions) -> Result<()> {
     print_part(&table, "Limits that change", all.proposals.len(), all.proposals_total)?;
     let mut table = Table::new(&["CUSTOMER", "PREFIX", "AROUND", "PEAK", "SUSTAINED"]);
     for it in &all.left_out {
-        let (peak, sustained) =
-            (units::traffic(it.peak), it.sustained.map_or("not learned".into(), units::traffic));
+        let (peak, sustained) = (
+            units::bounded(Some(it.peak), it.peak_complete, units::traffic),
+            it.sustained.map_or("not learned".into(), units::traffic),
+        );
         table.row([
             it.customer.clone(),
             it.prefix.to_string(),

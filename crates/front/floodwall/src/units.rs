@@ -72,17 +72,32 @@ pub(crate) fn lasted(totals: &Totals) -> String {
     or_dash(totals.lasted("≥ "))
 }
 
+/// A figure with its upper end, if that differs. Without one, it is a lower bound unless everything has reported.
+pub(crate) fn between(
+    [least, most]: [Option<Volume>; 2],
+    has_all: bool,
+    show: fn(Volume) -> String,
+) -> String {
+    match least.zip(most) {
+        Some((least, most)) => format!("{} to {}", show(least), show(most)),
+        None => bounded(least, has_all, show),
+    }
+}
+
+pub(crate) fn peak(totals: &Totals) -> String {
+    between([totals.peak, totals.peak_at_most], totals.has_all(), traffic)
+}
+
+pub(crate) fn volume(totals: &Totals) -> String {
+    between([totals.volume, totals.volume_at_most], totals.has_all(), amount)
+}
+
 pub(crate) fn in_words(totals: &Totals) -> String {
-    let at_most = |most: Option<Volume>, show: fn(Volume) -> String| {
-        most.map(|most| format!(" (at most {})", show(most))).unwrap_or_default()
-    };
     format!(
-        "Peak: {}{}. Over the limit for: {}. Volume: {}{}. Dropped: {}.",
-        bounded(totals.peak, totals.complete, traffic),
-        at_most(totals.peak_at_most, traffic),
+        "Peak: {}. Over the limit for: {}. Volume: {}. Dropped: {}.",
+        peak(totals),
         lasted(totals),
-        bounded(totals.volume, totals.complete, amount),
-        at_most(totals.volume_at_most, amount),
+        volume(totals),
         bounded(totals.dropped, totals.dropped_complete, amount),
     )
 }

@@ -1,6 +1,6 @@
 //! The first sieges, and seeds in which a rule or a filter once went too early, or too late.
 
-use floodwall_simulator::{FIRST_RAID, FIRST_SIEGE, run, run_many};
+use floodwall_simulator::{FIRST_MIXED_SIEGE, FIRST_RAID, FIRST_SIEGE, run, run_many};
 
 #[track_caller]
 fn assert_holds(seed: u64) {
@@ -13,6 +13,14 @@ fn every_end_and_every_record_of_the_first_sieges_agrees_with_the_true_traffic()
         run_many(FIRST_SIEGE..FIRST_SIEGE + 48, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty() && batch.counters["ends under faults"] > 100, "{batch}");
     assert!(batch.counters["records: changes of hands"] > 10, "{batch}");
+}
+
+#[test]
+fn so_do_those_behind_counters_that_are_posted_once_a_second_and_edges_that_only_export() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let batch = run_many(FIRST_MIXED_SIEGE..FIRST_MIXED_SIEGE + 16, threads);
+    assert!(batch.failures.is_empty() && batch.counters["records: figures judged"] > 5, "{batch}");
+    assert!(batch.counters.contains_key("sifted rules"), "{batch}");
 }
 
 #[test]

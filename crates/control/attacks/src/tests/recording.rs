@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::Present;
+use crate::{Head, Present};
 
 fn present(controller: &Controller, now: Epoch) -> Present {
     let rule = controller.ledger.rule(target()).unwrap();
@@ -143,22 +143,22 @@ fn behind_a_rate_limit_the_flood_is_what_passed_and_what_was_dropped() {
     controller.end(START + 10);
     let totals = controller.get(1).head.totals;
     assert_eq!(
-        (totals.peak, totals.was_limited, totals.volume_at_most()),
-        (packets(4000), true, packets(40_000))
+        (totals.peak, totals.volume(), totals.volume_at_most()),
+        (packets(4000), packets(20_000), packets(40_000))
     );
 }
 
 #[test]
 fn drops_that_are_only_exported_are_not_taken_for_none() {
     for (counting, lacks_drops) in [(Counting::OnlyExported, true), (Counting::Exported, false)] {
-        let mut controller = Controller { counting, ..Controller::under_attack() };
+        let mut controller = Controller { counting: [counting; 2], ..Controller::under_attack() };
         controller.play(START..START + 10, |_| seen(Class::Udp, 2000));
         assert_eq!(present(&controller, START + 11).dropping == Bounds::UNKNOWN, lacks_drops);
         controller.end(START + 10);
         let totals = controller.get(1).head.totals;
         assert_eq!(
-            (totals.lacks_drops, totals.was_split, totals.volume()),
-            (lacks_drops, false, packets(20_000))
+            (totals.lacks_drops, totals.volume_at_most(), totals.volume()),
+            (lacks_drops, packets(20_000), packets(20_000))
         );
     }
 }
@@ -166,16 +166,70 @@ fn drops_that_are_only_exported_are_not_taken_for_none() {
 #[test]
 fn a_volume_has_two_ends_if_much_was_spared_and_the_drops_were_not_exported() {
     let udp = floodwall_model::Protocol::Udp.classes();
-    for (spared, exported, was_split) in [(600, 0, true), (100, 0, false), (600, 2000, false)] {
+    for (spared, exported, ends) in
+        [(600, 0, [20_000, 26_000]), (100, 0, [20_000, 21_000]), (600, 2000, [20_800; 2])]
+    {
         let mut controller = Controller::new();
         controller.block("r1", START, udp);
         // The counters lag the export as the flood ends.
         controller.play(START..START + 10, |age| Traffic {
             seen: vec![(Class::Tcp, spared), (Class::Udp, if age < 8 { exported } else { 0 })],
+            is_posted: true,
             ..dropped(udp, 2000)
         });
         controller.end(START + 10);
-        assert_eq!(controller.get(1).head.totals.was_split, was_split, "{spared} and {exported}");
+        let totals = controller.get(1).head.totals;
+        assert_eq!([totals.volume(), totals.volume_at_most()], ends.map(packets), "{spared} and {exported}");
+    }
+}
+
+#[test]
+fn a_flood_that_is_split_between_a_posting_and_an_exporting_edge_has_its_whole_size_as_its_upper_end() {
+    let mut controller =
+        Controller { counting: [Counting::Routers, Counting::OnlyExported], ..Controller::under_attack() };
+    controller.play(START..START + 10, |_| Traffic {
+        dropped: vec![(ClassSet::ALL, 2000)],
+        ..seen(Class::Udp, 2300)
+    });
+    controller.end(START + 10);
+    let totals = controller.get(1).head.totals;
+    assert_eq!([totals.peak, totals.peak_at_most, totals.hidden], [2300, 4300, 2000].map(packets));
+    assert_eq!([totals.volume(), totals.volume_at_most()], [23_000, 43_000].map(packets));
+}
+
+/// A service of 300 packets a second gets 4,000 more for five seconds, and then 8,000 more for five. The filter drops all of
+/// it from the middle of the first second on.
+#[test]
+fn the_truth_lies_between_the_ends_of_every_figure_whenever_in_the_second_the_drops_are_posted() {
+    let in_tenth =
+        |tenth: i64| 30 + if (0..100).contains(&tenth) { 400 * (1 + tenth as u64 / 50) } else { 0 };
+    let sent = |from: i64, to: i64| (from..to).map(in_tenth).sum::<u64>();
+    for (phase, is_exported) in (0..10).flat_map(|phase| [(phase, false), (phase, true)]) {
+        let mut controller = Controller::under_attack();
+        controller.installs_in = Some(START);
+        controller.play(START..START + 70, |age| {
+            let (start, posted_at) = (10 * age, 10 * age + phase);
+            let passed = sent(start, if is_exported { start + 10 } else { 5 });
+            let counted = dropped(ClassSet::ALL, sent(5.max(posted_at - 10), posted_at));
+            Traffic { seen: vec![(Class::Udp, passed)], is_posted: true, ..counted }
+        });
+        controller.end(START + 70);
+        let Record { head: Head { totals, .. }, curve, .. } = controller.get(1);
+        let volume = totals.volume().packets..=totals.volume_at_most().packets;
+        let least = totals.flood_seconds().unwrap();
+        let seconds = least..=totals.flood_seconds_at_most().unwrap_or(least);
+        assert!(volume.contains(&63_000) && seconds.contains(&10), "{phase}: {totals:?}");
+        assert_eq!([totals.peak, totals.peak_at_most], [packets(8300); 2]);
+        let widths = [volume.end() - volume.start(), seconds.end() - seconds.start()];
+        assert!(
+            if is_exported { widths == [0; 2] } else { widths[0] < 5000 && widths[1] < 2 },
+            "{phase}: {totals:?}"
+        );
+        for age in 1..69 {
+            let (Bounds { least, most }, truth) =
+                (curve.dropped_in(START + age), sent(10 * age, 10 * age + 10));
+            assert!((least.packets..=most.unwrap().packets).contains(&truth), "{phase}, {age}");
+        }
     }
 }
 

@@ -48,6 +48,8 @@ pub(super) struct Traffic {
     pub(super) dropped: Vec<(ClassSet, u64)>,
     /// Each edge's count since its filter began.
     pub(super) total: u64,
+    /// The counters are read once in the second, so that all of their rise may be from the one before.
+    pub(super) is_posted: bool,
 }
 
 pub(super) struct Controller {
@@ -58,8 +60,10 @@ pub(super) struct Controller {
     pub(super) plans: Plans,
     /// Its ledger is, so that it may save.
     pub(super) is_current: bool,
-    /// What both edges say of their counters.
-    pub(super) counting: Counting,
+    /// The edges begin this second without the filter.
+    pub(super) installs_in: Option<Epoch>,
+    /// What each edge says of its counters. One that only exports has none.
+    pub(super) counting: [Counting; 2],
 }
 
 impl Controller {
@@ -75,7 +79,8 @@ impl Controller {
             account,
             plans,
             is_current: true,
-            counting: Counting::Device,
+            installs_in: None,
+            counting: [Counting::Device; 2],
         };
         new.restart(START - 2);
         new
@@ -172,7 +177,7 @@ impl Controller {
 
     pub(super) fn play(&mut self, seconds: Range<Epoch>, traffic: impl Fn(Epoch) -> Traffic) {
         for epoch in seconds {
-            let Traffic { seen, dropped, total } = traffic(epoch - START);
+            let Traffic { seen, dropped, total, is_posted } = traffic(epoch - START);
             self.account.handle_time(epoch + 2, self.plans.newest());
             let own = seen.into_iter().map(|(class, count)| (class, packets(count))).collect();
             let export = Export { own, more: Some(Volume::ZERO), lacking: Some(0.0), ..Export::default() };
@@ -183,22 +188,29 @@ impl Controller {
                 added: packets(count),
                 rate: packets(count),
                 backlog: Volume::ZERO,
+                early: packets(if is_posted { count } else { 0 }),
             });
             let total = Total { rule: rule_mark("r1"), since: START, volume: packets(total) };
             let filter =
                 Dropped { target: target(), is_provisional: false, total, counters: counters.collect() };
-            let (filters, versions) =
+            let (filters, mut versions) =
                 (Vec::from_iter((!dropped.is_empty()).then_some(filter)), [self.ledger.version(); 2]);
+            if self.installs_in == Some(epoch) {
+                versions[0] = 0;
+            }
             let drops = Drops {
                 epoch,
                 is_whole: true,
                 versions,
                 has_every_filter: true,
-                counting: self.counting,
                 filters,
                 ..Drops::default()
             };
-            ["edge-0", "edge-1"].into_iter().for_each(|edge| self.account.handle_drops(&edge.into(), &drops));
+            for (edge, counting) in ["edge-0", "edge-1"].into_iter().zip(self.counting) {
+                let mut drops = Drops { counting, ..drops.clone() };
+                drops.filters.retain(|_| counting != Counting::OnlyExported);
+                self.account.handle_drops(&edge.into(), &drops);
+            }
             self.save(epoch + 2);
         }
     }
@@ -209,6 +221,7 @@ impl Controller {
             seen: Vec::new(),
             dropped: Vec::from_iter((age < 20).then_some((ClassSet::ALL, 2500))),
             total: 2500 * (age as u64 + 1),
+            is_posted: false,
         });
     }
 

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Filter, Matching, Plan, RuleId, Time, Volume};
+use floodwall_model::{
+    ClassSet, Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, RuleId, Selector, Time, Volume,
+};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -111,5 +113,46 @@ impl Ledger {
                 self.change(*target, at, Change::Narrowed { removed }, |rule| rule.filter = filter);
             }
         }
+    }
+
+    pub(super) fn sift(&mut self, rules: &[(IpNet, RuleId, u64, ClassSet)], at: Time) {
+        for (target, id, version, doubted) in rules {
+            if let Some(rule) = self.rule(*target).filter(|rule| rule.id() == id && rule.version == *version)
+                && let Some(matching) = rule.sifted(*doubted)
+            {
+                let change = Change::Sifted { kept: matching.classes };
+                self.change(*target, at, change, |rule| rule.filter.set_matching(matching));
+            }
+        }
+    }
+}
+
+impl Rule {
+    /// Whether it filters, and none of its matches can hit a packet of some classes.
+    pub(crate) fn spares(&self, classes: ClassSet) -> bool {
+        let misses = |own: Selector| Selector::for_classes(classes).all(|it| own.and(it).is_none());
+        self.filter.step() == Mitigation::Filter && self.filter.matches().all(|it| misses(it.selector))
+    }
+
+    /// The part of its floods' matches that lies in some classes, if that is less than all and more than nothing.
+    pub(crate) fn sifted(&self, classes: ClassSet) -> Option<Matching> {
+        let kept = self.filter.classes & classes.as_matched();
+        let fingerprint = self.filter.fingerprint.as_ref().map(|old| {
+            let each = old.selectors.iter();
+            let selectors =
+                each.flat_map(|own| Selector::for_classes(kept).filter_map(|it| own.and(it))).collect();
+            Arc::new(Fingerprint {
+                generation: old.generation + 1,
+                selectors,
+                only_adds: false,
+                collateral: None,
+                ..**old
+            })
+        });
+        let matching = Matching::new(kept, fingerprint);
+        let is_narrower = matching.classes != self.filter.classes
+            && matching.fingerprint.is_some() == self.filter.fingerprint.is_some();
+        let is_filtering = self.filter.step() == Mitigation::Filter && !self.is_lifted();
+        (is_narrower && is_filtering && !kept.is_empty()).then_some(matching)
     }
 }

@@ -3,7 +3,11 @@
 //! Traffic that was really seen or dropped over the limit is final, and restarts the count. A second that is only in doubt
 //! may still become quiet, when what it lacked arrives.
 //!
-//! Some doubt lasts for as long as the filter stands: an edge cannot count its drops, or counts them together with innocent
+//! A counter for a whole target cannot tell a flood over the limit on one class from the usual traffic of another. Once
+//! that has been the only doubt for a whole hold, the rule is *sifted*: it goes on matching only the doubted classes. Its
+//! counters then settle the matter, and no flood has been let through to find out.
+//!
+//! Other doubt lasts for as long as the filter stands: an edge cannot count its drops, or counts them together with innocent
 //! traffic. Such seconds run a separate, longer hold, after which the filter is lifted to look. The rule stays in force
 //! meanwhile. The first proof puts its filter back, and only quiet seconds end it.
 
@@ -16,16 +20,12 @@ use ipnet::IpNet;
 use rangemap::RangeSet;
 
 use super::Held;
-use super::usual::Usual;
 use crate::ledger::HOLD_SECONDS;
 use crate::{Context, Rule, escalation};
 
 /// The long hold is this many times a rule's hold. It doubles with each look, up to the longest.
 const LONG_HOLD_FACTOR: u32 = 30;
 const LONGEST_HOLD_SECONDS: u32 = 4 * 3600;
-/// It starts at only this many times if the doubt is about a class of traffic that has never been a flood here, and the
-/// drops look like the [usual traffic](Usual).
-const UNCROSSED_HOLD_FACTOR: u32 = 2;
 /// A lifted filter whose flood cannot be seen is put back this long after its hold. Late records explain no more.
 const LIFTED_BLIND_SECONDS: Epoch = 140;
 /// A controller that is in touch learns of a rule within this many seconds.
@@ -45,6 +45,8 @@ pub(crate) struct Standing {
     /// The seconds in a row with no sure sign of its flood, and how many of them call for a look.
     pub(crate) signless: Range<Epoch>,
     pub(crate) long_hold: u32,
+    /// The seconds in a row that are quiet but for the limits on some classes, and those classes.
+    pub(crate) siftable: (Range<Epoch>, ClassSet),
     /// Its filter is lifted, and the flood could be getting through unseen.
     pub(crate) is_blind: bool,
     /// The step that it should change to, and the size of its flood.
@@ -74,7 +76,9 @@ pub(super) struct Count {
     signless: RangeSet<Epoch>,
     /// The newest second that is not quiet and has had its time.
     why: (Epoch, Verdict),
-    pub(super) usual: Usual,
+    /// Those that are quiet but for the limits on some classes, and those classes.
+    pub(super) siftable: RangeSet<Epoch>,
+    doubted: ClassSet,
     lifted_in: Option<Epoch>,
     peak: Volume,
     seen: (Epoch, Volume),
@@ -98,6 +102,11 @@ pub(super) fn run(seconds: &RangeSet<Epoch>, floor: Epoch, enough: u32, now: Epo
     long.or_else(|| runs().find(|run| run.end > now - DUE_SECONDS)).unwrap_or(now..now)
 }
 
+fn long_hold(hold: u32, rule: &Rule) -> u32 {
+    let double = |seconds: u32, _| LONGEST_HOLD_SECONDS.min(seconds.saturating_mul(2));
+    (0..rule.lifting.times).fold(hold.saturating_mul(LONG_HOLD_FACTOR), double)
+}
+
 impl Count {
     pub(super) fn new(rule: &Rule, now: Epoch) -> Self {
         let (over, quiet, signless, peak, seen, step) = Default::default();
@@ -112,7 +121,8 @@ impl Count {
             quiet,
             signless,
             why,
-            usual: Usual::default(),
+            siftable: RangeSet::new(),
+            doubted: ClassSet::NONE,
             lifted_in: None,
             peak,
             seen,
@@ -121,7 +131,7 @@ impl Count {
     }
 
     pub(super) fn start_over(&mut self, now: Epoch) {
-        (self.over, self.quiet, self.signless, self.seen) = Default::default();
+        (self.over, self.quiet, self.signless, self.siftable, self.seen) = Default::default();
         (self.floor, self.why, self.lifted_in) = (now, (now, Verdict::Flood), self.lifted_in.and(Some(now)));
     }
 
@@ -138,16 +148,22 @@ impl Count {
         if second.is_read() && epoch >= self.seen.0 {
             self.seen = (epoch, second.seen(ClassSet::ALL).least);
         }
-        let verdict = match account.judge(
-            target,
-            epoch,
-            &Terms { peak: terms.peak.larger(self.peak), ..terms.clone() },
-        ) {
+        let terms = Terms { peak: terms.peak.larger(self.peak), ..terms.clone() };
+        let verdict = match account.judge(target, epoch, &terms) {
             Verdict::Neighbours if self.surely_flooded.is_some_and(|limit| limit.load(dropping) >= 1.0) => {
                 Verdict::Flood
             }
             verdict => verdict,
         };
+        if epoch > self.floor {
+            let doubted = match verdict {
+                Verdict::Quiet => Some(ClassSet::NONE),
+                Verdict::OtherClass => account.doubted_classes(target, epoch, &terms),
+                _ => None,
+            };
+            set(&mut self.siftable, epoch, doubted.is_some());
+            self.doubted = self.doubted | doubted.unwrap_or_default();
+        }
         let crossed = || terms.ceilings.iter().filter(|it| it.is_crossed).map(|it| it.on);
         if crossed().any(|on| on.limit.load(dropping) >= 1.0) {
             account.handle_flood(target, epoch..=epoch);
@@ -171,7 +187,7 @@ impl Count {
         if verdict == Flood {
             self.floor = epoch;
         }
-        for seconds in [&mut self.over, &mut self.quiet, &mut self.signless] {
+        for seconds in [&mut self.over, &mut self.quiet, &mut self.signless, &mut self.siftable] {
             // The last run may matter for as long as there is no leader to end the rule.
             let horizon = if seconds.len() > 1 { self.floor.max(now - 3 * KEPT_SECONDS) } else { self.floor };
             if let Some(first) = seconds.first().filter(|first| first.end <= horizon).cloned() {
@@ -204,7 +220,7 @@ impl Count {
             .hold_seconds
             .or((!rule.filter.classes.is_empty()).then_some(HOLD_SECONDS))
             .unwrap_or(u32::MAX);
-        let long_hold = self.long_hold(hold, rule, now);
+        let long_hold = long_hold(hold, rule);
         let (quiet, signless) =
             (run(&self.quiet, self.last_over(), hold, now), run(&self.signless, self.floor, long_hold, now));
         let held = quiet.is_empty().then(|| self.held(account, target, long_hold));
@@ -217,6 +233,7 @@ impl Count {
             quiet,
             signless,
             long_hold,
+            siftable: (run(&self.siftable, self.floor, hold, now), self.doubted),
             is_blind: self.lifted_in.is_some_and(|since| is_overdue(since) || held == Some(Held::NoReading)),
             held,
             step: self.step.2,
@@ -224,21 +241,6 @@ impl Count {
             dropped: account.dropped(target, rule.id()),
             seen: self.seen.1,
         }
-    }
-
-    fn long_hold(&self, hold: u32, rule: &Rule, now: Epoch) -> u32 {
-        let doubled = |factor| {
-            let double = |seconds: u32, _| LONGEST_HOLD_SECONDS.min(seconds.saturating_mul(2));
-            (0..rule.lifting.times).fold(hold.saturating_mul(factor), double)
-        };
-        let long = doubled(LONG_HOLD_FACTOR);
-        let is_uncrossed =
-            self.why.1 == Verdict::OtherClass && rule.crossed.iter().all(|it| it.classes == ClassSet::ALL);
-        let alike_after = self.usual.alike_after().filter(|last| is_uncrossed && *last < self.why.0);
-        alike_after.map_or(long, |last| {
-            let unlike = (last + 1 - run(&self.signless, self.floor, long, now).start).clamp(0, long.into());
-            long.min(doubled(UNCROSSED_HOLD_FACTOR).saturating_add(unlike as u32))
-        })
     }
 
     fn held(&self, account: &Account, target: IpNet, seconds_left: u32) -> Held {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use floodwall_model::{Epoch, RuleId, Volume};
+use floodwall_model::{ClassSet, Epoch, RuleId, Volume};
 use ipnet::IpNet;
 
 use super::{Counted, Held, Standing};
@@ -28,9 +28,17 @@ impl Standing {
         self.long_hold.saturating_sub(count_after(&self.signless, proved_in))
     }
 
+    /// The classes whose limits have been the only doubt for a whole hold, and still are.
+    fn only_doubt(&self, rule: &Rule, proved_in: Epoch) -> Option<ClassSet> {
+        let (seconds, doubted) = &self.siftable;
+        let is_due = count_after(seconds, proved_in) >= rule.hold_seconds.unwrap_or(HOLD_SECONDS);
+        (is_due && self.quiet.is_empty() && !doubted.is_empty()).then_some(*doubted)
+    }
+
     fn may_call_for_command(&self, rule: &Rule) -> bool {
         self.quiet.end - self.quiet.start >= rule.hold_seconds.unwrap_or(HOLD_SECONDS).into()
             || self.seconds_to_look(Epoch::MIN) == 0
+            || self.only_doubt(rule, Epoch::MIN).is_some()
             || self.is_blind
             || self.step.is_some()
             || !self.peak.within(rule.peak)
@@ -96,7 +104,8 @@ impl Decider {
             if let Some(watch) = self.watch_of(rule) {
                 lists.add_records(rule, &watch.standing);
                 if watch.standing.version == rule.version {
-                    lists.add_changes(rule, &watch.standing, watch.proved_in, context);
+                    let is_coarse = || self.edges(rule, context).iter().any(|edge| edge.coarse);
+                    lists.add_changes(rule, &watch.standing, watch.proved_in, is_coarse, context);
                 }
             }
         }
@@ -117,6 +126,7 @@ fn named(rule: &Rule) -> Named {
 struct Lists {
     peaks: Vec<(IpNet, RuleId, Volume)>,
     narrow: Vec<Named>,
+    sift: Vec<(IpNet, RuleId, u64, ClassSet)>,
     up: Vec<StepTo>,
     down: Vec<StepTo>,
     quiet: Vec<Named>,
@@ -136,6 +146,7 @@ impl Lists {
         rule: &Rule,
         standing: &Standing,
         proved_in: Epoch,
+        is_coarse_somewhere: impl Fn() -> bool,
         Context { ledger, .. }: Context<'_>,
     ) {
         let (target, id, version) = named(rule);
@@ -151,7 +162,15 @@ impl Lists {
         // During a pause, a lifted filter could not come back.
         let may_look =
             standing.seconds_to_look(proved_in) == 0 && standing.quiet.is_empty() && !ledger.is_paused();
-        if rule.hold_seconds.is_none() {
+        let doubted = standing.only_doubt(rule, proved_in).filter(|_| !ledger.is_paused());
+        // Matches that spare the doubted classes cannot be hiding a flood of them, so a look lets none through.
+        // It comes when a sifted rule would end.
+        let is_late = count_after(&standing.siftable.0, proved_in) >= 2 * HOLD_SECONDS;
+        let may_look =
+            may_look || (is_late && doubted.is_some_and(|it| rule.spares(it)) && !is_coarse_somewhere());
+        if let Some(classes) = doubted.filter(|it| rule.sifted(*it).is_some()) {
+            self.sift.push((target, id, version, classes));
+        } else if rule.hold_seconds.is_none() {
             // Where an automatic rule would be lifted to look, an operator's is narrowed. A flood that goes on widens it again.
             let is_due = !rule.filter.classes.is_empty() && (is_quiet || may_look);
             self.narrow.extend(is_due.then_some((target, id, version)));
@@ -171,6 +190,7 @@ impl Lists {
         let commands = [
             of(self.peaks, Command::Peaked),
             of(self.narrow, Command::Narrow),
+            of(self.sift, Command::Sift),
             of(self.up, Command::Escalate),
             of(self.down, Command::StepDown),
             of(self.quiet, Command::Quiet),

@@ -11,7 +11,6 @@ mod held;
 mod steps;
 mod terms;
 mod totals;
-mod usual;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -197,8 +196,10 @@ impl Counts {
         // Earlier seconds may be those of the target's last rule.
         let first = rule.detected_at.epoch().min(count.last_over());
         for (epoch, total) in seconds.filter(|(epoch, _)| *epoch >= first) {
-            count.usual.note(account, rule, epoch, &terms);
             let verdict = totals::join(count.judge(account, (target, epoch), &terms), total);
+            if total.is_some_and(|total| *total != Verdict::Quiet) {
+                count.siftable.remove(epoch..epoch + 1);
+            }
             if let Verdict::UnderWider(wider) = verdict {
                 split.push((wider, epoch));
             }

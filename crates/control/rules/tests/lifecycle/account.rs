@@ -121,49 +121,42 @@ fn drops_that_the_export_shows_to_be_udp_are_not_judged_by_the_syn_limit() {
     assert_held(&mut against_syn_and_udp(), &second(Class::Udp, 300, [300 + SYN_LIMIT, 0]));
 }
 
-#[test]
-fn hidden_drops_that_may_be_syns_hold_a_rule_until_it_is_lifted_to_look() {
-    let (mut rig, hidden) = (against_syn_and_udp(), second(Class::Udp, 0, [300, 0]));
-    let held = assert_held(&mut rig, &hidden);
-    assert!(held.to_string().ends_with("lifted to look in 21 min"), "{held}");
-    rig.pass(1190, &hidden);
-    assert!(rig.turns(VICTIM, &hidden).is_some());
-    assert_goes_on_time(&mut rig, &second(Class::Udp, 300, [0, 0]));
-}
-
 fn against_tcp() -> Rig {
     flooded(Class::Tcp, |row| row.limits.by_class = vec![syn_limit()])
 }
 
-/// The same on a host that had this much TCP before.
-fn against_tcp_after(usual: u64) -> Rig {
-    let mut rig = against_tcp();
-    rig.send_readings(rig.now.epoch() - 4, &Second::seen(&[(Class::Tcp, usual)]));
-    rig
-}
-
-#[test]
-fn hidden_drops_that_differ_from_the_usual_traffic_or_follow_a_rise_of_syns_are_not_let_through_to_look() {
-    let hidden = second(Class::Syn, 0, [3 * SYN_LIMIT, 0]);
-    let mut risen = against_tcp_after(3 * SYN_LIMIT);
-    risen.pass(1, &second(Class::Syn, SYN_LIMIT / 2, [0, 0]));
-    let [idle, less, more] = [0, 2 * SYN_LIMIT, 5 * SYN_LIMIT].map(against_tcp_after);
-    for mut rig in [against_tcp(), idle, less, more, risen] {
-        assert_held(&mut rig, &hidden);
-        assert_eq!(rig.rule(VICTIM).lifting.times, 0);
-    }
+/// Plays drops that may be SYNs, until the rule matches nothing else.
+#[track_caller]
+fn assert_is_sifted_on_time(rig: &mut Rig, hidden: &Second) {
+    let before = rig.rule(VICTIM).filter.classes;
+    rig.pass(60, hidden);
+    assert_eq!(rig.rule(VICTIM).filter.classes, before);
+    rig.pass(4, hidden);
+    assert_eq!(rig.rule(VICTIM).filter.classes, Class::Syn.into());
 }
 
 /// The usual TCP and a SYN flood of its size give the same counter, if that is for the whole target.
 #[test]
-fn a_hidden_syn_flood_that_mimics_the_usual_traffic_keeps_its_rule() {
-    let (mut rig, hidden) = (against_tcp_after(3 * SYN_LIMIT), second(Class::Syn, 0, [3 * SYN_LIMIT, 0]));
-    let id = rig.rule(VICTIM).id().clone();
-    assert!(matches!(rig.turns(VICTIM, &hidden), Some(120..=124)));
-    rig.hear(Crossing { limit: syn_limit(), ..rig.crossing(VICTIM, Class::Syn) });
-    rig.lead();
-    assert_eq!(rig.turns(VICTIM, &hidden), None);
-    assert!(*rig.rule(VICTIM).id() == id && !rig.rule(VICTIM).is_lifted());
+fn a_hidden_syn_flood_never_loses_its_filter_even_if_it_mimics_the_usual_traffic() {
+    for mut rig in [against_tcp(), against_syn_and_udp()] {
+        rig.send_readings(rig.now.epoch() - 4, &Second::seen(&[(Class::Tcp, 3 * SYN_LIMIT)]));
+        let hidden = second(Class::Syn, 0, [3 * SYN_LIMIT, 0]);
+        assert_is_sifted_on_time(&mut rig, &hidden);
+        rig.pass(1300, &hidden);
+        assert_eq!(assert_held(&mut rig, &hidden), floodwall_rules::Held::Flood);
+        assert_eq!(rig.rule(VICTIM).lifting.times, 0);
+    }
+}
+
+#[test]
+fn a_rule_is_not_sifted_while_anything_else_is_in_doubt() {
+    let hidden = second(Class::Tcp, 0, [3 * SYN_LIMIT, 0]);
+    let silent = hidden.clone().dropped([Some(3 * SYN_LIMIT), None]);
+    for doubted in [silent, hidden.clone().missing(2 * LIMIT), Second { uncounted: true, ..hidden }] {
+        let mut rig = against_tcp();
+        rig.pass(200, &doubted);
+        assert!(rig.rule(VICTIM).filter.classes.contains(Class::Tcp));
+    }
 }
 
 #[test]
@@ -176,9 +169,8 @@ fn ordinary_tcp_that_has_grown_under_a_filter_holds_its_rule_only_until_somethin
         floodwall_rules::Held::Flood
     );
 
-    let mut rig = against_tcp_after(SYN_LIMIT);
-    rig.pass(1790, &hidden);
-    assert!(matches!(rig.turns(VICTIM, &hidden), Some(10..=14)));
+    let mut rig = against_tcp();
+    assert_is_sifted_on_time(&mut rig, &hidden);
     assert_goes_on_time(&mut rig, &second(Class::Tcp, 3 * SYN_LIMIT, [0, 0]));
 }
 
@@ -284,4 +276,24 @@ fn a_rule_that_a_raised_limit_ends_does_not_say_that_its_flood_was_over() {
     assert!(rig.lasts(&second(Class::Udp, 2 * LIMIT, [0, 0])).is_some());
     let ending = rig.ledger.history().next().unwrap().ending.clone().unwrap();
     assert_eq!(ending.by.to_string(), "its traffic stayed under the limit");
+}
+
+#[test]
+fn a_fingerprint_of_acks_hides_no_syn_flood_and_so_is_lifted_after_two_minutes() {
+    use floodwall_model::{Fingerprint, Protocol, Selector, TcpFlags};
+    let mut rig = Rig::new();
+    set_row(&mut rig, |row| row.limits.by_class = vec![syn_limit()]);
+    let acks =
+        Selector { tcp_flags: Some(TcpFlags { set: 0x10, clear: 0x02 }), ..Selector::whole(Protocol::Tcp) };
+    let fingerprint = Fingerprint {
+        generation: 1,
+        selectors: vec![acks],
+        only_adds: false,
+        collateral: None,
+        is_separable: false,
+    };
+    rig.hear(Crossing { fingerprint: Some(fingerprint.into()), ..rig.crossing(VICTIM, Class::Tcp) });
+    rig.lead();
+    assert!(matches!(rig.turns(VICTIM, &second(Class::Tcp, 0, [3 * SYN_LIMIT, 0])), Some(120..=124)));
+    assert_goes_on_time(&mut rig, &second(Class::Tcp, 3 * SYN_LIMIT, [0, 0]));
 }

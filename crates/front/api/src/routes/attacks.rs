@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use floodwall_attacks::{CurveSecond, Head, Merged, Search, Steps, Unanswered};
-use floodwall_model::{Class, Epoch, NodeName, Protocol, Time, Volume};
+use floodwall_model::{Bounds, Class, Epoch, NodeName, Protocol, Time, Volume};
 use floodwall_rules::{EdgeState, EdgeView};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -20,6 +20,8 @@ const MOST_ATTACKS: usize = 1000;
 /// A description is of up to this long before its time.
 const DESCRIBED_MS: i64 = 5000;
 const STRAY_SHARE: f64 = 0.05;
+/// The rates of two readings differ by up to this factor through the timing of the readings alone.
+const STEADY: f64 = 1.05;
 /// The steps of a curve if the request does not say.
 const USUAL_STEPS: i64 = 1200;
 
@@ -100,6 +102,9 @@ pub struct CurvePoint {
     pub seen: Option<Volume>,
     #[schema(value_type = Option<schema::Volume>)]
     pub dropped: Option<Volume>,
+    /// Set if the drops changed between two readings of the counters, so that they lie between `dropped` and this.
+    #[schema(value_type = Option<schema::Volume>)]
+    pub dropped_at_most: Option<Volume>,
     /// False if a router or an edge is missing from it.
     pub complete: bool,
 }
@@ -301,11 +306,17 @@ pub(super) async fn find(api: &Api, id: &str, query: CurveQuery) -> Result<Optio
     edges.sort_by_key(|edge| std::cmp::Reverse(edge.dropped.packets));
     let curve = steps.epochs.step_by(steps.step as usize).map(|epoch| {
         let second = record.curve.0.get(&epoch).copied().unwrap_or(CurveSecond::UNKNOWN);
+        let (dropped, dropped_at_most) = match record.curve.dropped_in(epoch) {
+            Bounds { least, most: Some(most) } if steps.step == 1 => {
+                (Some(least), Some(most).filter(|most| !most.within(least.times(STEADY))))
+            }
+            _ => (known(second.dropping), None),
+        };
         CurvePoint {
             epoch,
             seen: known(second.seen),
-            dropped: known(second.dropping)
-                .filter(|it| !record.head.totals.lacks_drops || *it != Volume::ZERO),
+            dropped_at_most,
+            dropped: dropped.filter(|it| !record.head.totals.lacks_drops || *it != Volume::ZERO),
             complete: second.is_complete(),
         }
     });

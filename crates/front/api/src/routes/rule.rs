@@ -483,6 +483,7 @@ impl Story {
                             | Change::Refitted(_)
                             | Change::Expired(_)
                             | Change::Narrowed { .. }
+                            | Change::Sifted { .. }
                             | Change::Replanned
                     ),
                 })

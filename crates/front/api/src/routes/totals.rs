@@ -8,20 +8,21 @@ use utoipa::ToSchema;
 use super::rule::{Source, Story};
 use crate::schema;
 
-/// What an attack came to.
+/// Two ends agree if the upper is no more than this many times the lower.
+const AGREED: f64 = 1.01;
+
+/// What an attack came to. A figure that has an `_at_most` lies between the two. That is null where they agree, and if some
+/// second lacks a router or an edge.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
-    /// The most that was sent at the target in one second. Null if nothing was measured.
+    /// What was sent at the target in its busiest second. Null if nothing was measured.
     #[schema(value_type = Option<schema::Volume>)]
     pub peak: Option<Volume>,
-    /// Behind a rate limit, or a filter that spares much while its drops are not exported, the most that `peak` can have been. It is set whenever `volume_at_most` is.
     #[schema(value_type = Option<schema::Volume>)]
     pub peak_at_most: Option<Volume>,
-    /// What was seen of the flood before its detection, and after that what was seen or what was dropped, whichever is more.
+    /// What was sent at it in the seconds that were over a limit. If none was, it is what was dropped.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume: Option<Volume>,
-    /// Behind such a rule, what was seen and what was dropped together. That is the whole
-    /// flood if the routers do not export what they drop. Null for other rules, and if some second lacks a router or an edge.
     #[schema(value_type = Option<schema::Volume>)]
     pub volume_at_most: Option<Volume>,
     /// What all edges dropped. Null for an alert, and if no edge is known to have counted.
@@ -33,7 +34,6 @@ pub struct Totals {
     pub flood_from: Option<i64>,
     /// For how long from then it was over the limit, any pauses included.
     pub flood_seconds: Option<u64>,
-    /// Set if it may have been for longer, though nothing is missing. An edge's counter can cover classes whose limits differ.
     pub flood_seconds_at_most: Option<u64>,
     /// False if the figures are lower bounds: some second lacks a router or an edge, or one of them has an `_at_most`.
     pub complete: bool,
@@ -45,28 +45,35 @@ impl Totals {
         let known = |volume: Volume| (has_all || volume != Volume::ZERO).then_some(volume);
         // What proved an alert's flood counts for the rule that dropped it.
         let proved = if is_alert && !answers.is_empty() { Volume::ZERO } else { totals.peak };
-        let is_split = has_all && (totals.was_limited || totals.was_split);
+        let volume = totals.volume().larger(proved);
+        let upper_end = |least: Volume, most: Volume| {
+            (has_all && !most.within(least.times(AGREED))).then(|| most.larger(least))
+        };
+        let peak_at_most = upper_end(totals.peak, totals.peak_at_most);
+        let volume_at_most = upper_end(volume, totals.volume_at_most());
         let flood_seconds_at_most = totals.flood_seconds_at_most().filter(|_| has_all);
         let dropped_complete = has_all && !totals.lacks_drops;
         // With no flood, the volume is what was dropped.
         let has_volume = totals.flood.is_some() || !totals.lacks_drops;
         Self {
             peak: known(totals.peak),
-            peak_at_most: is_split.then(|| totals.peak_at_most.larger(totals.peak)),
-            volume: known(totals.volume().larger(proved)).filter(|_| has_volume),
-            volume_at_most: is_split.then(|| totals.volume_at_most().larger(proved)),
+            peak_at_most,
+            volume: known(volume).filter(|_| has_volume),
+            volume_at_most,
             dropped: Some(totals.dropped).filter(|it| !is_alert && (dropped_complete || *it != Volume::ZERO)),
             dropped_complete,
             flood_from: totals.flood.map(|(first, _)| first),
             flood_seconds: totals.flood_seconds(),
             flood_seconds_at_most,
-            complete: has_all && !is_split && flood_seconds_at_most.is_none(),
+            complete: has_all && peak_at_most.or(volume_at_most).is_none() && flood_seconds_at_most.is_none(),
         }
     }
 
     /// Whether every router and edge had reported every second.
     pub fn has_all(&self) -> bool {
-        self.complete || self.volume_at_most.is_some() || self.flood_seconds_at_most.is_some()
+        self.complete
+            || self.peak_at_most.or(self.volume_at_most).is_some()
+            || self.flood_seconds_at_most.is_some()
     }
 
     /// Such as `20 s`, `5 to 60 s`, or `20 s` after `at_least`.

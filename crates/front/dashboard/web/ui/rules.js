@@ -88,12 +88,27 @@ export function offered({ live }, unit) {
   return between(live?.offered?.[unit], live?.offered_at_most?.[unit], show);
 }
 
+/** Whether every router and edge had reported every second. @param {Totals} totals */
+function hasAll({ complete, peak_at_most, volume_at_most, flood_seconds_at_most }) {
+  return Boolean(complete || peak_at_most || volume_at_most || flood_seconds_at_most);
+}
+
+/**
+ * An attack's peak or volume, with both ends if they differ.
+ * @param {Totals | undefined} totals @param {"peak" | "volume"} name @param {(volume: Volume) => string} show
+ */
+export function total(totals, name, show) {
+  const [least, most] = [totals?.[name], totals?.[`${name}_at_most`]];
+  if (!totals || !least) return UNKNOWN;
+  const isRange = most && show(most) !== show(least);
+  return isRange ? `${show(least)} to ${show(most)}` : bounded(show(least), !hasAll(totals));
+}
+
 /** For how long a flood was over a limit. @param {Totals | undefined} totals */
 export function lasted(totals) {
   if (!totals?.flood_seconds) return UNKNOWN;
-  const hasAll = totals.complete || totals.volume_at_most;
   const [least, most] = [duration(1000 * totals.flood_seconds), totals.flood_seconds_at_most];
-  return most ? `${least} to ${duration(1000 * most)}` : bounded(least, !hasAll);
+  return most ? `${least} to ${duration(1000 * most)}` : bounded(least, !hasAll(totals));
 }
 
 /** What the edges drop, for one rule or for many. @param {Rule["live"] | Tally | undefined} of @param {Unit} unit */

@@ -22,6 +22,7 @@ import {
   offered,
   outlook,
   ruleState,
+  total,
 } from "../ui/rules.js";
 
 /** @import { Tone } from "../ui/parts.js" */
@@ -137,9 +138,9 @@ function storyFor(id, rule, record) {
 /** @param {Rule} rule @param {AttackRecord | undefined} record @returns {import("../ui/chart.js").Picture} */
 function curve(rule, record) {
   const steps = record?.curve ?? [];
-  const points = steps.map(({ epoch, seen, dropped, complete }) => {
+  const points = steps.map(({ epoch, seen, dropped, dropped_at_most, complete }) => {
     const [most] = [seen, dropped].filter((volume) => !!volume).sort((a, b) => b.packets - a.packets);
-    const status = /** @type {Status} */ (complete ? "complete" : "partial");
+    const status = /** @type {Status} */ (complete && !dropped_at_most ? "complete" : "partial");
     return most && { epoch, status, missing: [], rows: null, seconds: 1, count: { ...most, records: 0 } };
   });
   const layers = [
@@ -185,7 +186,8 @@ function title(rule) {
 /** @param {Story} rule @param {Totals | undefined} totals */
 function headline(rule, totals) {
   const { live: now, detected_at, installed_at, origin } = rule;
-  const [bound, total] = [now?.load_limit, (/** @type {string} */ text) => bounded(text, !totals?.complete)];
+  const bound = now?.load_limit;
+  const peak = (/** @type {Unit} */ unit) => total(totals, "peak", (volume) => rate(volume, unit));
   const counted = (/** @type {string} */ text) => bounded(text, !totals?.dropped_complete);
   const since = !now && totals?.flood_from ? 1000 * totals.flood_from : detected_at;
   return [
@@ -193,14 +195,12 @@ function headline(rule, totals) {
       figure("Traffic now", offered(rule, "packets"), offered(rule, "bytes")),
       figure("Against the limit", load(rule), bound && `of ${limit(bound)}`),
     ],
-    figure("Peak", total(rate(totals?.peak, "bytes")), total(rate(totals?.peak, "packets"))),
+    figure("Peak", peak("bytes"), peak("packets")),
     !now &&
       figure(
         "Volume",
-        total(si(totals?.volume?.bytes, "B")),
-        totals?.volume_at_most
-          ? `${si(totals.volume_at_most.bytes, "B")} unless routers export drops`
-          : `${total(si(totals?.volume?.packets))} packets`,
+        total(totals, "volume", ({ bytes }) => si(bytes, "B")),
+        `${total(totals, "volume", ({ packets }) => si(packets))} packets`,
       ),
     origin !== "alert" && [
       figure(

@@ -2,7 +2,7 @@
 
 import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
-import { UNKNOWN, bounded, day, duration, rate, si, target, time, whole } from "../format.js";
+import { UNKNOWN, day, duration, rate, si, target, time, whole } from "../format.js";
 import { live } from "../live.js";
 import { changed, epochOf } from "../route.js";
 import { askToPause, askToUnsuppress, askToWithdraw } from "../ui/actions.js";
@@ -19,6 +19,7 @@ import {
   ruleLink,
   ruleState,
   untilThen,
+  total,
 } from "../ui/rules.js";
 
 /** @type {[string, string][]} */
@@ -228,11 +229,6 @@ function pastPanel(tabs, past, isLaterPage) {
     h(".notice.warn", null, `${name} did not answer, and may know more.`),
   );
   if (!found?.attacks.length) return mainPanel(tabs, null, unheard, empty(found ? "None." : past.error));
-  /** @param {(totals: Totals) => string} show @returns {(attack: Attack) => string} */
-  const total =
-    (show) =>
-    ({ totals }) =>
-      bounded(show(totals), !totals.complete);
   const content = table(
     found.attacks,
     [
@@ -241,9 +237,9 @@ function pastPanel(tabs, past, isLaterPage) {
       ["Customer", (attack) => customerLink(attack.customer), "name"],
       ["Stopped", stopped, "text"],
       ["Flood lasted", ({ totals }) => lasted(totals), "num"],
-      ["Peak", total(({ peak }) => rate(peak, "packets")), "num"],
-      ["", total(({ peak }) => rate(peak, "bytes")), "num"],
-      ["Volume", total(({ volume }) => si(volume?.bytes, "B")), "num"],
+      ["Peak", ({ totals }) => total(totals, "peak", (peak) => rate(peak, "packets")), "num"],
+      ["", ({ totals }) => total(totals, "peak", (peak) => rate(peak, "bytes")), "num"],
+      ["Volume", ({ totals }) => total(totals, "volume", ({ bytes }) => si(bytes, "B")), "num"],
       ["Why it ended", (attack) => (attack.ended_at === null ? "not ended yet" : outlook(attack)), "prose"],
     ],
     (attack) => attack.id,

@@ -5,6 +5,9 @@
 //!
 //! Some datagram is lost in every second of a large network, so loss cannot be treated like that. It stands for its part of
 //! the flood, or behind a flow cache for all of its router's share.
+//!
+//! Among thousands of routers, one or another is also silent in every minute. So ten minutes after a flood, a silent router
+//! stands only for the largest share that any has had of it.
 
 use floodwall_account::DOUBTED_SECONDS;
 use floodwall_model::Epoch;
@@ -51,7 +54,8 @@ pub(super) fn weigh<'a>(
     (carriers, flooded_through): (Option<&Carriers>, Epoch),
     [epoch, now]: [Epoch; 2],
 ) -> Doubt {
-    let (mut causes, mut is_hidden, mut silent_routers) = (Vec::new(), false, 0);
+    let (mut causes, mut is_hidden) = (Vec::new(), false);
+    let is_long_over = epoch - flooded_through >= DOUBTED_SECONDS;
     let (mut of_collectors, mut of_routers, mut most_of_one) = (0.0_f32, 0.0_f32, 0.0_f32);
     for (place, absence) in
         absences.filter(|(_, it)| carriers.is_none_or(|known| may_carry(known, it.sender)))
@@ -66,26 +70,20 @@ pub(super) fn weigh<'a>(
             Kind::Gap { part, .. } => part,
             _ => 1.0,
         };
-        let has_lost_its_share = matches!(absence.kind, Kind::Gap { part, is_too_slow: false, .. } if part < 1.0)
+        let is_loss = matches!(absence.kind, Kind::Gap { part, is_too_slow: false, .. } if part < 1.0);
+        let has_lost_its_share = (is_loss || (is_long_over && absence.kind != Kind::Awaited))
             && carriers.is_some_and(|known| known.peaks[0] > 0 && !is_unshown(known, absence.sender));
         match absence.sender.1 {
             _ if part == 0.0 => continue,
             Some(_) if has_lost_its_share => {
                 (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part))
             }
-            Some(_) if part >= 1.0 && absence.kind != Kind::Awaited => silent_routers += 1,
             _ if part >= 1.0 => is_hidden = true,
             Some(_) => (of_routers, most_of_one) = (of_routers + part, most_of_one.max(part)),
             None => of_collectors = of_collectors.max(part),
         }
         causes.extend((causes.len() < MOST_NAMED).then_some(place));
     }
-    // Among thousands of routers, one or another is silent in every minute.
-    let are_most_heard = match carriers {
-        Some(known) => 2 * silent_routers < known.exporters.len(),
-        None => epoch - flooded_through >= 2 * DOUBTED_SECONDS,
-    };
-    is_hidden |= silent_routers > 0 && !(are_most_heard && epoch - flooded_through >= DOUBTED_SECONDS);
     let largest_share = carriers.map_or(1.0, |known| known.peaks[0] as f32 / known.peaks[1].max(1) as f32);
     let of_routers = most_of_one.min(of_routers * largest_share);
     Doubt { lacking: (!is_hidden && of_routers < 1.0).then_some(of_collectors + of_routers), causes }
@@ -126,11 +124,17 @@ mod tests {
     }
 
     #[test]
-    fn ten_minutes_after_a_flood_its_silent_routers_hold_it_only_if_they_are_half() {
+    fn ten_minutes_after_a_flood_a_router_that_falls_silent_stands_for_its_share() {
         assert_eq!(lacking(0..1, SILENT, DOUBTED_SECONDS - 1), None);
         assert_eq!(
-            [0..19, 0..20].map(|routers| lacking(routers, SILENT, DOUBTED_SECONDS)),
-            [Some(0.0), None]
+            [0..1, 0..10, 0..40].map(|routers| lacking(routers, SILENT, DOUBTED_SECONDS)),
+            [Some(0.025), Some(0.25), None]
         );
+    }
+
+    #[test]
+    fn a_silent_router_whose_share_is_unknown_stands_for_all_of_a_flood_of_any_age() {
+        let silent = Absence { sender: (0, Some(1)), kind: SILENT, lack: Lack::Alone, is_counted: false };
+        assert_eq!(weigh([(0, &silent)].into_iter(), (None, 0), [9 * DOUBTED_SECONDS; 2]).lacking, None);
     }
 }

@@ -1,7 +1,7 @@
 //! P3 in a siege: no rule or alert ends within a minute of its flood, and each ends soon after unless something hides that.
 
 use floodwall_model::{Class, ClassLimit, ClassSet, Epoch, Row, Time, Volume};
-use floodwall_rules::{EndedBy, Rule};
+use floodwall_rules::{Change, EndedBy, Rule};
 
 use super::Siege;
 use super::routers::Passage;
@@ -51,6 +51,14 @@ pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
             outcome.count(kind[0]);
             *outcome.counters.entry(kind[1]).or_default() += (life.end - last - 1) as u64;
         }
+        if case.touched() != rule.filter.touched() {
+            outcome.count("sifted rules");
+            let is_passed = |it: &Passage| case.is_judged(it) && it.dropped_by.is_none();
+            let passed = (life.start + HOLD..life.end).find(|epoch| case.load(*epoch, is_passed) > LOADS[1]);
+            outcome.require("a sifted rule lets no flood through", passed.is_none(), || {
+                about(passed.unwrap_or(0))
+            });
+        }
         let last = life.clone().rfind(|epoch| case.may_be_flooded(*epoch)).unwrap_or(life.start);
         outcome.require(
             "P3: a rule ends within 65 seconds that can be shown to be quiet",
@@ -70,6 +78,12 @@ impl Case<'_> {
         by_class.copied().chain([ClassLimit { classes: ClassSet::ALL, limit: self.row.limit(target) }])
     }
 
+    /// The classes that it matched for its flood. In a siege, only a rule for TCP is ever sifted.
+    fn touched(&self) -> ClassSet {
+        let is_sifted = self.rule.timeline.iter().any(|step| matches!(step.change, Change::Sifted { .. }));
+        if is_sifted { Class::Tcp.protocol().classes() } else { self.rule.filter.touched() }
+    }
+
     fn is_dropped_by_wider(&self, it: &Passage) -> bool {
         it.dropped_by.is_some_and(|wider| wider != self.rule.target() && wider.contains(&self.rule.target()))
     }
@@ -85,7 +99,7 @@ impl Case<'_> {
 
     /// Whether the rule has anything to stop in a second.
     fn is_of_use(&self, epoch: Epoch) -> bool {
-        let is_matched = |it: &Passage| self.is_judged(it) && self.rule.filter.touched().contains(it.class);
+        let is_matched = |it: &Passage| self.is_judged(it) && self.touched().contains(it.class);
         !self.rule.is_alert() && self.siege.truth.sum(epoch, is_matched) != Volume::ZERO
     }
 
@@ -113,7 +127,7 @@ impl Case<'_> {
         (self.rule.detected_at.epoch() - 1..until).any(|epoch| {
             let is_flood = self.load(epoch, |it| self.is_judged(it)) > LOADS[0];
             let is_carried = |it: &Passage| match it.is_exported && !it.is_counted {
-                true => is_flood && self.is_judged(it) && self.rule.filter.touched().contains(it.class),
+                true => is_flood && self.is_judged(it) && self.touched().contains(it.class),
                 false => it.dropped_by == Some(self.rule.target()),
             };
             self.siege.truth.sum(epoch, |it| is_carried(it) && Self::hides(trouble, it)) != Volume::ZERO
@@ -151,7 +165,8 @@ impl Case<'_> {
     /// Whether a flood would have given the same export and counters, or a fault allows the second to be doubted.
     fn may_be_flooded(&self, epoch: Epoch) -> bool {
         let is_of = |role: &str, trouble: &Trouble| matches!(trouble, Trouble::CutOff(node) | Trouble::Down(node) if node.starts_with(role));
-        let is_open = self.troubles_in(epoch).any(|(_, trouble)| is_of("enforcer", trouble));
+        let is_open = self.troubles_in(epoch).any(|(_, trouble)| is_of("enforcer", trouble))
+            || self.siege.script.edges.contains(&EdgeKind::DeclaresExport);
         let (truth, is_of_use) = (&self.siege.truth, self.is_of_use(epoch));
         let could_be_over = self.limits().any(|on| {
             let could_count = |it: &Passage| {

@@ -30,6 +30,8 @@ use crate::record::seconds;
 
 /// The seeds from this one on are sieges.
 pub const FIRST_SIEGE: u64 = 4_000_000_000;
+/// From this one on, their edges may also post only once a second, or declare that they export their drops.
+pub const FIRST_MIXED_SIEGE: u64 = FIRST_SIEGE + 1_000_000;
 /// Those from this one on are [raids](raid).
 pub const FIRST_RAID: u64 = 4_900_000_000;
 const STEP_MS: i64 = 20;
@@ -52,7 +54,11 @@ pub(crate) fn run(seed: u64) -> Outcome {
             let (script, raid) = raid::draw(&mut rng);
             return raid.check(&play(script, rng.random()).await);
         }
-        let (siege, mut outcome) = (play(Script::draw(&mut rng), rng.random()).await, Outcome::default());
+        let mut script = Script::draw(&mut rng);
+        if seed >= FIRST_MIXED_SIEGE {
+            script.mix_edges(&mut rng);
+        }
+        let (siege, mut outcome) = (play(script, rng.random()).await, Outcome::default());
         ends::check(&siege, &mut outcome);
         records::check(&siege, &mut outcome);
         outcome
@@ -61,7 +67,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 
 async fn play(script: Script, seed: u64) -> Siege {
     let world = World::new(seed, script.plan.members.clone());
-    tracing::info!("{:?}, {:?}", script.edges, script.troubles);
+    tracing::info!("{:?}, posted at {:?}, {:?}", script.edges, script.posted_at_ms, script.troubles);
     for it in script.streams.iter().filter(|it| it.pps > 0.0) {
         let (hosts, times) = (it.hosts[0]..=it.hosts[it.hosts.len() - 1], &it.times);
         let times = seconds(times.start)..seconds(times.end);
@@ -89,7 +95,7 @@ async fn play(script: Script, seed: u64) -> Siege {
     }
     for rule in rules.values() {
         let life = (seconds(rule.detected_at), rule.ending.as_ref().map(|ending| seconds(ending.at)));
-        tracing::info!("{} on {} for {:?} in {life:?}", rule.id(), rule.target(), rule.filter.classes);
+        tracing::info!("{} on {} for {:?} in {life:?}", rule.id(), rule.target(), rule.filter.matching());
     }
     let plans = cluster.leader().and_then(|leader| cluster.api(&leader)?.controller.plans());
     let plans = plans.expect("every trouble is over");

@@ -126,7 +126,7 @@ pub(super) fn draw(rng: &mut StdRng) -> (Script, Raid) {
         senders: [1, 2].map(|host| IpNet::new_assert([198, 18, 200, host].into(), 32)),
         unlisted: IpNet::new_assert([192, 0, 2, 0].into(), 24),
     };
-    (Script { plan, edges, streams, troubles, orders: Vec::new(), end: at(END) }, raid)
+    (Script { plan, edges, posted_at_ms: None, streams, troubles, orders: Vec::new(), end: at(END) }, raid)
 }
 
 impl Raid {

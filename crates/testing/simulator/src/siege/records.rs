@@ -51,6 +51,7 @@ pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
             check_seconds(siege, rule, record, outcome);
             check_duration(siege, rule, record, outcome);
             check_totals(siege, rule, record, outcome);
+            check_figures(siege, rule, record, outcome);
         }
     }
     let mut by_scene = BTreeMap::<_, u64>::new();
@@ -153,7 +154,20 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
             about(siege, epoch, is_meant).1.max(most + slack(most))
         };
         let is_counted = |it: &Passage| it.is_counted && it.dropped_by == Some(target) && !rule.is_alert();
+        // Counters that are posted once a second bring the rest of a second's drops only in the next.
+        let is_prompt = u64::from(siege.script.posted_at_ms.is_none());
+        let has_next = u64::from(curve.0.contains_key(&(epoch + 1)) && epoch > head.began_at.epoch());
         let figures = [
+            (
+                "records: the curve's drops are within their bounds",
+                curve.dropped_in(epoch),
+                about(siege, epoch, is_counted).0 * has_next,
+                if has_next * is_prompt == 1 {
+                    about(siege, epoch, is_counted).1
+                } else {
+                    spanning(&is_counted)
+                },
+            ),
             (
                 "records: what was seen is within its bounds",
                 recorded.seen,
@@ -163,13 +177,13 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
             (
                 "records: what was sent is within its bounds",
                 recorded.offered,
-                about(siege, epoch, is_own).0,
+                about(siege, epoch, is_own).0 * is_prompt,
                 spanning(&may_be_own),
             ),
             (
                 "records: the rate of drops is within its bounds",
                 recorded.dropping,
-                about(siege, epoch, is_counted).0,
+                about(siege, epoch, is_counted).0 * is_prompt,
                 spanning(&is_counted),
             ),
         ];
@@ -183,6 +197,52 @@ fn check_seconds(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record
                 )
             });
         }
+    }
+}
+
+/// The true peak, volume and duration of a host's only attack lie between the two ends that its whole record gives.
+fn check_figures(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record, outcome: &mut Outcome) {
+    let (host, totals) = (head.target.addr(), &head.totals);
+    let row = siege.script.plan.customers.row_around(head.target).expect("every scene is in a row");
+    let is_alone =
+        siege.rules.values().all(|other| other.id() == rule.id() || !other.target().contains(&host));
+    if !(head.is_complete() && is_alone && head.target.prefix_len() == 32 && row.limits.by_class.is_empty()) {
+        return;
+    }
+    outcome.count("records: figures judged");
+    let (limit, sent) =
+        (row.limit(head.target), |epoch: &Epoch| siege.truth.sum(*epoch, |it| it.host == host));
+    let over = |load: f64| Vec::from_iter(curve.0.keys().copied().filter(|it| limit.load(sent(it)) > load));
+    let (surely, possibly) = (over(1.15), over(0.85));
+    let length = |seconds: &[Epoch]| seconds.last().map_or(0, |last| last.abs_diff(seconds[0]) + 1);
+    let volume = |seconds: &[Epoch]| seconds.iter().map(|it| sent(it).packets).sum::<u64>();
+    let peak = |of: &dyn Fn(&Epoch) -> Volume| curve.0.keys().map(|it| of(it).packets).max().unwrap_or(0);
+    let peaks = [peak(&sent), peak(&|epoch| siege.truth.busiest_span(*epoch, |it| it.host == host))];
+    // A span that is over the limit can reach into the seconds next to those.
+    let touched = Vec::from_iter(
+        curve.0.keys().copied().filter(|it| possibly.iter().any(|over| over.abs_diff(*it) <= 1)),
+    );
+    let seconds = totals.flood_seconds().unwrap_or(0);
+    for (check, said, truly) in [
+        (
+            "records: the peak lies between its ends",
+            [totals.peak.packets, totals.peak_at_most.packets],
+            [peaks[0].saturating_sub(slack(peaks[0])), peaks[1] + slack(peaks[1])],
+        ),
+        (
+            "records: the volume lies between its ends",
+            [totals.flood.map_or(0, |_| totals.volume().packets), totals.volume_at_most().packets],
+            [volume(&surely).saturating_sub(slack(peaks[0])), volume(&touched)],
+        ),
+        (
+            "records: the duration lies between its ends",
+            [seconds, totals.flood_seconds_at_most().unwrap_or(seconds)],
+            [length(&surely), length(&possibly)],
+        ),
+    ] {
+        outcome.require(check, said[0] <= truly[1] && truly[0] <= said[1], || {
+            format!("{} on {}: {said:?}, and truly {truly:?}", head.id, head.target)
+        });
     }
 }
 
@@ -215,6 +275,9 @@ fn check_totals(siege: &Siege, rule: &Rule, Record { head, curve, .. }: &Record,
     if siege.script.troubles.is_empty() && rule.ending.as_ref().is_some_and(|it| it.by == EndedBy::Quiet) {
         // A flood that comes back just as its rule ends goes on beyond the record.
         let is_cut_short = head.totals.flood.is_some_and(|(_, flood_end)| flood_end >= last - 2);
+        // So does a reading across a change of hands.
+        let is_cut_short = is_cut_short
+            || (siege.script.posted_at_ms.is_some() && (is_handed_over || head.id != *rule.id()));
         let is_whole = head.is_complete() || is_cut_short && curve.0.values().all(|it| it.is_complete());
         outcome.require("records: without faults, each is complete", is_whole, || {
             let lacking = curve.0.iter().filter(|(_, it)| !it.is_complete()).map(|(epoch, _)| second(*epoch));

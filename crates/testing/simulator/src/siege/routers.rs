@@ -8,6 +8,7 @@ use floodwall_model::{Class, Epoch, Filter, Time, Volume};
 use floodwall_wire::drops::Scope;
 use ipnet::IpNet;
 
+use super::STEP_MS;
 use super::script::{EdgeKind, ROUTERS, Script, Trouble, collector_of, enforcer_of};
 use crate::cluster::Cluster;
 
@@ -68,6 +69,8 @@ struct Router {
     sequence: u32,
     /// The lots of this step.
     passages: Vec<Passage>,
+    /// The drops that it has yet to post.
+    counted: Vec<(IpNet, Scope, Volume)>,
 }
 
 pub(crate) struct Routers {
@@ -96,7 +99,7 @@ impl Routers {
                 let (kind, dropped_by) = (script.edges[router], self.routers[router].filter_for(host, class));
                 let is_exported = dropped_by.is_none() || kind.exports_drops();
                 let is_counted = dropped_by.is_some()
-                    && !matches!(kind, EdgeKind::Exports | EdgeKind::Hides)
+                    && !matches!(kind, EdgeKind::Exports | EdgeKind::DeclaresExport | EdgeKind::Hides)
                     && enforcers[router].is_some();
                 let passage =
                     Passage { epoch: now.epoch(), host, class, router, dropped_by, is_exported, is_counted };
@@ -112,10 +115,18 @@ impl Routers {
                     enforcer.hide_drops();
                 }
                 let counted = passages.iter().filter(|it| it.is_counted);
-                enforcer.count_drops(
+                let counted = Vec::from_iter(
                     counted.filter_map(|it| Some((it.dropped_by?, router.scope_of(it, script), LOT))),
                 );
+                router.counted.extend(counted);
+                if script.edges[number] == EdgeKind::DeclaresExport {
+                    enforcer.declare_export();
+                } else if script.posted_at_ms.is_none_or(|ms| (now.0 - ms) % 1000 < STEP_MS) {
+                    enforcer.count_drops(router.counted.drain(..));
+                }
                 router.filters = enforcer.filters().into_iter().map(|held| held.filter).collect();
+            } else {
+                router.counted.clear();
             }
             let exported: Vec<_> = passages.into_iter().filter(|it| it.is_exported).collect();
             let socket = cluster

@@ -27,6 +27,8 @@ const SCENES: u8 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EdgeKind {
     Exports,
+    /// It says that it does, as a BGP edge with `exports_discarded`, and so can stand beside any other.
+    DeclaresExport,
     ExportsAndPosts,
     /// One counter for each filter's whole target.
     Posts,
@@ -37,7 +39,7 @@ pub(crate) enum EdgeKind {
 
 impl EdgeKind {
     pub(crate) fn exports_drops(self) -> bool {
-        matches!(self, Self::Exports | Self::ExportsAndPosts)
+        matches!(self, Self::Exports | Self::DeclaresExport | Self::ExportsAndPosts)
     }
 }
 
@@ -70,6 +72,8 @@ pub(crate) struct Script {
     pub(crate) plan: Plan,
     /// By router.
     pub(crate) edges: [EdgeKind; ROUTERS],
+    /// The millisecond of each second in which counters are posted, unless they are at every step.
+    pub(crate) posted_at_ms: Option<i64>,
     pub(crate) streams: Vec<Stream>,
     pub(crate) troubles: Vec<(Range<Time>, Trouble)>,
     pub(crate) orders: Vec<(Time, Order)>,
@@ -312,7 +316,28 @@ impl Script {
                 Order::Reload(Box::new(Plan { customers: rows.into(), ..plan.clone() })),
             ));
         }
-        Self { troubles, plan, edges, streams, orders, end: at(END) }
+        Self { troubles, plan, edges, posted_at_ms: None, streams, orders, end: at(END) }
+    }
+
+    /// Gives it edges like a carrier's: counters that come once a second, and some routers that only export.
+    pub(crate) fn mix_edges(&mut self, rng: &mut StdRng) {
+        self.posted_at_ms = rng.random_bool(0.5).then(|| rng.random_range(0..1000));
+        if rng.random_bool(0.3) {
+            self.edges[rng.random_range(0..ROUTERS)] = EdgeKind::DeclaresExport;
+        }
+        // A filter on all of TCP can hide a SYN flood, as a fingerprint of ACKs cannot.
+        let by_protocol = rng.random_bool(0.7);
+        let reloaded = self.orders.iter_mut().filter_map(|(_, order)| match order {
+            Order::Reload(plan) => Some(&mut **plan),
+            Order::Block(..) => None,
+        });
+        for plan in reloaded.chain([&mut self.plan]) {
+            let mut rows = plan.customers.rows().to_vec();
+            rows.iter_mut()
+                .filter(|row| row.customer == "strict")
+                .for_each(|row| row.by_protocol = by_protocol);
+            plan.customers = rows.into();
+        }
     }
 
     pub(crate) fn has(&self, trouble: &Trouble, now: Time) -> bool {

@@ -98,7 +98,11 @@ impl Period {
                         .into_iter()
                         .for_each(|id| hosts.entry(id).or_default().raise(peaks));
                 }
-                for (row, peaks) in by_row(peaks, reader.customers(), &mut saved.split_rows) {
+                let busy = by_row(peaks, reader.customers(), &mut saved.split_rows);
+                for row in reader.rows_even_if_idle().into_iter().filter(|row| !busy.contains_key(row)) {
+                    reader.handle_peaks(row, &slice, Peaks::default());
+                }
+                for (row, peaks) in busy {
                     saved.first_slices.entry(row).or_insert(slice.start);
                     reader.handle_peaks(row, &slice, peaks);
                     reader.handle_subjects(row, &slice, hosts.get(&row).ok_or(peaks[0]));
@@ -186,6 +190,10 @@ trait Reader: Send + 'static {
     /// Begins a slice, in no second of which all rows together had more than this.
     fn handle_total(&mut self, _: Volume) {}
     fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks);
+    /// The rows that it takes also where none of their traffic is saved.
+    fn rows_even_if_idle(&self) -> Vec<RowId> {
+        Vec::new()
+    }
     /// Follows those with its busiest host in each set of classes, or in all together if no more was saved.
     fn handle_subjects(&mut self, _: RowId, _: &Range<Epoch>, _: Result<&BySubject, Volume>) {}
     fn end_slice(&mut self, slice: &Range<Epoch>);

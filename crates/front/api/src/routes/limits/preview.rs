@@ -3,7 +3,7 @@
 //! It goes by whole seconds, and does not apply the test of chance. So it names traffic that only just crosses a limit.
 //!
 //! It has two sources. The account of an attack holds what detection judges, with what the edges dropped, so it says what is
-//! surely over a limit. The counts of all other traffic also hold trusted sources, so they can say only what may be. Where
+//! surely over a limit, and what its drops may have put over one. The counts of all other traffic also hold trusted sources, so they can say only what may be. Where
 //! the limits in force are no looser and raised no attack, it was not.
 
 mod past;
@@ -30,6 +30,10 @@ use crate::{Api, Error, schema};
 
 const MAY_BE_EXEMPT: &str = "it may be from trusted sources or to never-block addresses";
 const MAY_BE_NEIGHBOURS: &str = "the count of a light host may include its neighbours";
+const MAY_BE_HIDDEN: &str =
+    "the edges dropped traffic that was not exported, and their counters leave its size open";
+/// What stands for drops that nobody counted. It is over every limit that is set.
+const ANY_AMOUNT: Volume = Volume { packets: 1 << 48, bytes: 1 << 52 };
 const ALERT_ONLY: &str = "the row is alert-only";
 
 /// Files to try. One that is left out is as in the plan in force.

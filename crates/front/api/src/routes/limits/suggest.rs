@@ -33,6 +33,8 @@ const USUAL_FLOOR: Limit = Limit { pps: 200_000, bps: 2_000_000_000 };
 const GOOD_WORTH: f64 = 100.0;
 /// A flood that goes on has been recorded up to this long ago.
 const LATEST_SECONDS: i64 = 10;
+/// A slice is learned from if its rules hid no more than this part of what its busiest host was seen to get.
+const NEGLIGIBLE: f64 = 0.1;
 /// An alert or a rule ends this long after its flood.
 const QUIET_SECONDS: i64 = 60;
 
@@ -110,6 +112,8 @@ pub struct LeftOut {
     pub at: Epoch,
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
+    /// False if `peak` is a lower bound, since edges dropped traffic of the row that was not exported.
+    pub peak_complete: bool,
     /// Null if there is nothing to learn from, as when the row had a rule throughout, and so it keeps its limits.
     #[schema(value_type = Option<schema::Volume>)]
     pub sustained: Option<Volume>,
@@ -118,11 +122,21 @@ pub struct LeftOut {
 /// Each row's floods, with the seconds that they lasted.
 type Floods = HashMap<RowId, Vec<(Range<Epoch>, Flood)>>;
 
+/// A rule whose drops the saved traffic may lack.
+struct Hiding {
+    life: Range<Epoch>,
+    /// The most that it can have hidden in a second, if the edges counted.
+    most: Option<Volume>,
+    /// The least that its target got in the busiest second.
+    peak: Volume,
+}
+
 struct Learner {
     plan: Arc<Plan>,
     /// The operator says that the recurring alerts of the rows in these are their own traffic.
     own: Vec<IpNet>,
     floods: Floods,
+    hiding: HashMap<RowId, Vec<Hiding>>,
     /// The starts of the slices in which any row may have had a rule that left no record.
     unwatched: BTreeSet<Epoch>,
     histories: HashMap<RowId, History>,
@@ -134,13 +148,25 @@ impl Reader for Learner {
         &self.plan.customers
     }
 
-    fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, peaks: Peaks) {
+    fn handle_peaks(&mut self, row: RowId, slice: &Range<Epoch>, mut peaks: Peaks) {
         let floods = self.floods.get(&row).into_iter().flatten();
         let during = floods.filter(|(seconds, _)| seconds.start < slice.end && slice.start < seconds.end);
         let unseen = self.unwatched.contains(&slice.start).then_some(Flood::Unwatched);
-        let flood = during.map(|(_, flood)| *flood).chain(unseen).max();
-        self.histories.entry(row).or_default().add(slice.start, peaks, flood);
-        self.totals.handle_peak(self.plan.customers.row(row), peaks[Level::Prefix as usize], flood);
+        let mut flood = during.map(|(_, flood)| *flood).chain(unseen).max();
+        let (hiding, negligible) = (self.hiding.get(&row).into_iter().flatten(), peaks[0].times(NEGLIGIBLE));
+        for rule in hiding.filter(|it| it.life.start < slice.end && slice.start < it.life.end) {
+            if rule.most.is_none_or(|most| !most.within(negligible)) {
+                (flood, peaks[2]) = (Some(Flood::Rule), peaks[2].larger(rule.peak));
+            }
+        }
+        if peaks != Peaks::default() || flood == Some(Flood::Rule) {
+            self.histories.entry(row).or_default().add(slice.start, peaks, flood);
+            self.totals.handle_peak(self.plan.customers.row(row), peaks[Level::Prefix as usize], flood);
+        }
+    }
+
+    fn rows_even_if_idle(&self) -> Vec<RowId> {
+        self.hiding.keys().copied().collect()
     }
 
     fn end_slice(&mut self, slice: &Range<Epoch>) {
@@ -161,11 +187,18 @@ pub(in crate::routes) async fn suggest(
     let lane = api.history_lane.clone();
     let work = async move {
         let now = InForce::read(&api).await?;
-        let (plan, floods) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
+        let (plan, (floods, hiding)) = (now.plan.clone(), floods(&api, &now.plan, &period).await?);
         let times = api.attacks.unwatched().await;
         let unwatched = period.slices().filter(|it| times.touches(it)).map(|it| it.start).collect();
-        let mut learner =
-            Learner { plan, own, floods, unwatched, histories: HashMap::new(), totals: Totals::default() };
+        let mut learner = Learner {
+            plan,
+            own,
+            floods,
+            hiding,
+            unwatched,
+            histories: HashMap::new(),
+            totals: Totals::default(),
+        };
         learner.totals.adds = query.totals;
         let (learner, saved) = period.read(&api, learner).await?;
         let is_late = |first: &Epoch| first - period.epochs.start >= DAY;
@@ -215,8 +248,13 @@ async fn terms(api: &Api, query: &SuggestQuery) -> Result<Terms, Error> {
     })
 }
 
-/// When each row had an automatic rule or an alert, from the record of attacks.
-async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error> {
+/// When each row had an automatic rule or an alert, and the rules that hid some of its traffic.
+async fn floods(
+    api: &Api,
+    plan: &Plan,
+    period: &Period,
+) -> Result<(Floods, HashMap<RowId, Vec<Hiding>>), Error> {
+    let mut hiding = HashMap::<RowId, Vec<Hiding>>::new();
     let (mut floods, mut alerts) = (Floods::new(), HashMap::<RowId, Vec<Alert>>::new());
     let add = |record: &floodwall_attacks::Record| {
         let Rule { origin, target, protocols, signatures, level, .. } = story_of(record)?.rule;
@@ -225,6 +263,11 @@ async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error
             return Ok(());
         };
         let head = &record.head;
+        let most = (!head.totals.was_uncounted).then_some(head.totals.hidden);
+        if most != Some(Volume::ZERO) {
+            let life = head.first_second()..head.ended_at.map_or(Epoch::MAX, |at| at.epoch() + 1);
+            hiding.entry(row).or_default().push(Hiding { life, most, peak: head.totals.peak });
+        }
         let last_second = head.totals.flood.map(|(_, last)| last);
         let measured = head.totals.flood.map(|(first, last)| first - 1..last + 2);
         // A rule in force keeps its row out to the end.
@@ -250,7 +293,7 @@ async fn floods(api: &Api, plan: &Plan, period: &Period) -> Result<Floods, Error
     for (row, alerts) in alerts {
         floods.entry(row).or_default().extend(sort_alerts(&alerts, &period.epochs));
     }
-    Ok(floods)
+    Ok((floods, hiding))
 }
 
 /// The seconds in which an attack may have gone on. Unless its record has them all, it lasted as long as its rule or
@@ -345,7 +388,8 @@ impl Learner {
             }
             if exceeds || history.had_flood() && peaks[2].bytes > 2 * sustained[2].bytes {
                 let (at, peak, sustained) = (history.peak_at, peaks[2], learned.map(|levels| levels[2]));
-                left_out.push(LeftOut { customer: customer(), prefix, at, peak, sustained });
+                let peak_complete = !self.hiding.contains_key(&id);
+                left_out.push(LeftOut { customer: customer(), prefix, at, peak, peak_complete, sustained });
             }
             if !cells.is_empty() {
                 edits.insert(prefix.into(), Some(cells));
@@ -412,8 +456,8 @@ mod tests {
         let file = floodwall_config::SourceFile { path: "customers.csv".into(), text };
         let customers = floodwall_config::parse_customers(&file, &Default::default()).unwrap();
         let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
-        let (own, floods, unwatched, histories, totals) = Default::default();
-        Learner { plan, own, floods, unwatched, histories, totals }
+        let (own, floods, hiding, unwatched, histories, totals) = Default::default();
+        Learner { plan, own, floods, hiding, unwatched, histories, totals }
     }
 
     #[test]
@@ -548,5 +592,26 @@ mod tests {
         assert_eq!(flooded(Some(99..102), began_at, Some(ended_at), false, 900), 99..245);
         assert_eq!(flooded(Some(99..102), began_at, None, false, 900), 99..900);
         assert_eq!(flooded(Some(99..237), began_at, Some(ended_at), true, 900), 99..237);
+    }
+
+    #[test]
+    fn a_slice_whose_traffic_a_rule_hid_is_not_taken_for_an_idle_one() {
+        let (period, packets) =
+            (Period { epochs: 0..180, slice_seconds: 60 }, |packets| Volume { packets, bytes: packets });
+        for most in [None, Some(packets(900_000))] {
+            let mut learner = learner("acme,10.0.0.0/16,200k", Policy::default());
+            learner.hiding.insert(0, vec![Hiding { life: 60..125, most, peak: packets(900_000) }]);
+            assert_eq!(learner.rows_even_if_idle(), [0]);
+            for (slice, seen) in period.slices().zip([100_000, 0, 0]) {
+                learner.handle_peaks(0, &slice, [packets(seen); 3]);
+            }
+            let all = learner.conclude(&period, &[0, 60, 120], TERMS, 9).0;
+            let LeftOut { at, peak, peak_complete, sustained, .. } = all.left_out[0];
+            assert_eq!(
+                (at, peak, peak_complete, sustained),
+                (60, packets(900_000), false, Some(packets(100_000)))
+            );
+            assert_eq!(all.proposals[0].proposed.pps, 300_000);
+        }
     }
 }

@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use floodwall_attacks::{Record, Unwatched};
 use floodwall_model::{
-    BySubject, Class, ClassSet, Customers, Epoch, Level, Limit, Lookout, Row, RowId, Volume,
+    Bounds, BySubject, Class, ClassSet, Customers, Epoch, Level, Limit, Lookout, Row, RowId, Volume,
+    subnet_of,
 };
 use ipnet::IpNet;
 
 use super::super::{Peaks, Period, Reader};
-use super::{Finding, MAY_BE_EXEMPT, MAY_BE_NEIGHBOURS, Trial};
+use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NEIGHBOURS, Trial};
 use crate::Error;
 use crate::routes::attacks::story_of;
-use crate::routes::rule::Rule;
+use crate::routes::rule::{Rule, Source};
 
 const MAY_BE_NARROWER: &str = "it may be the traffic of narrower targets that are blocked";
 const MAY_BE_APART: &str = "its rows may have had their peaks in different seconds";
@@ -22,6 +23,18 @@ const OF_ALL_PROTOCOLS: &str = "only the peak of all protocols together was save
 
 /// A row, a level, whether it is only an alert, and whether it is in doubt.
 type Kind = (RowId, Level, bool, bool);
+
+/// What a rule that the proposed limits would not surely make may have kept out of the export, in its busiest second.
+struct Hidden {
+    target: IpNet,
+    most: Volume,
+    /// What its record shows of all its traffic.
+    peak: Bounds,
+    /// The classes that it can have been.
+    classes: ClassSet,
+}
+
+type AllHidden = Vec<Arc<Hidden>>;
 
 /// Takes the records of attacks first, and then the saved peaks.
 pub(super) struct Replay {
@@ -35,16 +48,21 @@ pub(super) struct Replay {
     standing_for: BTreeMap<String, RowId>,
     /// Each with the starts of its slices.
     found: BTreeMap<Kind, (Finding, BTreeSet<Epoch>)>,
+    /// By row and slice, with the saved peaks to which it adds.
+    hidden: BTreeMap<(RowId, Epoch), (AllHidden, Peaks)>,
 }
 
 impl Replay {
     pub(super) fn new(trial: Arc<Trial>, unwatched: Unwatched) -> Self {
-        let (total, rows, standing_for, found) = Default::default();
-        Self { trial, unwatched, total, rows, standing_for, found }
+        let (total, rows, standing_for, found, hidden) = Default::default();
+        Self { trial, unwatched, total, rows, standing_for, found, hidden }
     }
 
     /// A doubt adds nothing to the same finding that is sure.
-    pub(super) fn into_findings(self) -> Vec<Finding> {
+    pub(super) fn into_findings(mut self) -> Vec<Finding> {
+        for ((id, at), (hidden, saved)) in std::mem::take(&mut self.hidden) {
+            self.doubt_hidden(id, at, &hidden, saved);
+        }
         let kinds = BTreeSet::from_iter(self.found.keys().copied());
         let telling = self.found.into_iter().filter(|&((row, level, is_alert, is_doubted), _)| {
             !is_doubted || !kinds.contains(&(row, level, is_alert, false))
@@ -53,17 +71,42 @@ impl Replay {
     }
 
     pub(super) fn handle_attack(&mut self, record: &Record, period: &Period) -> Result<(), Error> {
-        let (Record { head, details, .. }, Rule { level, crossed, .. }) = (record, story_of(record)?.rule);
-        let flood = head.totals.flood.filter(|_| level.and_then(Lookout::of).is_none());
-        let Some(((first, last), details)) = flood.zip(details.as_ref()) else { return Ok(()) };
+        let Rule { level, crossed, origin, .. } = story_of(record)?.rule;
         let total = crossed.filter(|_| level == Some(Level::Customer));
         let total =
             total.map(|it| Limit { pps: it.pps.unwrap_or(u64::MAX), bps: it.bps.unwrap_or(u64::MAX) });
-        for slice in period.slices().filter(|slice| slice.start <= last && first < slice.end) {
-            self.handle_flood(head.target, head.totals.peak, &details.vectors, slice.start);
-            total.into_iter().for_each(|total| self.handle_crossed_total(head.target, total, slice.start));
+        if level.and_then(Lookout::of).is_none() {
+            self.handle_record(record, origin == Source::Alert, total, period);
         }
         Ok(())
+    }
+
+    /// `total` is the limit on its customer's total, if that was the one crossed.
+    fn handle_record(&mut self, record: &Record, is_alert: bool, total: Option<Limit>, period: &Period) {
+        let (head, totals) = (&record.head, &record.head.totals);
+        let Some((id, details)) = self.customers().covering(head.target).zip(record.details.as_ref()) else {
+            return;
+        };
+        let is_counted = head.has_its_seconds();
+        let named = details.vectors.keys().fold(totals.counted_together, |all, it| all | (*it).into());
+        let hidden = Arc::new(Hidden {
+            target: head.target,
+            most: if is_counted { totals.hidden } else { ANY_AMOUNT },
+            peak: Bounds { least: totals.peak, most: is_counted.then_some(totals.peak_at_most) },
+            // Vectors are kept only of a flood's seconds.
+            classes: if is_counted && totals.flood.is_some() { named } else { ClassSet::ALL },
+        });
+        let (first, last) = totals.flood.unwrap_or((Epoch::MAX, Epoch::MIN));
+        let life = head.first_second()..head.ended_at.map_or(Epoch::MAX, |at| at.epoch() + 1);
+        let slices = Vec::from_iter(period.slices().filter(|it| it.start < life.end && life.start < it.end));
+        let mut is_settled = is_alert || hidden.most == Volume::ZERO;
+        for slice in slices.iter().filter(|slice| slice.start <= last && first < slice.end) {
+            is_settled |= self.handle_flood(head.target, totals.peak, &details.vectors, slice.start);
+            total.into_iter().for_each(|total| self.handle_crossed_total(head.target, total, slice.start));
+        }
+        for slice in slices.iter().filter(|_| !is_settled) {
+            self.hidden.entry((id, slice.start)).or_default().0.push(hidden.clone());
+        }
     }
 
     /// A record has only its own target's part of a total. The whole was over the limit of that time, in one unit at least.
@@ -77,9 +120,15 @@ impl Replay {
         }
     }
 
-    /// A flood gets the narrowest target that may be blocked.
-    fn handle_flood(&mut self, target: IpNet, peak: Volume, vectors: &BTreeMap<Class, Volume>, at: Epoch) {
-        let Some(id) = self.trial.plan.customers.covering(target) else { return };
+    /// A flood gets the narrowest target that may be blocked. Returns whether that settles what becomes of it.
+    fn handle_flood(
+        &mut self,
+        target: IpNet,
+        peak: Volume,
+        vectors: &BTreeMap<Class, Volume>,
+        at: Epoch,
+    ) -> bool {
+        let Some(id) = self.trial.plan.customers.covering(target) else { return true };
         let row = self.trial.plan.customers.row(id);
         let holds = |level: &Level| row.target(*level, target.addr()).contains(&target);
         // The vectors may have peaked in different seconds, so they are not added.
@@ -98,8 +147,40 @@ impl Replay {
         let over = by_level.chain(by_class).map(|finding| finding.under_policy(&self.trial.plan));
         // What goes to a never-block address counts towards no wider target.
         let is_spared = self.trial.plan.policy.never_block.iter().any(|range| range.contains(&target));
-        if let Some(finding) = over.min_by_key(|it| (it.alert.is_some() != is_spared, it.level)) {
-            self.add(id, finding, None);
+        let finding = over.min_by_key(|it| (it.alert.is_some() != is_spared, it.level));
+        let is_settled = is_spared || finding.as_ref().is_some_and(|it| it.alert.is_none());
+        finding.into_iter().for_each(|finding| self.add(id, finding, None));
+        is_settled
+    }
+
+    /// Adds the narrowest level at which a row was over a limit if all that its rules may have hidden came at once.
+    fn doubt_hidden(&mut self, id: RowId, at: Epoch, hidden: &[Arc<Hidden>], saved: Peaks) {
+        let (trial, mut by_subnet) = (self.trial.clone(), BTreeMap::<_, Volume>::new());
+        let row = trial.plan.customers.row(id);
+        for it in hidden {
+            let subnet = Some(subnet_of(it.target.addr())).filter(|subnet| subnet.contains(&it.target));
+            *by_subnet.entry(subnet).or_default() += it.most;
+        }
+        let (in_row, anywhere) =
+            (by_subnet.values().copied().sum(), by_subnet.remove(&None).unwrap_or_default());
+        let in_subnet = anywhere + by_subnet.into_values().fold(Volume::ZERO, Volume::larger);
+        let at_host = |classes: ClassSet| {
+            let each = hidden.iter().filter(|it| !(it.classes & classes).is_empty()).map(|it| {
+                let is_host = it.target.prefix_len() == it.target.max_prefix_len();
+                it.peak.most.filter(|_| is_host).unwrap_or(saved[0] + it.most)
+            });
+            each.fold(Volume::ZERO, Volume::larger)
+        };
+        let most = [at_host(ClassSet::ALL), saved[1] + in_subnet, saved[2] + in_row];
+        let by_level = Level::ALL.into_iter().zip(most).filter_map(|(level, most)| {
+            Finding::judge(row, level, row.target(level, hidden[0].target.addr()), most, at)
+        });
+        let over = by_level.chain(Finding::judge_classes(row, hidden[0].target.addr().into(), at_host, at));
+        let over = over.map(|finding| finding.under_policy(&trial.plan));
+        if let Some(finding) = over.min_by_key(|it| (it.alert.is_some(), it.level)) {
+            let inside = hidden.iter().filter(|it| it.target.prefix_len() >= finding.target.prefix_len());
+            let peak = inside.map(|it| it.peak.least).fold(saved[finding.level as usize], Volume::larger);
+            self.add(id, Finding { peak, ..finding }, Some(MAY_BE_HIDDEN));
         }
     }
 
@@ -156,6 +237,7 @@ impl Reader for Replay {
     }
 
     fn handle_peaks(&mut self, id: RowId, slice: &Range<Epoch>, peaks: Peaks) {
+        self.hidden.entry((id, slice.start)).and_modify(|(_, saved)| *saved = peaks);
         let row = self.trial.plan.customers.row(id);
         if row.limits.total().is_some() {
             self.rows.entry(row.customer.clone()).or_default().push((id, peaks));
@@ -179,6 +261,15 @@ impl Reader for Replay {
             let is_plain = |it: &&(RowId, Peaks)| !is_blocked(it) && !trial.with_exempt.contains(&it.0);
             let least = rows.iter().filter(is_plain).map(|(_, it)| it[2]).fold(Volume::ZERO, Volume::larger);
             self.add_total(rows[0].0, least, slice.start, None);
+            let hiding = rows.iter().filter_map(|(id, _)| self.hidden.get(&(*id, slice.start)));
+            let hidden: Volume = hiding.flat_map(|(rules, _)| rules).map(|it| it.most).sum();
+            let most = hidden + peaks.clone().sum();
+            if hidden != Volume::ZERO
+                && let Some(finding) = Finding::judge_total(row(&rows[0].0), most, slice.start)
+            {
+                let id = *self.standing_for.entry(finding.customer.clone()).or_insert(rows[0].0);
+                self.add(id, Finding { peak: least, ..finding }, Some(MAY_BE_HIDDEN));
+            }
             if !(self.was_watched(slice) && rows.iter().all(|(id, _)| trial.is_total_no_stricter(row(id)))) {
                 let doubt = match rows.iter().find(|it| !is_plain(it)) {
                     Some(it) if is_blocked(it) => MAY_BE_NARROWER,
@@ -302,5 +393,48 @@ mod tests {
         let mut replay = replay("100k,300k,", "100k,9M,", &Policy::default());
         replay.handle_peaks(0, &(0..60), [500_000, 800_000, 1_300_000].map(packets));
         assert_eq!(blocks(replay), [(Level::Host, true), (Level::Subnet, false)]);
+    }
+
+    /// A host's rule, whose edge exported the flood's first 70 kpps. Its neighbours get 200 kpps.
+    fn blocks_behind(
+        limits: &str,
+        totals: impl FnOnce(&mut floodwall_attacks::Totals),
+    ) -> Vec<(Level, bool)> {
+        let head = serde_json::json!({
+            "id": "r", "target": "10.0.1.7/32", "customer": "acme", "began_at": 1000, "ended_at": 5000, "counts_from": 0,
+            "updated_at": 5000, "totals": floodwall_attacks::Totals::default(), "is_abandoned": false,
+        });
+        let (head, details) = (serde_json::from_value(head).unwrap(), Some(Default::default()));
+        let mut record = Record { head, details, curve: Default::default() };
+        (record.head.totals.flood, record.head.totals.peak) = (Some((1, 3)), packets(70_000));
+        totals(&mut record.head.totals);
+        let mut replay = replay(limits, "50k,9M,", &Policy::default());
+        replay.handle_record(&record, false, None, &Period { epochs: 0..60, slice_seconds: 60 });
+        replay.handle_peaks(0, &(0..60), [70_000, 270_000, 270_000].map(packets));
+        blocks(replay)
+    }
+
+    #[test]
+    fn a_flood_that_no_edge_counted_may_be_over_any_limit() {
+        assert_eq!(blocks_behind("5M,9M,", |totals| totals.was_uncounted = true), [(Level::Host, false)]);
+        assert_eq!(blocks_behind("60k,9M,", |totals| totals.was_uncounted = true), [(Level::Host, true)]);
+        assert_eq!(blocks_behind("5M,9M,", |_| {}), []);
+    }
+
+    #[test]
+    fn posted_drops_leave_open_every_limit_between_their_two_ends() {
+        for (limits, expected) in [
+            ("300k,9M,", &[(Level::Host, false)][..]),
+            ("450k,9M,", &[]),
+            ("450k,9M,100k", &[(Level::Host, false)]),
+            ("450k,400k,", &[(Level::Subnet, false)]),
+            ("450k,600k,450k", &[]),
+        ] {
+            let found = blocks_behind(limits, |totals| {
+                [totals.peak, totals.peak_at_most, totals.hidden] = [230_000, 430_000, 230_000].map(packets);
+                totals.counted_together = ClassSet::ALL;
+            });
+            assert_eq!(found, expected, "{limits}");
+        }
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodwall_account::cells::around;
 use floodwall_model::{ClassSet, Count, Epoch, Level, Plan, Volume, subnet_of};
 use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::Status;
 use ipnet::IpNet;
 
-use super::{Finding, MAY_BE_EXEMPT, MAY_BE_NEIGHBOURS, Trial};
+use super::{ANY_AMOUNT, Finding, MAY_BE_EXEMPT, MAY_BE_HIDDEN, MAY_BE_NEIGHBOURS, Trial};
 use crate::offload::offload;
 use crate::routes::network;
 use crate::traffic::{self, Breakdown, Report};
@@ -63,6 +64,7 @@ fn weigh(finding: &mut Finding, may_be_neighbours: bool, trial: &Trial, attacks:
 }
 
 /// One second's traffic under a proposed plan.
+#[derive(Clone)]
 struct Second {
     trial: Arc<Trial>,
     epoch: Epoch,
@@ -77,13 +79,12 @@ impl Second {
     }
 
     /// Adds what the edges dropped, and the routers did not export.
-    fn add_hidden(&mut self, attacks: &Attacks) {
+    fn add_hidden(&mut self, by_target: impl Iterator<Item = (IpNet, Volume)>) {
         let mut hidden = [(); 3].map(|()| BTreeMap::<IpNet, Volume>::new());
-        for (target, second) in attacks {
-            let Some(row) = self.trial.plan.customers.row_around(*target) else { continue };
-            let volume = second.offered(ClassSet::ALL).least.less(second.seen(ClassSet::ALL).least);
+        for (target, volume) in by_target {
+            let Some(row) = self.trial.plan.customers.row_around(target) else { continue };
             let around = [target.addr().into(), subnet_of(target.addr()), row.prefix];
-            for (level, key) in hidden.iter_mut().zip(around).filter(|(_, key)| key.contains(target)) {
+            for (level, key) in hidden.iter_mut().zip(around).filter(|(_, key)| key.contains(&target)) {
                 *level.entry(key).or_default() += volume;
             }
         }
@@ -96,6 +97,34 @@ impl Second {
             };
             self.counts[level as usize] = sums.into_iter().map(|it| row(it).into()).collect();
         }
+    }
+
+    /// What is over a limit if the rules that are not surely still needed hide as much as they can.
+    fn doubts(mut self, rules: &Attacks, found: &[Finding]) -> Vec<Finding> {
+        let (trial, epoch) = (self.trial.clone(), self.epoch);
+        let blocks = found.iter().filter(|it| it.alert.is_none()).map(|it| (it.target, ()));
+        let (blocks, named) =
+            (BTreeMap::from_iter(blocks), BTreeSet::from_iter(found.iter().map(|it| it.target)));
+        let open = BTreeMap::from_iter(rules.iter().filter_map(|(target, second)| {
+            let is_blocked = blocks.contains_key(target) || around(&blocks, *target).next().is_some();
+            (!is_blocked && second.hidden(ClassSet::ALL) != Some(Volume::ZERO)).then_some((*target, second))
+        }));
+        let hidden =
+            |second: &floodwall_account::Second, classes| second.hidden(classes).unwrap_or(ANY_AMOUNT);
+        let more = |second| hidden(second, ClassSet::ALL).less(surely_hidden(second));
+        self.add_hidden(open.iter().map(|(target, second)| (*target, more(second))));
+        let by_class = open.iter().filter_map(|(target, second)| {
+            let of = |classes| second.seen(classes).least + hidden(second, classes);
+            let finding =
+                Finding::judge_classes(trial.plan.customers.row_around(*target)?, *target, of, epoch)?;
+            Some(Finding { peak: of(ClassSet::ALL), ..finding }.under_policy(&trial.plan))
+        });
+        let over = Level::ALL.into_iter().fold(by_class.collect(), |over, level| self.judge(level, over));
+        let doubts = over.into_iter().filter(|it| !named.contains(&it.target)).filter_map(|finding| {
+            let least = within(&open, finding.target).map(|(_, second)| second.offered(ClassSet::ALL).least);
+            Some(Finding { peak: least.reduce(|a, b| a + b)?, doubt: Some(MAY_BE_HIDDEN.into()), ..finding })
+        });
+        doubts.collect()
     }
 
     /// Adds a level's findings to those of the narrower levels.
@@ -155,6 +184,10 @@ impl Second {
     }
 }
 
+fn surely_hidden(second: &floodwall_account::Second) -> Volume {
+    second.offered(ClassSet::ALL).least.less(second.seen(ClassSet::ALL).least)
+}
+
 fn within<T>(networks: &BTreeMap<IpNet, T>, target: IpNet) -> impl Iterator<Item = (&IpNet, &T)> {
     networks.range(target..).take_while(move |(inner, _)| target.contains(*inner))
 }
@@ -194,7 +227,7 @@ pub(super) async fn judge(
         let attacks =
             Attacks::from_iter(targets.into_iter().map(|it| (it, controller.account().second(it, epoch))));
         let mut second = Second { trial: shared, epoch, counts };
-        second.add_hidden(&attacks);
+        second.add_hidden(attacks.iter().map(|(target, second)| (*target, surely_hidden(second))));
         (Arc::new(second), attacks)
     })
     .await;
@@ -214,6 +247,7 @@ pub(super) async fn judge(
     }
     let (targets, shared) = (found.iter().map(|finding| finding.target).collect(), second.clone());
     let (totals, mut found) = offload(move || (shared.judge_totals(&found), found)).await;
+    let whole = second.clone();
     let busy =
         offload(move || busy_subnets(&second.trial.plan, &second.counts[Level::Subnet as usize], &targets))
             .await;
@@ -238,8 +272,14 @@ pub(super) async fn judge(
         let may_be_neighbours = !exact.contains(&finding.target) && finding.rests_on_doubt(total.volume());
         weigh(finding, may_be_neighbours, trial, &attacks)
     });
-    found.extend(totals);
-    Ok(found)
+    let mut rules = attacks;
+    api.controller.peek(|ledger| rules.retain(|target, _| ledger.rule(*target).is_some()));
+    let add_doubts = move || {
+        found.extend(Arc::unwrap_or_clone(whole).doubts(&rules, &found));
+        found.extend(totals);
+        found
+    };
+    Ok(offload(add_doubts).await)
 }
 
 /// Judges each target's first address by its row's limits by protocol.
@@ -315,5 +355,24 @@ mod tests {
             let (age, warning) = settled_age(|age| std::future::ready(age >= settles_at)).await;
             assert_eq!((age, warning.is_some()), expected);
         }
+    }
+
+    #[test]
+    fn a_rule_whose_drops_nobody_counts_may_be_hiding_a_flood_over_any_limit() {
+        let text = "customer,prefix,host_pps\nacme,10.0.0.0/22,5M".into();
+        let file = SourceFile { path: "customers.csv".into(), text };
+        let (customers, policy) =
+            (parse_customers(&file, &LimitTable::default()).unwrap(), Policy::default());
+        let plan = Arc::new(Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let second = Second {
+            trial: Trial::new(Plan::clone(&plan), plan).into(),
+            epoch: 0,
+            counts: Default::default(),
+        };
+        let host: IpNet = "10.0.1.7/32".parse().unwrap();
+        let rules = Attacks::from([(host, Default::default())]);
+        let doubts = second.clone().doubts(&rules, &[]);
+        assert_eq!(Vec::from_iter(doubts.iter().map(|it| (it.target, it.doubt.is_some()))), [(host, true)]);
+        assert!(second.doubts(&rules, &doubts).is_empty());
     }
 }
