@@ -32,4 +32,8 @@ majority as [witnesses](rejoining.md). So a controller is no longer drained whil
 ## Which alarms are expected
 
 Each controller exports the drained nodes, and the alert rules leave those out. A node could not say so itself, since it is stopped. A controller with no leader exports none, as it could
-not hear of an early end. Two alerts name no node, those for partial windows and pending rules, so a drain quiets them for other causes too. The other nodes' own alerts still fire.
+not hear of an early end.
+
+Two alerts name no node, those for partial windows and pending rules. At first a drain quieted them for every cause, which hid a lossy router or a stuck edge in another site for as long as the work lasted.
+Replicas now count partial windows by the collector whose part lacked something, and the rule leaves out the drained ones. The leader counts the undrained edges that lack the newest rule and have installed nothing for ten seconds.
+Counting the pending rules of each edge would have cost rules times edges. An edge that is merely full is left to `FloodwallEdgeFailing`.

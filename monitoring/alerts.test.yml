@@ -358,6 +358,35 @@ tests:
             exp_annotations:
               summary: "Some records arrive too late for detection"
               runbook: docs/monitoring.md#floodwallrecordstoolate
+  - name: a drain hides no partial windows or missing rules that have another cause
+    interval: 10s
+    input_series:
+      - {series: 'floodwall_controller_drained{node="collector-0",kind="collector"}', values: 1x150}
+      - {series: 'floodwall_controller_drained{node="enforcer-0",kind="enforcer"}', values: 1x150}
+      - {series: 'floodwall_ready{instance="enforcer-1",role="enforcer"}', values: 1x150}
+      - {series: 'floodwall_controller_pending_rules{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_controller_leads{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_controller_stalled_edges{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_controller_stalled_edges{instance="controller-2"}', values: 0x150}
+      - {series: 'floodwall_aggregator_windows_complete_total{shard="0"}', values: 0x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0"}', values: 0x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0",node="collector-0"}', values: 0+10x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0",node="collector-1"}', values: 0+2x150}
+    alert_rule_test:
+      - alertname: FloodwallWindowsPartial
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: "warning", shard: "0"}
+            exp_annotations:
+              summary: "Over a tenth of shard 0's windows are not complete"
+              runbook: docs/monitoring.md#floodwallwindowspartial
+      - alertname: FloodwallRulesNotInstalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: "critical"}
+            exp_annotations:
+              summary: "Rules are not reaching every edge"
+              runbook: docs/monitoring.md#floodwallrulesnotinstalled
   - name: a drain quiets its own nodes' alarms while it lasts, but not that no edge is left
     interval: 10s
     input_series:
@@ -369,7 +398,12 @@ tests:
       - {series: 'floodwall_ready{instance="enforcer-1",role="enforcer"}', values: 1x120 stale}
       - {series: 'floodwall_edge_failing{instance="enforcer-0"}', values: 1x150}
       - {series: 'floodwall_controller_pending_rules{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_controller_leads{instance="controller-1"}', values: 1x150}
+      - {series: 'floodwall_controller_stalled_edges{instance="controller-1"}', values: 0x150}
       - {series: 'floodwall_aggregator_windows_complete_total{shard="0"}', values: 0x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0",instance="a"}', values: 0x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0",instance="a",node="collector-0"}', values: 0+10x150}
+      - {series: 'floodwall_aggregator_windows_lacking_total{shard="0",instance="cut-off"}', values: 0+10x150}
     alert_rule_test:
       - {alertname: FloodwallNodeDown, eval_time: 19m}
       - {alertname: FloodwallNodeNotReady, eval_time: 19m}

@@ -126,7 +126,12 @@ groups:
       - alert: FloodwallWindowsPartial
         expr: >-
           max by (shard) (rate(floodwall_aggregator_windows_complete_total[5m])) < 0.9
-          unless on () floodwall:drained{kind="collector"}
+          unless (
+            min by (shard) (sum by (shard, instance) (
+              rate(floodwall_aggregator_windows_lacking_total[5m]) unless on (node) floodwall:drained
+            )) <= 0.1
+            and on () floodwall:drained{kind="collector"}
+          )
         for: 6m
         labels: {severity: warning}
         annotations:
@@ -175,6 +180,7 @@ groups:
           unless on () (
             floodwall:drained{kind="enforcer"}
             and on () (floodwall_ready{role="enforcer"} == 1 unless on (instance) floodwall:drained)
+            and on () (floodwall_controller_stalled_edges == 0 and floodwall_controller_leads == 1)
           )
         for: 1m
         labels: {severity: critical}

@@ -243,6 +243,9 @@ impl Driver {
         drop(plans);
         let installations = self.decide(|decider, context| {
             decider.handle_tick(context);
+            let stalled = decider.stalled_edges(context.now);
+            let undrained = stalled.filter(|edge| drains.until(edge, context.now).is_none());
+            self.metrics.stalled_edges.set(undrained.count() as i64);
             decider.poll_installations()
         });
         installations.map(|it| self.metrics.observe_installations(it)).is_some()

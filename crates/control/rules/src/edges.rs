@@ -13,6 +13,8 @@ use crate::{Context, Rule};
 
 /// An enforcer reports every second; after this long it is taken to be out of reach.
 const REACH: Duration = Duration::from_secs(3);
+/// An edge that is behind is only catching up if it has installed something in this time.
+const STALL_MS: i64 = 10_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Edge {
@@ -97,6 +99,12 @@ impl Edge {
     pub(crate) fn installed_at(&self, version: u64) -> Option<Time> {
         let index = self.installed.partition_point(|(known, _)| *known < version);
         self.installed.get(index).map(|(_, at)| *at)
+    }
+
+    /// Whether it has no filter in effect, or lacks `version` and is getting no nearer to it.
+    pub(crate) fn is_stalled(&self, version: u64, now: Time) -> bool {
+        let (held, since) = self.installed.back().copied().unwrap_or_default();
+        self.lacks == Lacks::All || (held < version && now.ms_since(since) > STALL_MS)
     }
 
     pub(crate) fn is_reachable(&self, now: Instant) -> bool {

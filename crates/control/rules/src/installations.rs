@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use floodwall_model::Time;
+use floodwall_model::{NodeName, Time};
 use ipnet::IpNet;
 
 use crate::{Command, Context, Decider, Ledger, Rule};
@@ -59,6 +59,12 @@ impl Decider {
     /// How many rules are not at every edge yet, and the milliseconds that others have taken since the last call.
     pub fn poll_installations(&mut self) -> (usize, Vec<i64>) {
         (self.installations.waiting.len(), std::mem::take(&mut self.installations.took_ms))
+    }
+
+    /// The edges that the newest rules are not reaching.
+    pub fn stalled_edges(&self, now: Time) -> impl Iterator<Item = &NodeName> {
+        let edges = self.edges.by_name.iter();
+        edges.filter(move |(_, edge)| edge.is_stalled(self.installations.last_change, now)).map(|it| it.0)
     }
 
     /// When a new rule was committed, if that was well after its proposal. This controller's own news may have

@@ -1,7 +1,9 @@
 //! What a replica counts about itself.
 
+use floodwall_model::NodeName;
 use floodwall_node::Monitor;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 
 #[derive(Clone, Default)]
@@ -22,6 +24,7 @@ pub struct Metrics {
     pub crossings: Counter,
     pub windows_complete: Counter,
     pub windows_partial: Counter,
+    windows_lacking: Family<[(&'static str, String); 1], Counter>,
     pub windows_revised: Counter,
     pub windows_copied: Counter,
     pub windows_held: Gauge,
@@ -30,6 +33,12 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// Counts the partial windows that lack something of this collector's, or something that is no collector's.
+    pub(crate) fn windows_lacking(&self, collector: Option<&NodeName>) -> Counter {
+        let name = collector.map(NodeName::to_string).unwrap_or_default();
+        self.windows_lacking.get_or_create(&[("node", name)]).clone()
+    }
+
     pub(crate) fn register(&self, monitor: &Monitor) {
         let counters = [
             ("alarm_bytes", "Bytes received in the alarm lane", &self.alarm_bytes),
@@ -60,6 +69,10 @@ impl Metrics {
         for (name, help, counter) in counters {
             monitor.register(&format!("aggregator_{name}"), help, counter.clone());
         }
+        let help = "Windows that settled as partial, by each collector whose part lacked something";
+        monitor.register("aggregator_windows_lacking", help, self.windows_lacking.clone());
+        // The alert rules must tell a replica that lacks nothing from one that does not say.
+        self.windows_lacking(None);
         let gauges = [
             ("watched", "Prefixes for which the collectors send exact sums", &self.watched),
             ("behind", "1 while this replica has no processor time to spare", &self.behind),

@@ -41,6 +41,13 @@ pub(crate) enum Lack {
 }
 
 impl Lack {
+    pub(crate) fn collector(&self) -> Option<CollectorId> {
+        match self {
+            Self::Gap(id, _) | Self::Unclosed(id, _) | Self::Short(id) | Self::OtherPlan(id) => Some(*id),
+            Self::Alone => None,
+        }
+    }
+
     /// Whether a running collector has yet to have its say.
     pub(crate) fn is_awaited(&self) -> bool {
         matches!(self, Self::Unclosed(_, Unclosed::Waiting | Unclosed::Behind))

@@ -138,6 +138,22 @@ fn a_drain_that_is_mistyped_or_would_leave_a_router_unheard_is_refused_and_anoth
     await_answer(&cluster, "controller-0", "/api/v1/drains", |all| all["drains"] == json!([]));
 }
 
+#[test]
+fn the_metrics_tell_what_a_drain_explains_from_another_nodes_fault() {
+    let mut cluster = start("");
+    let await_line = |cluster: &Cluster, node, line: &str| {
+        await_answer(cluster, node, "/metrics", |all| all.as_str().is_some_and(|text| text.contains(line)));
+    };
+    drain(&cluster, "enforcer-0", "1h");
+    ["enforcer-0", "enforcer-1", "collector-2"].into_iter().for_each(|node| cluster.kill(node));
+    eventually("a rule", || cluster.command(&["rules", "add", "198.18.0.7"]).status.success().then_some(()));
+    await_line(&cluster, "aggregator-0-0", "windows_lacking_total{node=\"\"}");
+    await_line(&cluster, "aggregator-0-0", "windows_lacking_total{node=\"collector-2\"}");
+    await_line(&cluster, "controller-0", "controller_stalled_edges 1\n");
+    cluster.restart("enforcer-1");
+    await_line(&cluster, "controller-0", "controller_stalled_edges 0\n");
+}
+
 /// A stand-in for Slack: its URL, and the messages that it gets.
 fn slack() -> (String, mpsc::Receiver<String>) {
     let (listener, (heard, messages)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());

@@ -1,5 +1,6 @@
 //! What a replica does as time passes: opens windows, judges them, reads them and forgets them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwall_archive::Late;
@@ -7,7 +8,7 @@ use floodwall_model::Epoch;
 use floodwall_wire::query::Status;
 
 use super::{Output, Replica};
-use crate::window::Circumstances;
+use crate::window::{Circumstances, Lack};
 use crate::windows::is_past_keeping;
 use crate::{Now, minute_of};
 
@@ -101,6 +102,9 @@ impl Replica {
                 if complete {
                     // The siblings cannot show theirs as complete until they have heard of it.
                     self.next_beat = now.instant;
+                }
+                for collector in BTreeSet::from_iter(window.lacks.iter().map(Lack::collector)) {
+                    self.metrics.windows_lacking(collector.map(|id| self.streams.name(id))).inc();
                 }
             }
         }
