@@ -35,6 +35,8 @@ the sketch. The files follow the data's path.
 - [Counting signs by the time of their traffic](signs-by-time.md)
 - [Choosing the protocols of a mixed flood](mixed-floods.md)
 - [Choosing a rule's width and classes](choosing-a-rule.md)
+- [A customer's total has a home](customer-totals.md)
+- [Floods that only raise alerts](lookouts.md)
 - [Counting only what surely lies in a span](spans-under-slack.md)
 - [Detecting under overload](replicas-under-load.md)
 - [Knowing that a window is complete, and catching up](completeness.md)

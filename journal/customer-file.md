@@ -31,6 +31,10 @@ three digits.
 
 Of 29 variants of `floodwall.toml`, 12 read the same and 17 were refused with their line. None was misread.
 
+`hold` and the `customer_` and `outbound_` limits are near to harmless headings, such as "Sold", "Customer ID" and
+"Customer IPs". The usual distance would have refused files that an earlier release read, so these names allow one
+edit.
+
 ## Size
 
 `floodwall check` on 500,000 rows with six limits each took 0.70, 0.72 and 1.15 s on a busy AMD EPYC machine.

@@ -354,6 +354,10 @@ late or missed block, or a rule that ended early. These replay on 3800d7b:
 
 Four stay that the interface does not spell out. An added shard excuses a rule's late end, which is the open bug above. A lasting flood has 3 s, and not 1 s, during a fault, as P1 gives. The ideal detector proves 1.02 times the limit, for records that are placed a few milliseconds off. And a collector that has just started has five seconds to get its templates, without which it can read nothing.
 
+## Raids
+
+Seeds from 4,900,000,000 are sieges of a [customer's total](customer-totals.md), with [outbound and unlisted floods](lookouts.md) beside it. They have a range of their own, so that no older seed is redrawn. Each flood has an innocent twin at 0.7 times its limit, and most runs have a fault. The checks are the deadline, the number of rules, their ends, one alert for each flood, its top sources, and each record's size. The first 168 seeds pass, and CI runs 16, at about 9 s of processor time each.
+
 ## It can fail
 
 Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be and seeds 0 to 23, which pass without it:

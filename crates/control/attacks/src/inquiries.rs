@@ -60,7 +60,9 @@ impl Inquirer<'_> {
     }
 
     fn rule_of(&self, attack: &Attack) -> Option<Arc<Rule>> {
-        attack.ended_at.is_none().then(|| self.controller.peek(|ledger| in_force(ledger, attack).cloned()))?
+        // A sighting's traffic is in no replica's samples.
+        let is_open = attack.ended_at.is_none() && !attack.is_sighting;
+        is_open.then(|| self.controller.peek(|ledger| in_force(ledger, attack).cloned()))?
     }
 
     async fn follow_onsets(&self) {

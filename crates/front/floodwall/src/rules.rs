@@ -5,7 +5,7 @@ use floodwall_api::routes::makeup::Makeup;
 use floodwall_api::routes::rule::{Direction, Live, Rule, Share, Simulated, Stage, Story};
 use floodwall_api::routes::rules::{Alerts, History, Pause, Rules, Suppression};
 use floodwall_config::parse_network;
-use floodwall_model::Mitigation;
+use floodwall_model::{Level, Mitigation};
 use ipnet::IpNet;
 use jiff::SignedDuration;
 use ureq::http::Method;
@@ -219,6 +219,9 @@ fn story(story: Story) -> Result<()> {
             or_dash(rule.crossed_limit.as_ref()),
             units::limit(crossed)
         ))?;
+    }
+    if rule.level == Some(Level::Customer) {
+        output::line("That was this target's part of the customer's total, which was over the limit.")?;
     }
     story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;

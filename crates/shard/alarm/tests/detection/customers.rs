@@ -107,3 +107,59 @@ fn a_flood_that_had_to_wait_gets_the_same_rules_and_one_that_grows_gets_more() {
     assert!(outcome.rules_at(18_100).into_keys().eq(rows([0, 1])), "{outcome:?}");
     assert_eq!(outcome.targets(), rows([0, 1, 8]));
 }
+
+#[test]
+fn a_customer_of_fifty_thousand_scattered_rows_is_judged_in_time() {
+    let (mut network, hosts) = (customer(20_000), addresses("10.1.0.1", 50_000, 4));
+    let row = |host: &IpAddr| Row { prefix: (*host).into(), ..network.row.clone() };
+    network.other_rows = hosts.iter().map(row).collect();
+    network.send(PROMPT, &hosts, Class::Tcp, 8000.0, -3000..6000);
+    network.send(PROMPT, &hosts[..200], Class::Udp, 32_000.0, 2000..6000);
+    let outcome = network.play(6000);
+    // With 125 rules, what is left is exactly at the limit.
+    assert!(outcome.rules_at(2000 + DEADLINE_MS).len() > 125 && outcome.blocks.len() < 130, "{outcome:?}");
+    assert!(outcome.targets().iter().all(|target| hosts[..200].contains(&target.addr())), "{outcome:?}");
+}
+
+/// Each packet is sampled by a draw of its own.
+fn send_at_random(network: &mut Network, nth: u32, kpps: f64, during: std::ops::Range<i64>, seed: u64) {
+    let (hosts, mut at, mut state) = (hosts_of(nth), during.start as f64, seed * 16 + u64::from(nth));
+    let mut draw = || {
+        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (state ^ state >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        ((mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb) >> 11) as f64 / (1u64 << 53) as f64
+    };
+    loop {
+        at -= (1.0 - draw()).ln() * f64::from(RATE) / kpps;
+        if at >= during.end as f64 {
+            return;
+        }
+        let host = hosts[(draw() * 200.0) as usize];
+        network.send(PROMPT, &[host], Class::Udp, f64::from(RATE), at as i64..at as i64 + 1);
+    }
+}
+
+/// The same load on all sixteen rows from the third second, as a multiple of the total.
+fn random_carpet(total: u64, load: f64, seed: u64) -> Outcome {
+    let mut network = customer(total);
+    (0..16).for_each(|nth| send_at_random(&mut network, nth, load * total as f64 / 16.0, 2000..14_000, seed));
+    network.play(14_000)
+}
+
+#[test]
+fn under_random_sampling_twice_a_total_gets_rules_in_time_and_three_quarters_gets_none() {
+    for (total, seed) in [20, 100].into_iter().flat_map(|total| (0..20).map(move |seed| (total, seed))) {
+        let outcome = random_carpet(total, 2.0, seed);
+        assert!(outcome.blocks[0].0 <= 2000 + DEADLINE_MS && outcome.blocks.len() <= 10, "{outcome:?}");
+        assert_eq!(random_carpet(total, 0.75, seed).targets(), [], "{total} {seed}");
+    }
+}
+
+#[test]
+#[should_panic = "left over the limit"]
+fn known_issue_a_totals_first_rules_bring_it_under_however_few_its_samples() {
+    for seed in 0..20 {
+        let rules = random_carpet(20, 2.0, seed).rules_at(2000 + DEADLINE_MS);
+        assert!(rules.len() >= 8, "seed {seed} is left over the limit by {rules:?}");
+    }
+}

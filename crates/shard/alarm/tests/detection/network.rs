@@ -201,7 +201,9 @@ impl Network {
         let mut arrivals = [0, 1].map(|collector| {
             let streams = (1..).zip(&self.streams).filter(|(_, it)| it.router.collector == collector);
             let mut all: Vec<_> = streams
-                .flat_map(|(source, it)| it.records().map(move |(arrival, record)| (arrival, source, record)))
+                .flat_map(|(source, it)| {
+                    it.records().map(move |(arrival, record)| (arrival, 1 + (source - 1) % 64, record))
+                })
                 .collect();
             let (down, deaf_ms) = &self.down;
             all.retain(|(arrival, ..)| collector == 0 || !(down.start..down.end + deaf_ms).contains(arrival));

@@ -1,0 +1,47 @@
+# A customer's total has a home
+
+## The problem
+
+A carpet can keep each of a customer's rows under its limits and still fill the customer's port. The rows lie on any shards, and a customer may have 50,000. The total must be judged as any limit is: over a sliding second, with the tests of chance and of slack, within three seconds. It has no prefix of its own to block.
+
+## Where to judge it
+
+| option | for | against |
+| --- | --- | --- |
+| Put all of a customer's rows on one shard. | Nothing crosses shards. | The largest customer's counting becomes one thread, which [placement](placement.md) exists to prevent. Setting a total would move rows. |
+| Add up the shards' figures at the controllers. | Collectors do not change. | Chance and slack need each source's samples and their times, so the controllers would need a second detector. No shard can tell that the sum is warm, so each would report every customer all the time. |
+| Add up the counting lane's windows. | They exist. | They are whole seconds and wait for late records, so a burst across two is missed. They include trusted traffic. |
+| **Give the customer a home shard.** | A row that is cut into pieces is already judged so. | One shard reads all of a warm customer's sums. |
+
+Only the last was built. A cut row's home gets signs for the whole row, and a copy of each exact sum once it is watched. A customer is one more level of that:
+
+- Its home is a hash of its name, so no change to its rows moves it, and the plan holds nothing new.
+- Collectors draw signs for the total at a rate set by its limit, not by its number of rows. A cold customer costs its home only those signs.
+- A warm one has the fewest prefixes that hold its rows watched. For 50,000 scattered rows that watch is about 700 kB, by calculation.
+- The home reads those rows' logs together, and gives them to the same `prove` and `choose` as any target. It pauses for 50 to 400 ms between looks, by how much it read.
+
+With 50,000 scattered rows on three shards, 8,000 samples a second of usual traffic and 32,000 of flood, the rules came 400 ms after the flood began, in simulated time. There were 126, and 125 would leave exactly the limit. Nine simulated seconds took 3.0 s on one thread of a busy machine, for two forwarders, three detectors and the test's own traffic. No real cluster has run such a customer.
+
+## Which targets
+
+The true minimum is one rule on the widest prefix, which would block rows that have no flood. So each row offers one target, the narrowest with three quarters of its flood. The heaviest are taken until 0.98 times the limit is left. Those that have not risen come last, or a customer's busiest service would be blocked for a flood elsewhere. A flood that is about to get its own rule is left out first.
+
+The first version took 12 rules where 11 were enough, at a worth of 100: a fraction of a second made what was left look too large. A rule is never taken back, so while there is time to wait, a further pick now needs the rest to be over by 1.5 deviations. For four seconds, more are picked with no new test of chance.
+
+An even carpet on 16 rows at twice the total needs 8 rules to reach the limit, and 9 to be under it. Under random sampling, with 20 seeds each:
+
+| worth | first rules, ms | rules after 2.7 s | after 12 s | blocked at 0.75 times |
+| --- | --- | --- | --- | --- |
+| 1,000 | 480 to 560 | 8 to 9 | 9 | none |
+| 100 | 660 to 1,020 | 7 to 9 | 9 to 10 | none |
+| 20 | 1,840 to 2,420 | 5 to 8 | 7 to 9 | none |
+
+So with few samples in each row, too few are picked at first. The likely cause is that the rows that look heaviest are the lucky ones, which makes the rest look lighter than it is. That is a known issue. At 0.89 times a total worth 100, 5 of 20 runs got a rule, and 4 of 20 did under a row's own limit of about that worth.
+
+The rules take whole classes. Finer matches are chosen at a target's own shard against its own limit, which such a target has not crossed. A crossing could carry the share of the total that the target may keep, but that is not built.
+
+## When they end
+
+Each target is under its own limits, so by itself it is always quiet, and its rule would end each minute only to be made again. A total's rules are therefore judged together. Each second the controllers name their targets to the home, so a new leader or a restarted replica needs no state. The home reports what no rule matches. [The account](account.md) adds what the total's rules match, with their drops and doubts.
+
+A reading comes too late for a flood that returns in a rule's last second, so the home also sends a crossing that holds the rules at once. It does not say which routers carried the flood, so any silent router holds them.
