@@ -244,6 +244,8 @@ pub enum Unblocked {
     BuiltInLimit,
     /// The target is sending it.
     Outbound,
+    /// No row owns the addresses that it goes to.
+    Unlisted,
 }
 
 impl fmt::Display for Unblocked {
@@ -251,6 +253,7 @@ impl fmt::Display for Unblocked {
         match self {
             Self::AlertOnly => f.write_str("alert-only is set"),
             Self::Outbound => f.write_str("the address is sending it, and no rule stops outbound traffic"),
+            Self::Unlisted => f.write_str("no row of the customer file owns the addresses that it goes to"),
             Self::Paused => f.write_str("blocking is paused"),
             Self::Suppressed { .. } => f.write_str("an operator withdrew its rule"),
             Self::Forbidden(why) => why.fmt(f),

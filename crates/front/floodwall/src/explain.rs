@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use anyhow::Result;
 use floodwall_api::routes::explain::Explanation;
+use floodwall_model::Level;
 
 use crate::client::{Cluster, Route};
 use crate::output::{self, Table, or_dash};
@@ -35,7 +36,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     for target in &answer.targets {
         table.row([
             target.name.clone(),
-            target.target.to_string(),
+            if target.level == Level::Customer { owner.customer.clone() } else { target.target.to_string() },
             units::limit(target.limit),
             match target.at_most {
                 Some(at_most) => format!("≤ {}", units::traffic(at_most)),

@@ -212,16 +212,18 @@ fn story(story: Story) -> Result<()> {
     let rule = &story.rule;
     table(std::slice::from_ref(rule))?;
     if let (Some(measured), Some(crossed)) = (rule.measured, rule.crossed) {
-        output::line(format!(
-            "\nProved at {}, which was {} the {} limit of {}.",
-            units::traffic(measured),
-            or_dash(rule.measured_load.map(|load| format!("{load:.1}×"))),
-            or_dash(rule.crossed_limit.as_ref()),
-            units::limit(crossed)
-        ))?;
-    }
-    if rule.level == Some(Level::Customer) {
-        output::line("That was this target's part of the customer's total, which was over the limit.")?;
+        let (measured, limit) = (units::traffic(measured), units::limit(crossed));
+        output::line(if rule.level == Some(Level::Customer) {
+            format!(
+                "\nThe customer's total was proved over its limit of {limit}. This target's part was {measured}."
+            )
+        } else {
+            format!(
+                "\nProved at {measured}, which was {} the {} limit of {limit}.",
+                or_dash(rule.measured_load.map(|load| format!("{load:.1}×"))),
+                or_dash(rule.crossed_limit.as_ref()),
+            )
+        })?;
     }
     story.totals.iter().try_for_each(|totals| output::line(units::in_words(totals)))?;
     spares(&rule.except)?;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use floodwall_model::{Lookout, Plan, Time};
 use ipnet::IpNet;
 
-use crate::policy::Forbidden;
 use crate::sightings::{MOST, top};
 use crate::{Change, EndedBy, EventKind, Ledger, Rule, Sighting, Unblocked};
 
@@ -35,7 +34,7 @@ impl Ledger {
         } else if self.sightings.len() < MOST {
             let why = match lookout {
                 Lookout::Outbound => Unblocked::Outbound,
-                Lookout::Unlisted => Unblocked::Forbidden(Forbidden::OutsideCustomers),
+                Lookout::Unlisted => Unblocked::Unlisted,
             };
             let mut alert = self.new_alert(customer, &new.proof, why, at);
             alert.sighting = Some(new.clone().into());

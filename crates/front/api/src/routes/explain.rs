@@ -74,7 +74,7 @@ pub(super) async fn explain(
     Path(address): Path<IpAddr>,
 ) -> Result<Json<Explanation>, Error> {
     let plan = api.plan()?;
-    let row = owner(&plan, address)?;
+    let row = owner(&plan, address).map_err(|error| with_unlisted_alert(&api, address, error))?;
     let limits = limits(row, address);
     let view =
         recent_second(&api, &Question::classes(limits.iter().map(|(_, target, _)| *target).collect())).await;
@@ -158,6 +158,17 @@ pub(super) async fn explain(
         targets,
         rules: [facts.rules, outbound].concat(),
     }))
+}
+
+/// Adds to the answer for an address that no row owns, if its subnet is flooded.
+fn with_unlisted_alert(api: &Api, address: IpAddr, error: Error) -> Error {
+    let mut around = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet);
+    match api.controller.peek(|ledger| around.find_map(|net| ledger.sighting(net).cloned())) {
+        Some(alert) => {
+            Error::NotFound(format!("{error}; a flood to {} has alert {}", alert.target(), alert.id()))
+        }
+        None => error,
+    }
 }
 
 /// The customer's total in the second that `view` is of.

@@ -87,7 +87,8 @@ pub struct Rule {
     /// seldom its size: `/attacks` has the peak.
     #[schema(value_type = Option<schema::Volume>)]
     pub measured: Option<Volume>,
-    /// The part of `measured` that the crossed limit applies to, as a multiple of that limit.
+    /// The part of `measured` that the crossed limit applies to, as a multiple of that limit. Null for a customer's
+    /// total, of which `measured` is only this target's part.
     pub measured_load: Option<f64>,
     #[schema(value_type = i64)]
     pub detected_at: Time,
@@ -340,6 +341,7 @@ pub(super) fn limited(limit: ClassLimit, by_class: &[(Class, Volume)]) -> Volume
 pub(super) fn measured_load(rule: &floodwall_rules::Rule) -> Option<f64> {
     rule.evidence
         .as_ref()
+        .filter(|crossing| crossing.level != Level::Customer)
         .map(|crossing| crossing.limit.limit.load(limited(crossing.limit, &crossing.traffic)))
 }
 
