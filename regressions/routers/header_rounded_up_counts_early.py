@@ -1,4 +1,4 @@
-"""IPFIX whose header's time is rounded up is counted one second early, in complete windows.
+"""IPFIX whose header's time is rounded up is counted in its own second.
 
 Input: IPFIX as Open vSwitch sends it. Each record leaves at once. Its header has the next whole second, and its times are the
 microseconds before that (158 and 159). A host gets 100,000 packets in the middle of every third second.

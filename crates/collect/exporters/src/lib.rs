@@ -23,6 +23,7 @@ mod ports;
 mod queue;
 mod rate_changes;
 mod repeats;
+mod rounding;
 mod runs;
 mod sample_loss;
 mod senders;

@@ -7,6 +7,7 @@ use floodwall_wire::alarm::SLICE_MS;
 use crate::boot::Boot;
 use crate::clock::{BELIEVABLE, Ceiling, Fence, Scale, Stamp};
 use crate::queue::Taken;
+use crate::rounding::Rounding;
 use crate::span::{Ms, SECOND, Span};
 
 /// What the error of an offset may amount to.
@@ -39,8 +40,8 @@ pub(crate) struct Dating {
 
 impl Dating {
     #[inline]
-    pub(crate) fn of(datagram: &Datagram, boot: &Boot) -> Self {
-        let (header, unix_ms) = (&datagram.header, datagram.header.unix_ms.unwrap_or(0));
+    pub(crate) fn of(datagram: &Datagram, boot: &Boot, rounding: &Rounding) -> Self {
+        let (header, unix_ms) = (&datagram.header, datagram.header.unix_ms.unwrap_or(0) - rounding.ahead);
         let unix_times = header.unix_ms.map(|_| Kind::Wall);
         let (uptimes, uptime_ms) =
             match (header.uptime_ms, datagram.boot_unix_ms.filter(|stated| boot.believes(Some(*stated)))) {

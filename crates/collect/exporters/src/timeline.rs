@@ -11,6 +11,7 @@ use crate::boot::Boot;
 use crate::clock::{Arrival, Clock, HEAVY, STEADY, Scale, Slews, Stamp};
 use crate::placer::{Dating, Kind, Placer, TOLERANCE};
 use crate::queue::Taken;
+use crate::rounding::Rounding;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Datagrams this close behind a delayed one are part of the same backlog.
@@ -58,6 +59,7 @@ pub(crate) struct Timeline {
     /// How many flows have come. The first can end on a whole second by chance.
     flows_seen: usize,
     boot: Boot,
+    rounding: Rounding,
     /// It has stamped flows with uptimes that no clock dates.
     has_undated: bool,
     /// The time whose traffic a jump of the boot time has misplaced.
@@ -81,6 +83,7 @@ impl Timeline {
             fine_stamps: false,
             flows_seen: 0,
             boot: Boot::UNKNOWN,
+            rounding: Rounding::default(),
             has_undated: false,
             misplaced: None,
             on_time_through: LONG_AGO,
@@ -186,7 +189,14 @@ impl Timeline {
     pub(crate) fn wall_offset(&self) -> Option<Ms> {
         let wall =
             [&self.main].into_iter().chain(self.other.as_deref()).find(|watch| watch.kind == Kind::Wall);
-        wall.map(|wall| wall.clock.offset().moment_of(Stamp(0)))
+        wall.map(|wall| wall.clock.offset().moment_of(Stamp(self.rounding.ahead)))
+    }
+
+    /// Takes note that a datagram's flow times count back from its header. True time is `shift` ahead of `arrived`.
+    pub(crate) fn observe_rounding(&mut self, arrived: Ms, shift: Ms) {
+        if let Some(offset) = self.wall_offset() {
+            self.rounding.observe(-offset - shift, self.most(Clock::coarseness), arrived);
+        }
     }
 
     /// See [`Clock::take_step`].
@@ -206,7 +216,7 @@ impl Timeline {
     #[inline]
     pub(crate) fn observe_stamps(&mut self, datagram: &Datagram) {
         let (Some(first), Some(last)) = (datagram.records.first(), datagram.records.last()) else { return };
-        let dating = Dating::of(datagram, &self.boot);
+        let dating = Dating::of(datagram, &self.boot, &self.rounding);
         for kind in [dating.kind_of(first.times), dating.kind_of(last.times)] {
             if kind == Some(self.main.kind) {
                 self.main.stamps = true;
@@ -240,7 +250,7 @@ impl Timeline {
     pub(crate) fn observe(&mut self, datagram: &Datagram, arrival: Arrival) {
         self.observe_stamps(datagram);
         let (dating, second) =
-            (Dating::of(datagram, &self.boot), datagram.header.unix_ms.unwrap_or(0) / SECOND);
+            (Dating::of(datagram, &self.boot, &self.rounding), datagram.header.unix_ms.unwrap_or(0) / SECOND);
         self.main.observe(datagram, dating, arrival);
         if let Some(boot) = datagram.boot_unix_ms.filter(|_| datagram.header.uptime_ms.is_none())
             && self.boot.believes(Some(boot))
@@ -290,7 +300,7 @@ impl Timeline {
         } else if sent.from == sent.to {
             self.on_time_through = self.on_time_through.max(arrived);
         }
-        let dating = Dating::of(datagram, &self.boot);
+        let dating = Dating::of(datagram, &self.boot, &self.rounding);
         let uptime =
             dating.latest_undated(&datagram.records).map(|end| self.estimate_uptime(end, arrived, lag));
         let other = self.other.as_mut().filter(|_| self.uses_other);

@@ -58,6 +58,8 @@ pub struct Datagram {
     pub misfits: Vec<Range<usize>>,
     /// Some records have their rate in this field, whose bytes some routers swap.
     pub rate_in_field_34: bool,
+    /// Some flows gave their times as distances back from the header (IPFIX fields 158 and 159).
+    pub times_count_back: bool,
     /// The other way to read its v5 sampling field, where that is as likely. The records have the lower rate.
     pub higher_rate: Option<u16>,
     /// Some records have no rate of their own, and depend on options.
@@ -85,7 +87,7 @@ impl Datagram {
         self.header = header;
         self.records.clear();
         self.misfits.clear();
-        (self.rate_in_field_34, self.rate_from_options) = (false, false);
+        (self.rate_in_field_34, self.rate_from_options, self.times_count_back) = (false, false, false);
         self.higher_rate = None;
         self.rate_changes.clear();
         self.sample_sources.clear();
@@ -120,6 +122,7 @@ impl Default for Datagram {
             records: Vec::new(),
             misfits: Vec::new(),
             rate_in_field_34: false,
+            times_count_back: false,
             higher_rate: None,
             rate_from_options: false,
             rate_changes: Vec::new(),

@@ -104,6 +104,10 @@ fn is_softflowd(offsets: &Offsets) -> bool {
 }
 
 impl FlowLayout {
+    pub(crate) fn times_count_back(&self) -> bool {
+        self.times.as_ref().is_some_and(TimeFields::count_back)
+    }
+
     pub(crate) fn new(format: Format, offsets: &Offsets, section: Option<Link>) -> Self {
         let number = |element| offsets.number(element);
         let has = |elements: &[u16]| elements.iter().any(|element| number(*element).is_present());

@@ -94,6 +94,10 @@ impl TimeFields {
         })
     }
 
+    pub(crate) fn count_back(&self) -> bool {
+        matches!(self.unit, Unit::MicrosecondsBeforeExport)
+    }
+
     /// Whether it is a plain pair of uptimes or of Unix milliseconds, as nearly all are.
     pub(crate) fn is_plain(&self) -> bool {
         self.duration.is_none()

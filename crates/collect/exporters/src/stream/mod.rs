@@ -189,6 +189,9 @@ impl Stream {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
         self.timeline.observe(datagram, arrival);
+        if datagram.times_count_back {
+            self.timeline.observe_rounding(arrived, cx.outlet.windows.shift());
+        }
         if order == Order::Restart {
             // A restart has a reason of its own, and leaves no backlog.
             self.timeline.take_step();

@@ -168,7 +168,11 @@ fn check_innocent(mix: &Mix, dice: &mut Dice, load: f64) -> Result<(), String> {
 
 #[test]
 fn under_nine_tenths_of_a_limit_is_never_blocked_behind_a_steady_router() {
-    for_each_seed(0..200, |dice| check_innocent(&Mix::draw_steady(dice), dice, 0.899));
+    for_each_seed(0..200, check_nine_tenths);
+}
+
+pub(crate) fn check_nine_tenths(dice: &mut Dice) -> Result<(), String> {
+    check_innocent(&Mix::draw_steady(dice), dice, 0.899)
 }
 
 #[test]
@@ -244,7 +248,11 @@ fn known_issue_windows_around_a_disturbance_are_complete() {
 
 #[test]
 fn windows_are_complete_again_once_a_step_has_been_told_from_a_delay() {
-    for_each_seed(0..400, |dice| check_complete_outside(dice, doubted));
+    for_each_seed(0..400, check_complete_again);
+}
+
+pub(crate) fn check_complete_again(dice: &mut Dice) -> Result<(), String> {
+    check_complete_outside(dice, doubted)
 }
 
 fn check_complete_outside(dice: &mut Dice, partial: fn(&Run, usize) -> Range<i64>) -> Result<(), String> {

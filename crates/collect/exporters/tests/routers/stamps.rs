@@ -3,7 +3,7 @@
 use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, crossed_at, evidence};
-use crate::rig::{Rig, START};
+use crate::rig::{Rig, Router, START};
 use crate::wire::{Head, Item, encode};
 
 /// Has the router send one more record of the victim's now. Its times are as they are stamped.
@@ -133,5 +133,46 @@ fn uptimes_stay_in_place_when_the_time_of_day_steps_and_the_boot_time_is_not_ann
         rig.assert_complete_windows_keep_the_bound();
         rig.assert_complete(17..25);
         assert!(rig.counted.iter().all(|flow| flow.at < 15_300 || flow.is_evidence), "{step}");
+    }
+}
+
+/// A router whose clock is `skew` ahead, and whose flows leave after `lag` with times that count back from the header.
+/// Returns its datagrams too.
+fn counting_back(rounds_up: bool, skew: i64, lag: i64, begins: i64) -> (Rig, Vec<Vec<u8>>) {
+    let mut rig = Rig::with(Format::Ipfix, |router| (router.sampling, router.sending) = (false, false));
+    let (mut router, mut sent) = (Router::new(Format::Ipfix), Vec::new());
+    for now in (begins..20_000).step_by(10) {
+        let unix_ms = (START + skew + now + if rounds_up { 999 } else { 0 }) / 1_000 * 1_000;
+        let (number, ago) = (rig.truth.len() as u32, (unix_ms - (START + skew + now - lag)) * 1_000);
+        let item = Item { number, start: ago, end: ago, input: 1, egress: false, host: 0, packets: 1 };
+        let payload =
+            encode(Format::Ipfix, &Head { unix_ms, times: Some((158, 159, 4)), ..router.head }, &[item]);
+        rig.run_to(now).inject(router.source, payload.clone());
+        rig.truth.push(now - lag);
+        router.count_sent(1);
+        sent.push(payload);
+    }
+    (rig, sent)
+}
+
+#[test]
+fn times_that_count_back_from_a_header_that_is_rounded_up_keep_their_second() {
+    for (skew, lag) in [(0, 0), (0, 1_000), (-40, 0), (-600, 300), (37_300, 0), (-3_600_000, 0)] {
+        for begins in [2_001, 2_503, 2_995] {
+            let (rig, _) = counting_back(true, skew, lag, begins);
+            rig.assert_sound();
+            rig.assert_complete(8..15);
+            assert!((rig.health().clock_error_ms.unwrap() - skew).abs() < 20, "{skew}");
+        }
+    }
+}
+
+#[test]
+fn times_that_count_back_from_a_right_clock_that_is_rounded_down_keep_their_second() {
+    for (skew, begins) in [(0, 2_001), (60, 2_503), (-60, 2_995)] {
+        let (rig, sent) = counting_back(false, skew, 1_200, begins);
+        rig.assert_sound();
+        rig.assert_complete(8..15);
+        assert!(sent == counting_back(true, skew - 1_000, 200, begins).1, "a slow clock sends the same");
     }
 }

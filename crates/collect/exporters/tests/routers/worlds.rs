@@ -150,7 +150,7 @@ fn every_kind_of_exporter_keeps_the_promises_when_steady_and_in_stalls() {
     });
 }
 
-fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
+pub(crate) fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
     let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
     Trial::run(dice, kind, trouble).verdict()
 }
