@@ -22,7 +22,6 @@ pub(crate) struct Lags {
     present: RecentMax,
     /// The same over minutes, outside disturbances.
     calm: RecentMax,
-    calm_delay: RecentMax,
     /// The same as `calm`, with the lag that was inherited and the lengths of the flows in disturbances.
     held: RecentMax,
     /// The longest time from a flow's end to the sending of its record, in the last few seconds.
@@ -39,7 +38,6 @@ impl Lags {
             announced: Timeouts::default(),
             seen: RecentMax::new(LAG_MEMORY, now),
             present: RecentMax::new(SECOND, now),
-            calm_delay: RecentMax::new(LAG_MEMORY, now),
             calm: RecentMax::new(LAG_MEMORY, now),
             held: RecentMax::new(LAG_MEMORY, now),
             delay: RecentMax::new(DELAY_MEMORY, now),
@@ -60,7 +58,6 @@ impl Lags {
         self.seen.observe(lag, now);
         self.present.observe(lag, now);
         self.calm.observe(if is_calm { lag } else { 0 }, now);
-        self.calm_delay.observe(if is_calm { delay.min(lag) } else { 0 }, now);
         self.held.observe(if is_calm { lag } else { lag - delay.clamp(0, lag.max(0)) }, now);
         self.delay.observe(delay.min(lag), now);
     }
@@ -92,11 +89,6 @@ impl Lags {
     /// The same, less what stalls have added.
     pub(crate) fn usual(&self) -> Ms {
         self.held.get()
-    }
-
-    /// Whether its flows have lately started well before the earliest of them ended.
-    pub(crate) fn has_long_flows(&self) -> bool {
-        self.calm.get() - self.calm_delay.get() > SECOND / 4
     }
 
     pub(crate) fn present(&self) -> Ms {

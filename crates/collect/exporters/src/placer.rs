@@ -5,7 +5,7 @@ use floodwall_model::Slack;
 use floodwall_wire::alarm::SLICE_MS;
 
 use crate::boot::Boot;
-use crate::clock::{BELIEVABLE, Ceiling, Fence, Scale, Stamp};
+use crate::clock::{BELIEVABLE, Doubt, Fence, Scale, Stamp};
 use crate::queue::Taken;
 use crate::rounding::Rounding;
 use crate::span::{Ms, SECOND, Span};
@@ -150,19 +150,9 @@ impl Placer {
         if self.reading.is_some() && !self.is_astray() { self.main.header } else { self.arrived }
     }
 
-    /// See [`Scale::hidden`].
     #[inline]
-    pub(crate) fn hidden(&self) -> Option<Ms> {
-        self.other.and_then(|other| other.hidden).max(self.main.hidden)
-    }
-
-    /// A flow that outlasts any step that may be hiding shows its own rate, and needs no ceiling. This is how much of
-    /// its start may lie over an earlier record, and by how much the step may have shortened it.
-    #[inline(always)]
-    pub(crate) fn overlap(&self, flow: Span) -> Option<Ms> {
-        self.hidden()?;
-        let step = self.other.map_or(0, |other| other.step).max(self.main.step);
-        (flow.to - flow.from >= (step * 3 / 2).max(Ceiling::LONGEST_FLOW)).then_some(step)
+    pub(crate) fn doubt(&self) -> Doubt {
+        self.other.map_or(self.main.doubt, |other| other.doubt.max(self.main.doubt))
     }
 
     /// Whether the header was written before a step back, and has been overtaken.

@@ -1,101 +1,109 @@
-//! Limits the evidence in each second while a step back may be hiding.
+//! Gives a stream's flows their slack while a step back may be hiding.
 //!
-//! A step back crowds a stretch of stamps, and leaves those before it as they were. So a second may take [`PACE`] times
-//! what the second before the longest possible stretch was given, which is traffic that the router really carried.
-//! The rest is counted, but is no evidence. A flood is let through once it has outlasted the stretch, so a wrong
-//! suspicion costs only that long. The rule assumes that a router's other traffic does not fall as its clock steps.
+//! A step back crowds a stretch of stamps, and leaves those before it as they were. So while each second has at most
+//! [`PACE`] times the packets of the second before the longest possible stretch, the least slack of a [`Doubt`] is enough.
+//! That assumes that a router's other traffic does not fall just as its clock steps.
+//!
+//! Slack that ended at once would let a span hold the crowded stamps and all that follow them. It fades instead.
 
+use super::Doubt;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
-/// Leaves room under 1.33 for an offset's slew, seconds that begin inside a bin, and flows that a step has shortened.
-const PACE: f32 = 1.11;
-/// This many packets in a second, on top of innocent traffic, do not beat chance. A weak flood cannot spare any.
-const FEW: f32 = 45.0;
+/// Leaves room under 1.33 for an offset's slew, and for seconds that begin inside a bin.
+const PACE: f32 = 1.2;
+/// This many packets in a second, on top of innocent traffic and with the least slack, do not beat chance.
+const FEW: f32 = 60.0;
+/// Nor do this many in all, with no slack, if a step has doubled them.
+const FEW_DOUBLED: f32 = 90.0;
 const BIN: Ms = 50;
 const BINS_IN_A_SECOND: i64 = SECOND / BIN;
-/// Flows that end further behind the latest than these reach are no evidence while a step may be hiding.
 const BINS: i64 = 512;
+/// The end of a longer flow says little of when its packets passed.
+const LONGEST_FLOW: Ms = 2_200;
 /// A step that is spread over a longer stretch than this crowds no second of it by a third.
 const LONGEST_STRETCH: Ms = 4 * SECOND;
-
-#[derive(Clone, Copy, Default)]
-struct Bin {
-    given: f32,
-    refused: f32,
-}
+/// Slack falls by a millisecond in this many, which gives a span a quarter more than its time.
+const FADE: Ms = 4;
 
 /// One stream's packets, by when their flows ended.
 pub(crate) struct Ceiling {
-    bins: Box<[Bin; BINS as usize]>,
+    bins: Box<[f32; BINS as usize]>,
     latest: i64,
+    /// The greatest slack that has yet to fade, and the moment by which it has.
+    peak: Ms,
+    faded_at: Ms,
 }
 
 impl Default for Ceiling {
     fn default() -> Self {
-        Self { bins: Box::new([Bin::default(); BINS as usize]), latest: LONG_AGO }
+        Self { bins: Box::new([0.0; BINS as usize]), latest: LONG_AGO, peak: 0, faded_at: LONG_AGO }
     }
 }
 
 impl Ceiling {
-    /// The end of a longer flow says little of when its packets passed.
-    pub(crate) const LONGEST_FLOW: Ms = 1_200;
-
-    /// Notes packets, and returns whether they may be evidence. A step back may have crowded a stretch of `hidden`.
+    /// Notes a flow's packets, and returns their slack.
     #[inline(always)]
-    pub(crate) fn admit(&mut self, flow: Span, packets: f32, hidden: Option<Ms>) -> bool {
-        if flow.to - flow.from > Self::LONGEST_FLOW + SECOND {
-            return hidden.is_none();
-        }
+    pub(crate) fn slack(&mut self, flow: Span, packets: f32, doubt: Doubt) -> Ms {
         let bin = flow.to.div_euclid(BIN);
         if bin > self.latest {
             self.advance(bin);
-        } else if bin <= self.latest - BINS {
-            return hidden.is_none();
         }
-        self.bins[bin.rem_euclid(BINS) as usize].given += packets;
-        hidden.is_none_or(|hidden| self.judge(bin, packets, hidden))
+        let is_noted = flow.to - flow.from <= LONGEST_FLOW && bin > self.latest - BINS;
+        if is_noted {
+            self.bins[bin.rem_euclid(BINS) as usize] += packets;
+        }
+        if doubt.most > 0 {
+            self.raise(flow.to, is_noted, doubt);
+        }
+        if flow.to < self.faded_at { self.peak.min((self.faded_at - flow.to) / FADE) } else { 0 }
+    }
+
+    #[inline(never)]
+    fn raise(&mut self, end: Ms, is_noted: bool, Doubt { least, most, stretch }: Doubt) {
+        let slack = if least < most && is_noted && self.is_crowded(end.div_euclid(BIN), stretch) {
+            most
+        } else {
+            least
+        };
+        (self.peak, self.faded_at) = (self.peak.max(slack), self.faded_at.max(end + FADE * slack));
     }
 
     /// Whether more packets are too few to beat chance if a step has doubled them, so that they need not wait.
     pub(crate) fn has_room(&self, mut packets: impl Iterator<Item = f32>) -> bool {
         let recent =
             self.seconds_through(self.latest - 2 * BINS_IN_A_SECOND).take(2 * BINS_IN_A_SECOND as usize + 1);
-        let fullest = recent.map(|second| second.given).fold(0.0, f32::max);
-        packets.try_fold(fullest, |sum, more| Some(sum + more).filter(|sum| *sum <= 2.0 * FEW)).is_some()
+        let fullest = recent.fold(0.0, f32::max);
+        packets.try_fold(fullest, |sum, more| Some(sum + more).filter(|sum| *sum <= FEW_DOUBLED)).is_some()
     }
 
     fn advance(&mut self, to: i64) {
         for bin in (self.latest + 1).max(to - BINS + 1)..=to {
-            self.bins[bin.rem_euclid(BINS) as usize] = Bin::default();
+            self.bins[bin.rem_euclid(BINS) as usize] = 0.0;
         }
         self.latest = to;
-    }
-
-    #[inline(never)]
-    fn judge(&mut self, bin: i64, packets: f32, hidden: Ms) -> bool {
-        let earlier = self.seconds_through(bin - 1 - hidden.min(LONGEST_STRETCH) / BIN);
-        let fits = self.seconds_through(bin).zip(earlier).take(BINS_IN_A_SECOND as usize).all(
-            |(second, earlier)| {
-                second.given - second.refused <= (PACE * earlier.given).max(0.8 * earlier.given + FEW)
-            },
-        );
-        if !fits {
-            self.bins[bin.rem_euclid(BINS) as usize].refused += packets;
+        if to * BIN > self.faded_at + LONGEST_STRETCH {
+            self.peak = 0;
         }
-        fits
     }
 
-    /// The sums of the second that ends with a bin, and of each second that ends a bin later.
-    fn seconds_through(&self, last: i64) -> impl Iterator<Item = Bin> {
-        let add = |sum: Bin, bin: i64, sign: f32| {
-            let is_kept = (0..BINS).contains(&(self.latest - bin));
-            let Bin { given, refused } =
-                if is_kept { self.bins[bin.rem_euclid(BINS) as usize] } else { Bin::default() };
-            Bin { given: sum.given + sign * given, refused: sum.refused + sign * refused }
+    fn is_crowded(&self, bin: i64, stretch: Ms) -> bool {
+        let earlier = self.seconds_through(bin - 1 - stretch.min(LONGEST_STRETCH) / BIN);
+        let mut seconds = self.seconds_through(bin).zip(earlier).take(BINS_IN_A_SECOND as usize);
+        seconds.any(|(second, earlier)| second > (PACE * earlier).max(0.8 * earlier + FEW))
+    }
+
+    /// The packets of the second that ends with a bin, and of each second that ends a bin later.
+    fn seconds_through(&self, last: i64) -> impl Iterator<Item = f32> {
+        let packets = |bin: i64| {
+            if (0..BINS).contains(&(self.latest - bin)) {
+                self.bins[bin.rem_euclid(BINS) as usize]
+            } else {
+                0.0
+            }
         };
-        let first = (last - BINS_IN_A_SECOND + 1..=last).fold(Bin::default(), |sum, bin| add(sum, bin, 1.0));
-        (last + 1..).scan(first, move |sum, bin| {
-            Some(std::mem::replace(sum, add(add(*sum, bin, 1.0), bin - BINS_IN_A_SECOND, -1.0)))
+        let first = (last - BINS_IN_A_SECOND + 1..=last).map(packets).sum();
+        (last + 1..).scan(first, move |sum: &mut f32, bin| {
+            Some(std::mem::replace(sum, *sum + packets(bin) - packets(bin - BINS_IN_A_SECOND)))
         })
     }
 }

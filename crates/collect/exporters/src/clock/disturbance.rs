@@ -1,32 +1,99 @@
-//! When a step back could be hiding, and the [`ceiling`](super::ceiling) therefore applies.
+//! When a step back could be hiding, and what slack that gives a stream's records.
 //!
 //! A disturbance begins at any sign of trouble: a late header, an unusual pause, a jump of the offset, or a front that
 //! has stood still and not returned. It lasts until the front is on time again, since a backlog may hold the stamps that
-//! were used twice. A step back makes the front late by its own length, so a front that is hardly late needs no ceiling.
+//! were used twice.
+//!
+//! A record that was stamped after a step back passed later than it seems, by the step's length. With that much slack, no
+//! span surely holds more than passed in it, whatever other traffic does. The slack can be [`SPARE`] shorter.
 
 use super::front::{Front, LUCK};
 use super::scale::Offset;
 use super::{HARMLESS, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
+/// Three quarters of a limit stay under it if a second is given this much more, and the offset is being slewed too.
+const SPARE: Ms = 250;
+/// Every flood that is promised a block through a delay is still proved with this much slack, or with a second more
+/// from a worth of 100.
+const FREE: Ms = 275;
+/// A backlog drains, and leaves what the front and the rear have learned, within this time.
+const TROUBLE_MEMORY: Ms = 8 * SECOND;
+
+/// How much later than its stamps a record may have passed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Doubt {
+    /// The slack of every record, and of one that does not fit under the [`ceiling`](super::ceiling).
+    pub(crate) least: Ms,
+    pub(crate) most: Ms,
+    /// The longest stretch of stamps that a step back may have crowded.
+    pub(crate) stretch: Ms,
+}
+
+impl Doubt {
+    /// Steps may add up to `step`, but a delay explains the stream as well. Long ones would have `shown` among the flows.
+    pub(super) fn new(stretch: Ms, step: Ms, has_shown: bool) -> Self {
+        if stretch <= HARMLESS || step <= SPARE {
+            return Self::default();
+        }
+        let (least, is_long) = (FREE, has_shown && step.min(stretch) > FREE + SPARE);
+        Self {
+            least,
+            most: if is_long { Self::likely(step.min(stretch)).most.min(SECOND + FREE) } else { least },
+            stretch,
+        }
+    }
+
+    /// The clock has most likely stepped, so no short flood is promised a block. Whole seconds can hide a second step.
+    pub(super) fn likely(step: Ms) -> Self {
+        let slack = (step - SPARE).max(SECOND);
+        Self { least: slack, most: slack, stretch: 0 }
+    }
+
+    /// Whether it can cost a weak flood its block, though there may have been no step.
+    pub(super) fn is_open(self) -> bool {
+        self.least < self.most
+    }
+}
+
 pub(super) struct Disturbance {
     /// It ends between these two moments, as soon as the front is on time.
     ends: Option<Span>,
     /// Until then the offset has only just jumped, and lateness cannot be measured against it.
     pub(super) shaken_until: Ms,
-    /// It has fallen with no fence.
-    is_unfenced: bool,
-    /// How far the front usually is behind the arrivals, and the most that it has been later than that.
+    /// By how much it has fallen with no fence, which crowds stamps as a step back does.
+    pub(super) unfenced: Ms,
+    /// Until then records may come whose stamps a step has most likely crowded.
+    pub(super) stepped_until: Ms,
+    /// How far the front usually is behind the arrivals.
     usual_lag: Ms,
-    worst: Ms,
+    troubled_at: Ms,
+    /// When the front last came early.
+    gained_at: Ms,
 }
 
 impl Disturbance {
-    pub(super) const NONE: Self =
-        Self { ends: None, shaken_until: LONG_AGO, is_unfenced: false, usual_lag: 0, worst: 0 };
+    pub(super) const NONE: Self = Self {
+        ends: None,
+        shaken_until: LONG_AGO,
+        unfenced: 0,
+        stepped_until: LONG_AGO,
+        usual_lag: 0,
+        troubled_at: LONG_AGO,
+        gained_at: LONG_AGO,
+    };
 
     pub(super) fn is_on(&self) -> bool {
         self.ends.is_some()
+    }
+
+    /// The headers or the arrivals show a fault, which no cache's order explains.
+    pub(super) fn note_trouble(&mut self, now: Ms) {
+        self.troubled_at = self.troubled_at.max(now);
+    }
+
+    pub(super) fn is_troubled(&self, now: Ms) -> bool {
+        now - self.troubled_at < TROUBLE_MEMORY
     }
 
     /// Begins or lengthens it.
@@ -36,22 +103,25 @@ impl Disturbance {
     }
 
     /// The offset has jumped, and flows that were stamped before that may come for as long as `lag`.
-    pub(super) fn shake(&mut self, now: Ms, lag: Ms, is_unfenced: bool) {
-        self.is_unfenced = is_unfenced || (self.is_unfenced && now <= self.shaken_until);
+    pub(super) fn shake(&mut self, now: Ms, lag: Ms, unfenced: Ms) {
+        self.note_trouble(now);
+        self.unfenced = unfenced + if now <= self.shaken_until { self.unfenced } else { 0 };
         self.shaken_until = now + lag.min(2 * SECOND) + SECOND;
-        self.extend(self.shaken_until, self.shaken_until + 2 * SECOND);
+        self.extend(self.shaken_until + SECOND, self.shaken_until + 2 * SECOND);
+    }
+
+    /// The clock has most likely stepped.
+    pub(super) fn note_step(&mut self, until: Ms) {
+        self.stepped_until = self.stepped_until.max(until);
+        self.extend(until, until);
     }
 
     /// A step back has been followed, and has left the front later than usual by `rest`.
     pub(super) fn follow(&mut self, rest: Ms) {
-        (self.usual_lag, self.worst) = (self.usual_lag + rest, 0);
+        self.usual_lag += rest;
     }
 
-    fn lateness(&self, front: &Front, offset: Offset) -> Ms {
-        front.distance() - offset - self.usual_lag
-    }
-
-    /// It does not end while records wait for the front, since the ceiling has yet to judge them.
+    /// It does not end while records wait for the front, since they have yet to be given their slack.
     pub(super) fn handle_time(
         &mut self,
         now: Ms,
@@ -60,39 +130,44 @@ impl Disturbance {
         is_late: bool,
         waits: bool,
     ) {
-        let is_on_time = !is_late && front.is_none_or(|front| self.lateness(front, offset) <= STEADY);
+        let is_on_time = !is_late
+            && front.is_none_or(|front| self.lateness(front, offset) <= STEADY && !front.pile.is_sure(now));
         self.ends.take_if(|ends| !waits && now > if is_on_time { ends.from } else { ends.to });
         let Some(front) = front else { return };
         if self.ends.is_none() || now < self.shaken_until {
             self.usual_lag = front.usual_distance() - offset;
-            self.worst = if waits { self.worst } else { 0 };
         }
         if waits {
             self.ends.iter_mut().for_each(|ends| ends.from = ends.from.max(now + STEADY));
         }
-        self.worst = self.worst.max(self.lateness(front, offset));
     }
 
     /// Takes how much later or earlier than usual the front is. A delay that is ending makes it early, and can bring it
     /// back at once after a step, so its return proves nothing then.
-    pub(super) fn observe_front(&mut self, front: &Front, now: Ms) {
-        let off = front.deviation.abs();
-        if self.ends.is_none() && off > 2 * HARMLESS && front.surprise(off - STEADY, front.rate()) > 2 * LUCK
-        {
+    pub(super) fn observe_front(&mut self, front: &Front, offset: Offset, now: Ms) {
+        let late = front.deviation;
+        let is_late = self.ends.is_none()
+            && late > 2 * HARMLESS
+            && front.surprise(late - STEADY, front.rate()) > 2 * LUCK;
+        let is_early = front.is_hurried() || front.has_gained();
+        if is_late || is_early {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
-            self.worst = front.deviation.max(0);
+        }
+        if is_early {
+            self.gained_at = now;
+        }
+        if front.is_hurried() || (is_early && offset - front.distance() > STEADY) {
+            self.note_trouble(now);
         }
     }
 
-    /// The longest stretch of stamps that a step back may have crowded, unless the step would be harmless.
-    #[inline]
-    pub(super) fn hidden(&self, front: &Front, offset: Offset, arrived: Ms) -> Option<Ms> {
-        if arrived <= self.shaken_until {
-            return Some(front.reach().max(if self.is_unfenced { SECOND } else { 0 }))
-                .filter(|reach| *reach > STEADY);
-        }
-        let is_late =
-            arrived - front.receded.at < SECOND || self.worst.max(self.lateness(front, offset)) > HARMLESS;
-        Some(front.reach()).filter(|reach| is_late && *reach > HARMLESS)
+    /// Whether the front may lately have been brought forward.
+    pub(super) fn has_gained(&self, arrived: Ms) -> bool {
+        arrived <= self.gained_at + 3 * SECOND
+    }
+
+    /// By how much the front is later than before the disturbance.
+    pub(super) fn lateness(&self, front: &Front, offset: Offset) -> Ms {
+        front.distance() - offset - self.usual_lag
     }
 }

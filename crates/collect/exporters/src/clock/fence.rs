@@ -56,6 +56,8 @@ pub(super) struct Placement {
     closed_at: Ms,
     /// How far it had left to go at the start of this second and of the last, and when this one began.
     left: ([Ms; 2], Ms),
+    /// When it last had further to go than a steady router moves, and had had so for a second.
+    pub(super) unsteady_at: Ms,
     /// The estimate before its last rise, the size of that, and when it began.
     rise: (Offset, Ms, Ms),
     /// A rise that no record has been placed by. The first estimate after a step may be far too high.
@@ -72,6 +74,7 @@ impl Placement {
             slewed_at: now,
             closed_at: LONG_AGO,
             left: ([0; 2], now),
+            unsteady_at: LONG_AGO,
             rise: (offset, 0, now),
             unused: 0,
         }
@@ -109,6 +112,9 @@ impl Placement {
         self.slewed_at =
             if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };
         let ([last, left], began) = self.left;
+        if left > STEADY {
+            self.unsteady_at = now;
+        }
         if is_jump || now - began >= SECOND {
             self.left = ([self.offset - target, if is_jump { 0 } else { last }], now);
         }

@@ -6,7 +6,7 @@
 
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
-use super::front::{Front, LUCK, MEMORY, SURE, Suspicion, THIN};
+use super::front::{Front, LUCK, MEMORY, SURE, Suspicion};
 use super::steps::FOLLOWED_IN;
 use super::{Arrival, Beat, Clock, EXACT, HARMLESS, Offset, PATH, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -18,7 +18,8 @@ impl Clock {
         let before = std::mem::replace(&mut self.estimate, Estimate::new(bounds, now)).offset;
         self.placement.restart(self.estimate.offset - before, lag, now);
         self.front_stepped = None;
-        self.disturbance.shake(now, lag, false);
+        self.disturbance.shake(now, lag, 0);
+        self.disturbance.note_step(self.disturbance.shaken_until);
         self.spoil_around_jump(self.around_step(0, now), now, lag);
     }
 
@@ -36,7 +37,7 @@ impl Clock {
             }
             _ => {}
         }
-        // Records that began to wait with the lateness must be placed first, or the ceiling would not see their repeats.
+        // Records that began to wait with the lateness must be placed first, or they would not get their slack.
         let wait = self.front.as_ref().and_then(|front| front.suspicion).filter(|_| self.dial.whole_seconds);
         let is_placed = |since: Ms| wait.is_none_or(|wait| wait.since > since + 2 * SECOND);
         if self.estimate.late_since.is_some_and(is_placed) || self.front_stepped.is_some() {
@@ -45,12 +46,17 @@ impl Clock {
         // A coarse estimate falls by itself when a flow leaves sooner than any before.
         let (late, risen) = (bounds.low - self.estimate.offset, self.estimate.offset - before);
         let moved = late.max(risen).max(fall - self.coarseness());
-        if moved > STEADY {
-            self.note_trouble(moved + self.coarseness(), now);
+        if self.is_cache() && risen > HARMLESS {
+            // The flows whose stamps repeat may still be in the cache.
+            self.placement.raise(now, risen);
         }
-        if (PATH..STEADY).contains(&fall) && !self.dial.whole_seconds && beat.pause <= self.usual_pause {
-            let unused =
-                if self.front.is_some() { fall } else { (beat.advance - self.usual_pause).min(fall) };
+        if moved > STEADY {
+            self.disturbance.note_trouble(now);
+            self.disturbance.extend(now + 2 * SECOND, now + MEMORY);
+        }
+        let is_due = beat.pause <= self.usual_pause + if self.has_samples() { 0 } else { STEADY };
+        if (PATH..STEADY).contains(&fall) && !self.dial.whole_seconds && is_due {
+            let unused = if self.has_samples() { (beat.advance - self.usual_pause).min(fall) } else { fall };
             self.placement.close_gap(unused, self.dial.newest, beat.advance, now);
         }
         if self.estimate.is_draining() {
@@ -59,6 +65,11 @@ impl Clock {
         if bounds.high - self.estimate.offset < STEADY {
             self.steps.note_on_time();
         }
+    }
+
+    /// Whether it has placed records that have no times of their own.
+    fn has_samples(&self) -> bool {
+        self.front.is_none() && self.placement.filled > LONG_AGO
     }
 
     #[cold]
@@ -72,8 +83,7 @@ impl Clock {
             self.placement.raise(since, 0);
         }
         // A header that stood still has all but proved a step. Samples have no ends that the ceiling could go by.
-        let has_samples = self.front.is_none() && self.placement.filled > LONG_AGO;
-        if stood > if has_samples { HARMLESS } else { 2 * HARMLESS } {
+        if stood > if self.has_samples() { HARMLESS } else { 2 * HARMLESS } {
             let header = self.placement.offset.moment_of(self.dial.newest);
             self.placement.raise(self.placement.filled.max(header + stood), stood);
         }
@@ -102,10 +112,6 @@ impl Clock {
         };
         let rise = rise.clamp(0, late + STEADY);
         self.estimate.raise(rise, now);
-        if self.is_cache() && rise > HARMLESS {
-            // The flows whose stamps repeat may still be in the cache.
-            self.placement.raise(now - rise, 0);
-        }
         self.front.iter_mut().for_each(|front| front.follow(late));
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
@@ -143,14 +149,15 @@ impl Clock {
         let front = self.front.as_mut().filter(|front| has_whole_seconds && front.is_ordered());
         self.steps.stood.observe(front.as_ref().map_or(0, |front| front.standing), now);
         let Some(front) = front else { return };
-        self.disturbance.observe_front(front, now);
+        self.disturbance.observe_front(front, self.estimate.offset, now);
         // A router that turns its flows' times into times of day as they leave moves them back by the step.
         let doubted = front.suspicion.map(|wait| wait.since - HARMLESS - front.standing.min(SECOND));
         let is_heard = now - self.dial.newest_arrived <= SECOND;
         let is_late = self.estimate.late_since.is_some();
         let wait = front.handle_time(now, is_heard);
         // The flows that left soonest have ceased, and the others come as they did.
-        let is_rear_known = |wait: &Suspicion| front.order.trouble(now) == 0 || wait.late > SECOND + HARMLESS;
+        let is_rear_known =
+            |wait: &Suspicion| !self.disturbance.is_troubled(now) || wait.late > SECOND + HARMLESS;
         let has_ceased = |wait: &Suspicion| {
             is_heard && !is_late && 2 * wait.aged < wait.late - HARMLESS && is_rear_known(wait)
         };
@@ -162,12 +169,10 @@ impl Clock {
             if surprise >= LUCK || !is_heard || self.estimate.late_since.is_some() {
                 self.disturbance.extend(now, now + 2 * SECOND);
             }
-            // The ceiling alone would miss that the step has shortened flows, and so moved their traffic together.
-            let is_sudden = self.steps.is_sudden(wait.late.max(self.steps.latest));
             // A step leaves flows as far behind the front as it makes the front late.
             let has_receded = wait.late <= front.reach() + HARMLESS;
-            if self.has_long_flows && is_sudden && has_receded && surprise >= LUCK && wait.records > THIN {
-                self.placement.raise(self.placement.offset.moment_of(wait.through), wait.late);
+            if 2 * self.steps.stood.get() > wait.late && has_receded && surprise >= LUCK {
+                front.pile.suspect(now);
             }
             // Flows from before a jump make the front stand still too, and a tick that is seen closely says more.
             let is_sure = surprise > SURE && wait.late * wait.records > SURE * SECOND && has_receded;
@@ -185,8 +190,9 @@ impl Clock {
     #[inline]
     pub(super) fn follow_estimate(&mut self, target: Offset, risen: Ms, now: Ms, lag: Ms) {
         let blur = Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0);
-        let is_quick =
-            now < self.disturbance.shaken_until + 2 * SECOND || now - self.first_heard < FOLLOWED_IN;
+        let is_quick = now < self.disturbance.shaken_until + 2 * SECOND
+            || now - self.first_heard < FOLLOWED_IN
+            || (blur == 0 && now - self.placement.unsteady_at < FOLLOWED_IN);
         let slew = match (is_quick, blur) {
             (true, _) => QUICK_SLEW,
             (false, 0) => SLEW,
@@ -210,12 +216,16 @@ impl Clock {
         let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
         // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
         let is_undoing = (1..=SECOND + STEADY).contains(&risen);
-        let is_unfenced = is_undoing && self.front.as_ref().is_some_and(Front::is_thin);
+        let is_unfenced = is_undoing
+            && self.front.as_ref().is_some_and(|front| front.is_thin() || fall.size <= 2 * HARMLESS);
         if !is_unfenced {
             self.placement.fence_off(fall.size);
         }
         self.front.iter_mut().for_each(|front| front.order.note_step(now));
-        self.disturbance.shake(now, lag, is_unfenced);
+        self.disturbance.shake(now, lag, if is_unfenced { fall.size } else { 0 });
+        if !is_undoing {
+            self.disturbance.note_step(self.disturbance.shaken_until);
+        }
         if fall.sudden > blur.max(EXACT) {
             let sent = if is_undoing {
                 Span { from: now - self.grain() - SECOND, to: now }

@@ -6,6 +6,7 @@
 //! None of this holds for a cache, whose flows keep no [`Order`].
 
 use super::order::Order;
+use super::pile::Pile;
 use super::scale::{Offset, Stamp};
 use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
@@ -31,7 +32,7 @@ const ROUND: Ms = 2 * SECOND;
 pub(super) const MEMORY: Ms = 5 * SECOND;
 
 /// No step that whole seconds hide leaves a flow further behind the front than this.
-const WIDEST: Ms = 2_200;
+pub(super) const WIDEST: Ms = 2_200;
 
 /// What the believable ends of one datagram's flows say.
 #[derive(Clone, Copy)]
@@ -81,8 +82,6 @@ pub(super) struct Suspicion {
     pub(super) since: Ms,
     /// The front's distance from arrival before it stood still.
     pub(super) usual: Offset,
-    /// A step would have used the stamps up to this one twice.
-    pub(super) through: Stamp,
     /// The records of the last second of the wait.
     pub(super) records: Ms,
     /// The least that it has been late by in that second.
@@ -103,7 +102,6 @@ pub(super) struct Recession {
 struct Fallen {
     behind: Ms,
     most: Ms,
-    through: Stamp,
     is_on_time: bool,
 }
 
@@ -114,7 +112,7 @@ pub(super) struct Front {
     /// By how much a burst may come sooner than the usual pause.
     usual_sooner: Usual,
     soon_at: Ms,
-    /// By how much the last datagram left it later than usual. A burst that beats its timer makes it a second early.
+    /// By how much the last datagram left it later than usual.
     pub(super) deviation: Ms,
     /// When it last left a long stretch of stamps unused, as a step ahead makes it do.
     pub(super) leapt_at: Ms,
@@ -126,6 +124,7 @@ pub(super) struct Front {
     /// For how long records have come without moving it.
     pub(super) standing: Ms,
     usual_standing: Usual,
+    pub(super) pile: Pile,
     /// How far behind it flows have lately ended, and how far apart.
     disorder: RecentMax,
     gap: Usual,
@@ -156,6 +155,7 @@ impl Front {
             rates: [0; 2],
             patience: HARMLESS,
             standing: 0,
+            pile: Pile::NONE,
             usual_standing: Usual::new(arrived),
             disorder: RecentMax::new(MEMORY, arrived),
             gap: Usual::new(arrived),
@@ -171,12 +171,19 @@ impl Front {
     }
 
     /// Takes the ends of a datagram's flows, of which there are some, and its stream's usual pause. Its header is so
-    /// `late`, unless the offset has only just jumped.
-    pub(super) fn observe(&mut self, ends: Ends, arrived: Ms, usual_pause: Ms, late: Option<Ms>) {
+    /// `late`, unless a fault could pass for a cache's order.
+    pub(super) fn observe(
+        &mut self,
+        ends: Ends,
+        arrived: Ms,
+        usual_pause: Ms,
+        late: Option<Ms>,
+        is_on_time: bool,
+    ) {
         let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
         if 4 * pause > usual_pause {
-            self.end_burst(pause <= usual_pause + STEADY);
+            self.end_burst(pause <= usual_pause + STEADY, self.rate() * usual_pause > 2 * SURE * SECOND);
         }
         let gap = if latest.0 % SECOND == 0 { advance } else { advance / records.max(1) };
         self.gap.observe(gap.min(SECOND), arrived);
@@ -187,6 +194,10 @@ impl Front {
         self.moved_at = if advance > 0 { arrived } else { self.moved_at };
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
         self.records += records;
+        self.pile.observe(records, advance, arrived);
+        if behind > self.most_disorder() {
+            self.pile.suspect(arrived);
+        }
         (self.stamp, self.arrived) = (before + advance, arrived);
         if leap > SECOND / 2 && leap.min(SECOND) * self.rate() > SURE * SECOND {
             self.leapt_at = arrived;
@@ -195,7 +206,7 @@ impl Front {
         if let Some(late) = late {
             self.observe_order(ends, late, usual_pause);
         }
-        self.observe_disorder(behind, late == Some(0), arrived);
+        self.observe_disorder(behind, is_on_time, arrived);
         if !self.is_ordered() {
             (self.suspicion, self.standing, self.deviation) = (None, 0, 0);
         }
@@ -216,7 +227,8 @@ impl Front {
 
     /// A backlog that comes in no order may show a step back only among the flows of one of its datagrams.
     pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
-        self.disorder.observe(ends.behind, arrived);
+        self.disorder.observe(ends.behind.min(SECOND), arrived);
+        self.pile.suspect(arrived);
     }
 
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
@@ -227,13 +239,27 @@ impl Front {
             self.soon_at = self.arrived;
         }
         self.usual_sooner.observe(sooner, self.arrived);
-        let is_soon = self.arrived - self.soon_at <= EXACT;
-        self.deviation = if is_soon { -SECOND } else { self.distance() - self.usual_distance() };
+        self.deviation = self.distance() - self.usual_distance();
+    }
+
+    /// Whether the last burst beat its timer.
+    pub(super) fn is_hurried(&self) -> bool {
+        self.arrived - self.soon_at <= EXACT
+    }
+
+    /// Whether it is nearer than in the last round, by more than a steady router or chance allows.
+    pub(super) fn has_gained(&self) -> bool {
+        let gain = (self.nearest[1] - self.distance()).min(MEMORY);
+        gain > HARMLESS + CREDIT
+            && self.rate() * ROUND * (gain - STEADY) > 2 * LUCK * SECOND * self.reach().max(SECOND)
     }
 
     /// What a burst shows is known only once all of it has come.
-    fn end_burst(&mut self, is_next_on_time: bool) {
+    fn end_burst(&mut self, is_next_on_time: bool, is_large: bool) {
         self.rested = is_next_on_time.then(|| self.distance());
+        if is_large {
+            self.order.forget_shared_gain();
+        }
         if !self.is_behind() {
             self.order.learn(self.arrived);
         }
@@ -244,9 +270,12 @@ impl Front {
         let pause = usual_pause.min(SECOND);
         let before =
             self.rested.filter(|rested| late == 0 && *rested - self.usual_distance() <= SECOND + STEADY);
-        let early = (leap.min(MEMORY) - pause)
-            .max(before.unwrap_or(self.usual_distance()).max(self.usual_distance()) - self.distance());
-        self.order.note_gain(if self.rate() > 0 { early } else { 0 }, self.arrived);
+        // A backlog or a drain brings the front on by degrees. Only a slow scan's early flows can do the same.
+        let has_leapt = leap > 2 * HARMLESS || !self.is_ordered();
+        let before = before.filter(|_| has_leapt).unwrap_or(self.usual_distance()).max(self.usual_distance());
+        if self.rate() > 0 && (has_leapt || pause > SECOND / 2) {
+            self.order.note_gain((leap.min(MEMORY) - pause).max(before - self.distance()), self.arrived);
+        }
         let oldest = Offset::between(earliest, self.arrived);
         let is_no_luck = |gain| behind > self.most_disorder() || self.surprise(gain, self.rate()) > 2 * LUCK;
         if behind > WIDEST + pause + late
@@ -267,7 +296,7 @@ impl Front {
         self.disorder.observe(behind, now);
         let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
         if behind > most {
-            self.fallen = self.fallen.max(Some(Fallen { behind, most, through: self.stamp, is_on_time }));
+            self.fallen = self.fallen.max(Some(Fallen { behind, most, is_on_time }));
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
@@ -278,13 +307,11 @@ impl Front {
         }
     }
 
-    /// Judges the flows that have fallen far behind. If a step back is all but sure, returns the last stamp that it has
-    /// used twice, and its least length.
-    pub(super) fn take_recession(&mut self) -> Option<(Stamp, Ms)> {
-        let Fallen { behind, most, through, is_on_time } =
-            self.fallen.take().filter(|_| self.is_ordered())?;
+    /// Judges the flows that have fallen far behind. If a step back is all but sure, returns its least length.
+    pub(super) fn take_recession(&mut self, is_disturbed: bool) -> Option<Ms> {
+        let Fallen { behind, most, is_on_time } = self.fallen.take().filter(|_| self.is_ordered())?;
         // A step back leaves the front late, unless the delay has changed too.
-        if is_on_time && self.distance() - self.usual_distance() <= CREDIT {
+        if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= CREDIT {
             return None;
         }
         if self.rate() > 0 {
@@ -292,7 +319,7 @@ impl Front {
         }
         // Few flows show less disorder than there is.
         let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
-        is_sure.then_some((through, behind - most))
+        is_sure.then_some(behind - most)
     }
 
     /// See [`Order`].
@@ -353,7 +380,6 @@ impl Front {
             self.suspicion = Some(Suspicion {
                 since: now,
                 usual: self.usual_distance(),
-                through: self.stamp + self.standing,
                 records: 0,
                 late: MEMORY,
                 aged: 0,

@@ -8,9 +8,10 @@
 //!
 //! - **The offset falls**, because the clock stepped ahead, a delay ended or the [`estimate`] improved. The [`fence`]
 //!   makes up a small fall slowly, and takes no more evidence for the time that a large one would fill again.
-//! - **Stamps are used twice**, because the clock stepped back. A step that is proved raises the same fence. Any other
-//!   step back makes the header or the flows' [`front`] late, as a delay does, and that begins a [`disturbance`]. While
-//!   it lasts, the [`ceiling`] keeps each second to what the stream carried before the overlap could begin.
+//! - **Stamps are used twice**, because the clock stepped back. A step that a header proves raises the same fence. Any
+//!   other makes the header or the flows' [`front`] late, as a delay does, and that begins a [`disturbance`]. Its records
+//!   get as much slack as a weak flood can bear, which covers a step of half a second. They get enough for any step if
+//!   flows recede, or if they [`pile`] up behind the front and the stream's total is over its [`ceiling`].
 //!
 //! Neither rule needs to tell a step from a delay. That guess, in [`follow`], decides only when the offset rises, and so
 //! which windows [`steps`] makes partial.
@@ -26,6 +27,7 @@ mod follow;
 mod front;
 mod order;
 mod pending;
+mod pile;
 mod scale;
 mod slews;
 mod steps;
@@ -33,10 +35,11 @@ mod steps;
 pub(crate) use self::ceiling::Ceiling;
 use self::dial::Dial;
 use self::disturbance::Disturbance;
+pub(crate) use self::disturbance::Doubt;
 use self::estimate::Estimate;
 pub(crate) use self::fence::Fence;
 use self::fence::Placement;
-use self::front::{Ends, Front, MEMORY, SURE};
+use self::front::{Ends, Front, MEMORY, SURE, WIDEST};
 pub(crate) use self::pending::HEAVY;
 use self::pending::Pending;
 pub(crate) use self::scale::{Offset, Stamp};
@@ -76,8 +79,6 @@ pub(crate) struct Arrival {
     /// The longest pause between its datagrams, and the longest time from a flow's start to its sending.
     pub(crate) pause: Ms,
     pub(crate) lag: Ms,
-    /// Its flows have lately lasted long enough for a step to shorten them.
-    pub(crate) has_long_flows: bool,
 }
 
 /// How far the collector's time and the header have moved since the datagram before.
@@ -94,10 +95,7 @@ pub(crate) struct Scale {
     pub(crate) header: Ms,
     pub(crate) lateness: Ms,
     pub(crate) fence: Fence,
-    /// The longest stretch of stamps that a step back may have crowded, unless it would be harmless.
-    pub(crate) hidden: Option<Ms>,
-    /// The longest such step.
-    pub(crate) step: Ms,
+    pub(crate) doubt: Doubt,
     /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
     /// It has lately stamped flows believably.
@@ -107,7 +105,7 @@ pub(crate) struct Scale {
 impl Scale {
     /// A clock that is read at `header`, and of which nothing is known but its fence.
     pub(crate) fn fenced(header: Ms, fence: Fence) -> Self {
-        Self { header, lateness: 0, fence, hidden: None, step: 0, has_stepped: true, stamps_well: false }
+        Self { header, lateness: 0, fence, doubt: Doubt::default(), has_stepped: true, stamps_well: false }
     }
 }
 
@@ -119,7 +117,6 @@ pub(crate) struct Clock {
     disturbance: Disturbance,
     steps: Steps,
     usual_pause: Ms,
-    has_long_flows: bool,
     first_heard: Ms,
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
@@ -144,7 +141,6 @@ impl Clock {
             disturbance: Disturbance::NONE,
             steps: Steps::new(arrived),
             usual_pause: SECOND,
-            has_long_flows: false,
             first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
             pending: None,
@@ -219,9 +215,17 @@ impl Clock {
     /// not seen closely would settle nothing.
     #[inline]
     pub(crate) fn observe_heavy(&mut self, header: Stamp, ends: impl Iterator<Item = Ms>, arrival: Arrival) {
-        let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin();
+        let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin() || front.reach() > SECOND / 2;
         let needs_tick =
             self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && arrival.order != Order::Late;
+        let mut ends = ends.peekable();
+        if let Some(front) = self
+            .front
+            .as_mut()
+            .filter(|front| self.disturbance.is_on() && front.pile.is_too_thin() && ends.peek().is_some())
+        {
+            front.pile.suspect(arrival.at);
+        }
         let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
         let offsets = (self.estimate.offset, front.usual_distance());
         if let Some(pending) = Pending::of(header, ends, offsets, arrival.at) {
@@ -233,9 +237,25 @@ impl Clock {
         }
     }
 
+    /// A punctual tick that is seen closely spares records most of their slack, so they wait for it.
+    fn await_tick(&mut self) {
+        if !self.disturbance.is_on() || !self.dial.whole_seconds {
+            return;
+        }
+        let doubt = self.doubt(self.dial.newest_arrived);
+        let may_settle = match self.estimate.late_since {
+            None => doubt.is_open(),
+            Some(_) => doubt.least > 0 && self.steps.latest <= 2 * HARMLESS,
+        };
+        if may_settle && self.coarseness() <= SECOND / 2 {
+            let pending = Pending::for_tick(self.dial.newest, self.dial.ticked_at, self.estimate.offset);
+            self.pending = Some(pending.after(self.pending.as_ref()));
+        }
+    }
+
     /// The clock has most likely stepped, so the records that waited for its tick are no evidence.
     fn refuse_pending(&mut self, now: Ms) {
-        if self.pending.take().is_some() {
+        if self.pending.take().is_some_and(|pending| pending.is_heavy) {
             self.placement.raise(now, 0);
             self.steps.spoil(Span { from: now - 2 * SECOND, to: now });
         }
@@ -269,7 +289,7 @@ impl Clock {
 
     /// A jump hides whether the front would have returned.
     pub(crate) fn prepare_for_jump(&mut self, now: Ms) {
-        self.disturbance.extend(now, now);
+        self.disturbance.note_step(now);
         self.refuse_pending(now);
     }
 
@@ -277,7 +297,7 @@ impl Clock {
     fn runs_back(&self, header: Stamp, arrival: Arrival) -> bool {
         let ran_back = match arrival.order {
             Order::Next => header < self.dial.newest,
-            Order::Restart => true,
+            Order::Restart => header < self.dial.newest || arrival.at - self.dial.newest_arrived > STEADY,
             Order::Unknown => self.age(header) > LONGEST_REORDERING,
             Order::Late => false,
         };
@@ -294,16 +314,18 @@ impl Clock {
         if order == Order::Late && self.age(header) < -STEADY && now - self.steps.pause.to < SECOND {
             self.placement.raise((self.placement.offset.moment_of(header) + self.grain()).min(now), SECOND);
             self.steps.spoil_doubted(Span::at(now), lag, now);
+            self.disturbance.note_step(now + SECOND);
         }
         if order == Order::Late || (header < self.dial.newest && !runs_back) {
-            if let Some(front) = self.front.as_mut().filter(|_| self.disturbance.is_on()) {
-                front.observe_overtaken(Ends::read(header, ends, BELIEVABLE, None), now);
+            if let Some(front) =
+                self.front.as_mut().filter(|front| self.disturbance.is_on() || front.has_gained())
+            {
+                front.observe_overtaken(Ends::read(header, ends, BELIEVABLE, Some(front)), now);
             }
             return;
         }
         let beat = Beat { pause: now - self.dial.newest_arrived, advance: header - self.dial.newest };
         self.observe_pause(beat.pause, arrival);
-        self.has_long_flows = arrival.has_long_flows;
         self.dial.advance(header, now);
         self.front.take_if(|_| runs_back);
         // A pause can hide a step back from the header. Flows from before it end after their header, but not after now.
@@ -319,13 +341,13 @@ impl Clock {
         self.pending.take_if(|pending| pending.is_settled(header, latest_end.and_then(late)));
         let bounds = self.dial.bounds(latest_end);
         if runs_back {
-            self.note_trouble(SECOND, now);
             self.follow_header_back(bounds, arrival);
         } else if self.runs() {
             self.observe_bounds(bounds, beat, arrival);
         } else {
             self.estimate = Estimate::new(bounds, now);
         }
+        self.await_tick();
     }
 
     fn observe_pause(&mut self, pause: Ms, Arrival { at: now, pause: usual, .. }: Arrival) {
@@ -336,18 +358,14 @@ impl Clock {
         self.steps.note_pause(unusual, now);
         // A thin stream often has nothing to send.
         let were_due = self.front.as_ref().is_none_or(|front| pause * front.rate() > SURE * SECOND);
-        if unusual > HARMLESS && were_due {
+        if unusual > HARMLESS && (were_due || self.disturbance.is_troubled(now)) {
+            if were_due {
+                self.disturbance.note_trouble(now);
+            }
             // A backlog that takes longer than this to drain is too slow to hide anything.
             self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
             self.steps.doubt(now - pause, now, if self.dial.whole_seconds { AFTERMATH } else { 0 });
-            self.note_trouble(unusual, now);
         }
-    }
-
-    /// Only the front can show a coarse clock's steps, so a fault must not get its stream taken for a cache.
-    fn note_trouble(&mut self, length: Ms, now: Ms) {
-        let is_coarse = self.coarseness() > STEADY;
-        self.front.iter_mut().filter(|_| is_coarse).for_each(|front| front.order.note_trouble(length, now));
     }
 
     /// Returns the latest end of a datagram's flows. Its header is so `late`.
@@ -364,7 +382,14 @@ impl Clock {
         let front = self.front.get_or_insert_with(|| Front::new(latest, now));
         let is_shaken = now <= self.disturbance.shaken_until;
         let proved_late = if late < SECOND && self.estimate.late_since.is_none() { 0 } else { late };
-        front.observe(ends, now, self.usual_pause, (!is_shaken).then_some(proved_late));
+        let may_mislead = is_shaken || (self.disturbance.is_troubled(now) && front.is_ordered());
+        front.observe(
+            ends,
+            now,
+            self.usual_pause,
+            (!may_mislead).then_some(proved_late),
+            !is_shaken && proved_late == 0,
+        );
         // Only the end of a timer's burst shows where the front has got to, and its records wait for that.
         if self.coarseness() <= STEADY {
             self.judge_recession();
@@ -380,7 +405,11 @@ impl Clock {
     fn judge_recession(&mut self) {
         let late = self.lateness();
         let Some(front) = &mut self.front else { return };
-        let (now, before, repeated) = (self.dial.newest_arrived, front.receded.at, front.take_recession());
+        let (now, before, repeated) = (
+            self.dial.newest_arrived,
+            front.receded.at,
+            front.take_recession(self.disturbance.is_on() || front.has_gained()),
+        );
         // A fine header shows any step by itself.
         if !self.dial.whole_seconds && late < STEADY && !self.disturbance.is_on() {
             return;
@@ -389,12 +418,8 @@ impl Clock {
             self.disturbance.extend(now + SECOND, now + MEMORY);
         }
         // A step back makes the header as late. Without that, the flow was only held for long.
-        let is_step = |(_, step): &(Stamp, Ms)| now > self.disturbance.shaken_until && *step <= late + SECOND;
-        if let Some((through, _)) = repeated.filter(is_step) {
-            // Every datagram shows the same step again, until the front moves.
-            let through = self.placement.offset.moment_of(through);
-            let is_news = through > self.placement.fence.through;
-            self.placement.raise(through, if is_news { front.receded.by } else { 0 });
+        if repeated.is_some_and(|step| step <= late + SECOND) {
+            self.disturbance.note_step(now + SECOND);
         }
     }
 
@@ -413,10 +438,11 @@ impl Clock {
         }
         self.judge_recession();
         self.starting_until.take_if(|until| now >= *until);
-        self.pending.take_if(|pending| now >= pending.until + self.usual_pause.min(SECOND / 2));
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());
         self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
         self.watch_front(now);
+        self.await_tick();
+        self.pending.take_if(|pending| now >= pending.until + self.usual_pause.min(SECOND / 2));
     }
 
     /// The offset by which records would best be placed.
@@ -424,28 +450,40 @@ impl Clock {
         self.estimate.offset + -(self.coarseness() + PATH - EXACT).clamp(0, PATH)
     }
 
-    /// The longest step back that the headers leave room for.
-    #[inline]
+    /// The longest step back that the headers leave room for, up to a datagram that arrived then.
     fn longest_step(&self, arrived: Ms) -> Ms {
-        let late = self.estimate.late_since.map_or(self.coarseness(), |_| self.lateness());
-        late.max(if arrived <= self.disturbance.shaken_until || self.is_waiting() { SECOND } else { 0 })
+        let is_shaken = arrived <= self.disturbance.shaken_until;
+        let late = arrived.max(self.dial.ticked_at) - self.estimate.offset.moment_of(self.dial.newest);
+        (late + self.coarseness()).max(if is_shaken { SECOND } else { 0 })
     }
 
-    /// See [`Scale::hidden`]. Flows in no order say nothing of it, and nor do any while fine headers keep their time.
+    /// The slack of the records that arrived then.
     #[inline]
-    fn hidden(&self, front: &Front, arrived: Ms) -> Option<Ms> {
-        if !self.disturbance.is_on() {
-            return None;
+    fn doubt(&self, arrived: Ms) -> Doubt {
+        let Some(front) = self.front.as_ref().filter(|_| self.disturbance.is_on()) else {
+            return Doubt::default();
+        };
+        let by_headers = self.longest_step(arrived);
+        if arrived <= self.disturbance.stepped_until {
+            return Doubt::likely(by_headers.max(front.reach()).min(WIDEST));
         }
-        let is_shaken = arrived <= self.disturbance.shaken_until;
+        let late = self.disturbance.lateness(front, self.estimate.offset);
         if !front.is_ordered() {
-            // Flows that are stamped as they leave spread a step over all their disorder.
-            let spread = if self.steps.is_explained(self.steps.latest) { 0 } else { front.reach() };
-            return (is_shaken || self.estimate.late_since.is_some())
-                .then(|| spread.max(self.longest_step(arrived)));
+            // With no other trouble, it has only just been taken for a cache, and that may be wrong.
+            let step = if self.disturbance.is_troubled(arrived) { by_headers } else { late.min(by_headers) };
+            return Doubt::new(step, step, true);
         }
-        let may_hide = self.dial.whole_seconds || is_shaken || self.steps.was_late(arrived);
-        self.disturbance.hidden(front, self.estimate.offset, arrived).filter(|_| may_hide)
+        if arrived <= self.disturbance.shaken_until {
+            let stretch = front.reach() + self.disturbance.unfenced;
+            return Doubt::new(stretch, stretch, true);
+        }
+        // A step back makes the header and the front late, unless a delay ends or a step ahead follows.
+        let (has_receded, has_stood) = (arrived - front.receded.at <= SECOND, front.pile.is_sure(arrived));
+        let is_front_blind = has_receded || has_stood || self.disturbance.has_gained(arrived);
+        let by_front = if is_front_blind { front.reach() } else { late.max(front.deviation) };
+        let is_header_blind = has_receded || (is_front_blind && self.steps.was_late(arrived));
+        let step = if is_header_blind { by_front } else { by_front.min(by_headers) };
+        Doubt::new(front.reach(), step, front.pile.is_possible(arrived) || front.rate() == 0)
     }
 
     /// Prepares to place a datagram's records.
@@ -466,8 +504,7 @@ impl Clock {
             header: offset.moment_of(header),
             lateness: *offset - target,
             fence: *fence,
-            hidden: front.and_then(|front| self.hidden(front, arrived)),
-            step: self.longest_step(arrived),
+            doubt: self.doubt(arrived),
             stamps_well: front.is_some_and(|front| arrived - front.arrived < HABIT),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }

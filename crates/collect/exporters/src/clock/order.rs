@@ -12,8 +12,6 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 const PASSING: Ms = 5 * SECOND;
 const HABIT: Ms = 300 * SECOND;
 const ROUND: Ms = 2 * SECOND;
-/// A backlog drains, and leaves the rear's two rounds, within this time.
-const REAR_MEMORY: Ms = 10 * SECOND;
 
 pub(super) struct Order {
     /// The rear's distance from arrival in this round and in the one before, and when this one began.
@@ -25,14 +23,12 @@ pub(super) struct Order {
     gained: (Ms, Ms),
     /// When flows first and last left in an order that no step explains.
     unordered: Span,
-    /// When the headers or the arrivals last showed a fault, and the longest of the recent ones.
-    trouble: (Ms, Ms),
 }
 
 impl Order {
     pub(super) fn new(rear: Offset, now: Ms) -> Self {
         let (gained, unordered) = ((LONG_AGO, 0), Span::at(LONG_AGO));
-        Self { rear: [rear; 2], round_began: now, unproved: None, gained, unordered, trouble: (LONG_AGO, 0) }
+        Self { rear: [rear; 2], round_began: now, unproved: None, gained, unordered }
     }
 
     pub(super) fn is_kept(&self, now: Ms) -> bool {
@@ -72,22 +68,17 @@ impl Order {
         }
     }
 
+    /// A large burst has ended. If none of its flows was as old as the rear, all have moved with the front.
+    pub(super) fn forget_shared_gain(&mut self) {
+        if self.unproved.is_some_and(|oldest| self.aged(oldest) < -self.gained.1 / 2) {
+            self.gained = (LONG_AGO, 0);
+        }
+    }
+
     /// By how much the front has lately gained, if this flow shows that the rear has stayed. Its header is so `late`.
     pub(super) fn lone_gain(&self, oldest: Offset, late: Ms, now: Ms) -> Option<Ms> {
         let (at, gain) = self.gained;
-        (now - at < ROUND
-            && gain > self.trouble(now) + HARMLESS
-            && (-gain / 2..=HARMLESS + late).contains(&self.aged(oldest)))
-        .then_some(gain)
-    }
-
-    pub(super) fn note_trouble(&mut self, length: Ms, now: Ms) {
-        self.trouble = (now, length.max(self.trouble(now)));
-    }
-
-    /// By how much a recent fault may have moved the front or the rear. So much is no mark of a cache.
-    pub(super) fn trouble(&self, now: Ms) -> Ms {
-        if now - self.trouble.0 <= REAR_MEMORY { self.trouble.1 } else { 0 }
+        (now - at < ROUND && (-gain / 2..=HARMLESS + late).contains(&self.aged(oldest))).then_some(gain)
     }
 
     pub(super) fn note_cache(&mut self, now: Ms) {

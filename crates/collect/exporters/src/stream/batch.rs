@@ -7,7 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::{Slack, Time};
 
 use super::Context;
-use crate::clock::{Ceiling, STEADY, Slews};
+use crate::clock::{Ceiling, Doubt, STEADY, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
 use crate::lengths::LARGE;
@@ -103,7 +103,7 @@ impl Batch<'_> {
         };
         let may_have_changed =
             datagram.rate_from_options && !cx.rate_changes.is_empty() && cx.router.sampling_rate.is_none();
-        let hidden = placer.hidden();
+        let doubt = placer.doubt();
         let are_alike = |a: &Record, b: &Record| {
             a.times == b.times
                 && a.sampling_rate == b.sampling_rate
@@ -131,12 +131,11 @@ impl Batch<'_> {
                 }
             };
             counted += count;
-            let usual = placer
-                .place_usual(record.times)
-                .filter(|span| is_usual && record.lacks.is_none() && placer.overlap(*span).is_none());
+            let usual = placer.place_usual(record.times).filter(|_| is_usual && record.lacks.is_none());
             if let Some(span) = usual.map(|span| self.slews.undo(span)) {
-                let is_evidence = is_evidence && self.ceiling.admit(span, packets(records), hidden);
-                extent.late += count * u64::from(cx.outlet.emit(&Flows { is_evidence, ..flows(span) }));
+                let mut flows = flows(span);
+                self.add_doubt(&mut flows, span, packets(records), doubt);
+                extent.late += count * u64::from(cx.outlet.emit(&flows));
                 extent.add(span);
             } else {
                 self.emit_unusual(flows(Span::at(0)), may_have_changed, &mut extent, cx);
@@ -145,6 +144,16 @@ impl Batch<'_> {
         cx.counters.records += counted;
         cx.counters.late_records += extent.late;
         extent
+    }
+
+    /// Adds the slack that a step back may call for.
+    #[inline(always)]
+    fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
+        if flows.is_evidence {
+            let late = Ms::from(flows.slack.late_ms) + self.ceiling.slack(stamped, packets, doubt);
+            (flows.slack.late_ms, flows.is_evidence) =
+                u16::try_from(late).map_or((0, false), |late| (late, true));
+        }
     }
 
     /// Gives their times to flows that have none of their own, or whose clock or sampling rate is in doubt.
@@ -203,18 +212,8 @@ impl Batch<'_> {
         (flows.start, flows.end) = (Time(placed.span.from + shift), Time(placed.span.to + shift));
         let beyond = (stamped.to - placed.fence.through) as f32 / (stamped.to - stamped.from + 1) as f32;
         if beyond > 0.0 && !placed.is_astray {
-            let (packets, hidden) = (packets(flows.records) * beyond.min(1.0), self.placer.hidden());
-            let overlap = self.placer.overlap(stamped);
-            // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
-            let room =
-                if flows.slack.late_ms > 0 { (stamped.to - stamped.from + SECOND) / 3 + GRAIN } else { 0 };
-            let overlap = overlap.map(|overlap| if overlap <= room.min(SECOND) { 0 } else { overlap });
-            let through = overlap.filter(|overlap| *overlap > STEADY).map(|overlap| stamped.from + overlap);
-            placed.fence.through = placed.fence.through.max(through.unwrap_or(LONG_AGO));
-            // A step of three tenths of its length cannot lift three quarters of a limit over it.
-            let harmless = (stamped.to - stamped.from) * 3 / 10;
-            placed.fence.shortened = placed.fence.shortened.max(overlap.unwrap_or(0) - harmless);
-            flows.is_evidence &= overlap.is_some() || self.ceiling.admit(stamped, packets, hidden);
+            let packets = packets(flows.records) * beyond.min(1.0);
+            self.add_doubt(&mut flows, stamped, packets, self.placer.doubt());
         }
         let is_fenced = placed.span.from <= placed.fence.through || placed.is_astray;
         cx.counters.untimed_records += count * u64::from(placed.is_untimed || is_fenced);

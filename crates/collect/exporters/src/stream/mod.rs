@@ -154,13 +154,7 @@ impl Stream {
     }
 
     fn arrival(&self, at: Ms, order: Order, router: &Router) -> Arrival {
-        Arrival {
-            at,
-            order,
-            pause: self.pace.median_pause(),
-            lag: self.lags.unsent(router),
-            has_long_flows: self.lags.has_long_flows(),
-        }
+        Arrival { at, order, pause: self.pace.median_pause(), lag: self.lags.unsent(router) }
     }
 
     /// Takes in a datagram's header and counters, and returns when it was sent.

@@ -128,8 +128,7 @@ fn a_scan_is_evidence_though_it_takes_most_of_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "30 ms apart")]
-fn known_issue_a_steady_caches_records_are_evidence_though_its_scan_takes_two_seconds() {
+fn a_steady_caches_records_are_evidence_though_its_scan_takes_two_seconds() {
     assert_scans_are_evidence(30, 0, 0);
 }
 

@@ -24,12 +24,12 @@ macro_rules! replay {
 }
 
 replay! {
-    known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
+    three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685);
     three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075);
     three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
     three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
     two_seconds_are_blocked_12014036: check_two_seconds(12_014_036);
-    known_issue_two_seconds_are_blocked_12017083: check_two_seconds(12_017_083) => "blocked at None";
+    two_seconds_are_blocked_12017083: check_two_seconds(12_017_083);
     two_seconds_are_blocked_12018296: check_two_seconds(12_018_296);
     two_seconds_are_blocked_10003776: check_two_seconds(10_003_776);
     two_seconds_are_blocked_9009857: check_two_seconds(9_009_857);
@@ -51,17 +51,17 @@ replay! {
     complete_windows_are_right_12003535: check_disturbed_windows(12_003_535);
     complete_windows_are_right_12015015: check_disturbed_windows(12_015_015);
     known_issue_complete_windows_are_right_5017398: check_disturbed_windows(5_017_398) => "was placed at";
-    known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
+    complete_windows_are_right_6009527: check_disturbed_windows(6_009_527);
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20825: check_cache_that_steps(20_825);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_20156: check_cache_that_steps(20_156);
-    known_issue_three_quarters_is_not_blocked_24006092: check_three_quarters(24_006_092) => "blocked at";
+    three_quarters_is_not_blocked_24006092: check_three_quarters(24_006_092);
     a_step_back_inside_a_backlog_that_comes_in_no_order_blocks_nobody: check_three_quarters(25_013_312);
     the_end_of_a_slow_drain_is_in_no_complete_window_26003582: check_disturbed_windows(26_003_582);
-    known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295) => "blocked at";
-    known_issue_a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248) => "blocked at";
+    a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295);
+    a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248);
     known_issue_a_lasting_flood_is_blocked_in_time_27011119: check_lasting_when_disturbed(27_011_119) => "due at";
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23006001: check_three_quarters(23_006_001);
@@ -72,9 +72,14 @@ replay! {
     a_flood_after_a_stream_thins_is_blocked: check_flood_after_flood(2_755);
     windows_after_a_stream_thins_are_complete: check_flood_after_flood(158);
     a_steady_caches_records_are_evidence: check_steady_records(20_303);
-    known_issue_a_steady_caches_records_are_evidence_when_they_are_few: check_steady_records(20_812) => "was doubted";
+    a_steady_caches_records_are_evidence_when_they_are_few: check_steady_records(20_812);
     three_quarters_is_not_blocked_22000719: check_three_quarters(22_000_719);
     known_issue_three_quarters_is_not_blocked_22019602: check_three_quarters(22_019_602) => "blocked at";
+    a_step_back_after_a_delay_ends_blocks_nobody: check_three_quarters(30_001_191, Ipfix);
+    a_step_back_in_a_drain_blocks_nobody: check_three_quarters(30_003_638, Ipfix);
+    two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);
+    a_step_that_passes_for_drift_in_a_cache_blocks_nobody: check_cache_that_steps(30_002_378);
+    an_overtaken_datagram_in_a_delay_is_no_step: check_two_seconds(30_000_277, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, crossed_at, evidence};
-use crate::rig::{Rig, Router};
+use crate::rig::{Rig, Router, START};
+use crate::wire::{Head, Item, encode};
 
 const STEPS: [i64; 15] =
     [-3_000, -1_500, -1_000, -800, -500, -300, -150, -90, 90, 150, 300, 500, 800, 1_000, 3_000];
@@ -311,4 +312,54 @@ fn a_timers_burst_that_takes_some_milliseconds_to_arrive_is_no_cache_and_its_ste
         rig.run_to(at).router().wall += step;
         assert_eq!(crossed_at(evidence(rig.run_to(30_000)), 80.0), None, "{step} at {at}");
     }
+}
+
+/// The datagrams of a router that sends its flows, in the order of their stamps, whenever its clock reaches a new second.
+/// Each comes with its arrival. `passing` gives the packets of each five milliseconds.
+fn each_second(
+    clock: impl Fn(i64) -> i64,
+    delay: impl Fn(i64) -> i64,
+    passing: impl Fn(i64) -> usize,
+) -> Vec<(i64, Vec<u8>)> {
+    let (mut router, mut stamps, mut sent, mut due) =
+        (Router::new(Format::Ipfix), Vec::new(), Vec::new(), 3_000);
+    for now in (0..25_000).step_by(5).filter(|now| (2_000..=20_000).contains(&clock(*now))) {
+        if clock(now) >= due {
+            stamps.sort_unstable();
+            for batch in std::mem::take(&mut stamps).chunks(25) {
+                let item = |&end: &i64| Item {
+                    number: 0,
+                    start: end,
+                    end,
+                    input: 1,
+                    egress: false,
+                    host: 0,
+                    packets: 1,
+                };
+                let (head, items) =
+                    (Head { unix_ms: START + due, ..router.head }, Vec::from_iter(batch.iter().map(item)));
+                sent.push((now + delay(now), encode(Format::Ipfix, &head, &items)));
+                router.count_sent(batch.len() as u32);
+            }
+            due += 1_000;
+        }
+        stamps.extend(vec![START + clock(now); passing(now)]);
+    }
+    sent
+}
+
+#[test]
+fn a_step_back_that_the_end_of_a_delay_cancels_sends_a_steady_routers_burst_which_is_blocked() {
+    let left = |now| if now < 13_000 { 1_000 } else { 0 };
+    let innocent = each_second(|now| now + left(now), left, |_| 1);
+    let burst = each_second(|now| now, |_| 0, |now| 1 + usize::from((13_000..14_000).contains(&now)));
+    assert!(innocent == burst);
+
+    let blocked = |sent: Vec<(i64, Vec<u8>)>| {
+        let (mut rig, source) = (Rig::new([]), Router::new(Format::Ipfix).source);
+        sent.into_iter().for_each(|(at, payload)| rig.run_to(at).inject(source, payload));
+        blocked_at(evidence(rig.run_to(30_000)), 200.0 / 0.75)
+    };
+    assert!(blocked(burst).is_some_and(|at| at < 14_100));
+    assert_eq!(blocked(each_second(|now| now + left(now), |_| 1_000, |_| 1)), None);
 }
