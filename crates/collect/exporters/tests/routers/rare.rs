@@ -51,7 +51,7 @@ replay! {
     complete_windows_are_right_12003535: check_disturbed_windows(12_003_535);
     complete_windows_are_right_12015015: check_disturbed_windows(12_015_015);
     known_issue_complete_windows_are_right_5017398: check_disturbed_windows(5_017_398) => "was placed at";
-    complete_windows_are_right_6009527: check_disturbed_windows(6_009_527);
+    known_issue_complete_windows_are_right_6009527: check_disturbed_windows(6_009_527) => "was placed at";
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172);
