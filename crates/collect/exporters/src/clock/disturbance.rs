@@ -14,8 +14,7 @@ use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Three quarters of a limit stay under it if a second is given this much more, and the offset is being slewed too.
 const SPARE: Ms = 250;
-/// Every flood that is promised a block through a delay is still proved with this much slack, or with a second more
-/// from a worth of 100.
+/// Every flood that is promised a block through a delay is still proved with this much slack.
 const FREE: Ms = 275;
 /// A backlog drains, and leaves what the front and the rear have learned, within this time.
 const TROUBLE_MEMORY: Ms = 8 * SECOND;
@@ -36,10 +35,11 @@ impl Doubt {
         if stretch <= HARMLESS || step <= SPARE {
             return Self::default();
         }
+        // What a stretch has over a second may be the work of two steps.
         let (least, is_long) = (FREE, has_shown && step.min(stretch) > FREE + SPARE);
         Self {
             least,
-            most: if is_long { Self::likely(step.min(stretch)).most.min(SECOND + FREE) } else { least },
+            most: if is_long { Self::likely(step.min(2 * stretch - SECOND)).most } else { least },
             stretch,
         }
     }

@@ -480,7 +480,7 @@ impl Clock {
         // A step back makes the header and the front late, unless a delay ends or a step ahead follows.
         let (has_receded, has_stood) = (arrived - front.receded.at <= SECOND, front.pile.is_sure(arrived));
         let is_front_blind = has_receded || has_stood || self.disturbance.has_gained(arrived);
-        let by_front = if is_front_blind { front.reach() } else { late.max(front.deviation) };
+        let by_front = if is_front_blind { late.max(front.reach()) } else { late.max(front.deviation) };
         let is_header_blind = has_receded || (is_front_blind && self.steps.was_late(arrived));
         let step = if is_header_blind { by_front } else { by_front.min(by_headers) };
         Doubt::new(front.reach(), step, front.pile.is_possible(arrived) || front.rate() == 0)
