@@ -63,8 +63,7 @@ impl TargetLimits {
     fn worst(&self, second: &Second) -> Option<Load> {
         let doubted = self.loads(second, ClassSet::ALL).filter(|load| load.most >= Some(1.0));
         let doubted = doubted.reduce(|worst, next| if next.most > worst.most { next } else { worst });
-        let over = self.load_on_total(second, ClassSet::ALL).or(doubted);
-        second.load(&self.all).map(|sure| over.filter(|_| sure.least < 1.0).unwrap_or(sure))
+        second.load(&self.all).map(|sure| doubted.filter(|_| sure.least < 1.0).unwrap_or(sure))
     }
 
     /// Those of the `own` classes that cannot be told to be the customer's ordinary traffic.
@@ -110,6 +109,15 @@ pub(crate) fn proof(rule: &Rule) -> impl Iterator<Item = (Class, Volume)> + Clon
     crossings.flat_map(|it| it.traffic.iter().copied().filter(|(class, _)| it.limit.classes.contains(*class)))
 }
 
+/// The load on the total that a rule is for. A second's total may be judged a little after the rule's own traffic.
+fn load_of_total(limit: Limit, rule: &Rule, account: &Account, latest: Epoch) -> Load {
+    let second = |epoch| account.second(rule.target(), epoch);
+    let mut totals = (latest - 2..=latest).rev().map(|epoch| second(epoch).customer_total());
+    let total = totals.find(|it| *it != Volume::ZERO).unwrap_or_default();
+    let least = limit.load(total.larger(second(latest).offered(ClassSet::ALL).least));
+    Load { least, most: None, limit: ClassLimit { classes: ClassSet::ALL, limit } }
+}
+
 /// How an attack fares now.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Present {
@@ -146,7 +154,10 @@ impl Present {
                 counted => counted,
             },
             offered: second.offered(classes),
-            load: latest.as_ref().and_then(|_| limits.worst(&second)),
+            load: latest.as_ref().and_then(|(epoch, _)| match limits.total {
+                Some(limit) => Some(load_of_total(limit, rule, account, *epoch)),
+                None => limits.worst(&second),
+            }),
         };
         // Until the account has a later second, the proof is the newest word on the flood.
         let read_in = latest.map_or(now - floodwall_account::DUE_SECONDS, |(epoch, _)| epoch);
@@ -154,7 +165,8 @@ impl Present {
             rule.evidence.as_ref().filter(|it| read_in <= it.detected_at.epoch())
         {
             let proved = Bounds::at_least(proof(rule).map(|(_, volume)| volume).sum());
-            let least = limit.limit.load(proved.least);
+            // A total's proof holds only this target's part.
+            let least = limit.limit.load(proved.least).max(if rule.is_for_total() { 1.0 } else { 0.0 });
             if present.load.is_none_or(|load| load.least < least) {
                 (present.seen, present.offered) = (Some(proved), proved);
                 present.load = Some(Load { least, most: None, limit });

@@ -9,7 +9,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::routes::attacks::{CurvePoint, Record};
 use crate::routes::makeup::{Facet, Makeup};
-use crate::routes::rule::{Answer, Share, Simulated, Source};
+use crate::routes::rule::{Answer, Direction, Share, Simulated, Source};
 
 /// The plot is about this many pixels wide.
 pub const POINTS: i64 = 720;
@@ -159,7 +159,8 @@ pub fn render(record: &Record, now: Time) -> String {
             .collect()
     };
     let is_attack = rule.measured.is_some() || totals.flood_from.is_some() || rule.origin == Source::Alert;
-    let heading = format!("{} {}", if is_attack { "Attack on" } else { "Block of" }, rule.target);
+    let attack = if rule.direction == Direction::Outbound { "Flood sent by" } else { "Attack on" };
+    let heading = format!("{} {}", if is_attack { attack } else { "Block of" }, rule.target);
     let page = html! {
         (DOCTYPE)
         html lang="en" {

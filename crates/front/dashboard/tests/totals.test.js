@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { SERVER, see, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
@@ -32,9 +33,15 @@ test("a total that is set on a running cluster gets a rule on its heaviest flood
   inbound.traffic.set("198.18.0.7", 80).set("198.18.1.7", 20);
   const rule = await listed("rules", "customer");
   assert.deepEqual([rule.target, rule.direction], ["198.18.0.7/32", "inbound"]);
+  for (let look = 0; look < 20; look++) {
+    const { live } = await cluster.get(SERVER, `rules/${rule.id}`);
+    assert.equal(live.load_limit?.pps ?? 600_000, 600_000);
+    await sleep(150);
+  }
+  await cluster.prints(/total was proved over its limit of 600 kpps/, "rules", "show", rule.id);
   await see(await signedIn(`attack?id=${rule.id}`), "the customer limit of 600 kpps");
   await cluster.prints(
-    /its customer may be over its total[^]*customer +198.18.1.0\/24 +600 kpps/,
+    /its customer may be over its total[^]*customer +acme +600 kpps/,
     "explain",
     "198.18.1.7",
   );
@@ -47,6 +54,7 @@ test("a flood that a customer sends to no row raises both alerts, and names its 
   const [sent, unlisted] = [await listed("alerts", "outbound"), await listed("alerts", "unlisted")];
   assert.deepEqual([sent.target, sent.direction, sent.customer], ["198.18.2.66/32", "outbound", "acme"]);
   assert.deepEqual([unlisted.target, unlisted.customer], ["203.0.113.0/24", ""]);
+  assert.match(unlisted.reason ?? "", /no row of the customer file owns/);
   await cluster.prints(/TOP SOURCE +PEAK\n198.18.2.66 /, "rules", "show", sent.id);
   await see(await signedIn(`attack?id=${sent.id}`), "Top sources");
   await see(await signedIn(`attack?id=${unlisted.id}`), "the unlisted limit of 200 kpps");

@@ -66,10 +66,11 @@ fn print(all: &Findings, title: &str, slices: Option<usize>) -> Result<()> {
         let target = if it.level == Level::Customer { "total of all rows".into() } else { target };
         let outcome = it.alert.as_ref().map_or("blocked".into(), |why| format!("alert: {why}"));
         let outcome = it.doubt.iter().fold(outcome, |_, why| format!("cannot tell: {why}"));
+        let is_least = it.level == Level::Customer && slices.is_some() && it.doubt.is_none();
         table.row([
             it.customer.clone(),
             target,
-            units::traffic(it.peak),
+            format!("{}{}", if is_least { "≥ " } else { "" }, units::traffic(it.peak)),
             units::limit(it.limit.into()),
             when,
             outcome,

@@ -90,7 +90,7 @@ pub struct Finding {
     pub target: IpNet,
     #[schema(value_type = String)]
     pub level: Level,
-    /// The busiest second. For a light host it is an upper bound.
+    /// The busiest second. For a light host it is an upper bound, and for a total that was surely crossed a lower one.
     #[schema(value_type = schema::Volume)]
     pub peak: Volume,
     #[schema(value_type = Object)]

@@ -242,7 +242,11 @@ function previewed({ past, now, from, slices, warnings: notes }) {
                   ? `${row.level} of ${row.target}`
                   : row.target,
           ],
-          ["Peak", (row) => traffic(row.peak), "num"],
+          [
+            "Peak",
+            (row) => [isPast && row.level === "customer" && !row.doubt && "≥ ", traffic(row.peak)],
+            "num",
+          ],
           ["Limit", (row) => limitOf(row.limit), "num"],
           isPast && [
             "When",

@@ -102,7 +102,9 @@ impl Replay {
         let mut is_settled = is_alert || hidden.most == Volume::ZERO;
         for slice in slices.iter().filter(|slice| slice.start <= last && first < slice.end) {
             is_settled |= self.handle_flood(head.target, totals.peak, &details.vectors, slice.start);
-            total.into_iter().for_each(|total| self.handle_crossed_total(head.target, total, slice.start));
+            total
+                .into_iter()
+                .for_each(|total| self.handle_crossed_total(head.target, totals.peak, total, slice.start));
         }
         for slice in slices.iter().filter(|_| !is_settled) {
             self.hidden.entry((id, slice.start)).or_default().0.push(hidden.clone());
@@ -110,13 +112,13 @@ impl Replay {
     }
 
     /// A record has only its own target's part of a total. The whole was over the limit of that time, in one unit at least.
-    fn handle_crossed_total(&mut self, target: IpNet, crossed: Limit, at: Epoch) {
+    fn handle_crossed_total(&mut self, target: IpNet, part: Volume, crossed: Limit, at: Epoch) {
         let is_no_higher =
             |id: &RowId| self.customers().row(*id).limits.total().is_some_and(|it| it.tighter(crossed) == it);
         if let Some(id) = self.customers().covering(target).filter(is_no_higher) {
             let [packets, bits] =
                 [crossed.pps.checked_add(1), crossed.bps.checked_add(8)].map(Option::unwrap_or_default);
-            self.add_total(id, Volume { packets, bytes: bits / 8 }, at, None);
+            self.add_total(id, Volume { packets, bytes: bits / 8 }.larger(part), at, None);
         }
     }
 
