@@ -60,6 +60,13 @@ impl Ceiling {
 
     #[inline(never)]
     fn raise(&mut self, end: Ms, is_noted: bool, Doubt { least, most, stretch }: Doubt) {
+        let is_few = |packets: f32| 2.0 * packets <= FEW_DOUBLED;
+        if stretch > 0
+            && is_noted
+            && self.seconds_through(end.div_euclid(BIN)).take(BINS_IN_A_SECOND as usize).all(is_few)
+        {
+            return;
+        }
         let slack = if least < most && is_noted && self.is_crowded(end.div_euclid(BIN), stretch) {
             most
         } else {

@@ -239,15 +239,9 @@ impl Clock {
 
     /// A punctual tick that is seen closely spares records most of their slack, so they wait for it.
     fn await_tick(&mut self) {
-        if !self.disturbance.is_on() || !self.dial.whole_seconds {
-            return;
-        }
-        let doubt = self.doubt(self.dial.newest_arrived);
-        let may_settle = match self.estimate.late_since {
-            None => doubt.is_open(),
-            Some(_) => doubt.least > 0 && self.steps.latest <= 2 * HARMLESS,
-        };
-        if may_settle && self.coarseness() <= SECOND / 2 {
+        let may_settle =
+            self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && self.estimate.late_since.is_none();
+        if may_settle && self.doubt(self.dial.newest_arrived).is_open() {
             let pending = Pending::for_tick(self.dial.newest, self.dial.ticked_at, self.estimate.offset);
             self.pending = Some(pending.after(self.pending.as_ref()));
         }
@@ -479,7 +473,9 @@ impl Clock {
         }
         // A step back makes the header and the front late, unless a delay ends or a step ahead follows.
         let (has_receded, has_stood) = (arrived - front.receded.at <= SECOND, front.pile.is_sure(arrived));
-        let is_front_blind = has_receded || has_stood || self.disturbance.has_gained(arrived);
+        let is_front_blind = has_receded
+            || has_stood
+            || (self.disturbance.has_gained(arrived) && self.disturbance.is_troubled(arrived));
         let by_front = if is_front_blind { late.max(front.reach()) } else { late.max(front.deviation) };
         let is_header_blind = has_receded || (is_front_blind && self.steps.was_late(arrived));
         let step = if is_header_blind { by_front } else { by_front.min(by_headers) };

@@ -150,7 +150,10 @@ impl Batch<'_> {
     #[inline(always)]
     fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
         if flows.is_evidence {
-            let late = Ms::from(flows.slack.late_ms) + self.ceiling.slack(stamped, packets, doubt);
+            let (own, more) = (Ms::from(flows.slack.late_ms), self.ceiling.slack(stamped, packets, doubt));
+            // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
+            let has_room = own > 0 && more.max(SECOND) <= (stamped.to - stamped.from + SECOND) / 3 + GRAIN;
+            let late = own + if has_room { 0 } else { more };
             (flows.slack.late_ms, flows.is_evidence) =
                 u16::try_from(late).map_or((0, false), |late| (late, true));
         }

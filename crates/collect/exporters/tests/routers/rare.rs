@@ -80,6 +80,8 @@ replay! {
     two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);
     a_step_that_passes_for_drift_in_a_cache_blocks_nobody: check_cache_that_steps(30_002_378);
     an_overtaken_datagram_in_a_delay_is_no_step: check_two_seconds(30_000_277, Ipfix);
+    a_thin_streams_flood_gets_no_slack_in_a_delay: check_two_seconds(41_000_557, Ipfix);
+    a_front_that_is_early_by_luck_hides_no_burst: check_one_second(31_001_957, Ipfix);
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
