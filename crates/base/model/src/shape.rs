@@ -74,11 +74,6 @@ const FRAGMENT_SHIFT: u32 = 6;
 const BLEND_SHIFT: u32 = 8;
 const MAY_COUNT_LINK: u16 = 1 << 10;
 
-/// Ethernet's header, with twelve bytes of tags, labels and checksum.
-const LINK_BYTES: u16 = 26;
-/// Ethernet pads shorter packets to this.
-const PADDED: u16 = 46;
-
 impl From<Headers> for Shape {
     #[inline(always)]
     fn from(headers: Headers) -> Self {
@@ -174,14 +169,10 @@ impl Headers {
             && selector.src.is_none_or(|range| self.src.is_some_and(|src| range.contains(&src)))
     }
 
-    /// The least that the length can be on the wire.
+    /// The least that the length can be on the wire. Nothing bounds the tags, labels and tunnels that a router may count.
     #[inline]
     pub fn least_length(&self) -> Option<u16> {
-        self.length.map(|length| match self.may_count_link {
-            true if length <= PADDED + LINK_BYTES => 0,
-            true => length - LINK_BYTES,
-            false => length,
-        })
+        self.length.map(|length| if self.may_count_link { 0 } else { length })
     }
 
     /// Whether a selector hits them as they are reported, and does so too if the router has counted link headers.

@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn a_counted_length_may_hold_a_link_header_unless_the_stream_has_shown_one_that_no_frame_has() {
         let least = |protocol, bytes| ipfix(&[(4, protocol), (7, 9), (2, 1), (1, bytes)]).least_length();
-        assert_eq!([52, 54, 142].map(|bytes| least(6, bytes)), [Some(52), Some(0), Some(116)]);
+        assert_eq!([52, 54, 142].map(|bytes| least(6, bytes)), [Some(52), Some(0), Some(0)]);
         assert_eq!([1, 41, 52].map(|bytes| least(17, bytes)), [Some(0), Some(41), Some(0)]);
     }
 
