@@ -1,10 +1,11 @@
 //! The collector's receiving half: datagrams in, samples out.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use floodwall_exporters::{Exporters, Flows, Refusal};
 use floodwall_flow::Format;
-use floodwall_model::{Class, Instant, Plans, Time};
+use floodwall_model::{Class, Instant, Plan, Plans, Time};
 use floodwall_sketch::{Sample, Treatment};
 use floodwall_wire::dual::Stretch;
 
@@ -16,6 +17,7 @@ use crate::prints::Printer;
 use crate::samples::{DatagramRun, Samples};
 use crate::shapes::{Lengths, shape_of};
 use crate::trusted::Trusted;
+use crate::whole_flows;
 
 /// One moment by both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +57,7 @@ pub(crate) struct Sink {
     pub(crate) lookouts: LookoutLanes,
     lengths: Lengths,
     trusted: Trusted,
+    plan: Arc<Plan>,
 }
 
 impl Sink {
@@ -94,7 +97,7 @@ impl Sink {
             },
         ));
         if flows.records[0].is_sampled_whole {
-            self.samples.doubt_unexported_flows(flows.records.len());
+            whole_flows::doubt(&mut self.samples.all, flows.records.len(), &self.plan.customers);
         }
         if !self.lookouts.forwarders.is_empty()
             && let Some(run) = self.samples.runs.last()
@@ -135,6 +138,7 @@ impl Intake {
                 lookouts: LookoutLanes::default(),
                 lengths: Lengths::default(),
                 trusted,
+                plan: plans.newest().clone(),
             },
             read_through: since.instant,
             drops: 0,
@@ -166,6 +170,7 @@ impl Intake {
         let plan = self.plans.at(time.epoch());
         self.exporters.set_settings(plan.policy.exporters.clone());
         self.sink.printer.set_declared(Declared::new(&plan.policy.exporters));
+        self.sink.plan = plan.clone();
         self.sink.trusted = Trusted::new(&plan.policy.trusted);
     }
 

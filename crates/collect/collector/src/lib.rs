@@ -36,6 +36,7 @@ mod streams;
 mod tallies;
 mod trusted;
 mod udp;
+mod whole_flows;
 
 pub use driver::run;
 pub use socket::{Queue, Received, Socket};

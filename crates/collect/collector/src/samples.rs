@@ -45,21 +45,6 @@ impl Samples {
         self.runs.iter().enumerate().map(move |(nth, run)| (run, &self.all[range(nth)]))
     }
 
-    /// Where whole flows are sampled, a flow of one packet is a packet sample like any other. A longer one proves only its
-    /// own packets, since those that were not exported may all have been small. This splits the last `count` samples so.
-    #[cold]
-    pub(crate) fn doubt_unexported_flows(&mut self, count: usize) {
-        for place in self.all.len() - count..self.all.len() {
-            let sample = self.all[place];
-            if sample.treatment == Treatment::Evidence && sample.packets > 1 && sample.rate > 1 {
-                self.all[place].rate = 1;
-                let rest =
-                    Sample { treatment: Treatment::Doubted, is_rest: true, rate: sample.rate - 1, ..sample };
-                self.all.push(rest);
-            }
-        }
-    }
-
     pub(crate) fn forward(&self, forwarder: &mut Forwarder) {
         for (run, samples) in self.by_run() {
             forwarder.begin(run.source, run.sent, run.arrived.1);

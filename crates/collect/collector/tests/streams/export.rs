@@ -56,6 +56,8 @@ pub(crate) struct Export {
     pub(crate) senders: Senders,
     pub(crate) source_port: u32,
     pub(crate) bytes: u32,
+    /// In each IPFIX record.
+    pub(crate) packets: u32,
     /// Exports with the same seed have the same packets.
     pub(crate) seed: u64,
 }
@@ -81,6 +83,7 @@ impl Export {
             senders,
             source_port: 4000,
             bytes: 100,
+            packets: 1,
             seed: 0,
         }
     }
@@ -188,7 +191,8 @@ impl Export {
                 let record = |_, ms| {
                     let at = [(start.plus_ms(ms).0 >> 32) as u32, start.plus_ms(ms).0 as u32]
                         .repeat(2 * usize::from(has_times));
-                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, 1, self.bytes, 1000], at].concat()
+                    [vec![self.sender(ms), VICTIM, ports, 17 << 24 | 1, self.packets, self.bytes, 1000], at]
+                        .concat()
                 };
                 let sets = [set(2, template.collect()), set(256, each(&record))].concat();
                 [

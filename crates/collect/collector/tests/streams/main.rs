@@ -10,3 +10,4 @@ mod outages;
 mod pairs;
 mod reflectors;
 mod rig;
+mod whole_flows;
