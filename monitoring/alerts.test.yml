@@ -340,6 +340,7 @@ tests:
   - interval: 10s
     input_series:
       - {series: 'floodwall_aggregator_behind{instance="aggregator-0-1"}', values: 0x59 1x70}
+      - {series: 'floodwall_aggregator_suspected_copies{instance="aggregator-0-1"}', values: 0x59 1x70}
       - {series: 'floodwall_aggregator_too_late_records_total{instance="aggregator-0-1"}', values: 0x59 5+5x70}
     alert_rule_test:
       - {alertname: FloodwallReplicaBehind, eval_time: 9m50s}
@@ -351,6 +352,14 @@ tests:
             exp_annotations:
               summary: "aggregator-0-1 is short of processor time"
               runbook: docs/monitoring.md#floodwallreplicabehind
+      - {alertname: FloodwallRouterMayCountTwice, eval_time: 9m50s}
+      - alertname: FloodwallRouterMayCountTwice
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: "Two exports add up, and may be the same traffic"
+              runbook: docs/monitoring.md#floodwallroutermaycounttwice
       - alertname: FloodwallRecordsTooLate
         eval_time: 21m
         exp_alerts:

@@ -114,6 +114,12 @@ groups:
         annotations:
           summary: "Some records arrive too late for detection"
           runbook: docs/monitoring.md#floodwallrecordstoolate
+      - alert: FloodwallRouterMayCountTwice
+        expr: max(floodwall_aggregator_suspected_copies) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Two exports add up, and may be the same traffic"
+          runbook: docs/monitoring.md#floodwallroutermaycounttwice
       - alert: FloodwallWindowsStalled
         expr: >-
           max by (shard) (rate(floodwall_aggregator_windows_complete_total[1m])

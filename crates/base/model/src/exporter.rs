@@ -85,6 +85,11 @@ pub enum Ground {
 }
 
 impl Suspicion {
+    /// Whether both exports are counted.
+    pub fn adds_up(&self) -> bool {
+        !matches!(self.ground, Ground::Undecided | Ground::CopiesDiffer)
+    }
+
     /// For the health of `exporter`. It names the setting that settles the matter.
     pub fn warning(&self) -> String {
         let (pair, entry) = match self.other {

@@ -25,6 +25,8 @@ const IDLE: Duration = Duration::from_secs(400);
 const QUIET: Duration = Duration::from_secs(3);
 /// The clues of each kind in a tick. Collectors tick at different moments, so their very least often differ.
 const CLUES: usize = 2;
+/// The series in a stream's first clues. They may stand for a second of records, and replicas remember few series for long.
+const FIRST_SERIES: usize = 32;
 /// The records in a series, and how many senders they must have among them.
 const SERIES: (u32, u32) = (16, 10);
 /// A header with whole seconds shows its clock's offset once in this time.
@@ -66,6 +68,8 @@ struct Stream {
     first_heard_at: Instant,
     heard_at: Instant,
     series: [Series; 2],
+    /// How many of them its next clues may have.
+    most_series: usize,
     /// The least offset of its clock since `offset_since`, and in the period before.
     offsets: [u32; 2],
     offset_since: Time,
@@ -181,6 +185,7 @@ impl Printer {
             first_heard_at,
             heard_at: now,
             series: Default::default(),
+            most_series: FIRST_SERIES,
             offsets: [clock_offset(flows.sending, source); 2],
             offset_since: flows.sending.latest,
             has_new_delay: false,
@@ -192,7 +197,9 @@ impl Printer {
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
     #[inline(always)]
     pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
-        let Stream { series, has_new_delay, clues: Some(clues), .. } = &mut self.streams[self.current] else {
+        let Stream { series, most_series, has_new_delay, clues: Some(clues), .. } =
+            &mut self.streams[self.current]
+        else {
             return;
         };
         // Declared copies may differ in format, and so in how they give times.
@@ -218,8 +225,8 @@ impl Printer {
                 clues.run = Some(Run { hash: series.hash, number: 0, skipped: 0 });
             }
             let place = clues.series.partition_point(|(other, _)| *other < series.hash);
-            if place < CLUES && series.is_varied() {
-                clues.series.truncate(CLUES - 1);
+            if place < *most_series && series.is_varied() {
+                clues.series.truncate(*most_series - 1);
                 clues.series.insert(place, (series.hash, stamp(record, flows)));
             }
         }
@@ -230,6 +237,9 @@ impl Printer {
         self.streams.retain(|_, stream| now - stream.heard_at < IDLE);
         let take = |(id, stream): (&StreamId, &mut Stream)| {
             let clues = stream.clues.take()?;
+            if !clues.series.is_empty() {
+                stream.most_series = CLUES;
+            }
             let run = clues.run.zip(exporters.numbers(id));
             Some(Clues { run: run.map(|(run, (number, skipped))| Run { number, skipped, ..run }), ..clues })
         };

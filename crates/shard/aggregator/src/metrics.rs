@@ -14,6 +14,7 @@ pub struct Metrics {
     pub too_late_records: Counter,
     pub behind: Gauge,
     pub watched: Gauge,
+    pub suspected_copies: Gauge,
     pub deltas: Counter,
     pub duplicate_deltas: Counter,
     pub delta_bytes: Counter,
@@ -74,6 +75,11 @@ impl Metrics {
         // The alert rules must tell a replica that lacks nothing from one that does not say.
         self.windows_lacking(None);
         let gauges = [
+            (
+                "suspected_copies",
+                "Pairs of exports that add up, and may be the same traffic",
+                &self.suspected_copies,
+            ),
             ("watched", "Prefixes for which the collectors send exact sums", &self.watched),
             ("behind", "1 while this replica has no processor time to spare", &self.behind),
             ("windows_held", "Windows in memory", &self.windows_held),

@@ -216,6 +216,25 @@ async fn a_copy_with_another_address_and_format_counts_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_random_order_shows_a_copy_with_another_address_and_format_and_no_times() {
+    for senders in [Senders::Among(30), Senders::Among(1 << 24)] {
+        let first = Export { senders, ..Export::new(Sflow, 0..END) };
+        let second = Export { format: Untimed, ..first.elsewhere() };
+        assert_counts_once(&first, &second).await;
+        assert_adds_up([first, Export { seed: 1, ..second }]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_over_five_minutes_slower_is_found_by_what_the_first_sent_then() {
+    let first = Export::new(Ipfix, 0..330_000);
+    for second in [first.second(), first.elsewhere()] {
+        assert_blocks_nothing(&[first.clone(), Export { during: 0..15_000, delay: (0, 315_000), ..second }])
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn routers_in_two_formats_add_up_if_their_like_records_have_other_times() {
     let first = Export { senders: Senders::InTurn(300), ..Export::new(Ipfix, 0..END) };
     assert_adds_up([first.clone(), Export { format: V5, clock: 3, ..first.elsewhere() }]).await;

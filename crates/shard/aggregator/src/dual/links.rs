@@ -2,6 +2,8 @@
 //!
 //! Routers in one flood often report the very same record, so one match shows little. Between kin it is enough to have
 //! their parcels compared. Any other two feeds are linked only by a whole series of varied records with the same times.
+//! Where their times cannot be compared, the order must be a random one. Senders that take turns, which two routers may both
+//! see, show themselves by a series that comes again.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -14,8 +16,9 @@ use floodwall_model::routers::ExportKind;
 use floodwall_wire::dual::{Clues, Stamp};
 use foldhash::HashMap;
 
-/// A generation of clues ends at either limit. Two are kept, of 14 MiB each when full.
-const GENERATION: (usize, Duration) = (220_000, Duration::from_secs(60));
+/// Some series are remembered for longer, so that a copy is found though it is far behind. Each memory takes one series in
+/// so many, and ends a generation at so many clues or seconds. It keeps two, which in the first are 14 MiB each when full.
+const MEMORIES: [(u64, usize, u64); 3] = [(1, 220_000, 60), (4, 110_000, 3_600), (256, 110_000, 86_400)];
 /// The most feeds that are remembered for one clue.
 const HOLDERS: u8 = 4;
 /// A proof holds until each of the two has sent this many clues that prove nothing, and a link until each has sent this
@@ -47,6 +50,8 @@ struct Holder {
     feed: Feed,
     exporter: IpAddr,
     stamp: Option<Stamp>,
+    /// The low bits of when it was sent, which tell a series that has come again from an alarm that has.
+    sent: u16,
 }
 
 impl Holder {
@@ -75,10 +80,25 @@ struct Since {
 }
 
 #[derive(Default)]
-pub(super) struct Links {
+struct Memory {
     /// The newer generation first.
     seen: [HashMap<(Clue, u8), Holder>; 2],
     newer_since: Instant,
+}
+
+impl Memory {
+    fn age(&mut self, most: usize, longest: Duration, now: Instant) {
+        if self.seen[0].len() >= most || now - self.newer_since >= longest {
+            self.seen.swap(0, 1);
+            self.seen[0].clear();
+            self.newer_since = now;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    memories: [Memory; MEMORIES.len()],
     /// Each in both orders.
     links: BTreeMap<(Feed, Feed), Since>,
     /// How many matches have not linked a pair, and when the last came.
@@ -96,10 +116,8 @@ impl Links {
         has_met: impl Fn(Feed) -> bool,
         now: Instant,
     ) -> bool {
-        if self.seen[0].len() >= GENERATION.0 || now - self.newer_since >= GENERATION.1 {
-            self.seen.swap(0, 1);
-            self.seen[0].clear();
-            self.newer_since = now;
+        for (memory, (_, most, seconds)) in self.memories.iter_mut().zip(MEMORIES) {
+            memory.age(most, Duration::from_secs(seconds), now);
         }
         for ((_, other), since) in self.links.range_mut(feed.pairs()) {
             let could_match = u16::from(other.kin == feed.kin || !clues.series.is_empty());
@@ -113,11 +131,19 @@ impl Links {
         let plain = clues.records.first().filter(|_| clues.series.is_empty() && clues.run.is_some());
         let plain = plain.map(|&hash| (Clue::Plain(hash), None));
         for (clue, stamp) in records.chain(numbered).chain(series).chain(plain) {
-            let own = Holder { feed, exporter: clues.exporter, stamp };
-            let others = self.seen.iter().flat_map(|seen| Self::holders(seen, clue));
-            let others =
-                others.filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)));
-            for (other, agrees) in others.map(|it| (it.feed, it.agrees_with(&own))).collect::<Vec<_>>() {
+            let own = Holder { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u16 };
+            let takes = |&(one_in, ..): &(u64, usize, u64)| matches!(clue, Clue::Series(hash) if hash.is_multiple_of(one_in));
+            let seen = &mut self.memories[MEMORIES.iter().rposition(takes).unwrap_or(0)].seen;
+            let mut has_come_again = false;
+            let others: Vec<_> = (seen.iter().flat_map(|seen| Self::holders(seen, clue)))
+                .inspect(|it| has_come_again |= it.feed == feed && it.sent != own.sent)
+                .filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)))
+                .map(|it| (it.feed, it.agrees_with(&own)))
+                .collect();
+            let place = Self::holders(&seen[0], clue).take_while(|it| it.feed != feed).count() as u8;
+            seen[0].insert((clue, place.min(HOLDERS - 1)), own);
+            for (other, agrees) in others {
+                let pair = (feed.min(other), feed.max(other));
                 let are_parts = feed.declared_with(other) == Some(ExportKind::Parts);
                 match (clue, agrees) {
                     (_, Some(false)) => {}
@@ -126,14 +152,21 @@ impl Links {
                     (Clue::Series(_) | Clue::Numbered { .. }, Some(true)) if !are_parts => {
                         is_news |= self.link(feed, other, true)
                     }
+                    (Clue::Series(_), None)
+                        if !(are_parts || has_come_again || self.alike.contains_key(&pair)) =>
+                    {
+                        is_news |= self.link(feed, other, true)
+                    }
                     _ => {
-                        let alike = self.alike.entry((feed.min(other), feed.max(other))).or_default();
+                        if agrees.is_none() && has_come_again {
+                            is_news |=
+                                self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some();
+                        }
+                        let alike = self.alike.entry(pair).or_default();
                         *alike = (alike.0.saturating_add(1), now);
                     }
                 }
             }
-            let place = Self::holders(&self.seen[0], clue).take_while(|it| it.feed != feed).count() as u8;
-            self.seen[0].insert((clue, place.min(HOLDERS - 1)), own);
         }
         is_news
     }
@@ -173,6 +206,11 @@ impl Links {
     pub(super) fn are_proved(&self, one: Feed, other: Feed) -> bool {
         let is_fresh = |pair| self.links.get(pair).is_some_and(|since| since.proved < PROOF_LASTS);
         [(one, other), (other, one)].iter().any(is_fresh)
+    }
+
+    /// Whether they have had that within the time that a link lasts.
+    pub(super) fn were_proved(&self, one: Feed, other: Feed) -> bool {
+        self.links.get(&(one, other)).is_some_and(|since| since.proved < LINK_LASTS)
     }
 
     /// The pairs that have long had no clue in common.

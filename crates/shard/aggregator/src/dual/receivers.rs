@@ -290,8 +290,9 @@ impl Receivers {
     /// clocks differ only by a delay, which must be short enough to compare across.
     fn can_differ(&self, one: Feed, other: Feed) -> bool {
         let (own, peer) = (&self.all[&one], &self.all[&other]);
-        let is_late_copy = own.is_one_machine_with(peer) == Some(true) && own.is_far_from(peer);
-        one.kin == other.kin && !(is_late_copy && one.is_presumed_copy_of(other))
+        let is_one_machine = own.is_one_machine_with(peer) == Some(true) && one.is_presumed_copy_of(other);
+        one.kin == other.kin
+            && !(own.is_far_from(peer) && (is_one_machine || self.links.were_proved(one, other)))
     }
 
     /// Of two peers.

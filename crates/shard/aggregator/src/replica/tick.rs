@@ -26,6 +26,7 @@ impl Replica {
         self.share_relations();
         self.arbiter.fuller_spares().for_each(|collector| self.detector.count_spare_signs(collector));
         self.metrics.behind.set(self.is_short_of_time(now).into());
+        self.metrics.suspected_copies.set(self.suspicions().iter().filter(|it| it.adds_up()).count() as i64);
         self.metrics.watched.set(self.detector.watched() as i64);
         if now.instant >= self.next_beat {
             self.next_beat = now.instant + BEAT;
