@@ -26,6 +26,10 @@ use crate::usual::{Rate, Usual};
 const HOLD: Ms = SECOND;
 /// How much time a turn covers while its agent is behind, for each millisecond that the agent has run.
 const CATCH_UP: f32 = 1.25;
+/// So a backlog is gone after this many times its length.
+const SLOWEST: Ms = 4;
+/// An agent's lasting pace is averaged over about this long.
+const LASTING: Ms = 20 * SECOND;
 /// A shortfall of no more samples than this is chance, or an idle agent's.
 const MISSED: f32 = 10.0;
 /// A gap that is no more than this longer than usual cannot lift nine tenths of a limit over it.
@@ -113,6 +117,8 @@ pub(crate) struct Queue {
     usual_gap: Ms,
     usual_pause: Usual,
     samples: Rate,
+    /// The same over so long that a short flood hardly lifts it.
+    lasting_pace: f32,
     numbers: Rate,
     sparsest: RecentMax,
     /// A datagram has come late since the last turn began.
@@ -142,6 +148,7 @@ impl Queue {
             gaps: [0; 8],
             usual_gap: 0,
             samples: Rate::default(),
+            lasting_pace: 0.0,
             numbers: Rate::default(),
             usual_pause: Usual::new(0),
             sparsest: RecentMax::new(30 * SECOND, now),
@@ -221,6 +228,15 @@ impl Queue {
         taken
     }
 
+    /// The last datagram's uptime lagged by this time. pmacct's does so while it is starved, and is right again before its
+    /// queue is empty.
+    pub(crate) fn note_behind(&mut self, time: Span) {
+        let (pace, lag) = (self.pace().max(self.lasting_pace), time.to - time.from);
+        let Some(turn) = self.turn.as_mut().filter(|turn| turn.samples > MISSED) else { return };
+        self.stall.get_or_insert_with(|| Stall::new(time.from, pace, pace, self.usual_gap));
+        (turn.lag, self.overdue) = (turn.lag.max(lag), self.overdue.max(lag as f32));
+    }
+
     fn overtaken(&mut self, sent: Ms) -> Taken {
         self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
@@ -232,7 +248,7 @@ impl Queue {
         let silence = self.expected_since.map(|since| first.arrived - since).filter(|pause| *pause > BUSY.1);
         let Some(silence) = silence else { return };
         let lag = silence + BEFORE_START;
-        let mut stall = Stall::new(first.sent - silence, BUSY.0, 0);
+        let mut stall = Stall::new(first.sent - silence, BUSY.0, BUSY.0, 0);
         stall.note_silence(Span { from: first.sent - silence, to: first.sent }, true);
         (self.stall, self.overdue) = (Some(stall), lag as f32);
         self.turn = Some(Turn { gap: silence, lag, ..Turn::default() });
@@ -274,7 +290,7 @@ impl Queue {
         self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
         if heard.is_still_late && waited - passed > LULL && self.misses(waited - passed) {
             let length = waited - passed + self.unseen.as_ref().map_or(0, |earlier| earlier.length);
-            self.unseen = Some(Unseen::new(length, heard, passed.min(self.usual_gap), self.pace()));
+            self.unseen = Some(Unseen::new(length, heard, passed, self.usual_gap, self.pace()));
         }
 
         let missing = self.missing_before(heard.sequence).max(0) as f32;
@@ -326,9 +342,9 @@ impl Queue {
         let has_paused = std::mem::take(&mut self.has_paused);
         if has_paused || is_late {
             let (pace, usual_gap) = (self.pace(), self.usual_gap);
-            let is_step = self.has_leapt && self.stall.is_none();
-            let stall = self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, usual_gap));
-            stall.ends_by = if is_step { self.now + STEP_DOUBT } else { Ms::MAX };
+            let stall =
+                self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, self.lasting_pace, usual_gap));
+            stall.ends_by = if self.has_leapt { sent + STEP_DOUBT.max(SLOWEST * behind) } else { Ms::MAX };
             stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
         } else if let Some(stall) = &mut self.stall {
             stall.silences = 0;
@@ -364,7 +380,7 @@ impl Queue {
         let (pace, gap, ended_at) = (self.pace(), turn.gap, sent - (self.now - turn.ended));
         let next_gap = self.now - turn.ended;
         if self.stall.is_none() && self.usual_gap > QUICK && self.is_thin(turn) {
-            self.stall = Some(Stall::new(ended_at - gap, pace, self.usual_gap));
+            self.stall = Some(Stall::new(ended_at - gap, pace, pace, self.usual_gap));
         }
         if turn.samples > 0.0 {
             if gap <= self.hold() + LULL
@@ -387,6 +403,8 @@ impl Queue {
         let behind = (turn.lag - filled - gained).max(0);
         let Some(stall) = &mut self.stall else {
             self.samples.observe(if gap > 0 { turn.samples } else { 0.0 }, gap);
+            let weight = (gap as f32 / self.now.clamp(1, LASTING) as f32).min(1.0);
+            self.lasting_pace += weight * (self.samples.get() - self.lasting_pace);
             return behind;
         };
         if stall.has_relapsed(turn) {

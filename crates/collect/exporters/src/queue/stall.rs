@@ -1,8 +1,9 @@
 //! An agent that may have a backlog, from a turn that was late or thin until it shows that nothing is left.
 //!
-//! An agent that is behind sends as fast as it can. So it has caught up once it has made up what it owed, and sends far
-//! more slowly than it has just shown that it can. If it never makes up, either its traffic paused or it is starved. Only
-//! one that keeps its old pace for as long as it was silent is believed.
+//! An agent that is behind sends as fast as it can. So it has caught up once it sends far more slowly than it has just
+//! shown that it can, by making up what it owed or by sending a backlog at once. What is still missing then was lost. If it
+//! shows no such speed, either its traffic paused or it is starved. Only one that keeps its old pace for as long as it was
+//! silent is believed.
 
 use super::{CATCH_UP, HOLD, QUICK, Turn};
 use crate::clock::{EXACT, STEADY};
@@ -57,6 +58,8 @@ pub(super) struct Stall {
     /// The agent's samples in a millisecond, and the gap between its turns, until then.
     pub(super) pace: f32,
     usual_gap: Ms,
+    /// What that pace may be without a flood that has ended meanwhile.
+    least_pace: f32,
     last_gap: Ms,
     /// The samples that the pace would have given since, and how many of them have not come.
     due: f32,
@@ -66,6 +69,8 @@ pub(super) struct Stall {
     calm: Tally,
     /// The last of those, which have yet to fill a second.
     latest: Tally,
+    /// The last of those that has.
+    last_second: Option<Tally>,
     calm_pace: f32,
     calm_since: Ms,
     /// The last turns, none of which filled a datagram.
@@ -83,22 +88,25 @@ pub(super) struct Stall {
     speed: Rate,
     fastest: f32,
     late_until: Ms,
+    /// It has been silent for longer than an agent that runs may be.
+    was_stopped: bool,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
     /// For how long it has since its last silence sent promptly and no faster than usual, with no backlog showing.
     unhurried: Ms,
-    /// It is over by then, on the agent's clock, whatever the samples show.
+    /// It is over by then, whatever the samples show.
     pub(super) ends_by: Ms,
 }
 
 impl Stall {
-    pub(super) fn new(began: Ms, pace: f32, usual_gap: Ms) -> Self {
+    pub(super) fn new(began: Ms, pace: f32, lasting_pace: f32, usual_gap: Ms) -> Self {
         let pace = pace.max(1.0 / SECOND as f32);
         let mut speed = Rate::default();
         speed.observe(pace * SECOND as f32, SECOND);
         Self {
             began,
             pace,
+            least_pace: lasting_pace.clamp(THIN * pace, pace),
             usual_gap,
             last_gap: 0,
             due: 0.0,
@@ -106,6 +114,7 @@ impl Stall {
             resumed: Tally::default(),
             calm: Tally::default(),
             latest: Tally::default(),
+            last_second: None,
             calm_pace: pace,
             calm_since: began,
             idle: Tally::default(),
@@ -117,6 +126,7 @@ impl Stall {
             speed,
             fastest: 0.0,
             late_until: LONG_AGO,
+            was_stopped: false,
             has_wavered: false,
             unhurried: 0,
             ends_by: Ms::MAX,
@@ -126,6 +136,7 @@ impl Stall {
     /// A silence `is_total` if not even counters came, for longer than a sample may be held.
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
         self.idle = if is_total { Tally::default() } else { self.idle };
+        self.was_stopped |= is_total;
         self.silences += 1;
         self.unhurried = if silence.to - silence.from > QUICK { 0 } else { self.unhurried };
         (self.resumed, self.room) = (Tally::default(), silence);
@@ -152,7 +163,10 @@ impl Stall {
     pub(super) fn misplaced(&self) -> Option<(Span, bool)> {
         let is_far = self.silent > 0 || self.usual_gap > LONG;
         let from = self.began + if is_far { 0 } else { self.usual_gap + TOLERATED };
-        let backlog_at = self.backlog_at?;
+        let Some(backlog_at) = self.backlog_at else {
+            let is_lost = self.was_stopped && self.has_wavered && from < self.room.to;
+            return is_lost.then_some((Span { from, to: self.room.to }, true));
+        };
         let to = self.late_until.min(if self.owed() > QUICK {
             self.calm_since.max(backlog_at)
         } else {
@@ -216,7 +230,7 @@ impl Stall {
     pub(super) fn observe(&mut self, turn: &Turn, next_gap: Ms, sent: Ms, was_silent: bool) -> bool {
         let due = self.pace * turn.gap as f32;
         (self.due, self.short) = (self.due + due, (self.short + due - turn.samples).max(0.0));
-        if self.is_idle(turn) || turn.ended > self.ends_by {
+        if self.is_idle(turn) || sent > self.ends_by {
             return true;
         }
         // The first turn after a silence took as long to send as the next one.
@@ -254,8 +268,10 @@ impl Stall {
     /// Takes a turn that has made it faster than an agent which has caught up.
     fn hurry(&mut self, turn: &Turn, sent: Ms) {
         let Tally { samples, time, .. } = self.resumed;
-        // An agent with slow turns sends in bursts anyway, which say little of its top speed.
-        let has_shown_speed = self.is_made_up() && self.usual_gap <= STEADY;
+        let came_at_once =
+            sent <= self.room.to + STEADY && samples > self.pace * (HOLD / 2 + 3 * self.usual_gap) as f32;
+        let has_shown_speed = came_at_once || self.has_promptly_made_up();
+        let time = if came_at_once { time.max(self.usual_gap) } else { time };
         self.calm_pace =
             self.pace.max(if has_shown_speed { SLOWED * samples / time.max(1) as f32 } else { 0.0 });
         // A slow drain is never much at a time, but it adds up.
@@ -271,10 +287,17 @@ impl Stall {
         self.owed() <= STEADY
     }
 
+    /// An agent with slow turns sends in bursts anyway, which say little of its top speed.
+    fn has_promptly_made_up(&self) -> bool {
+        self.is_made_up() && self.usual_gap <= STEADY
+    }
+
     fn has_slowed(&self, was_silent: bool) -> bool {
         let Tally { samples, time, .. } = self.calm;
         self.calm_pace > 2.0 * self.pace
-            && time >= (self.resumed.time - time).clamp(STEADY, SECOND)
+            && time
+                >= (self.resumed.time - time)
+                    .clamp(if self.has_promptly_made_up() { STEADY } else { SECOND }, SECOND)
             && !(was_silent && samples < THIN * self.calm.at(self.pace))
     }
 
@@ -285,8 +308,17 @@ impl Stall {
             return false;
         }
         let (second, Tally { turns, samples, time }) = (std::mem::take(&mut self.latest), self.calm);
-        let is_thin = second.samples + second.samples.sqrt() < THIN * second.at(self.pace);
+        let is_thin = second.samples + second.samples.sqrt() < THIN * second.at(self.least_pace);
         let is_fast = second.fewest() > USUAL.0 * second.at(self.calm_pace);
+        let before = self
+            .last_second
+            .replace(second)
+            .map_or(second.samples, |it| second.at(it.samples / it.time as f32));
+        let is_uneven =
+            (second.samples - before).abs() > (1.0 - THIN) * before.min(second.samples) + 3.0 * before.sqrt();
+        if was_silent && self.was_stopped && !self.is_made_up() && (is_uneven || is_fast) {
+            self.backlog_at = Some(sent);
+        }
         let is_unhurried = self.backlog_at.is_none()
             && second.samples <= USUAL.0 * second.at(self.pace)
             && second.time <= Ms::from(second.turns) * STEADY;
@@ -301,11 +333,14 @@ impl Stall {
         }
         let is_prompt = time <= Ms::from(turns) * STEADY;
         if self.is_made_up() {
-            return !was_silent || is_prompt || self.resumed.time - time <= HOLD;
+            let drained_for = self.resumed.time - time;
+            let is_long = time + QUICK >= drained_for.min(LONGEST_CALM);
+            return !was_silent || (is_prompt && is_long) || drained_for <= HOLD;
         }
-        let has_drained = self.backlog_at > Some(self.room.to + QUICK);
-        let is_as_before = USUAL.0 * (samples + 2.0 * samples.sqrt()) >= self.calm.at(self.pace);
-        let was_paused = is_prompt && is_as_before && !self.has_wavered && !has_drained;
+        let has_drained = self.backlog_at > Some(self.room.to + QUICK.max(self.usual_gap));
+        let is_as_before = USUAL.0 * (samples + 2.0 * samples.sqrt()) >= self.calm.at(self.least_pace);
+        let was_paused =
+            (is_prompt || time + STEADY >= LONGEST_CALM) && is_as_before && !self.has_wavered && !has_drained;
         let least = if self.backlog_at.is_some() { 2 * SECOND } else { 0 };
         (!was_silent || was_paused) && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
     }

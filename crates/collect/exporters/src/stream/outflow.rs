@@ -117,6 +117,9 @@ impl Stream {
             if is_delayed {
                 self.marks.add(Reason::Stall, Span { from: placer.sent.from, to: sent }, 0.0);
             }
+            if is_delayed && !is_prompt {
+                self.queue.note_behind(Span { from: placer.sent.to, to: sent });
+            }
         }
         taken
     }

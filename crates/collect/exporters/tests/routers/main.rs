@@ -8,6 +8,7 @@ mod cards;
 mod clocks;
 mod detector;
 mod doubts;
+mod hidden;
 mod lag;
 mod lengths;
 mod loss;

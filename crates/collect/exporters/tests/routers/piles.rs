@@ -235,16 +235,74 @@ fn windows_are_complete_behind_three_uneven_turns_a_second() {
     replay(1, (3..30).flat_map(turns)).assert_complete(10..25);
 }
 
-/// The turns are those of steady traffic that was held over, which must block nobody.
+/// pmacct sends these turns by itself every few minutes, with no change in the traffic. `slack.rs` builds both sides.
 #[test]
-#[should_panic(expected = "missed")]
-fn known_issue_a_burst_of_one_second_is_blocked_after_a_thin_turn() {
-    let is_blocked = |before| {
-        let turns = [(14_000, 0, before), (15_000, 740, 0), (16_000, 0, 370), (17_000, 0, 370)];
+fn a_burst_after_a_thin_turn_is_blocked_only_if_it_is_more_than_a_turn_that_was_held_over() {
+    let is_blocked = |before, burst| {
+        let turns = [(14_000, 0, before), (15_000, burst, 0), (16_000, 0, 370), (17_000, 0, 370)];
         blocked_at(evidence(&replay(1_000, even(14, 0, 370).chain(turns))), 740.0 / 1.5).is_some()
     };
-    assert!(is_blocked(370));
-    assert!(is_blocked(1), "missed");
+    assert_eq!([is_blocked(370, 740), is_blocked(1, 740), is_blocked(1, 987)], [true, false, true]);
+}
+
+/// The agent sends `each` samples on a `timer`, but none for three seconds. Its next turn has `kept` of those.
+fn after_a_stop(timer: i64, each: impl Fn(i64) -> i64, kept: i64, flood_after: i64) -> Option<i64> {
+    let flood = |at: i64| (at - 33_000 - flood_after).clamp(0, 2_000) / 5;
+    let turns = (3_000..42_000).step_by(timer as usize).filter(|at| !(30_001..33_000).contains(at));
+    let turns =
+        turns.map(|at| (at, flood(at) - flood(at - timer), if at == 33_000 { kept } else { each(at) }));
+    blocked_at(evidence(&replay(1_000, turns)), 100.0)
+}
+
+/// The turns are as recorded of pmacct at 1 in 10 and at 1 in 1, and of Open vSwitch as another flood ended.
+#[test]
+fn a_short_flood_is_blocked_soon_after_a_stop_in_which_samples_were_lost() {
+    for after in (0..2_000).step_by(450) {
+        assert!(after_a_stop(200, |_| 120, 860, 1_500 + after).is_some());
+        assert!(after_a_stop(1_000, |_| 600, 1_200, 3_500 + after).is_some());
+        assert!(
+            after_a_stop(20, |at| if (27_000..30_000).contains(&at) { 16 } else { 12 }, 30, 3_500 + after)
+                .is_some()
+        );
+    }
+}
+
+/// These turns were recorded of a throttled pmacct, whose uptime stood still until it had sent the largest.
+#[test]
+fn an_agent_whose_uptime_has_lagged_may_still_be_behind_when_it_is_right_again() {
+    let usual = |seconds: std::ops::Range<i64>| {
+        seconds.flat_map(|second| {
+            [(121, 480), (540, 1_212), (950, 1_212)].map(|(at, all)| (second * 1_000 + at, all))
+        })
+    };
+    let throttled = [
+        (35_121, 488),
+        (35_527, 1_212),
+        (35_942, 24),
+        (36_940, 150),
+        (37_140, 150),
+        (37_340, 258),
+        (37_540, 552),
+    ];
+    let draining =
+        [(37_740, 60), (37_940, 4_609), (38_140, 12), (38_340, 1_176), (38_536, 1_743), (38_947, 1_211)];
+    let mut rig = Rig::with(Format::Sflow, |router| {
+        (router.period, router.grain, router.sending, router.per_second) = (1, 1_000, false, Some(0));
+    });
+    for (at, all) in usual(3..35).chain(throttled).chain(draining).chain(usual(39..43)) {
+        let router = rig.run_to(at).router();
+        router.uptime = 5_000_000 - 121 - if (35_121..38_000).contains(&at) { at - 35_121 } else { 0 };
+        (router.per_second, router.sending) = (Some(all * 1_000), true);
+        let router = rig.run_to(at + 1).router();
+        (router.per_second, router.sending) = (Some(0), false);
+    }
+    assert_eq!(crossed_at(evidence(&rig), 2_904.0 / 0.75), None);
+}
+
+#[test]
+fn the_windows_of_a_stop_are_partial_if_the_agent_comes_back_at_another_pace() {
+    let turns = (3_000..30_000).step_by(20).filter(|at| !(12_000..15_000).contains(at));
+    replay(1, turns.map(|at| (at, 0, if at < 12_000 { 12 } else { 6 }))).assert_partial(12..15, "stall");
 }
 
 #[test]

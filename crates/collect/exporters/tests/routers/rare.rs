@@ -62,7 +62,8 @@ replay! {
     the_end_of_a_slow_drain_is_in_no_complete_window_26003582: check_disturbed_windows(26_003_582);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248);
-    known_issue_a_lasting_flood_is_blocked_in_time_27011119: check_lasting_when_disturbed(27_011_119) => "due at";
+    a_step_ahead_in_a_stall_does_not_prolong_it: check_lasting_when_disturbed(27_011_119);
+    a_short_stall_does_not_prolong_a_step_ahead: check_lasting_when_disturbed(32_000_865, Sflow);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23006001: check_three_quarters(23_006_001);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23009829: check_three_quarters(23_009_829);
@@ -74,7 +75,7 @@ replay! {
     a_steady_caches_records_are_evidence: check_steady_records(20_303);
     a_steady_caches_records_are_evidence_when_they_are_few: check_steady_records(20_812);
     three_quarters_is_not_blocked_22000719: check_three_quarters(22_000_719);
-    known_issue_three_quarters_is_not_blocked_22019602: check_three_quarters(22_019_602) => "blocked at";
+    a_step_back_in_a_stall_blocks_nobody_though_a_queue_drains: check_three_quarters(22_019_602);
     a_step_back_after_a_delay_ends_blocks_nobody: check_three_quarters(30_001_191, Ipfix);
     a_step_back_in_a_drain_blocks_nobody: check_three_quarters(30_003_638, Ipfix);
     two_short_steps_back_block_nobody: check_three_quarters(30_004_064, Ipfix);

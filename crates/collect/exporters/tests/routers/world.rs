@@ -47,7 +47,7 @@ pub(crate) struct Fault {
     speed: i64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct World {
     kind: Kind,
     pub(crate) timer: i64,
@@ -195,6 +195,25 @@ impl World {
             }
         }
         turns
+    }
+
+    /// Whether a starved agent sends the same turns as one that only stalls, and whose samples wait for one turn at most.
+    pub(crate) fn equals_its_twin(&self, dice: &mut Dice) -> bool {
+        let (_, mut moments) = self.sample(dice, false, &|_| 200);
+        let turns = self.turns(&mut Dice::new(0), &moments, &|_| 200);
+        moments.iter_mut().for_each(|moment| moment.ready.clear());
+        let (mut last, first_due) = (FIRST, FIRST + Dice::new(0).roll(0..self.timer));
+        for (sent, numbers) in turns.iter().filter(|(_, numbers)| !numbers.is_empty()) {
+            let waited = (sent - last).min((sent - 1 - first_due).rem_euclid(self.timer) + 1);
+            let count = numbers.len().min(self.buffer.unwrap_or(usize::MAX)) as i64;
+            for (nth, number) in (1..).zip(numbers) {
+                moments[(sent - waited * (count - nth).max(0) / count) as usize].ready.push(*number);
+            }
+            last = *sent;
+        }
+        let stall = |fault: &Fault| Fault { trouble: Trouble::Stall, speed: 1_000_000_000, ..*fault };
+        let twin = Self { faults: self.faults.iter().map(stall).collect(), ..self.clone() };
+        twin.turns(&mut Dice::new(0), &moments, &|_| 200) == turns
     }
 
     /// `victim` gives its samples a second, which are evenly paced unless `is_random`.

@@ -6,10 +6,11 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
-use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
+use crate::hidden::Looks;
 use crate::mix::Dice;
 use crate::mixes::{for_each_seed, play_all, seeds};
-use crate::world::{Kind, Trouble, World};
+use crate::world::{Kind, Trouble, Truth, World};
 
 const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
 const TROUBLES: [Trouble; 7] = [
@@ -21,8 +22,6 @@ const TROUBLES: [Trouble; 7] = [
     Trouble::Mixed,
     Trouble::Starve,
 ];
-/// The seeds among the first 200 that still break a promise. Their agents are starved.
-const FAILING: [i64; 2] = [89, 173];
 const WINDOWS: Range<i64> = 7..37;
 
 /// What can go wrong in a trial. Not all of it breaks a promise in every world.
@@ -35,9 +34,11 @@ enum Wrong {
     MissedFrom100,
     BurstMissed,
     Window,
+    /// Three quarters of a limit are blocked, as the flood that sends the same must be.
+    TwinBlocked,
 }
 
-const WRONGS: [Wrong; 7] = [
+const WRONGS: [Wrong; 8] = [
     Wrong::ThreeQuartersCross,
     Wrong::NineTenthsCross,
     Wrong::RandomBlocked,
@@ -45,6 +46,7 @@ const WRONGS: [Wrong; 7] = [
     Wrong::MissedFrom100,
     Wrong::BurstMissed,
     Wrong::Window,
+    Wrong::TwinBlocked,
 ];
 
 struct Trial {
@@ -77,8 +79,10 @@ impl Trial {
         let begins = dice.roll(0..2) * self.near_a_fault(dice);
         let (rig, truth) = self.world.run(dice, false, |now| if now < begins { 0 } else { 200 });
         for (wrong, load) in [(Wrong::ThreeQuartersCross, 0.75), (Wrong::NineTenthsCross, 0.899)] {
-            self.wrongs.extend(crossed_at(evidence(&rig), 200.0 / load).map(|at| (wrong, at)));
+            self.judge(wrong, evidence(&rig), &truth, |samples| crossed_at(samples, 200.0 / load));
         }
+        let looks = self.looks(&truth);
+        let is_twins = |window: &i64| looks.as_ref().is_some_and(|it| !it.shows_a_stop(*window));
         let is_complete = |window: &i64| WINDOWS.contains(window) && rig.reasons(*window).is_empty();
         self.complete_windows = WINDOWS.filter(is_complete).count();
         let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
@@ -87,14 +91,37 @@ impl Trial {
         let misplaced = places.find(|(time, window)| {
             let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
             [*window, time / 1_000].iter().any(|it| {
-                off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550)
+                off > allowed
+                    && is_complete(it)
+                    && !is_twins(it)
+                    && off > rig.precisions[it].min(self.world.timer + 550)
             })
         });
         self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
 
         let worth = dice.pick(&[20, 48, 100]);
-        let (rig, _) = self.world.run(dice, true, |_| worth * 3 / 4);
-        self.wrongs.extend(blocked_at(evidence(&rig), worth as f64).map(|at| (Wrong::RandomBlocked, at)));
+        let (rig, truth) = self.world.run(dice, true, |_| worth * 3 / 4);
+        self.judge(Wrong::RandomBlocked, evidence(&rig), &truth, |samples| blocked_at(samples, worth as f64));
+    }
+
+    /// Only a starved sFlow agent has a twin.
+    fn looks(&self, truth: &[Truth]) -> Option<Looks> {
+        (self.trouble == Trouble::Starve && self.world.format() == Format::Sflow)
+            .then(|| Looks::of(truth, self.world.timer))
+    }
+
+    fn judge(
+        &mut self,
+        wrong: Wrong,
+        seen: Vec<Evidence>,
+        truth: &[Truth],
+        proved_at: impl Fn(Vec<Evidence>) -> Option<i64>,
+    ) {
+        let Some(at) = proved_at(seen) else { return };
+        let owed_at = self.looks(truth).and_then(|looks| proved_at(looks.evidence(truth)));
+        let is_twins =
+            wrong != Wrong::NineTenthsCross && owed_at.is_some_and(|owed_at| owed_at <= at + 1_000);
+        self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
 
     /// Plays so many `halves` of a limit. It must be blocked within three seconds of its records arriving.
@@ -128,6 +155,7 @@ impl Trial {
         let slack = if is_sflow { self.world.timer } else { 0 };
         match wrong {
             Wrong::ThreeQuartersCross | Wrong::RandomBlocked | Wrong::Window => true,
+            Wrong::TwinBlocked => false,
             Wrong::NineTenthsCross => is_steady,
             Wrong::MissedAt20 => keeps_its_times && slack <= 300,
             Wrong::MissedFrom100 => keeps_its_times && slack <= 1_300,
@@ -157,13 +185,16 @@ pub(crate) fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn every_kind_of_exporter_keeps_the_promises_in_any_trouble() {
-    for_each_seed((0..200).filter(|seed| !FAILING.contains(seed)), check_in_any_trouble);
+    for_each_seed(0..200, check_in_any_trouble);
 }
 
 #[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_a_starved_agent_blocks_nobody_and_its_complete_windows_are_right() {
-    for_each_seed(FAILING.into_iter(), check_in_any_trouble);
+fn a_starved_agent_sends_the_same_as_its_twin() {
+    for_each_seed(0..100, |dice| {
+        let kind = dice.pick(&[Kind::Sflow, Kind::Turns]);
+        let world = World::draw(dice, kind, Trouble::Starve);
+        if world.equals_its_twin(dice) { Ok(()) } else { Err(format!("{world:?}")) }
+    });
 }
 
 /// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
