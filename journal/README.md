@@ -20,6 +20,7 @@ the sketch. The files follow the data's path.
 - [A ceiling on evidence while a step back may be hiding](ceiling.md)
 - [An sFlow agent's backlog](sflow-backlog.md)
 - [An interval for each sample](intervals.md)
+- [When a stopped agent is believed again](stopped-agents.md)
 - [Flow records keep their clock, and gain lengths](flow-clocks.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)

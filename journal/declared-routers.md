@@ -75,3 +75,13 @@ the first minute. A rate that was never repeated, or not since the collector sta
 ## What was not measured
 
 The processor cost. By reading, a clue gains about 15 bytes, and a feed with under ten senders one more lookup in each tick.
+
+## Random orders, and copies that are far behind
+
+Two formats with no comparable times were never linked, since two routers may see one list of reflectors in turn. But a list comes round again, and a
+random order does not. So a shared series now links them, and one that has come twice in the same feed undoes the link. Two routers that really carry halves of one list, and sample the same
+entries, are therefore added up only after its first round.
+
+A replica remembered 220,000 clues, which by calculation is under 6 s of 400 busy routers. One series in 4 and one in 256 now go to memories of their own, which last 11 s and 12 minutes
+at that size, at no further lookup and 28 MiB at most. One memory for one series in 16 was tried first, and blocked a copy from another address that was 315 s late. The wrong guess was that 16 is too sparse. In fact a new IPFIX stream's first second is
+released in one tick, which had two clues. Its first clues now have 32 series.

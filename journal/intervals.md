@@ -116,6 +116,8 @@ One starved stall in 15 crossed, and 77 of 20,000 mixes had a wrong complete win
 
 ## What is left
 
+[A later page](stopped-agents.md) takes up the starved agent and the thin turn.
+
 A starved agent breaks the assumption, since its queue can grow with no silence. About one such run in 20 still crosses at
 0.75. Of 23 crossings that were traced before the last change, most were of two kinds. A prompt agent had kept its old pace for as long as
 its silence, and `tests/routers/slack.rs` builds the promised flood that sends the same. An agent with slow turns had never been

@@ -38,3 +38,27 @@ on a flow's weight only moves that fault to lower limits.
 So a longer flow proves only its own packets. A flow of one packet keeps its full weight, so floods from forged sources are
 blocked as before. The price is that a flood of long flows must be the rate times its limit. The counts stay scaled,
 since that is right on average, and the unproved part holds a rule that is already in force.
+
+### Many flows
+
+That missed a flood of any number of flows. The aim was to count each flow as one draw, with no false block from its repeats.
+
+| option | verdict |
+| --- | --- |
+| Only a flow's first record has full weight | A flood whose flows begin by degrees is never proved. Not built. |
+| Each record adds to the squares what its flow's running weight does | It is exact for a span that holds the whole flow. But one innocent long flow then ruins the test for its host, subnet and row. Not built. |
+| Count the distinct flows of like size for each host and second | It needs state, and misses carpets and floods that are spread over many collectors. Not built. |
+| A flow that stands for w times the limit proves ln(1 + 200 w) / 200 times it | Kept. It needs no state, and adds up over hosts and collectors. |
+
+Let flows of weight w be exported λ(w) times on average, so that the load is x = Σ λ w, and let E be all that they prove.
+Then the mean of exp(200 E) is at most exp(Σ λ · 200 w) = exp(200 x). So E reaches 1 with a chance of at most exp(−200 (1 − x)), which is e⁻²⁰ at 0.9
+and e⁻⁵⁰ at 0.75. That holds for each second, so a flow that is exported again changes nothing. The collector uses the lowest limit of the address's row, which is safe for the others.
+
+A flood at twice the limit needs 160 exported flows, where the ordinary test on flows of one size would need 56. That is the price of allowing any mix. It assumes that
+no flow has several records of more than one packet within a second, which no active timeout gives. No real sampler was run.
+
+## Link headers in byte counts
+
+A match by length reached 26 bytes below what a router reported, and missed the flood behind deeper stacks. The least excess that a stream has shown would bound
+its headers, but only for the interface with the shortest. So behind a router that may count them, a match now has no least length. A router that counts IP bytes
+shows that with its first bare acknowledgement. The others lose the choice of sparing a service by its shorter packets.

@@ -42,7 +42,7 @@ replay! {
     one_second_is_blocked_10005830: check_one_second(10_005_830);
     one_second_is_blocked_11010473: check_one_second(11_010_473);
     known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
-    known_issue_a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644) => "due at";
+    a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644);
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
     known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
     a_lasting_flood_is_blocked_in_time_11004715: check_lasting_when_disturbed(11_004_715);

@@ -197,6 +197,13 @@ fn a_starved_agent_sends_the_same_as_its_twin() {
     });
 }
 
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_a_starved_agent_blocks_nobody_before_it_looks_steady() {
+    let seeds = [5_355, 5_492].into_iter().map(|seed| 35 << 24 | seed);
+    for_each_seed(seeds, |dice| Trial::run(dice, Kind::Turns, Trouble::Starve).verdict());
+}
+
 /// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
 #[test]
 #[ignore = "a measurement"]
