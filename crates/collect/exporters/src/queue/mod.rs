@@ -342,9 +342,14 @@ impl Queue {
         let has_paused = std::mem::take(&mut self.has_paused);
         if has_paused || is_late {
             let (pace, usual_gap) = (self.pace(), self.usual_gap);
+            let earlier_end = self.stall.as_ref().map_or(Ms::MAX, |stall| stall.ends_by.max(sent));
             let stall =
                 self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, self.lasting_pace, usual_gap));
-            stall.ends_by = if self.has_leapt { sent + STEP_DOUBT.max(SLOWEST * behind) } else { Ms::MAX };
+            stall.ends_by = if self.has_leapt {
+                sent + STEP_DOUBT.max(SLOWEST * behind)
+            } else {
+                earlier_end.saturating_add((SLOWEST + 1) * gap)
+            };
             stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
         } else if let Some(stall) = &mut self.stall {
             stall.silences = 0;
@@ -361,7 +366,9 @@ impl Queue {
             self.faltered_at = self.now;
         }
         let (rhythm, mut forgiven) = (gap.max(self.usual_gap), 0);
-        let most = if self.stall.is_some() || self.usual_gap.max(behind) > QUICK {
+        let most = if self.overdue > 0.0 && self.stall.as_ref().is_some_and(|stall| stall.was_stopped) {
+            lag
+        } else if self.stall.is_some() || self.usual_gap.max(behind) > QUICK {
             let held = self.hold() + self.overdue as Ms;
             (lag * 3 / 4 + GRAIN).clamp(held + HELD_OVER.0, held + HELD_OVER.1)
         } else if self.now - self.faltered_at < HOLD {

@@ -89,7 +89,7 @@ pub(super) struct Stall {
     fastest: f32,
     late_until: Ms,
     /// It has been silent for longer than an agent that runs may be.
-    was_stopped: bool,
+    pub(super) was_stopped: bool,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
     /// For how long it has since its last silence sent promptly and no faster than usual, with no backlog showing.
@@ -297,7 +297,7 @@ impl Stall {
         self.calm_pace > 2.0 * self.pace
             && time
                 >= (self.resumed.time - time)
-                    .clamp(if self.has_promptly_made_up() { STEADY } else { SECOND }, SECOND)
+                    .clamp(if self.has_promptly_made_up() { STEADY } else { SECOND }, LONGEST_CALM)
             && !(was_silent && samples < THIN * self.calm.at(self.pace))
     }
 
