@@ -16,7 +16,7 @@ pmacct and Open vSwitch were recorded with `experiments/play_past_exporters.py` 
 
 ## The changes
 
-Each was switched on by itself, in this order. The floods are at twice a limit worth 100, among five stops. The 15 on IPv4 hosts were judged.
+The first three were switched on one at a time, in this order. The floods are at twice a limit worth 100, among five stops. The 15 on IPv4 hosts were judged.
 
 | change | gain |
 | --- | --- |
@@ -26,7 +26,8 @@ Each was switched on by itself, in this order. The floods are at twice a limit w
 | After a slow drain, the calm must last as long as the drain, up to 3 s | It is aimed at two traced crossings, and was not measured alone. |
 | A lagging uptime begins a stall | The throttled recording crossed for no host. It missed 46 of 213 floods, as before these changes, where the rows above had brought that to 30. |
 | A stop's windows are partial if the agent returns at another pace | They had been complete with nothing in them. |
-| A step ahead inside a stall does not prolong it | A flood that was 14 s late is on time. |
+| A step ahead and a stall do not prolong each other | Floods that were 14 s and 6 s late are on time. |
+| After a stop, thin turns raise the lag with no cap, and slowing down must last as long as the drain | Together, from 6 unexcused blocks to 3 in 700 runs. Two recordings with swinging traffic miss 107 of 426 floods, where they had missed 95. |
 | What a drained queue leaves of an unseen silence stays in doubt | One seed's false block is gone. |
 
 | not kept | result |
@@ -45,7 +46,26 @@ whose samples wait one turn at most, and asserts equal turns. Where the starved 
 Every slow drain has such a twin, so having one excuses nothing. `tests/routers/hidden.rs` says from the turns alone when the twin is plainly steady again. A block is excused only if the samples of
 those stretches prove it by themselves, and only for the starved kind. Windows are excused unless they overlap a stop after which the old pace did not resume. That is a wide excuse, but the twin's other windows are owed `complete`.
 
-FINAL
+Seeds 9,000 to 9,499 of each kind of agent were new. In their 1,000 runs, each with two innocent hosts, 55 hosts crossed or were blocked, against 59 before. Of those, 51 are excused. **The other 4 are not, and nor are 2 wrong windows, so a narrower known issue stays.**
+Those that were traced on earlier seeds had stalls of under a second behind slow turns, or lay at the criterion's edge.
+
+## Other runs on new inputs
+
+These recordings were made after the design. Each cell is **now / before**. No innocent host at 0.75 times its limit crossed it in the last four, or was blocked in the first three, which were replayed before the table's change of the lag's cap.
+
+| recording | floods at twice a worth of 100 | missed |
+| --- | --- | --- |
+| pmacct at 1 in 10, five stops | 15 | 2/9 |
+| pmacct at 1 in 1, five stops | 15 | 2/4 |
+| Open vSwitch, five stops | 15 | 3/5 |
+| pmacct, swinging and stopped | 213 | 23/41 |
+| pmacct, stopped and throttled, twice | 426 | 34/91 |
+| the same, swinging | 213 | 84/132 |
+
+Six of the first seven misses overlap a stop, and the other began 1.8 s after one.
+
+Of the mixes from seed 33,000,000, forced to sFlow, none of 1,500 blocked 0.75 times a limit, and none of 1,000 each missed a flood of two seconds or of one. One lasting flood in 1,500 was 1.4 s late, and one mix in 1,000 had a wrong complete window.
+Three seeds of an earlier range still fail. In 32001425 a short stall as a delay ends blocks 0.75. In 32001260 a step ahead inside a silence delays a flood by 8 s, and in 32000126 a step of 67 ms hides a burst.
 
 ## The burst after a thin turn
 
