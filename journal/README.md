@@ -61,6 +61,7 @@ the sketch. The files follow the data's path.
 - [One account of each attack, and doubt without estimates](account.md)
 - [The account against known floods](account-checked.md)
 - [Two ends for every figure, and a look that lets nothing through](two-ends.md)
+- [A customer's token sees only what has been opened to it](customers-tokens.md)
 - [When the rule budget is short](rule-budget.md)
 - [Reconciling real edges](edges.md)
 - [Routes that real routers take](edges-and-vendors.md)

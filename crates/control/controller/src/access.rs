@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditLog, Entry, KEEP_DAYS};
 
-const MOST_TOKENS: usize = 1000;
+const MOST_TOKENS: usize = 10_000;
 
 /// The holder of the token that came with a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,23 @@ pub struct Token {
     pub digest: String,
     pub created_at: Time,
     pub created_by: String,
+    pub terms: Terms,
+}
+
+/// What narrows a token beyond its role.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub expires_at: Option<Time>,
+    /// It sees nothing but this customer's.
+    pub customer: Option<String>,
+    /// With any, it is a proxy's. It then acts only for the user that the proxy names, with what that user's groups grant.
+    pub groups: BTreeMap<String, String>,
+}
+
+impl Token {
+    pub fn has_expired(&self, now: Time) -> bool {
+        self.terms.expires_at.is_some_and(|end| end <= now)
+    }
 }
 
 /// The digests of a bundle's two tokens, and of all that its folder has renewed them from.
@@ -107,6 +124,9 @@ impl Access {
     }
 
     pub(crate) fn add(&mut self, token: Token) -> Result<(), Denial> {
+        if self.tokens().any(|other| other.name == token.name && other.has_expired(token.created_at)) {
+            self.revoke(token.name.clone())?;
+        }
         if self.tokens().any(|other| other.name == token.name) {
             return Err(Denial::NameTaken(token.name));
         }

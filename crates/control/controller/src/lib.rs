@@ -36,7 +36,7 @@ use floodwall_consensus::{Charter, Consensus};
 pub use floodwall_consensus::{Stopped, Unavailable};
 use floodwall_node::{DiskError, Downlink, Env};
 
-pub use access::{Access, Actor, Deed, Denial, FolderTokens, Token};
+pub use access::{Access, Actor, Deed, Denial, FolderTokens, Terms, Token};
 pub use audit::Entry;
 pub use balance::balance;
 pub use balancing::keep_balanced;

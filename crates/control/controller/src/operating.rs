@@ -66,7 +66,7 @@ impl Handle {
     }
 
     pub async fn add_token(&self, deed: Deed, token: Token) -> Result<(), Error> {
-        self.request(deed, Request::AddToken(token)).await.map(drop)
+        self.request(deed, Request::AddToken(token.into())).await.map(drop)
     }
 
     pub async fn revoke_token(&self, deed: Deed, name: String) -> Result<(), Error> {

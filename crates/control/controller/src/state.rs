@@ -40,7 +40,7 @@ pub(crate) enum Change {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Rules(Command),
-    AddToken(Token),
+    AddToken(Box<Token>),
     RevokeToken(String),
     Reload(Box<Draft>),
     /// With the count of drains against which it was judged.
@@ -217,7 +217,7 @@ impl State {
                 self.drains.end(&target);
                 (Outcome::Nothing, None)
             }
-            Request::AddToken(token) => self.access.add(token).map(|()| (Outcome::Nothing, None))?,
+            Request::AddToken(token) => self.access.add(*token).map(|()| (Outcome::Nothing, None))?,
             Request::RevokeToken(name) => self.access.revoke(name).map(|()| (Outcome::Nothing, None))?,
         };
         if matches!(outcome, Outcome::Reloaded(_)) && result.is_none() {

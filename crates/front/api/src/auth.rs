@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::routes::access::Caller;
 
 /// Every named token starts so. The two in the cluster's folder do not.
 pub(crate) const NAMED_PREFIX: &str = "fw_";
@@ -61,11 +62,11 @@ impl NamedTokens {
         let unsure =
             "this controller cannot reach a leader, and so cannot tell whether a named token is valid";
         timeout(PATIENCE, catch_up).await.ok().flatten().ok_or_else(|| Error::Unavailable(unsure.into()))?;
-        find().ok_or(Error::Unauthorized)
+        find().filter(|token| !token.has_expired(self.controller.now())).ok_or(Error::Unauthorized)
     }
 }
 
-/// Handlers find the [`Actor`] and the [`Privilege`] among the request's extensions.
+/// Handlers find the [`Caller`], the [`Actor`] and the [`Privilege`] among the request's extensions.
 pub(crate) async fn authorize(
     State(named): State<NamedTokens>,
     route: MatchedPath,
@@ -83,7 +84,7 @@ pub(crate) async fn authorize(
         let mut digests = named.controller.folder_tokens().into_iter();
         Tokens::from_digests(digests.next()?, digests.collect()).privilege(token)
     };
-    let (actor, privilege) = match listed() {
+    let (caller, digest) = match listed() {
         Some(privilege) => {
             // An empty disk and a stale bundle know of no renewal. Saved minutes must be served all the same.
             if needed > Privilege::Viewer && privilege >= needed && named.controller.plans().is_none() {
@@ -91,14 +92,19 @@ pub(crate) async fn authorize(
                 listed().ok_or(Error::Unauthorized)?;
             }
             let name = FOLDER_NAMES[usize::from(privilege == Privilege::Viewer)];
-            (Actor { name: name.into(), digest: None }, privilege)
+            (Caller { name: name.into(), role: privilege, customer: None }, None)
         }
         None if token.starts_with(NAMED_PREFIX) => {
-            let Token { name, digest, privilege, .. } = named.find(&digest, Instant::now()).await?;
-            (Actor { name, digest: Some(digest) }, privilege)
+            let token = named.find(&digest, Instant::now()).await?;
+            let caller = match token.terms.groups.is_empty() {
+                true => Caller { name: token.name, role: token.privilege, customer: token.terms.customer },
+                false => crate::proxy::caller(&token, request.method(), request.headers())?,
+            };
+            (caller, Some(digest))
         }
         None => return Err(Error::Unauthorized),
     };
+    let privilege = caller.role;
     if privilege < needed {
         let has = if privilege == Privilege::Viewer { "is read-only" } else { "is a responder's" };
         return Err(Error::Forbidden(format!(
@@ -106,8 +112,8 @@ pub(crate) async fn authorize(
             needed.name()
         )));
     }
-    let digest = actor.digest.clone();
-    request.extensions_mut().insert(actor);
+    request.extensions_mut().insert(Actor { name: caller.name.clone(), digest: digest.clone() });
+    request.extensions_mut().insert(caller);
     request.extensions_mut().insert(privilege);
     let response = next.run(request).await;
     let is_stream = response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");

@@ -6,11 +6,13 @@
 pub mod advice;
 mod auth;
 mod cache;
+mod confine;
 mod error;
 mod memory;
 mod metrics;
 mod offload;
 mod parameters;
+mod proxy;
 pub mod report;
 pub mod routes;
 mod schema;
@@ -81,6 +83,7 @@ impl Api {
         routes
             .route_layer(middleware::from_fn_with_state(memory::Budgets::default(), memory::bound))
             .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
+            .route_layer(middleware::from_fn_with_state(self.clone(), confine::confine))
             .route_layer(middleware::from_fn_with_state(
                 auth::NamedTokens::new(self.controller.clone()),
                 auth::authorize,

@@ -50,10 +50,7 @@ fn amounts(volume: Volume) -> String {
 pub(crate) fn hide_other_customers(record: &mut Record, customers: &Customers) {
     let customer = record.attack.rule.customer.clone();
     let may_show = |network: &str| {
-        network.parse().is_ok_and(|network| {
-            let around = customers.row_around(network);
-            around.into_iter().chain(customers.inside(network)).all(|row| row.customer == customer)
-        })
+        network.parse().is_ok_and(|network| crate::confine::is_no_others(network, &customer, customers))
     };
     let Makeup { source_networks, described, .. } = &mut record.makeup;
     for hidden in source_networks.extract_if(.., |share| !may_show(&share.key)) {

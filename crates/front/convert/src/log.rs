@@ -122,8 +122,19 @@ fn revision(old: &frozen::Revision) -> Revision {
 }
 
 fn access(old: &frozen::Access) -> Access {
+    let tokens = old.tokens.iter().map(|(key, old)| {
+        let token = floodwall_controller::Token {
+            name: old.name.clone(),
+            privilege: same(&old.privilege),
+            digest: old.digest.clone(),
+            created_at: same(&old.created_at),
+            created_by: old.created_by.clone(),
+            terms: Default::default(),
+        };
+        (key, token)
+    });
     assemble! {
-        tokens: &old.tokens,
+        tokens: std::collections::BTreeMap::from_iter(tokens),
         log: fields! { recent: &old.log.recent, pages: &old.log.pages },
         revoked: &old.revoked,
         folder: Vec::<String>::new(),

@@ -12,6 +12,14 @@ export const token = {
   forget: () => localStorage.removeItem(TOKEN),
 };
 
+/**
+ * With no token, a proxy may have signed the user in. The controller then wants proof that no other site made the request.
+ * @param {string | null} held
+ */
+function credentials(held) {
+  return { "x-requested-with": "floodwall", ...(held && { authorization: `Bearer ${held}` }) };
+}
+
 /** The controller answered, and said no. */
 export class Refusal extends Error {
   /** @param {number} status @param {string} message */
@@ -23,7 +31,7 @@ export class Refusal extends Error {
 
 /** @param {string} path @param {Query} query @param {RequestInit} init */
 export async function send(path, query, init) {
-  const headers = { authorization: `Bearer ${token.get()}` };
+  const headers = credentials(token.get());
   const response = await fetch(`api/v1/${path}${queryString(query)}`, {
     ...init,
     headers,
@@ -41,10 +49,10 @@ export async function call(method, path, query = {}, body) {
   return (await send(path, query, { method, signal, body: body && JSON.stringify(body) })).json();
 }
 
-/** @param {string} candidate a token */
+/** @param {string | null} candidate a token, or null for a proxy's sign-in */
 export async function isAccepted(candidate) {
   const request = {
-    headers: { authorization: `Bearer ${candidate}` },
+    headers: credentials(candidate),
     signal: AbortSignal.timeout(PATIENCE_MS),
   };
   return fetch("api/v1/whoami", request).then(

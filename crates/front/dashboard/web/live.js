@@ -23,6 +23,8 @@ const [CLOCK_DOUBT_MS, DOUBTED_CONNECTION_MS] = [500, 10_000];
 class Live {
   /** Whether the token may change things. */
   operator = false;
+  /** The only customer that it may see. @type {string | null} */
+  customer = null;
   /** @type {Pulse | undefined} */
   pulse;
   /** The view's topics. @type {{ health?: Health, rules?: RulePage, rule?: Story | null }} */
@@ -125,6 +127,11 @@ class Live {
     this.#keepConnected(parameters, this.#stop.signal);
   }
 
+  /** Drops what another token has been shown. */
+  forget() {
+    [this.#wanted, this.pulse, this.customer] = ["", undefined, null];
+  }
+
   stop() {
     this.#crowd.leave();
     this.#stop.abort();
@@ -140,7 +147,7 @@ class Live {
         if (!isGlance) continue;
       } catch (error) {
         if (stopped.aborted) return;
-        if (error instanceof Refusal && error.status === 400 && parameters.topics !== "pulse") {
+        if (error instanceof Refusal && [400, 403].includes(error.status) && parameters.topics !== "pulse") {
           this.watch([], {});
           this.refusal = error.message;
           return;
@@ -198,7 +205,7 @@ class Live {
       this.#helloTookMs = performance.now() - asked.steady;
       const server = Math.min(at + this.#helloTookMs, hadTime ? this.now() : Infinity);
       this.#clock = { server, steady: performance.now(), wall: Date.now() };
-      this.operator = value.operator;
+      [this.operator, this.customer] = [value.operator, value.customer];
       this.errors.delete("stream");
     } else if (error !== undefined) {
       if (at > (this.#asOf.get(topic) ?? 0)) this.errors.set(topic, error);

@@ -3,7 +3,7 @@
 import { isAccepted, token } from "./api.js";
 import { byId } from "./dom.js";
 import { live } from "./live.js";
-import { current, takeToken } from "./route.js";
+import { current, link, takeToken } from "./route.js";
 import { askToBlock } from "./ui/block.js";
 import { drawFrame, startThemes } from "./ui/frame.js";
 import { startSearch } from "./ui/search.js";
@@ -31,6 +31,8 @@ let view;
 let openedWith = null;
 let [drawnAt, isDrawDue] = [0, false];
 let notice = "";
+/** A proxy has signed the user in, so the page needs no token. */
+let isProxied = false;
 
 /** All tabs share one token, so a link's replaces it only if it works. */
 async function follow() {
@@ -41,16 +43,24 @@ async function follow() {
     ? "The controller did not accept this link's token, so you are signed in as before."
     : "";
   open();
+  if (!view && (await isAccepted(null))) {
+    isProxied = true;
+    open();
+  }
 }
 
 function open() {
   const { path, query } = current();
-  if (token.get() !== openedWith) document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  if (token.get() !== openedWith) {
+    document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+    live.forget();
+  }
   openedWith = token.get();
   view?.close?.();
-  view = token.get() ? (VIEWS.get(path) ?? trafficView)(query) : undefined;
+  view = token.get() || isProxied ? (VIEWS.get(path) ?? trafficView)(query) : undefined;
   byId("bar").hidden = byId("banners").hidden = byId("view").hidden = !view;
   byId("sign-in").hidden = !!view;
+  byId("sign-out").hidden = isProxied;
   byId("view").replaceChildren(view?.element ?? "");
   connect();
   draw();
@@ -65,6 +75,9 @@ function connect() {
 function draw() {
   [drawnAt, isDrawDue] = [performance.now(), false];
   if (!view) return;
+  const { path, query } = current();
+  const isCarriers = path ? ["health", "settings"].includes(path) : !query.customer && !query.within;
+  if (live.customer && isCarriers) return location.replace(link("", { customer: live.customer }));
   drawFrame(view.title, notice);
   view.element.hidden = !!live.refusal;
   view.draw();
@@ -73,6 +86,7 @@ function draw() {
 /** @param {string} why */
 function signOut(why) {
   token.forget();
+  isProxied = false;
   byId("refusal").textContent = why;
   open();
 }

@@ -33,8 +33,17 @@ enum Action {
     Add {
         name: String,
         /// viewer reads; responder also blocks, withdraws and pauses; admin also changes plans and tokens
-        #[arg(long, value_parser = units::parse_name::<Privilege>)]
-        role: Privilege,
+        #[arg(long, value_parser = units::parse_name::<Privilege>, required_unless_present = "customer")]
+        role: Option<Privilege>,
+        /// Limit it to this customer's traffic and attacks, as a viewer
+        #[arg(long, value_name = "NAME")]
+        customer: Option<String>,
+        /// Let it expire after this long, such as 12h or 90d
+        #[arg(long = "for", value_name = "TIME", value_parser = parse_life)]
+        life_s: Option<u32>,
+        /// Make it a sign-in proxy's, whose users in this group get a role or customer:NAME. Repeat it for each group
+        #[arg(long = "group", value_name = "GROUP=GRANT", value_parser = parse_group)]
+        groups: Vec<(String, String)>,
     },
     /// The named tokens
     List,
@@ -42,11 +51,28 @@ enum Action {
     Revoke { name: String },
 }
 
+fn parse_life(text: &str) -> Result<u32, String> {
+    units::parse_duration(text)?.as_secs().try_into().map_err(|_| "it is negative, or too long".into())
+}
+
+fn parse_group(text: &str) -> Result<(String, String), String> {
+    let (group, grant) =
+        text.split_once('=').ok_or("write it like noc=responder or acme-staff=customer:acme")?;
+    Ok((group.into(), grant.into()))
+}
+
 fn manage(cluster: &Cluster, action: Action) -> Result<()> {
     let (client, route) = (cluster.connect()?, Route::new("tokens"));
     match action {
-        Action::Add { name, role } => {
-            let new: NewToken = client.send(Method::POST, route, &Holder { name, role })?;
+        Action::Add { name, role, customer, life_s, groups } => {
+            let (count, groups) = (groups.len(), std::collections::BTreeMap::from_iter(groups));
+            ensure!(groups.len() == count, "a group is named twice");
+            let role = role.unwrap_or(Privilege::Viewer);
+            let new: NewToken = client.send(
+                Method::POST,
+                route,
+                &Holder { name, role, customer, expires_in_s: life_s, groups },
+            )?;
             if cluster.json { output::json(&new) } else { output::line(new.token) }
         }
         Action::Revoke { name } => {
@@ -55,10 +81,19 @@ fn manage(cluster: &Cluster, action: Action) -> Result<()> {
         }
         Action::List => {
             let all: Tokens = client.get(route)?;
-            let mut table = Table::new(&["NAME", "ROLE", "CREATED", "BY"]);
+            let mut table = Table::new(&["NAME", "ROLE", "CREATED", "BY", "EXPIRES", "ONLY FOR"]);
             for it in &all.tokens {
+                let ends = if it.expired {
+                    "expired".into()
+                } else {
+                    output::or_dash(it.expires_at.map(units::moment))
+                };
+                let groups = it.groups.iter().map(|(group, grant)| format!("{group}={grant}"));
+                let only = output::or_dash(
+                    it.customer.iter().cloned().chain(groups).reduce(|all, it| all + ", " + &it),
+                );
                 table.row(
-                    [&it.name, it.role.name(), &units::moment(it.created_at), &it.created_by]
+                    [&it.name, it.role.name(), &units::moment(it.created_at), &it.created_by, &ends, &only]
                         .map(String::from),
                 );
             }

@@ -30,6 +30,24 @@ pub enum Scope {
     All,
     Customer(String),
     Network(IpNet),
+    /// One customer's part of a network.
+    Part(String, IpNet),
+}
+
+impl Scope {
+    pub fn customer(&self) -> Option<&str> {
+        if let Self::Customer(name) | Self::Part(name, _) = self { Some(name) } else { None }
+    }
+
+    pub fn network(&self) -> Option<IpNet> {
+        if let Self::Network(network) | Self::Part(_, network) = self { Some(*network) } else { None }
+    }
+
+    /// Whether it holds any of a customer's traffic to a target.
+    pub fn overlaps(&self, customer: &str, target: IpNet) -> bool {
+        self.customer().is_none_or(|name| name == customer)
+            && self.network().is_none_or(|network| network.contains(&target) || target.contains(&network))
+    }
 }
 
 /// Which rows are wanted.
@@ -67,21 +85,14 @@ impl Question {
     }
 
     pub(super) fn customer(&self) -> Option<&str> {
-        match &self.breakdown.as_ref()?.scope {
-            Scope::Customer(name) => Some(name),
-            Scope::All | Scope::Network(_) => None,
-        }
+        self.breakdown.as_ref()?.scope.customer()
     }
 
     /// Whether a customer's traffic in a subnet can bear on the answer. It may say so needlessly.
     pub(super) fn concerns(&self, subnet: IpNet, customer: &str) -> bool {
         const FEW: usize = 16;
         let overlaps = |target: &IpNet| target.contains(&subnet) || subnet.contains(target);
-        let in_scope = self.breakdown.as_ref().is_some_and(|breakdown| match &breakdown.scope {
-            Scope::All => true,
-            Scope::Customer(name) => name == customer,
-            Scope::Network(target) => overlaps(target),
-        });
+        let in_scope = self.breakdown.as_ref().is_some_and(|it| it.scope.overlaps(customer, subnet));
         in_scope
             || self.targets.len() + self.classes.len() > FEW
             || self.targets.iter().map(|(target, _)| target).chain(&self.classes).any(overlaps)
@@ -209,10 +220,7 @@ impl Answer {
             _ => None,
         });
         // A subnet's row may be cut by the scope.
-        let is_whole = |target: &IpNet| match &breakdown.scope {
-            Scope::All | Scope::Customer(_) => true,
-            Scope::Network(scope) => scope.contains(target),
-        };
+        let is_whole = |target: &IpNet| breakdown.scope.network().is_none_or(|scope| scope.contains(target));
         keys.filter(is_whole).map(|target| (target, breakdown.protocol)).collect()
     }
 
@@ -233,7 +241,7 @@ impl Answer {
         }
         let breakdown = question.breakdown.as_ref();
         let in_scope = |bounds| match breakdown.map(|breakdown| &breakdown.scope) {
-            Some(Scope::Network(target)) => capped(&Key::of(*target), bounds),
+            Some(Scope::Network(target) | Scope::Part(_, target)) => capped(&Key::of(*target), bounds),
             _ => bounds,
         };
         rows.iter_mut().for_each(|(key, bounds)| *bounds = in_scope(capped(key, *bounds)));

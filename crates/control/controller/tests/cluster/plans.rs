@@ -279,6 +279,7 @@ async fn a_revoked_token_changes_nothing_and_the_audit_log_outlives_every_contro
         digest: "1".into(),
         created_at: controller.now(),
         created_by: "operator".into(),
+        terms: Default::default(),
     };
     let pause = Deed::new(&Actor { name: "ana".into(), digest: Some("1".into()) }, "pause", "");
     controller.add_token(deed("add-token"), token).await.unwrap();

@@ -1,10 +1,12 @@
 //! Named tokens, and the audit log of what their holders did.
 
+use std::collections::BTreeMap;
+
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use floodwall_attacks::network_in;
-use floodwall_controller::{Actor, Deed, Entry};
+use floodwall_controller::{Actor, Deed, Entry, Terms};
 use floodwall_model::{Customers, Epoch, Privilege, Time};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -24,15 +26,31 @@ pub struct Holder {
     /// `viewer` reads. `responder` also blocks, withdraws and pauses. `admin` also changes plans and tokens.
     #[schema(value_type = String)]
     pub role: Privilege,
+    /// The seconds after which it expires. By default it never does.
+    pub expires_in_s: Option<u32>,
+    /// Limits a viewer to this customer's traffic and attacks.
+    pub customer: Option<String>,
+    /// Makes it a proxy's, which names the user in `X-Forwarded-User` and the groups in `X-Forwarded-Groups`. Each group
+    /// grants a role up to `role`, or `customer:NAME`. `"isp-*": "customer:*"` takes the name from the group.
+    #[serde(default)]
+    pub groups: BTreeMap<String, String>,
 }
 
-/// The name and role of the request's own token.
-#[utoipa::path(get, path = "/whoami", tag = "access", responses((status = OK, body = Holder)))]
-pub(super) async fn whoami(
-    Extension(actor): Extension<Actor>,
-    Extension(role): Extension<Privilege>,
-) -> Json<Holder> {
-    Json(Holder { name: actor.name, role })
+/// Who has made a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Caller {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub role: Privilege,
+    /// Set if it sees only this customer's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub customer: Option<String>,
+}
+
+/// The name and role of the request's own token, or of the user that a proxy names.
+#[utoipa::path(get, path = "/whoami", tag = "access", responses((status = OK, body = Caller)))]
+pub(super) async fn whoami(Extension(caller): Extension<Caller>) -> Json<Caller> {
+    Json(caller)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -43,6 +61,11 @@ pub struct Token {
     #[schema(value_type = i64)]
     pub created_at: Time,
     pub created_by: String,
+    #[schema(value_type = Option<i64>)]
+    pub expires_at: Option<Time>,
+    pub expired: bool,
+    pub customer: Option<String>,
+    pub groups: BTreeMap<String, String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -50,13 +73,17 @@ pub struct Tokens {
     pub tokens: Vec<Token>,
 }
 
-/// The named tokens that are in force.
+/// The named tokens that have not been revoked.
 #[utoipa::path(get, path = "/tokens", tag = "access", responses((status = OK, body = Tokens)))]
 pub(super) async fn tokens(State(api): State<Api>) -> Result<Json<Tokens>, Error> {
     api.controller.catch_up().await?;
     let mut tokens: Vec<_> = api.controller.access(|access| access.tokens().cloned().collect());
     tokens.sort_by(|a, b| a.name.cmp(&b.name));
     let tokens = tokens.into_iter().map(|token| Token {
+        expired: token.has_expired(api.controller.now()),
+        expires_at: token.terms.expires_at,
+        customer: token.terms.customer,
+        groups: token.terms.groups,
         name: token.name,
         role: token.privilege,
         created_at: token.created_at,
@@ -82,7 +109,7 @@ pub(super) async fn add_token(
     Extension(actor): Extension<Actor>,
     body: Bytes,
 ) -> Result<Json<NewToken>, Error> {
-    let Holder { name, role } = json(&body)?;
+    let Holder { name, role, expires_in_s, customer, groups } = json(&body)?;
     let is_plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "._@-".contains(c));
     if !is_plain || name.len() > LONGEST_NAME {
@@ -90,6 +117,23 @@ pub(super) async fn add_token(
         return Err(Error::Invalid(format!("a token's name has up to {LONGEST_NAME} {rule}")));
     }
     refuse_folder_name(&name)?;
+    let expires_at = expires_in_s.map(|seconds| api.controller.now().plus_ms(1000 * i64::from(seconds)));
+    if expires_in_s == Some(0) {
+        return Err(Error::Invalid("a token lasts for a second at least".into()));
+    }
+    if customer.is_some() && (role != Privilege::Viewer || !groups.is_empty()) {
+        return Err(Error::Invalid("a customer's token is a viewer's, and has no groups".into()));
+    }
+    api.controller.catch_up().await?;
+    let plans = api.controller.plans().ok_or_else(Error::catching_up)?;
+    let mut named = crate::proxy::check(&groups, role)?.into_iter().chain(customer.as_deref());
+    if let Some(unknown) = named.find(|name| !plans.newest().customers.has_customer(name)) {
+        return Err(Error::Refused(format!("no customer is named {unknown:?}")));
+    }
+    let mut about = vec![role.name().to_owned()];
+    about.extend(customer.iter().map(|name| format!("only {name}")));
+    about.extend(groups.iter().map(|(group, grant)| format!("{group}={grant}")));
+    about.extend(expires_in_s.map(|seconds| format!("for {seconds} s")));
     let token = format!("{NAMED_PREFIX}{}", floodwall_keys::new_token());
     let record = floodwall_controller::Token {
         name: name.clone(),
@@ -97,9 +141,10 @@ pub(super) async fn add_token(
         digest: floodwall_keys::token_digest(&token),
         created_at: api.controller.now(),
         created_by: actor.name.clone(),
+        terms: Terms { expires_at, customer: customer.clone(), groups: groups.clone() },
     };
     api.controller
-        .add_token(Deed::new(&actor, "add-token", format!("{name} ({})", role.name())), record)
+        .add_token(Deed::new(&actor, "add-token", format!("{name} ({})", about.join(", "))), record)
         .await?;
     Ok(Json(NewToken { name, role, token }))
 }

@@ -47,7 +47,7 @@ pub(super) struct MinutesQuery {
     customer: Option<String>,
     /// Only the traffic of the customer file's row with this prefix, without the rows nested in it.
     prefix: Option<String>,
-    /// Only the traffic to this network, nested rows included. A part of a row is widened to that row.
+    /// Only the traffic to this network, nested rows included unless `customer` is given. A part of a row is widened to that row.
     within: Option<String>,
 }
 
@@ -124,6 +124,10 @@ pub(super) async fn minutes(
     let subject = subject(&query, &plan)?;
     let network = if let Subject::Network(network) = subject { Some(network) } else { None };
     let rows = network.map_or(1, |network| plan.customers.inside(network).count().max(1) as i64);
+    let network = match subject {
+        Subject::Row { prefix, .. } if query.within.is_some() => Some(prefix),
+        _ => network,
+    };
     if rows * (length / 60) > ROWS_A_REQUEST {
         let hours = ROWS_A_REQUEST / rows / 60;
         return Err(Error::Refused(format!(
@@ -166,7 +170,12 @@ fn subject(query: &MinutesQuery, plan: &Plan) -> Result<Subject, Error> {
             let around = plan.customers.covering(within).filter(|_| IpNet::aggregate(&inside) != [within]);
             Subject::Network(around.map_or(within, |row| plan.customers.row(row).prefix))
         }
-        (.., Some(_)) => return Err(Error::Invalid("give `within` without `customer` or `prefix`".into())),
+        (Some(customer), None, Some(within)) => {
+            let row = plan.customers.row_around(within).filter(|row| row.customer == customer);
+            let row = row.ok_or_else(|| Error::NotFound(format!("no row of {customer} holds {within}")))?;
+            Subject::Row { customer, prefix: row.prefix }
+        }
+        (.., Some(_)) => return Err(Error::Invalid("give `within` without `prefix`".into())),
     })
 }
 

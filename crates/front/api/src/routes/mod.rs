@@ -91,7 +91,7 @@ fn scope(customer: Option<String>, within: Option<&str>) -> Result<Scope, Error>
         (None, None) => Ok(Scope::All),
         (Some(customer), None) => Ok(Scope::Customer(customer)),
         (None, Some(within)) => Ok(Scope::Network(network(within)?)),
-        (Some(_), Some(_)) => Err(Error::Invalid("give `customer` or `within`, not both".into())),
+        (Some(customer), Some(within)) => Ok(Scope::Part(customer, network(within)?)),
     }
 }
 

@@ -1,10 +1,12 @@
 //! An attack's report for the customer.
 
+use axum::Extension;
 use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 
 use super::attacks::{CurveQuery, must_find};
+use crate::confine::Whose;
 use crate::{Api, Error, report};
 
 /// A report for the customer: one HTML file with a plot, which loads nothing else and holds no operator's remarks.
@@ -17,5 +19,6 @@ pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Re
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_SECURITY_POLICY, report::POLICY),
     ];
-    Ok((headers, report::render(&record, api.controller.now())).into_response())
+    let html = report::render(&record, api.controller.now());
+    Ok((Extension(Whose(record.attack.rule.customer)), headers, html).into_response())
 }

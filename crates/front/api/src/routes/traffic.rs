@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use floodwall_model::{Epoch, Protocol, Volume};
-use floodwall_sketch::{By, Question};
+use floodwall_sketch::{By, Question, Scope};
 use floodwall_wire::query::MAX_MINUTES;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -101,13 +101,20 @@ struct Targets {
     protocol: Option<Protocol>,
 }
 
+#[derive(Deserialize, IntoParams)]
+pub(super) struct CountsQuery {
+    /// Only this customer's traffic.
+    customer: Option<String>,
+}
+
 /// One second's traffic to each of some targets, heavy or not, in the order given.
 #[utoipa::path(post, path = "/windows/{epoch}/counts", tag = "traffic", request_body = Targets,
-    params(("epoch" = String, Path, description = "A Unix second, or `latest`")),
+    params(("epoch" = String, Path, description = "A Unix second, or `latest`"), CountsQuery),
     responses((status = OK, body = Report)))]
 pub(super) async fn counts(
     State(api): State<Api>,
     Path(epoch): Path<String>,
+    Query(CountsQuery { customer }): Query<CountsQuery>,
     body: Bytes,
 ) -> Result<Json<Report>, Error> {
     let Targets { targets, protocol } = json(&body)?;
@@ -115,12 +122,19 @@ pub(super) async fn counts(
         return Err(Error::Invalid(format!("{} targets are more than {MOST_TARGETS}", targets.len())));
     }
     let targets = targets.iter().map(|target| network(target)).collect::<Result<Vec<_>, _>>()?;
-    let question = Question::counts(targets.iter().copied(), protocol);
+    let breakdown = customer.map(|name| Breakdown {
+        by: By::Customer,
+        protocol: None,
+        scope: Scope::Customer(name),
+        limit: 0,
+    });
+    let question = Question { breakdown, ..Question::counts(targets.iter().copied(), protocol) };
     let view = match named_window(&api, &epoch)? {
         Some(epoch) => api.traffic.ask(Period::Window(epoch), &question).await?,
         None => api.traffic.latest(&question).await?,
     };
-    Ok(Json(Report::of_counts(view, &targets, api.traffic.now())?))
+    let report = Report::of_counts(view, &targets, api.traffic.now())?;
+    Ok(Json(Report { covered: question.breakdown.and(report.covered), ..report }))
 }
 
 #[derive(Deserialize, IntoParams)]

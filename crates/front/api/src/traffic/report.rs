@@ -66,9 +66,13 @@ pub struct Report {
     pub stale: bool,
     /// The time since its end.
     pub age_ms: i64,
-    /// All traffic to customers, whatever the filters. It is exact.
+    /// All traffic to customers, whatever the filters. It is exact. A customer's token gets `covered` here.
     #[schema(value_type = crate::schema::Count)]
     pub total: Count,
+    /// All the traffic that the filters let through. Counts of targets have it only for one customer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<crate::schema::Count>)]
+    pub covered: Option<Count>,
     pub rows: Vec<Row>,
 }
 
@@ -93,6 +97,7 @@ impl Report {
             stale: age_ms > STALE_AFTER_MS,
             age_ms,
             total: view.answer.total,
+            covered: Some(view.answer.covered.upper),
             rows: view.answer.rows.into_iter().map(Row::from).collect(),
         }
     }

@@ -73,6 +73,10 @@ impl Traffic {
         let uncounted = || match scope {
             Scope::All => None,
             Scope::Customer(name) => (!customers.has_customer(name)).then_some("There is no such customer."),
+            Scope::Part(name, network) => {
+                let mut rows = customers.row_around(*network).into_iter().chain(customers.inside(*network));
+                rows.all(|row| row.customer != *name).then_some("It is not this customer's.")
+            }
             Scope::Network(network) => (!customers.overlaps(*network))
                 .then_some("It is no customer's, so its traffic is not counted."),
         };

@@ -22,7 +22,7 @@ export function drawFrame(title, notice) {
   patch(byId("nav"), navigation(pulse));
   patch(
     byId("freshness"),
-    h("span.muted", null, pulse && `${pulse.controller} · ${zonedTime(live.now())}`),
+    h("span.muted", null, pulse && `${live.customer ?? pulse.controller} · ${zonedTime(live.now())}`),
     live.hasTime && !live.operator && chip("plain", "Read-only", "This token cannot change anything"),
     isStale ? state("bad", "Stale") : pulse ? freshness() : state("plain", "Connecting"),
   );
@@ -63,8 +63,8 @@ function navigation(pulse) {
       rules > 0 && chip("info", whole(rules), "Rules in force"),
       alerts > 0 && chip("bad", whole(alerts), "Floods that are not blocked"),
     ),
-    tab("health", "Health", troubles > 0 && chip("warn", whole(troubles), "Problems")),
-    tab("settings", "Settings"),
+    !live.customer && tab("health", "Health", troubles > 0 && chip("warn", whole(troubles), "Problems")),
+    !live.customer && tab("settings", "Settings"),
   ];
 }
 

@@ -148,7 +148,10 @@ export function outlook(rule) {
   if (!live) return words([ended_because, ...suppression, ...still_dropped].join("; "));
   if (origin === "alert") return words([...suppression, reason].join("; "));
   if (origin === "operator")
-    return words(`by hand, ${reason}${expires_at ? `; until ${untilThen(expires_at)}` : ""}`);
+    return words(
+      `by hand${reason === null ? "" : `, ${reason}`}${expires_at ? `; until ${untilThen(expires_at)}` : ""}`,
+    );
+  if (clock.customer && live.quiet_seconds === 0) return words("not yet known to be over");
   if (live.held || !live.hold_seconds) return words(live.held);
   const left = Math.max(0, live.hold_seconds - live.quiet_seconds);
   return h(

@@ -104,7 +104,7 @@ export function attackView({ id = "?", ...query }) {
     );
     story.draw(timelinePanel(rule), rulePanel(rule));
     evidence.draw(sourcesPanel(rule));
-    edges.draw(evidencePanel(rule, record?.vectors), edgesPanel(rule, record));
+    edges.draw(evidencePanel(rule, record?.vectors), !live.customer && edgesPanel(rule, record));
   }
 
   /** @type {View} */

@@ -73,7 +73,7 @@ export function attacksView({ customer, within, q = "", ...query }) {
 
   function draw() {
     const [scope, tally, page] = [within ?? customer, live.pulse?.tally, live.latest.rules];
-    const counted = TABS.map(
+    const counted = TABS.filter(([value]) => !live.customer || value !== "suppressed").map(
       ([value, label]) =>
         /** @type {[string, string]} */ ([
           value,
@@ -139,8 +139,8 @@ function headline(tally) {
     figure(
       "Rules in force",
       count(tally?.rules),
-      tally && `of a budget of ${whole(tally.budget)}`,
-      tally && tally.rules >= 0.9 * tally.budget ? "warn" : "plain",
+      !!tally?.budget && `of a budget of ${whole(tally.budget)}`,
+      tally?.budget && tally.rules >= 0.9 * tally.budget ? "warn" : "plain",
     ),
     figure("Pending", count(tally?.pending), "not yet at every edge", tally?.pending ? "warn" : "plain"),
     figure(

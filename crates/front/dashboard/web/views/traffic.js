@@ -100,7 +100,7 @@ export function trafficView(query) {
       rowsPanel(source, by, moment, palette),
       scope.level !== "carrier" &&
         !(scope.customer && live.uncounted) &&
-        ownerPanel(scope, scope.level === "host" ? verdict.value : undefined),
+        ownerPanel(scope, scope.level === "host" && !live.customer ? verdict.value : undefined),
     );
     side.draw(by !== "protocol" && protocolsPanel(source, moment, protocol), attacksPanel(scope));
   }
@@ -161,7 +161,9 @@ function restKey({ label, color }, isShown) {
 
 /** @param {Scope} scope */
 function trail(scope) {
-  const steps = scope.ancestors.map(([name, query]) => h("a", { href: move(query), title: name }, name));
+  const steps = scope.ancestors
+    .slice(live.customer ? 1 : 0)
+    .map(([name, query]) => h("a", { href: move(query), title: name }, name));
   return h("nav.trail", { "aria-label": "Scope" }, steps, h("h1", { title: scope.name }, scope.name));
 }
 
@@ -268,12 +270,13 @@ function presentFigures() {
       "alerts going on now",
       tally?.alerts ? "bad" : "plain",
     ),
-    figure(
-      "Nodes ready",
-      pulse ? `${pulse.nodes_ready} / ${pulse.nodes}` : UNKNOWN,
-      pulse && `${pulse.exporters_live} exporters live`,
-      !pulse || isWell ? "plain" : "warn",
-    ),
+    !live.customer &&
+      figure(
+        "Nodes ready",
+        pulse ? `${pulse.nodes_ready} / ${pulse.nodes}` : UNKNOWN,
+        pulse && `${pulse.exporters_live} exporters live`,
+        !pulse || isWell ? "plain" : "warn",
+      ),
   ];
 }
 
@@ -336,7 +339,12 @@ function rowsPanel(source, by, moment, palette) {
     ),
     aside,
     isLacking(point) &&
-      h(".notice.warn", null, meaning, " Missing: ", missing.join("; ") || "the rest of the minute"),
+      h(
+        ".notice.warn",
+        null,
+        meaning,
+        !live.customer && [" Missing: ", missing.join("; ") || "the rest of the minute"],
+      ),
     rows.length > 0 ? [content, more] : empty(point ? nothing : error || "No data yet."),
   );
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache::{Cache, Life};
 use crate::offload::offload;
 use crate::routes::rule::{Rule, Story, known};
-use crate::routes::rules::{self, InForce, Suppression, overlap};
+use crate::routes::rules::{self, InForce, Suppression};
 use crate::{Api, Error};
 
 const PAGE: usize = 100;
@@ -93,9 +93,10 @@ impl RuleCounts {
     }
 }
 
-pub(super) async fn tally(api: &Api) -> Result<RuleCounts, Error> {
+pub(super) async fn tally(api: &Api, customer: Option<&str>) -> Result<RuleCounts, Error> {
     let all = read(api).await?;
-    Ok(RuleCounts::of(&all.entries.iter().collect::<Vec<_>>(), &all.in_force))
+    let wanted = all.entries.iter().filter(|it| customer.is_none_or(|name| it.rule.customer == name));
+    Ok(RuleCounts::of(&Vec::from_iter(wanted), &all.in_force))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -140,11 +141,7 @@ pub(super) struct Page {
 
 impl Selection {
     fn matches(&self, rule: &floodwall_rules::Rule) -> bool {
-        let in_scope = match &self.scope {
-            Scope::All => true,
-            Scope::Customer(name) => rule.customer == *name,
-            Scope::Network(network) => overlap(*network, rule.target()),
-        };
+        let in_scope = self.scope.overlaps(&rule.customer, rule.target());
         let is_of_kind = self.only.is_none_or(|only| match only {
             Only::Alerts => rule.is_alert(),
             Only::Manual => matches!(rule.origin, Origin::Operator { .. }),
@@ -170,12 +167,7 @@ impl Selection {
         let (places, entries): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
         let suppressions = all.in_force.suppressions.iter().filter(|Suppression { target, .. }| {
             let owner = plan.customers.covering(*target).map_or("", |row| &plan.customers.row(row).customer);
-            self.has_text(owner, *target)
-                && match &self.scope {
-                    Scope::All => true,
-                    Scope::Customer(name) => name == owner,
-                    Scope::Network(network) => overlap(*network, *target),
-                }
+            self.has_text(owner, *target) && self.scope.overlaps(owner, *target)
         });
         let pages = places.len().div_ceil(PAGE).max(1);
         let page = Page {

@@ -58,13 +58,22 @@ pub(super) struct Pulse {
     problems: Vec<Problem>,
 }
 
-pub(super) async fn pulse(api: &Api) -> Pulse {
-    let tally = timeout(TALLY_PATIENCE, attacks::tally(api)).await.ok().and_then(Result::ok);
+/// A customer's has only its own rules, and of the problems only that some hide traffic.
+pub(super) async fn pulse(api: &Api, customer: Option<&str>) -> Pulse {
+    let tally = timeout(TALLY_PATIENCE, attacks::tally(api, customer)).await.ok().and_then(Result::ok);
     let Health { status, exporters } = health(api).await;
     let controllers = status.nodes.iter().filter(|node| node.role == Role::Controller);
     let is_live = |exporter: &&Exporter| exporter.health.state == ExporterState::Live;
     let mut problems = problems::of(api, &status, &exporters.exporters);
     problems.iter_mut().for_each(|problem| problem.faults = vec![some_of(&problem.faults)]);
+    if customer.is_some() {
+        let hiding = problems.into_iter().find(|problem| problem.hides_traffic);
+        problems = Vec::from_iter(hiding.map(|problem| Problem {
+            faults: vec!["Some traffic is not being measured".into()],
+            consequence: "the figures may be too low".into(),
+            ..problem
+        }));
+    }
     Pulse {
         problems,
         alert_only: api.plan().is_ok_and(|plan| plan.policy.alert_only),

@@ -30,6 +30,7 @@ use utoipa::IntoParams;
 use self::attacks::{Only, Order, Readings, Selection};
 use self::feed::{Feed, Feeds, event};
 use self::seconds::Seconds;
+use super::access::Caller;
 use super::cluster::Exporters;
 use super::scope;
 use crate::cache::Cache;
@@ -47,6 +48,8 @@ const KEPT_AFTER_GLANCE: Duration = Duration::from_secs(3);
 /// What the viewers of one controller share.
 pub(crate) struct Live {
     feeds: Feeds<Topic>,
+    /// They are kept apart, so that customers cannot use up the operators' room.
+    customers_feeds: Feeds<Topic>,
     readings: Readings,
     exporters: Cache<(), Arc<Exporters>>,
     /// Held while any chart's past is being filled in.
@@ -57,6 +60,7 @@ impl Default for Live {
     fn default() -> Self {
         Self {
             feeds: Feeds::default(),
+            customers_feeds: Feeds::default(),
             readings: Cache::new(1, 4),
             exporters: Cache::new(1, 1),
             filling: Mutex::new(()),
@@ -66,7 +70,8 @@ impl Default for Live {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Topic {
-    Pulse,
+    /// The carrier's, or one customer's.
+    Pulse(Option<String>),
     Health,
     Traffic(Breakdown),
     Protocols(Breakdown),
@@ -82,7 +87,7 @@ impl Topic {
             let event = match &self {
                 Self::Traffic(rows) => return Seconds::produce(api, "traffic", rows.clone(), feed).await,
                 Self::Protocols(rows) => return Seconds::produce(api, "protocols", rows.clone(), feed).await,
-                Self::Pulse => event("pulse", at, Ok(health::pulse(&api).await)),
+                Self::Pulse(whose) => event("pulse", at, Ok(health::pulse(&api, whose.as_deref()).await)),
                 Self::Health => event("health", at, Ok(health::health(&api).await)),
                 Self::Rules(selection) => event("rules", at, selection.page(&api).await),
                 Self::Rule(id) => event("rule", at, attacks::story(&api, id).await),
@@ -132,11 +137,11 @@ pub(super) struct LiveQuery {
 }
 
 impl LiveQuery {
-    fn topic(&self, name: &str) -> Result<Topic, Error> {
+    fn topic(&self, name: &str, caller: &Caller) -> Result<Topic, Error> {
         let scope = scope(self.customer.clone(), self.within.as_deref())?;
         let breakdown = |by, protocol| Breakdown { by, protocol, scope: scope.clone(), limit: ROWS };
         Ok(match name {
-            "pulse" => Topic::Pulse,
+            "pulse" => Topic::Pulse(caller.customer.clone()),
             "health" => Topic::Health,
             "traffic" => Topic::Traffic(breakdown(self.by.unwrap_or(By::Customer), self.protocol)),
             "protocols" => Topic::Protocols(breakdown(By::Protocol, None)),
@@ -161,17 +166,15 @@ impl LiveQuery {
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 pub(super) async fn watch(
     State(api): State<Api>,
-    Extension(privilege): Extension<Privilege>,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<LiveQuery>,
 ) -> Result<Response, Error> {
-    let topics = query.topics.split(',').map(|name| query.topic(name));
+    let topics = query.topics.split(',').map(|name| query.topic(name, &caller));
     let topics = topics.collect::<Result<BTreeSet<_>, _>>()?;
+    let table = if caller.customer.is_some() { &api.live.customers_feeds } else { &api.live.feeds };
     let subscribe = || {
         let feeds = topics.iter().map(|topic| {
-            api.live
-                .feeds
-                .watch(topic.clone(), |feed| topic.clone().produce(api.clone(), feed))
-                .map(StreamExt::boxed)
+            table.watch(topic.clone(), |feed| topic.clone().produce(api.clone(), feed)).map(StreamExt::boxed)
         });
         feeds.collect::<Result<Vec<_>, _>>().map(stream::select_all)
     };
@@ -184,8 +187,11 @@ pub(super) async fn watch(
         });
         feeds = feeds.take_until(tokio::time::sleep(GLANCE)).boxed();
     }
-    let hello =
-        event("hello", api.controller.now(), Ok(json!({ "operator": privilege >= Privilege::Responder })));
+    let hello = event(
+        "hello",
+        api.controller.now(),
+        Ok(json!({ "operator": caller.role >= Privilege::Responder, "customer": caller.customer })),
+    );
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
         (header::CACHE_CONTROL, "no-store"),

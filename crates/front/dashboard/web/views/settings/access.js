@@ -27,9 +27,40 @@ export const tokensTab = () => {
     const fields = [
       h("label", null, "Name", h("input", { name: "name", required: true, maxlength: 64 })),
       h("label", null, "Role", h("select", { name: "role" }, roles)),
+      h(
+        "label",
+        null,
+        "Expires after so many days",
+        h("input", { name: "days", type: "number", min: 1, placeholder: "never" }),
+      ),
+      h(
+        "label",
+        null,
+        "Only for this customer, as a viewer",
+        h("input", { name: "customer", placeholder: "all" }),
+      ),
+      h(
+        "label",
+        null,
+        "For a sign-in proxy, with these groups",
+        h("input", { name: "groups", placeholder: "noc=responder, isp-*=customer:*" }),
+      ),
     ];
     confirm("Add a token", "Add", fields, async (form) => {
-      made = await call("POST", "tokens", {}, Object.fromEntries(form));
+      const [days, customer, groups] = ["days", "customer", "groups"].map((name) =>
+        `${form.get(name)}`.trim(),
+      );
+      const pairs = groups
+        ? groups.split(",").map((pair) => pair.split(/=(.*)/).map((half) => half.trim()))
+        : [];
+      const holder = {
+        name: form.get("name"),
+        role: form.get("role"),
+        expires_in_s: days ? 86_400 * Number(days) : null,
+        customer: customer || null,
+        groups: Object.fromEntries(pairs.map(([group, grant = ""]) => [group, grant])),
+      };
+      made = await call("POST", "tokens", {}, holder);
     });
   }
 
@@ -48,6 +79,19 @@ export const tokensTab = () => {
           [
             ["Name", (token) => token.name, "name"],
             ["Role", (token) => token.role],
+            [
+              "Only for",
+              (token) =>
+                token.customer ??
+                Object.entries(token.groups)
+                  .map((pair) => pair.join("="))
+                  .join(", "),
+              "text",
+            ],
+            [
+              "Expires",
+              (token) => (token.expired ? "expired" : token.expires_at ? moment(token.expires_at) : "never"),
+            ],
             ["Made", (token) => `${moment(token.created_at)} by ${token.created_by}`],
             ["", (token) => button("Revoke…", () => askToRevoke(token.name))],
           ],

@@ -1,0 +1,69 @@
+//! The routes, topics and fields that are open to a customer's token.
+
+use axum::http::Method;
+
+/// The fields that may be shown, at any depth of an answer, in groups of names with spaces between.
+pub(super) type Fields = &'static [&'static str];
+
+pub(super) enum Answer {
+    Json(Fields),
+    Stream,
+    /// A report that is written for the customer.
+    Page,
+}
+
+const AMOUNTS: &str = "key records packets bytes exact pps bps";
+const TRAFFIC: &str = "epoch status revised saved superseded precision_ms stale age_ms total covered rows step points count uncounted";
+const USAGE: &str =
+    "network note summary seconds minutes saved_minutes partial_minutes last_minute mean peak percentile_95";
+const ROWS: &str = "rows more matching network customer prefix limits built_in rate_limit_bps alert_only filter hold_s \
+    divert divert_above blackhole blackhole_above shard";
+const RULE: &str = "id target customer direction top_sources incident mitigation protocols signatures matches protocol src \
+    src_port dst_port length tcp_flags set clear fragment matches_text collateral separable expires_at revision \
+    rate_limit_bps state simulated lifted origin dropped_by level crossed crossed_limit measured measured_load \
+    detected_at acknowledged_at installed_at ended_at suppressed_until";
+const LIVE: &str = "live attack_id limit seen seen_complete dropping dropping_complete offered offered_at_most load \
+    load_at_most load_limit load_limit_name dropped quiet_seconds hold_seconds edges_installed edges_unreachable \
+    edges_total";
+const TOTALS: &str = "totals peak peak_at_most volume volume_at_most dropped dropped_complete flood_from flood_seconds \
+    flood_seconds_at_most complete answers from until rule_id stopped";
+const STORY: &str = "span_end timeline at what changes_filter classes source_asns source_countries source_networks \
+    source_ports destination_ports lengths label share described traffic samples margin others unknown";
+const RECORD: &str = "vectors edges_complete step curve epoch seen dropped_at_most";
+const TALLY: &str = "tally rules pending alerts dropping dropping_complete paused";
+
+/// The fields whose own keys are data, and which pass whole.
+pub(super) const TABLES: [&str; 1] = ["limits"];
+/// What a rule keeps of the flood that an earlier owner of its target got.
+pub(super) const OF_FIRST_OWNER: Fields = &[STORY, "measured measured_load dropped top_sources incident"];
+
+/// Whether a route is narrowed by its `customer` parameter, and what it answers.
+pub(super) fn route(method: &Method, route: &str) -> Option<(bool, Answer)> {
+    use Answer::{Json, Page, Stream};
+    Some(match route {
+        "/windows/{epoch}/counts" => (true, Json(&[AMOUNTS, TRAFFIC])),
+        _ if method != Method::GET => return None,
+        "/whoami" => (false, Json(&["name role customer"])),
+        "/windows/{epoch}" | "/minutes/{epoch}" | "/series/seconds" => (true, Json(&[AMOUNTS, TRAFFIC])),
+        "/series/minutes" => (true, Json(&[AMOUNTS, TRAFFIC, USAGE])),
+        "/customers" => (true, Json(&[AMOUNTS, ROWS])),
+        "/lookup/{address}" => (false, Json(&[AMOUNTS, ROWS])),
+        "/rules" | "/alerts" => (true, Json(&[AMOUNTS, RULE, LIVE, "rules alerts paused"])),
+        "/attacks" => (true, Json(&[AMOUNTS, RULE, TOTALS, "attacks next"])),
+        "/attacks/{id}" => (false, Json(&[AMOUNTS, RULE, TOTALS, STORY, RECORD])),
+        "/attacks/{id}/report" => (false, Page),
+        "/live" => (true, Stream),
+        _ => return None,
+    })
+}
+
+pub(super) fn topic(name: &str) -> Option<Fields> {
+    Some(match name {
+        "hello" => &["operator customer"],
+        "pulse" => &[AMOUNTS, TALLY, "alert_only problems faults consequence hides_traffic"],
+        "traffic" | "protocols" => &[AMOUNTS, TRAFFIC],
+        "rules" => &[AMOUNTS, RULE, LIVE, TALLY, "page pages"],
+        "rule" => &[AMOUNTS, RULE, LIVE, STORY, "complete"],
+        _ => return None,
+    })
+}
