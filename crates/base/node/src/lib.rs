@@ -28,7 +28,7 @@ pub use downlink::{Downlink, NodeHealth, Roster};
 pub use monitor::Monitor;
 pub use net::{Event, Frame, Inbox, Net, Peer, Stranger};
 pub use pages::{Leaf, Pages};
-pub use rules::{RuleFeed, RuleSet};
+pub use rules::{RuleChanges, RuleFeed, RuleSet};
 pub use uplink::{Input, Uplink};
 
 /// What the maker of an [`Env`] implements. Roles have no use for it.

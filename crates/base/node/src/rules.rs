@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwall_model::{Filter, NodeName, RuleId};
 use floodwall_wire::rules::RuleUpdate;
 use floodwall_wire::veto::Vetoes;
+use ipnet::IpNet;
 
 /// The filters of the rules in force. A version always has the same content, on every controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,6 +22,9 @@ pub struct RuleSet {
     pub vetoes: Vetoes,
 }
 
+/// Some targets, each with the filter that it now has.
+pub type RuleChanges = BTreeMap<IpNet, Option<Filter>>;
+
 impl RuleSet {
     /// Whether an update of the same history makes a copy newer, or gives a node its first.
     pub(crate) fn is_advanced_by(copy: Option<&Self>, update: &RuleUpdate) -> bool {
@@ -29,6 +33,16 @@ impl RuleSet {
 
     fn is_advanced_from(version: Option<u64>, update: &RuleUpdate) -> bool {
         update.follows_on(version) && version != Some(update.version)
+    }
+
+    /// What an update would change, unless it is a whole set.
+    pub(crate) fn changes(&self, update: &RuleUpdate) -> Option<RuleChanges> {
+        update.since?;
+        let ids = update.remove.iter().map(|it| &it.id).chain(update.put.iter().map(|it| &it.rule_id));
+        let gone = ids.filter_map(|id| Some((self.filters.get(id)?.target, None)));
+        let mut changes = RuleChanges::from_iter(gone);
+        changes.extend(update.put.iter().map(|filter| (filter.target, Some(filter.clone()))));
+        Some(changes)
     }
 
     pub(crate) fn apply(&mut self, update: RuleUpdate) {

@@ -13,7 +13,7 @@ use floodwall_wire::rules::RuleUpdate;
 use crate::plans::{Fetcher, Membership, Relay};
 use crate::reporter::Reporter;
 use crate::time::NodeTime;
-use crate::{Env, Event, Peer, RuleFeed, RuleSet};
+use crate::{Env, Event, Peer, RuleChanges, RuleFeed, RuleSet};
 
 /// How long a starting node waits for the controllers before it goes by its cached plans.
 const PATIENCE: Duration = Duration::from_millis(2000);
@@ -30,9 +30,9 @@ pub enum Input {
     Message(Peer, Message),
     /// The plans have changed since [`Uplink::start`] or the last such input.
     Plans(Plans),
-    /// The committed rule set has changed. An enforcer gets each
+    /// The committed rule set has changed, and if that is known, how. An enforcer gets each
     /// [`Message::Rules`] instead, since it acts on what has changed.
-    Rules(Arc<RuleSet>),
+    Rules(Arc<RuleSet>, Option<RuleChanges>),
 }
 
 /// Keeps a node's true time, plans and rule set up to date and reports its health, and passes everything
@@ -232,9 +232,10 @@ impl Uplink {
         let Some(update) = update else { return };
         let before = self.rules.clone().filter(|rules| rules.version == update.version);
         let rules = self.rules.get_or_insert_default();
+        let changes = rules.changes(&update);
         Arc::make_mut(rules).apply(update);
         if before.as_ref() != Some(rules) {
-            self.ready.push_back(Input::Rules(rules.clone()));
+            self.ready.push_back(Input::Rules(rules.clone(), changes));
         }
     }
 
@@ -324,6 +325,6 @@ impl Uplink {
             }
         }
         self.ready.extend(connected.into_iter().map(Input::Up));
-        self.ready.extend(self.rules.clone().map(Input::Rules));
+        self.ready.extend(self.rules.clone().map(|rules| Input::Rules(rules, None)));
     }
 }

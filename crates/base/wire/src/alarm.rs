@@ -2,6 +2,7 @@
 //!
 //! Nothing here is spooled or resent, since evidence is useless after ten seconds.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use floodwall_model::{Class, ClassSet, NodeName, Portion, Sieve, Time};
@@ -359,14 +360,25 @@ pub struct Watch {
     pub replaces: bool,
     /// Each with a time. The sums start with what arrived then, or a few seconds ago if that is earlier.
     pub start: Vec<(IpNet, Time)>,
+    /// Those of `start` of which it wants no [`Description`]s.
+    pub plain: BTreeSet<IpNet>,
     pub stop: Vec<IpNet>,
     /// The classes of some watched hosts and subnets of which totals will now do. They are sent so only while all of the
     /// shard's replicas in reach agree.
     pub totalled: Vec<(IpNet, ClassSet)>,
-    /// Prefixes, watched or not, of whose last seconds it wants one [`Description`]. Each in `start` gets one too.
+    /// Prefixes, watched or not, of whose last seconds it wants one [`Description`]. Each in `start` gets one too,
+    /// unless it is plain. A watched prefix that has had one goes on being described.
     pub describe: Vec<IpNet>,
     /// Records have lately come this late at some collector, so all should keep theirs for as long.
     pub late_seconds: u8,
+}
+
+impl Watch {
+    /// The prefixes that it asks descriptions of.
+    pub fn described(&self) -> impl Iterator<Item = IpNet> {
+        let started = self.start.iter().map(|(prefix, _)| prefix).filter(|it| !self.plain.contains(it));
+        started.chain(&self.describe).map(IpNet::trunc)
+    }
 }
 
 #[cfg(test)]

@@ -154,7 +154,7 @@ impl<S: Socket> Driver<S> {
                         self.collector.set_plans(plans);
                         self.targets_due = Some(clock.instant());
                     }
-                    Input::Rules(_) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
+                    Input::Rules(..) => _ = self.targets_due.get_or_insert(clock.instant() + BETWEEN_TARGETS),
                     Input::Message(peer, Message::Watch(watch)) => self.collector.forwarder().handle_watch(&peer.name, &watch),
                     Input::Message(peer, Message::LookoutWatch(lookout, watch)) => {
                         let forwarder = self.collector.lookouts().forwarders.get_mut(lookout);

@@ -194,7 +194,7 @@ impl Driver {
                 self.is_saved = false;
             }
             Input::Down(peer) => self.wanted.handle_down(&peer.name),
-            Input::Rules(_) | Input::Message(..) => {}
+            Input::Rules(..) | Input::Message(..) => {}
         }
     }
 

@@ -283,7 +283,8 @@ impl Driver {
                 self.archive.set_plans(&plans);
                 self.replica.handle_plans(plans);
             }
-            Input::Rules(rules) => self.handle_rules(&rules),
+            Input::Rules(rules, None) => self.handle_rules(&rules),
+            Input::Rules(rules, Some(changes)) => self.replica.handle_rule_changes(rules.version, &changes),
             Input::Up(_) | Input::Message(..) => {}
         }
     }
@@ -295,9 +296,7 @@ impl Driver {
     }
 
     fn handle_rules(&mut self, rules: &RuleSet) {
-        let matched = rules.filters.values().map(|filter| (filter.target, filter.answered()));
-        self.replica.handle_rules(rules.version, matched.collect());
-        self.replica.handle_filters(rules.filters.values());
+        self.replica.handle_rules(rules.version, rules.filters.values());
     }
 
     fn take_turns(&mut self) {

@@ -128,7 +128,7 @@ async fn run_edge(env: floodwall_node::Env, seen: Arc<Mutex<Seen>>) {
     loop {
         match uplink.next().await {
             Input::Plans(plans) => seen.lock().unwrap().plans = Some(plans),
-            Input::Rules(rules) => seen.lock().unwrap().rules.push(rules),
+            Input::Rules(rules, _) => seen.lock().unwrap().rules.push(rules),
             _ => {}
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwall_model::{ClassSet, Filter};
+use floodwall_node::RuleChanges;
 use floodwall_wire::delta::Attribution;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::reading::Carriers;
@@ -19,22 +20,28 @@ use crate::windows::Windows;
 const LOOK_OUT_MS: i64 = 200;
 
 impl Replica {
-    /// Takes the whole committed rule set: each target, and what its rule matches.
-    pub fn handle_rules(&mut self, version: u64, rules: BTreeMap<IpNet, ClassSet>) {
-        self.rules_version = version;
-        let before = self.readings.floods.rules();
-        let put = rules.iter().filter(|(target, classes)| before.get(target) != Some(&classes.as_matched()));
-        let removed =
-            before.keys().filter(|target| !rules.contains_key(target)).map(|target| (*target, None));
-        let changes: Vec<_> = put.map(|(target, classes)| (*target, Some(*classes))).chain(removed).collect();
-        let here = (&*self.reading_plan, |target| reads(self.shard, &self.reading_plan, target));
-        self.readings.floods.handle_rules(&changes, here, &mut self.detector, self.ticked.time.epoch());
-        self.detector.set_rules(&rules);
+    /// Takes the whole committed rule set.
+    pub fn handle_rules<'a>(&mut self, version: u64, filters: impl Iterator<Item = &'a Filter>) {
+        let mut all =
+            RuleChanges::from_iter(self.readings.floods.rules().keys().map(|target| (*target, None)));
+        all.extend(filters.map(|filter| (filter.target, Some(filter.clone()))));
+        self.handle_rule_changes(version, &all);
     }
 
-    /// Takes the same set's filters, after [`Self::handle_rules`].
-    pub fn handle_filters<'a>(&mut self, filters: impl Iterator<Item = &'a Filter>) {
-        self.detector.set_filters(self.rules_version, filters);
+    /// Takes all that differs in the next version of that set.
+    pub fn handle_rule_changes(&mut self, version: u64, filters: &RuleChanges) {
+        self.rules_version = version;
+        let before = self.readings.floods.rules();
+        let changes = filters.iter().map(|(target, filter)| (*target, filter.as_ref().map(Filter::answered)));
+        let changes = Vec::from_iter(changes);
+        let is_new = |(target, classes): &(IpNet, Option<ClassSet>)| {
+            before.get(target).copied() != classes.map(ClassSet::as_matched)
+        };
+        let new = Vec::from_iter(changes.iter().copied().filter(is_new));
+        let here = (&*self.reading_plan, |target| reads(self.shard, &self.reading_plan, target));
+        self.readings.floods.handle_rules(&new, here, &mut self.detector, self.ticked.time.epoch());
+        self.detector.change_rules(&changes);
+        self.detector.change_filters(version, filters.iter().map(|(target, it)| (*target, it.as_ref())));
     }
 
     /// Takes what a controller knows of who carried some floods.

@@ -36,8 +36,13 @@ impl Agenda {
     pub(super) fn add(&mut self, target: IpNet, track: &mut Track, due: Time) {
         if track.due.is_none_or(|planned| due < planned) {
             track.due = Some(due);
-            self.coming.push(Reverse((due, target)));
+            self.enter(target, due);
         }
+    }
+
+    /// The same for a track that has been given its time already.
+    pub(super) fn enter(&mut self, target: IpNet, due: Time) {
+        self.coming.push(Reverse((due, target)));
     }
 
     pub(super) fn due(&self) -> Option<Time> {

@@ -1,15 +1,13 @@
-//! What a replica has heard from each collector in the alarm lane, and what it has asked them to watch.
+//! What a replica has heard from each collector in the alarm lane.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use floodwall_model::{ClassSet, Time};
-use floodwall_wire::alarm::{Alarm, Watch};
-use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+use floodwall_model::Time;
+use floodwall_wire::alarm::Alarm;
 
 use super::CollectorId;
 use super::repeat::FRESH_MS;
-use super::warmth::LATENESS_MS;
 
 /// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
 const KEPT_MS: i64 = 3000;
@@ -21,18 +19,6 @@ const PRESENT_MS: i64 = 500;
 const HOLE_MS: i64 = 1000;
 /// How long a break in a collector's alarms is remembered, and how many are.
 const BREAKS: (i64, usize) = (180_000, 16);
-/// With more targets than this, a list costs the collectors more than it saves, and everything is watched.
-const MOST_TARGETS: usize = 1 << 17;
-/// The least time between two requests, by a replica's place in its shard. A request wakes every collector, and what any
-/// replica asks for is sent to all, so only one of them needs to be quick, and none is while it is rationed.
-const BETWEEN_WATCHES_MS: [i64; 3] = [40, 120, 200];
-/// The longest that the end of a watch waits for a request.
-const UNHURRIED_MS: i64 = 1000;
-/// New totals wait as long, unless they are this many.
-const MANY_TOTALS: usize = 200;
-
-/// A watch from this time gets the last few seconds, as every watch does.
-const USUAL_BACKFILL: Time = Time(i64::MAX);
 
 #[derive(Default)]
 pub(super) struct AlarmStream {
@@ -129,6 +115,12 @@ impl Collectors {
             .all(|stream| stream.answered >= number || now.ms_since(stream.heard_at) > PRESENT_MS)
     }
 
+    /// The same for half of them, which no one slow collector holds up.
+    pub(super) fn have_most_answered(&self, number: u32, now: Time) -> bool {
+        let present = self.streams.iter().filter(|stream| now.ms_since(stream.heard_at) <= PRESENT_MS);
+        2 * present.clone().filter(|stream| stream.answered >= number).count() >= present.count()
+    }
+
     /// Whether all that a collector read in some stretch of time has come. `None` if the rest may yet.
     pub(super) fn has_all(&self, id: CollectorId, stretch: Range<Time>) -> Option<bool> {
         let stream = self.streams.get(usize::from(id))?;
@@ -138,164 +130,5 @@ impl Collectors {
             .chain(&stream.skipped)
             .any(|lost| lost.start < stretch.end && stretch.start < lost.end);
         (is_lost || stream.read_at >= stretch.end).then_some(!is_lost)
-    }
-}
-
-/// The prefixes that this replica wants watched, and what the collectors have yet to be told.
-#[derive(Default)]
-pub(super) struct Watchlist {
-    /// How many reasons there are for each.
-    wanted: BTreeMap<IpNet, u8>,
-    /// Those that were added or removed since the last request, with the time from which their sums are wanted.
-    changed: BTreeMap<IpNet, Time>,
-    totalled: BTreeMap<IpNet, ClassSet>,
-    retotalled: BTreeSet<IpNet>,
-    undescribed: Vec<IpNet>,
-    /// This replica's, among those of its shard.
-    pub(super) place: usize,
-    pub(super) is_rationed: bool,
-    is_urgent: bool,
-    /// A flood that is to go as totals is sending very many sums.
-    is_heavy: bool,
-    is_everything: bool,
-    /// How late records have come, in this stretch of time and in the one before, and when this one began.
-    late_seconds: ([u8; 2], Time),
-    number: u32,
-    asked_at: Time,
-}
-
-impl Watchlist {
-    pub(super) fn add(&mut self, prefix: IpNet) {
-        let reasons = self.wanted.entry(prefix).or_default();
-        *reasons += 1;
-        if *reasons == 1 {
-            self.ask(prefix, USUAL_BACKFILL);
-        }
-    }
-
-    /// Asks for the sums of a wanted prefix from some time on.
-    pub(super) fn ask(&mut self, prefix: IpNet, since: Time) {
-        if !self.is_everything {
-            self.changed.entry(prefix).and_modify(|asked| *asked = since.min(*asked)).or_insert(since);
-            self.is_urgent = true;
-        }
-    }
-
-    /// Asks for one description of a prefix's last seconds.
-    pub(super) fn describe(&mut self, prefix: IpNet) {
-        self.undescribed.push(prefix);
-        self.is_urgent = true;
-    }
-
-    /// The number of the watch by which the collectors will have been asked all that is wanted so far.
-    pub(super) fn number(&self) -> u32 {
-        self.number + u32::from(self.is_urgent)
-    }
-
-    pub(super) fn remove(&mut self, prefix: IpNet) {
-        if let Some(reasons) = self.wanted.remove(&prefix).filter(|reasons| *reasons > 1) {
-            self.wanted.insert(prefix, reasons - 1);
-        } else if !self.is_everything {
-            self.changed.insert(prefix, USUAL_BACKFILL);
-        }
-    }
-
-    /// Sets the classes of a target for which totals will do.
-    pub(super) fn total(&mut self, target: IpNet, classes: ClassSet) {
-        let was = if classes.is_empty() {
-            self.totalled.remove(&target)
-        } else {
-            self.totalled.insert(target, classes)
-        };
-        if was.unwrap_or_default() != classes {
-            self.retotalled.insert(target);
-            self.is_urgent |= !was.unwrap_or_default().without(classes).is_empty();
-        }
-    }
-
-    /// Sends a change in a target's totals soon, if there is one.
-    pub(super) fn hurry(&mut self, target: IpNet) {
-        self.is_heavy |= self.retotalled.contains(&target);
-    }
-
-    pub(super) fn handle_lateness(&mut self, seconds: u8, now: Time) {
-        let (before, (late, since)) = (self.late_seconds(), &mut self.late_seconds);
-        if now.ms_since(*since).abs() >= LATENESS_MS {
-            (*late, *since) = ([0, late[0]], now);
-        }
-        late[0] = late[0].max(seconds);
-        self.is_urgent |= self.late_seconds() != before;
-    }
-
-    fn late_seconds(&self) -> u8 {
-        self.late_seconds.0[0].max(self.late_seconds.0[1])
-    }
-
-    pub(super) fn clear(&mut self) {
-        self.retotalled.extend(std::mem::take(&mut self.totalled).into_keys());
-        self.changed.extend(std::mem::take(&mut self.wanted).into_keys().map(|it| (it, USUAL_BACKFILL)));
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.wanted.len()
-    }
-
-    /// For a collector that has just connected.
-    pub(super) fn whole(&self) -> Watch {
-        let start: Vec<IpNet> = match self.is_everything {
-            true => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
-            false => self.wanted.keys().copied().collect(),
-        };
-        Watch {
-            number: self.number,
-            replaces: true,
-            start: start.into_iter().map(|prefix| (prefix, USUAL_BACKFILL)).collect(),
-            stop: Vec::new(),
-            describe: Vec::new(),
-            totalled: self.totalled.clone().into_iter().collect(),
-            late_seconds: self.late_seconds(),
-        }
-    }
-
-    /// When the next request is due.
-    pub(super) fn due(&self) -> Option<Time> {
-        let is_pressing = self.is_urgent || self.retotalled.len() >= MANY_TOTALS || self.is_heavy;
-        let pace = self.place.clamp(self.is_rationed.into(), 2);
-        let wait_ms = if is_pressing { BETWEEN_WATCHES_MS[pace] } else { UNHURRIED_MS };
-        (self.is_urgent || !self.changed.is_empty() || !self.retotalled.is_empty())
-            .then(|| self.asked_at.plus_ms(wait_ms))
-    }
-
-    /// For every collector.
-    pub(super) fn poll(&mut self, now: Time) -> Option<Watch> {
-        let is_everything = self.wanted.len() > MOST_TARGETS >> usize::from(self.is_everything);
-        let switches = std::mem::replace(&mut self.is_everything, is_everything) != is_everything;
-        if !switches && self.due().is_none_or(|due| (self.asked_at..due).contains(&now)) {
-            return None;
-        }
-        (self.number, self.asked_at, self.is_urgent) = (self.number + 1, now, false);
-        self.is_heavy = false;
-        let (start, stop): (_, Vec<_>) = std::mem::take(&mut self.changed)
-            .into_iter()
-            .partition(|(prefix, _)| self.wanted.contains_key(prefix));
-        let stop = stop.into_iter().map(|(prefix, _)| prefix).collect();
-        let totalled = std::mem::take(&mut self.retotalled).into_iter();
-        let totalled = totalled
-            .map(|target| (target, self.totalled.get(&target).copied().unwrap_or_default()))
-            .collect();
-        Some(if switches {
-            self.whole()
-        } else {
-            let describe = std::mem::take(&mut self.undescribed);
-            Watch {
-                number: self.number,
-                replaces: false,
-                start,
-                stop,
-                totalled,
-                describe,
-                late_seconds: self.late_seconds(),
-            }
-        })
     }
 }

@@ -1,10 +1,9 @@
-//! Puts an alarm's sums and totals in their logs, and tells the tracks of them.
+//! Puts the alarms' sums and totals in their logs, and tells the tracks of them.
 //!
-//! Nearly all of the cost is in waiting for memory, and a storm brings millions a second. So each step is taken for the whole
-//! alarm before the next, and a large one is divided among threads: first by piece, and then by node.
+//! Nearly all of the cost is in waiting for memory, and a storm brings millions a second. So each step is taken for a whole
+//! batch before the next, and a large one is divided among threads: first by piece, and then by node.
 
-use floodwall_model::Time;
-use floodwall_wire::dual::Source;
+use floodwall_model::{Row, Time};
 use ipnet::IpNet;
 
 use super::Detector;
@@ -14,11 +13,24 @@ use super::tree::{Node, wider};
 use crate::crew::{SUMS, parts, spread};
 use crate::is_wide;
 
+/// What a piece's alarm says of it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Terms {
+    /// The version of the rule set by which it is marked.
+    pub(super) marked_by: u64,
+    /// It has waited so long that it is not logged if its flood is proved already.
+    pub(super) is_stale: bool,
+    pub(super) is_spare: bool,
+    /// Its collector's totals may hold another's records too.
+    pub(super) is_doubled: bool,
+}
+
 /// A piece on its way to a log.
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
     pub(super) piece: Piece,
     pub(super) is_backfill: bool,
+    pub(super) terms: Terms,
     /// Its host, or a total's target.
     to: IpNet,
     /// That of its node.
@@ -28,7 +40,7 @@ pub(super) struct Arrival {
 
 impl Arrival {
     pub(super) fn new(piece: Piece, to: IpNet, is_backfill: bool) -> Self {
-        Self { piece, is_backfill, to, place: None, is_logged: true }
+        Self { piece, is_backfill, terms: Terms::default(), to, place: None, is_logged: true }
     }
 
     fn is_total(&self) -> bool {
@@ -49,66 +61,93 @@ struct Shelf<'a> {
     first: usize,
     nodes: &'a mut indexmap::map::Slice<IpNet, Node>,
     arrivals: Vec<&'a Arrival>,
-    /// The arrivals after which their node is due, or that wider targets must hear of.
-    rest: Vec<(&'a Arrival, Option<Time>, bool)>,
+    /// The tracks that have become due, and when.
+    due: Vec<(Time, IpNet)>,
+    /// The arrivals that wider targets must hear of.
+    rest: Vec<&'a Arrival>,
 }
 
 impl Shelf<'_> {
     fn file(&mut self, now: Time) {
         for arrival in &self.arrivals {
-            let node = &mut self.nodes[arrival.place.expect("it is for this shelf") - self.first];
+            let place = arrival.place.and_then(|place| self.nodes.get_index_mut(place - self.first));
+            let (prefix, node) = place.expect("it is for this shelf");
             if arrival.is_logged {
                 node.log.push(arrival.piece);
             }
             let (due, is_covered) = node.track.as_mut().map_or((None, false), |it| arrival.note(it, now));
             let goes_on = node.has_wider && !is_covered && !arrival.is_total();
-            self.rest.extend((due.is_some() || goes_on).then_some((*arrival, due, goes_on)));
+            self.rest.extend(goes_on.then_some(*arrival));
+            if let Some((track, due)) = node.track.as_mut().zip(due) {
+                track.due = Some(due);
+                self.due.push((due, *prefix));
+            }
         }
     }
 }
 
 impl Detector {
-    /// `is_doubled` if their collector's totals may hold another's records too.
-    pub(super) fn file(&mut self, arrivals: &mut [Arrival], spare: &[Source], is_doubled: bool) {
-        spread(arrivals, SUMS, |arrival| {
-            self.tree.find(arrival.to).into_iter().for_each(|place| self.direct(arrival, place));
+    pub(super) fn file(&mut self) {
+        let mut arrivals = std::mem::take(&mut self.pieces);
+        spread(&mut arrivals, SUMS, |arrival| {
+            let around = || self.tree.find_around(arrival.piece.host, self.row_of(arrival)?);
+            self.tree
+                .find(arrival.to)
+                .or_else(around)
+                .into_iter()
+                .for_each(|place| self.direct(arrival, place));
         });
-        for arrival in arrivals.iter_mut() {
-            self.settle_place(arrival, spare.contains(&arrival.piece.source), is_doubled);
-        }
+        arrivals.iter_mut().for_each(|arrival| self.settle_place(arrival));
         let (now, each) = (self.now, self.tree.nodes.len().div_ceil(parts(arrivals.len(), SUMS)).max(1));
         let (mut shelves, mut nodes) = (Vec::new(), self.tree.nodes.as_mut_slice());
         while !nodes.is_empty() {
             let (first, own) = (shelves.len() * each, each.min(nodes.len()));
             let (own, others) = nodes.split_at_mut(own);
-            shelves.push(Shelf { first, nodes: own, arrivals: Vec::new(), rest: Vec::new() });
+            shelves.push(Shelf {
+                first,
+                nodes: own,
+                arrivals: Vec::new(),
+                due: Vec::new(),
+                rest: Vec::new(),
+            });
             nodes = others;
         }
         for (arrival, place) in arrivals.iter().filter_map(|it| Some((it, it.place?))) {
             shelves[place / each].arrivals.push(arrival);
         }
         spread(&mut shelves, 1, |shelf| shelf.file(now));
-        let rest = Vec::from_iter(
-            shelves.iter().flat_map(|shelf| &shelf.rest).map(|(it, due, on)| (**it, *due, *on)),
-        );
-        rest.iter().for_each(|(arrival, due, goes_on)| self.follow_up(arrival, *due, *goes_on));
+        shelves
+            .iter()
+            .flat_map(|shelf| &shelf.due)
+            .for_each(|(due, target)| self.agenda.enter(*target, *due));
+        let rest = Vec::from_iter(shelves.iter().flat_map(|shelf| &shelf.rest).map(|arrival| **arrival));
+        rest.iter().for_each(|arrival| self.tell_wider(arrival));
+        arrivals.clear();
+        self.pieces = arrivals;
+    }
+
+    /// That of a sum's host.
+    fn row_of(&self, arrival: &Arrival) -> Option<&Row> {
+        let id = self.plan.customers.owner(arrival.piece.host).filter(|_| !arrival.is_total())?;
+        Some(self.plan.customers.row(id))
     }
 
     #[inline]
     fn direct(&self, arrival: &mut Arrival, place: usize) {
         let (is_total, tag) = (arrival.is_total(), &mut arrival.piece.share.tag);
         // What has got past a rule's earlier matches need not get past its present ones.
-        if !is_total && self.marked_by < self.tree.nodes[place].marked_from {
+        if !is_total && arrival.terms.marked_by < self.tree.nodes[place].marked_from {
             *tag = tag.marked(false, tag.is_hit());
         }
         // A replica that is behind logs nothing of the floods that it has proved.
-        arrival.is_logged = !self.is_skipping || !(is_total || self.tree.is_covered(place, *tag));
+        arrival.is_logged = !arrival.terms.is_stale || !(is_total || self.tree.is_covered(place, *tag));
         arrival.place = Some(place);
     }
 
     /// Finds a node for a host that has none, and takes out what may be a copy.
     #[inline]
-    fn settle_place(&mut self, arrival: &mut Arrival, is_spare: bool, is_doubled: bool) {
+    fn settle_place(&mut self, arrival: &mut Arrival) {
+        let Terms { is_spare, is_doubled, .. } = arrival.terms;
         let (host, customers) = (arrival.piece.host, &self.plan.customers);
         if arrival.place.is_none()
             && !arrival.is_total()
@@ -133,21 +172,16 @@ impl Detector {
         }
     }
 
-    fn follow_up(&mut self, arrival: &Arrival, due: Option<Time>, goes_on: bool) {
-        let Some((prefix, node)) = arrival.place.and_then(|place| self.tree.nodes.get_index_mut(place))
-        else {
+    fn tell_wider(&mut self, arrival: &Arrival) {
+        let Some((prefix, node)) = arrival.place.and_then(|place| self.tree.nodes.get_index(place)) else {
             return;
         };
-        if let Some((track, due)) = node.track.as_mut().zip(due) {
-            self.agenda.add(*prefix, track, due);
-        }
-        _ = goes_on
-            && wider(*prefix, node.row).any(|target| {
-                self.tree.track(target).is_some_and(|track| {
-                    let (due, is_covered) = arrival.note(track, self.now);
-                    due.into_iter().for_each(|due| self.agenda.add(target, track, due));
-                    is_covered
-                })
-            });
+        _ = wider(*prefix, node.row).any(|target| {
+            self.tree.track(target).is_some_and(|track| {
+                let (due, is_covered) = arrival.note(track, self.now);
+                due.into_iter().for_each(|due| self.agenda.add(target, track, due));
+                is_covered
+            })
+        });
     }
 }

@@ -13,6 +13,7 @@ use super::hearing::Hearing;
 use super::log::HORIZON;
 use super::matches::Unfitted;
 use super::proof::{Proof, Verdict, prove};
+use super::repeat::without_heavy;
 use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
 use super::track::{Case, RuledOut, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
@@ -55,6 +56,9 @@ impl Detector {
         let Some(row) = self.plan.customers.row_around(target) else { return };
         let (unjudged_from, is_quiet) = (hearing.track.unjudged_from, hearing.track.is_quiet);
         let present = self.slice(now);
+        // Only a second that holds recent traffic can be a new crossing, however long a past there is.
+        let recent_from = (unjudged_from < present - HORIZON).then(|| self.tree.recent_from(target));
+        let unjudged_from = recent_from.map_or(unjudged_from, |first| first.unwrap_or(present));
         let from = (unjudged_from.min(present - USUAL_REACH) - SECOND).max(present - HORIZON);
         let (mut all, mut trigger) = (Verdict { shortfall: f64::MAX, ..Verdict::default() }, Test::Chosen);
         for test in Test::ALL {
@@ -230,7 +234,7 @@ impl Detector {
         let log = &self.tree.nodes[&case.target].log;
         let is_short = case.track.level == Level::Host
             && log.recent().len() <= 2 * LOOK
-            && !log.has_past_from(case.floor);
+            && !self.tree.has_past(case.target, case.row, case.floor);
         let from = if is_short { case.floor } else { from.max(case.floor) };
         let limits = case.test.limits(case.row, case.target);
         let try_on = |(shares, read): (Vec<Share>, usize), from: Slice| Finding {
@@ -270,6 +274,16 @@ impl Detector {
             let verdict = prove(&shares, from, &case.test.limits(case.row, case.target), matched);
             if verdict.proof.is_some() {
                 return Finding { verdict, work: read + LOOK, shares };
+            }
+        } else {
+            let flood = without_heavy(self.gather(Case { floor: from, ..case }, matched, from));
+            if let Some(Rest { shares, proof, .. }) = flood.arrived_rest() {
+                let work = (1 + CLEARING) * flood.traffic.pieces.len() + LOOK;
+                return Finding {
+                    verdict: Verdict { proof: Some(proof), ..Verdict::default() },
+                    work,
+                    shares,
+                };
             }
         }
         self.look_at_rest(case, matched)

@@ -87,10 +87,6 @@ impl Fitting {
         }
     }
 
-    pub(super) fn is_followed(&self) -> bool {
-        self.follower.is_some()
-    }
-
     pub(super) fn usual(&self) -> Option<&[Portion]> {
         self.follower.as_ref()?.usual()
     }
@@ -179,23 +175,30 @@ impl Reviews {
 impl Detector {
     /// Takes what the rules of the committed set really match. Call it after [`Self::set_rules`], with the same set.
     pub fn set_filters<'a>(&mut self, version: u64, filters: impl Iterator<Item = &'a Filter>) {
-        let (mut changed, mut kept) = (BTreeMap::new(), Vec::new());
-        for filter in filters.filter(|filter| !filter.is_coarse()) {
-            match self.tree.fine.get(&filter.target).is_some_and(|(ruling, _)| ruling.is_of(filter)) {
-                true => kept.push(filter.target),
-                false => _ = changed.insert(filter.target, (Ruling::of(filter), self.now)),
+        let mut all = BTreeMap::from_iter(self.tree.fine.keys().map(|target| (*target, None)));
+        all.append(&mut filters.map(|filter| (filter.target, Some(filter))).collect());
+        self.change_filters(version, all.into_iter());
+    }
+
+    /// The same for only the targets whose filters may have changed, after [`Self::change_rules`].
+    pub fn change_filters<'a>(
+        &mut self,
+        version: u64,
+        filters: impl Iterator<Item = (IpNet, Option<&'a Filter>)>,
+    ) {
+        let (mut changed, fine) = (Vec::new(), &mut self.tree.fine);
+        for (target, filter) in filters {
+            match filter.filter(|filter| !filter.is_coarse()) {
+                Some(filter) if fine.get(&target).is_some_and(|(ruling, _)| ruling.is_of(filter)) => {}
+                Some(filter) => {
+                    fine.insert(target, (Ruling::of(filter), self.now));
+                    changed.push(target);
+                }
+                None => changed.extend(fine.remove(&target).map(|_| target)),
             }
         }
-        let mut targets = changed.keys().copied().collect_vec();
-        if kept.len() < self.tree.fine.len() {
-            kept.sort_unstable();
-            targets.extend(
-                self.tree.fine.extract_if(.., |it, _| kept.binary_search(it).is_err()).map(|(it, _)| it),
-            );
-        }
-        self.tree.fine.extend(changed);
         self.tree.rules_version = version;
-        targets.into_iter().sorted_unstable().dedup().for_each(|target| self.follow_rule(target));
+        changed.into_iter().for_each(|target| self.follow_rule(target));
     }
 
     /// A target's rule has other matches, or has ended.
@@ -283,7 +286,7 @@ impl Detector {
     /// Gives some crossings their fingerprints, and adds one for each rule that should have another.
     pub(super) fn fit(&mut self, found: &mut Vec<Crossing>) {
         let (debt, since) = self.reviews.debt;
-        let per_ms = WORK.0 / 1000.0 * if self.is_behind { WHEN_BEHIND } else { 1.0 };
+        let per_ms = WORK.0 / 1000.0 * if self.is_behind || self.waiting() > 0 { WHEN_BEHIND } else { 1.0 };
         self.reviews.debt = ((debt - per_ms * self.now.ms_since(since).max(0) as f32).max(0.0), self.now);
         for crossing in found.iter_mut().filter(|it| !it.built_in && !it.classes.is_empty()) {
             let unfitted = self.tree.track(crossing.target).and_then(|track| track.unfitted.take());
@@ -369,7 +372,7 @@ impl Detector {
         let mut fitting =
             own.unwrap_or_else(|| Fitting::new(unchosen(), classes, (span.clone(), now)).into());
         let (has_time, kept) = (self.reviews.has_time(), fitting.fingerprint.clone());
-        let answer = match (has_time && !self.is_storm()) || fitting.follower.is_some() {
+        let answer = match (has_time && !self.watchlist.is_plain(target)) || fitting.follower.is_some() {
             true => self.follow_proof((target, &mut fitting), (scope, &kept.selectors), &span, has_time),
             false => Answer::coarse(scope),
         };
@@ -425,7 +428,8 @@ impl Detector {
         let may_leak =
             fitting.follower.as_ref().map_or(before.selectors != scope.coarse(), Follower::may_leak);
         let is_due = fitting.follower.as_ref().map_or(is_ruled, |it| it.due().is_some_and(|due| due <= now));
-        let waits = !self.reviews.has_time_to_spare() || (self.is_storm() && fitting.follower.is_none());
+        let waits = !self.reviews.has_time_to_spare()
+            || (fitting.follower.is_none() && self.awaits_description(target));
         if is_due && !may_leak && waits {
             let wait_ms = PAUSE_MS[1].max((self.reviews.coming.len() / PUT_OFF_PER_MS) as i64);
             self.reviews.plan_by(target, fitting, now.plus_ms(wait_ms));

@@ -6,10 +6,9 @@ use floodwall_model::chance::Samples;
 use floodwall_model::{FURTHEST_AHEAD_MS, Level, Plan, Time};
 use floodwall_wire::alarm::{Alarm, OF_CUSTOMER, Run, SLICE_MS, Signs, Sum, Tag, Total};
 
-use super::filing::Arrival;
+use super::filing::{Arrival, Terms};
 use super::log::HORIZON;
 use super::series::{Age, Amount, Grade, Piece, Share, Slice};
-use super::track::TRIAL_MS;
 use super::warmth::Warm;
 use super::{CollectorId, Detector};
 use crate::{BACKFILL_MS, QUARTER, backfill_ms, bits_of, likely_place, slice_of};
@@ -19,12 +18,13 @@ const AHEAD: Slice = (FURTHEST_AHEAD_MS / SLICE_MS) as Slice;
 /// A replica that is behind by more than this spends its time on new floods. Those that it has proved need none to stay
 /// blocked, and their rules are held for as long as their readings lack anything.
 const STALE_MS: i64 = 250;
+/// A replica that is pressed files several alarms at once, up to about so many sums, since few alone are worth sharing out.
+const FILED_TOGETHER: usize = 16_384;
 
 impl Detector {
     /// `answered` is the number of this replica's watch that the alarm answers, if it does.
     pub fn handle_alarm(&mut self, collector: CollectorId, alarm: &Alarm, answered: Option<u32>) {
         let plan = self.plan.clone();
-        self.marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         self.watchlist.handle_lateness(alarm.late_seconds, self.now);
@@ -35,6 +35,7 @@ impl Detector {
         self.add_spare_signs(collector, alarm);
         let is_doubled = self.spares.is_doubled(collector, alarm.read_at);
         let (read, mut pieces) = (self.slice(alarm.read_at), std::mem::take(&mut self.pieces));
+        let earlier = pieces.len();
         for run in &alarm.runs {
             let ages = run.sums.v4.iter().map(|sum| sum.age).chain(run.sums.v6.iter().map(|sum| sum.age));
             let arrived = read - Slice::from(ages.min().unwrap_or(i16::MAX));
@@ -56,9 +57,16 @@ impl Detector {
             }
         }
         pieces.extend(alarm.totals.iter().filter_map(|total| self.total((collector, read), total)));
-        self.file(&mut pieces, &alarm.spare, is_doubled);
-        pieces.clear();
+        let marked_by = alarm.looks.as_ref().map_or(0, |looks| looks.rules_version);
+        for arrival in &mut pieces[earlier..] {
+            let is_spare = alarm.spare.contains(&arrival.piece.source);
+            arrival.terms = Terms { marked_by, is_stale: self.is_skipping, is_spare, is_doubled };
+        }
         self.pieces = pieces;
+        let is_pressed = (self.watchlist.is_scarce || self.is_behind) && !self.is_rationed;
+        if !is_pressed || self.pieces.len() >= FILED_TOGETHER {
+            self.file();
+        }
         alarm.looks.iter().for_each(|looks| self.add_descriptions(collector, read, &looks.descriptions));
     }
 
@@ -89,17 +97,8 @@ impl Detector {
         // The collector's plan may be another.
         let targets = Level::ALL.map(|level| plan.customers.row(id).target(level, host));
         let target = targets.into_iter().find(|target| target.prefix_len() <= length).unwrap_or(targets[2]);
-        if self.tree.track(target).is_none() {
-            self.watch(target, id);
-        }
-        let Some(track) = self.tree.track(target) else { return };
-        track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS));
         let since = Time(quarter * QUARTER * SLICE_MS - (backfill_ms(target) - 1000).max(1000));
-        if since < track.since {
-            track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
-            self.watchlist.ask(target, since);
-            track.asked = (self.watchlist.number(), self.now);
-        }
+        self.apply(target, targets[2], since);
     }
 
     /// What lies within the horizon of an amount that is spread up to `last`.

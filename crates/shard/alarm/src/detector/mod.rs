@@ -1,5 +1,6 @@
 //! A replica's half of the lane: alarms in, watches and crossings out.
 
+mod admission;
 mod agenda;
 mod aside;
 mod bucket;
@@ -31,6 +32,7 @@ mod totals;
 mod track;
 mod tree;
 mod warmth;
+mod watchlist;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -43,7 +45,7 @@ use itertools::Itertools;
 
 use self::agenda::Agenda;
 use self::carriers::Carriers;
-use self::collectors::{Collectors, Watchlist};
+use self::collectors::Collectors;
 pub use self::copies::{Feed, Relation, Relations};
 pub use self::reading::Seen;
 use self::series::Slice;
@@ -52,6 +54,7 @@ use self::spares::Spares;
 use self::track::{Test, Track};
 use self::tree::Tree;
 use self::warmth::Warmth;
+use self::watchlist::Watchlist;
 use crate::scale::Scale;
 use crate::sieves::Sieves;
 use crate::slice_of;
@@ -91,6 +94,7 @@ pub struct Detector {
     collectors: Collectors,
     warmth: Warmth,
     carriers: Carriers,
+    admission: admission::Admission,
     watchlist: Watchlist,
     tree: Tree,
     agenda: Agenda,
@@ -103,8 +107,9 @@ pub struct Detector {
     foldings: VecDeque<(Time, IpNet)>,
     /// The ruled prefixes that stay watched however quiet they are.
     read: BTreeSet<IpNet>,
-    /// Kept from one alarm to the next for their memory.
+    /// What has yet to be filed.
     pieces: Vec<filing::Arrival>,
+    /// Kept from one alarm to the next for its memory.
     warm: Vec<warmth::Warm>,
     spares: Spares,
     postponed: postponed::Postponed,
@@ -114,8 +119,6 @@ pub struct Detector {
     mutes_until: Option<Time>,
     /// The alarm in hand is stale, so the floods that are proved already are not logged.
     is_skipping: bool,
-    /// The version of the rule set by which the alarm in hand is marked.
-    marked_by: u64,
     aged_at: Time,
     new_proofs: u64,
 }
@@ -137,6 +140,7 @@ impl Detector {
             plans,
             now,
             collectors: Collectors::new(now),
+            admission: Default::default(),
             watchlist: Watchlist::default(),
             agenda: Agenda::default(),
             described: Default::default(),
@@ -152,7 +156,6 @@ impl Detector {
             is_rationed: false,
             mutes_until: None,
             is_skipping: false,
-            marked_by: 0,
             aged_at: now,
             new_proofs: 0,
         }
@@ -215,12 +218,20 @@ impl Detector {
         let changed = changed
             .filter_map(|(was, is)| Some((*was.or(is)?.0, is.map(|(_, classes)| *classes))))
             .collect_vec();
+        self.change_rules(&changed);
+    }
+
+    /// The same for only the targets whose rules may have begun, changed or ended.
+    pub fn change_rules(&mut self, changed: &[(IpNet, Option<ClassSet>)]) {
         let plan = self.plan.clone();
-        for (target, classes) in changed {
-            match classes {
+        for (target, classes) in changed.iter().copied() {
+            let before = match classes {
                 Some(classes) => self.tree.rules.insert(target, classes),
                 None => self.tree.rules.remove(&target),
             };
+            if before == classes {
+                continue;
+            }
             let matched = classes.unwrap_or_default().as_matched();
             let is_trusted = self.takes_rule_on_trust(target);
             if let Some(track) = self.tree.track(target).filter(|track| track.matched != matched) {
@@ -254,12 +265,12 @@ impl Detector {
         before.difference(&targets).for_each(|target| self.watchlist.remove(*target));
         for target in targets.difference(&before) {
             self.watchlist.add(*target);
-            self.watch_ruled(*target);
+            self.watch_target(*target);
         }
         self.read = targets;
     }
 
-    fn watch_ruled(&mut self, target: IpNet) {
+    fn watch_target(&mut self, target: IpNet) {
         if let Some(id) = self.plan.customers.covering(target) {
             self.watch(target, id);
         }
@@ -338,10 +349,12 @@ impl Detector {
 
     /// Judges what may have crossed a limit. A crossing comes again, ever more rarely, until a rule answers it.
     pub fn poll_crossings(&mut self) -> Vec<Crossing> {
+        self.file();
         let mut found = self.judge_due();
         self.fit(&mut found);
         self.judge_customers(&mut found);
         self.add_postponed_signs();
+        self.admit_waiting();
         if self.now.ms_since(self.aged_at) >= AGE_MS {
             self.aged_at = self.now;
             self.review_muting();

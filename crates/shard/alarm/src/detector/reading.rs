@@ -90,7 +90,7 @@ impl Detector {
     pub fn set_reading(&mut self, target: IpNet, is_read: bool) {
         if is_read && self.read.insert(target) {
             self.watchlist.add(target);
-            self.watch_ruled(target);
+            self.watch_target(target);
         } else if !is_read && self.read.remove(&target) {
             self.watchlist.remove(target);
         }

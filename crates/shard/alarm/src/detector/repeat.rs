@@ -1,13 +1,14 @@
 //! Repeats a proof until a rule answers it, with the classes that still carry the flood.
 
 use floodwall_model::{Class, ClassSet, Crossing, Row};
+use ipnet::IpNet;
 
 use super::Detector;
-use super::choice::LEAST_RISE;
+use super::choice::{Flood, LEAST_RISE};
 use super::hearing::Hearing;
 use super::judge::USUAL_REACH;
 use super::proof::{Proof, seconds};
-use super::series::{Amount, Share, units};
+use super::series::{Amount, Piece, Share, units};
 use super::track::{Case, Proved, Test};
 
 /// The first wait before a crossing is repeated. It doubles so many times.
@@ -23,6 +24,24 @@ fn peaks(crossing: &Crossing, mut peaks: [f64; Class::ALL.len()]) -> [f64; Class
         peaks[*class as usize] = peaks[*class as usize].max(crossing.limit.limit.load(*volume));
     }
     peaks
+}
+
+/// A wide flood's last seconds, less every narrower target that has had a second's limit in them. Only such a target can have a
+/// flood of its own there, so the rest can be judged without any one's past.
+pub(super) fn without_heavy(mut flood: Flood<'_>) -> Flood<'_> {
+    flood.traffic.past.clear();
+    for level in &flood.inner {
+        let target_of = |piece: &Piece| IpNet::new_assert(piece.host, level.like.prefix_len()).trunc();
+        let mut sums = foldhash::HashMap::<_, Amount>::default();
+        flood
+            .traffic
+            .pieces
+            .iter()
+            .for_each(|it| *sums.entry(target_of(it)).or_default() += it.share.amount());
+        sums.retain(|_, sum| level.limits.iter().any(|limit| sum.load(units(limit.limit)) > 1.0));
+        flood.traffic.pieces.retain(|piece| !sums.contains_key(&target_of(piece)));
+    }
+    flood
 }
 
 impl Detector {

@@ -17,8 +17,6 @@ use crate::SECOND;
 const LINGER_MS: i64 = 5000;
 /// A question about a target has it described anew if that was last done this long ago.
 const STALE_MS: i64 = 1500;
-/// The most watched targets at which new floods still get finer matches.
-const STORM: usize = 6000;
 /// The present traffic is that of so many slices.
 pub(super) const PRESENT: Slice = 3 * SECOND;
 
@@ -47,11 +45,7 @@ impl Detector {
         descriptions: &[Description],
     ) {
         let (now, present) = (self.now, self.slice(self.now));
-        let is_storm = self.is_storm();
         for description in descriptions {
-            if is_storm && !self.is_followed(description.target) {
-                continue;
-            }
             // A sibling may have asked for a target that is about to be warm here too.
             let described = match description.reach {
                 Some(_) => Some(self.described.entry(description.target).or_default()),
@@ -67,21 +61,15 @@ impl Detector {
         }
     }
 
-    /// So many targets are watched that fitting matches to each would hold up their blocks. New floods then get whole classes.
-    pub(super) fn is_storm(&self) -> bool {
-        self.watchlist.len() > STORM
+    pub(super) fn ask_for_description(&mut self, target: IpNet) {
+        self.watchlist.describe(target);
+        self.described.entry(target).or_default().asked = (self.watchlist.number(), self.now);
     }
 
-    /// Whether a target's specimens are needed even in a storm. If not, those that have come are dropped, since more will be missing.
-    fn is_followed(&mut self, target: IpNet) -> bool {
-        self.described.get_mut(&target).is_some_and(|described| {
-            let is_needed = described.fitting.as_ref().is_some_and(|it| it.is_followed())
-                || self.now.ms_since(described.asked.1) < LINGER_MS;
-            if !is_needed && described.summary.is_known() {
-                described.summary = Summary::default();
-            }
-            is_needed
-        })
+    /// Whether a target's watch is plain, or the description that has been asked for is still on its way.
+    pub(super) fn awaits_description(&self, target: IpNet) -> bool {
+        let is_unanswered = |it: &Described| !self.collectors.have_answered(it.asked.0, self.now);
+        self.watchlist.is_plain(target) || self.described.get(&target).is_some_and(is_unanswered)
     }
 
     /// Lets go of the summaries that nothing needs, and of the matches of floods that are over.
@@ -126,8 +114,7 @@ impl Detector {
     pub fn shapes(&mut self, target: IpNet) -> Option<Shapes> {
         let (now, described) = (self.now, self.described.entry(target).or_default());
         if now.ms_since(described.described_at.max(described.asked.1)) >= STALE_MS {
-            self.watchlist.describe(target);
-            described.asked = (self.watchlist.number(), now);
+            self.ask_for_description(target);
         }
         let Described { summary, described_at, asked, fitting } = &self.described[&target];
         if now.ms_since(*described_at) >= 2 * STALE_MS || !self.collectors.have_answered(asked.0, now) {

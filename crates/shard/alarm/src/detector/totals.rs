@@ -16,6 +16,7 @@ use super::tree::Node;
 use crate::{SECOND, is_wide};
 
 /// With more unanswered proofs than this, a proved flood goes as totals until its proof is stale, and is then proved anew.
+/// So does one whose watch is plain.
 const STORM: usize = 2000;
 /// A flood with this many recent sums goes as totals at once, even if they are to be refused.
 const HEAVY: usize = 5000;
@@ -45,7 +46,7 @@ impl Detector {
             is_heavy || self.mutes_until.is_some() || self.spares.allow_totals(have_begun, self.now);
         let may = has_totals && is_allowed && (target == target.addr().into() || holds_no_other());
         let track = self.tree.track(target).filter(|track| may && !track.is_quiet);
-        let is_storm = self.repeats.len() > STORM;
+        let is_storm = self.repeats.len() > STORM || self.watchlist.is_plain(target);
         let classes = |track: &mut Track| if is_storm { track.covered(Test::Chosen) } else { track.matched };
         let (classes, present) = (track.map_or(ClassSet::NONE, classes), self.slice(self.now));
         self.watchlist.total(target, if is_carpet { ClassSet::NONE } else { classes });
@@ -65,7 +66,7 @@ impl Detector {
     /// Whether a host's new rule is taken to answer a flood that a sibling has proved. Collectors send totals only once every
     /// replica asks, so one that is behind must not wait for a proof of its own.
     pub(super) fn takes_rule_on_trust(&self, target: IpNet) -> bool {
-        self.is_behind && target.prefix_len() == target.max_prefix_len()
+        (self.is_behind || self.waiting() > 0) && target.prefix_len() == target.max_prefix_len()
     }
 
     pub(super) fn review_muting(&mut self) {

@@ -127,9 +127,13 @@ impl Tree {
 
     /// The place of the node for the pieces of a host that has none.
     #[inline]
+    pub(super) fn find_around(&self, host: IpAddr, row: &Row) -> Option<usize> {
+        self.find(row.target(Level::Subnet, host)).or_else(|| self.find(cell_of(row, host)))
+    }
+
+    /// The same, and that node is made if need be.
     pub(super) fn place_around(&mut self, host: IpAddr, row: &Row) -> usize {
-        let subnet = self.nodes.get_index_of(&row.target(Level::Subnet, host));
-        subnet.unwrap_or_else(|| self.place(cell_of(row, host), row))
+        self.find_around(host, row).unwrap_or_else(|| self.place(cell_of(row, host), row))
     }
 
     /// Some of a share is missing from the log at a place.
@@ -205,6 +209,16 @@ impl Tree {
         let nodes = Self::around(target, row).chain(inside).filter_map(|it| Some((it, self.nodes.get(&it)?)));
         let row = row.prefix;
         nodes.filter(move |(_, node)| node.row == row)
+    }
+
+    /// Whether any log that can hold a target's traffic has a past from this slice on.
+    pub(super) fn has_past(&self, target: IpNet, row: &Row, from: Slice) -> bool {
+        self.logs(target, row).any(|(_, node)| node.log.has_past_from(from))
+    }
+
+    /// The first slice that any recent piece of a tracked target may lie in.
+    pub(super) fn recent_from(&self, target: IpNet) -> Option<Slice> {
+        self.inside(target).flat_map(|node| node.log.recent()).map(|it| it.share.interval().start).min()
     }
 
     /// What is set aside inside a target: whatever a narrower rule matches or will, and the never-block ranges.

@@ -45,8 +45,7 @@ pub(super) struct Describer {
 
 impl Describer {
     pub(super) fn handle_watch(&mut self, watch: &Watch) {
-        let targets = watch.start.iter().map(|(target, _)| target).chain(&watch.describe);
-        for target in targets.map(IpNet::trunc).filter(|target| target.prefix_len() > 0) {
+        for target in watch.described().filter(|target| target.prefix_len() > 0) {
             // A new connection has missed what went on the last.
             if self.asked.get(&target).is_none_or(|sent| sent.is_some() && watch.replaces) {
                 self.asked.insert(target, None);
@@ -82,7 +81,7 @@ impl Describer {
 
         let mut fresh = Vec::new();
         let is_wanted = |target| {
-            watched.has(target)
+            watched.is_described(target)
                 && self.asked.get(&target).is_none_or(|sent| sent.is_some_and(|at| at != read_at))
         };
         address_fresh(v4, is_wanted, present, &mut fresh, out);

@@ -14,6 +14,8 @@ pub(super) struct Watched {
     by_replica: BTreeMap<NodeName, HashSet<IpNet>>,
     /// How many replicas want each, and from when it has been sent.
     wanted: HashMap<IpNet, (u32, Time)>,
+    /// Those of them that some replica has wanted described.
+    described: HashSet<IpNet>,
     /// The time of the last tick.
     pub(super) now: Time,
     /// Those that were asked for since the last tick, and from when.
@@ -47,6 +49,7 @@ impl Watched {
             *replicas -= 1;
             if *replicas == 0 {
                 self.wanted.remove(&prefix);
+                self.described.remove(&prefix);
                 self.has_shrunk = true;
             }
         }
@@ -58,6 +61,7 @@ impl Watched {
             }
             *replicas += u32::from(own.insert(prefix));
         }
+        self.described.extend(watch.described().filter(|prefix| self.wanted.contains_key(prefix)));
         if !own.is_empty() {
             self.by_replica.insert(replica.clone(), own);
         }
@@ -84,8 +88,8 @@ impl Watched {
         each.reduce(|all, own| all.without(ClassSet::ALL.without(own))).unwrap_or_default()
     }
 
-    pub(super) fn has(&self, prefix: IpNet) -> bool {
-        self.wanted.contains_key(&prefix)
+    pub(super) fn is_described(&self, prefix: IpNet) -> bool {
+        self.described.contains(&prefix)
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = IpNet> + Clone {

@@ -1,5 +1,6 @@
 //! Forwarders and a detector, with scripted traffic and a scripted controller.
 
+mod admission;
 mod caches;
 mod chance;
 mod customers;

@@ -1,6 +1,6 @@
 //! Collectors' forwarders feeding one replica, a tick at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -126,6 +126,7 @@ pub(crate) struct Shard {
     pub(crate) bytes: usize,
     pub(crate) sums: usize,
     pub(crate) too_late: u32,
+    pub(crate) described: BTreeSet<IpNet>,
     pub(crate) random: StdRng,
     watches: Vec<VecDeque<(Time, Watch)>>,
     version: u64,
@@ -180,6 +181,7 @@ impl Shard {
             bytes: 0,
             sums: 0,
             too_late: 0,
+            described: BTreeSet::new(),
             random: StdRng::seed_from_u64(1),
             watches: vec![VecDeque::new(); collectors],
             now,
@@ -370,6 +372,7 @@ impl Shard {
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
                 self.too_late += alarm.too_late;
+                self.described.extend(alarm.looks.iter().flat_map(|it| &it.descriptions).map(|it| it.target));
                 self.detector.handle_alarm(
                     collector,
                     &alarm,

@@ -59,7 +59,7 @@ fn a_blocked_flood_goes_as_totals_and_each_second_is_read_once_and_what_is_new_i
     assert_eq!(shard.sums, sums);
     assert_eq!([0, 1, 2, 3, 4, 5].map(|second| read(&shard, "10.1.2.0/24", second)), [Ok(4000); 6]);
     assert_eq!(targets(&shard.play_until(9000)), ["10.1.2.3/32"]);
-    assert!(shard.play_until(14_000).iter().any(|crossing| crossing.classes.contains(Icmp)));
+    assert!(shard.play_until(13_000).iter().any(|crossing| crossing.classes.contains(Icmp)));
 }
 
 #[test]

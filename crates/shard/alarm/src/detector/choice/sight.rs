@@ -114,7 +114,8 @@ impl Sight {
         let (slowest, longest_pause) = ((PATIENCE / seconds(1)) as usize, (UNKNOWN_CACHE * 1000.0) as usize);
         // The load by how long its like takes to arrive, before the flood and in it. Then the load by its age.
         let (mut delays, mut ages) = (vec![[0.0; 2]; slowest + SECOND as usize], vec![0.0; longest_pause]);
-        for piece in pieces {
+        // A total is late because its collector has held it, which says nothing of any router.
+        for piece in pieces.iter().filter(|piece| piece.source != Piece::TOTAL) {
             let (load, lag) = (piece.share.amount().load(units), piece.lag.max(0) as usize);
             if lag < slowest {
                 delays[lag + held(piece) as usize][usize::from(piece.arrived() >= onset)] += load;

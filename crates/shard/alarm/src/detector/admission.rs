@@ -1,0 +1,141 @@
+//! Starts watches no faster than the replica can take in what they bring.
+//!
+//! A warm target costs next to nothing until it is watched, and little once it is proved. Between the two it brings a sum for
+//! nearly every record. So each new watch takes *credit*, which comes back when the collectors' answers have been filed. Those
+//! pass through the same queue as everything else, so that queue holds little more than one credit's worth, on any machine.
+//!
+//! A target that finds no credit waits here and loses nothing, since the collectors keep its records. Rows take turns: every
+//! row's first target goes before any row's second. While credit is scarce, watches are *plain*, and bring no descriptions.
+//! `journal/admission.md` has the measurements.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use floodwall_model::Time;
+use foldhash::HashMap;
+use ipnet::IpNet;
+use itertools::Itertools;
+
+use super::Detector;
+use super::repeat::FRESH_MS;
+use super::track::TRIAL_MS;
+use crate::backfill_ms;
+
+/// So many hosts may be on their way at once. Filing their sums takes about a tenth of a second. A row's first target may
+/// go until twice as many are.
+const CREDIT: usize = 1024;
+/// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
+const WIDE_AFTER: u32 = 8;
+/// Once more than so much of that is out, credit is scarce for so long.
+const SCARCE: (usize, i64) = (512, 1000);
+/// Meanwhile a target that stays warm is looked up only this often.
+const HUSH_MS: i64 = 2000;
+/// A row's count starts again when none of its targets has become warm for this long.
+const ROW_MS: i64 = 3000;
+/// With so many watched, only a row's first target is added.
+const MOST_WATCHED: usize = 120_000;
+/// The most targets that wait. Any more ask again for as long as they are warm.
+const MOST_WAITING: usize = 1 << 18;
+/// So many plain watches get their descriptions at a time, with so long between.
+const MADE_UP: (usize, i64) = (500, 500);
+
+#[derive(Default)]
+pub(super) struct Admission {
+    /// The time from which each one's sums are wanted, and when it was last found warm.
+    waiting: HashMap<IpNet, (Time, Time)>,
+    /// The same targets, by how many of their row came before them, and then by when they came.
+    queue: BinaryHeap<Reverse<(u32, Time, IpNet)>>,
+    /// How many hosts and wider targets each row has lately brought, and when it brought the last.
+    rows: HashMap<IpNet, ([u32; 2], Time)>,
+    tidied_at: Time,
+    scarce_until: Time,
+}
+
+impl Detector {
+    /// Has a warm target of some row watched from `since` on, at once or in its turn.
+    pub(super) fn apply(&mut self, target: IpNet, row: IpNet, since: Time) {
+        if self.tree.track(target).is_some() {
+            return self.watch_from(target, since);
+        }
+        let (now, has_credit) = (self.now, self.has_credit_for(1));
+        let Admission { waiting, queue, rows, .. } = &mut self.admission;
+        if let Some(times) = waiting.get_mut(&target) {
+            return *times = (since.min(times.0), now);
+        }
+        let (is_wide, (counts, last)) =
+            (target.prefix_len() < target.max_prefix_len(), rows.entry(row).or_default());
+        let rank =
+            if is_wide { counts[0].saturating_mul(WIDE_AFTER).saturating_add(counts[1]) } else { counts[0] };
+        (counts[usize::from(is_wide)], *last) = (counts[usize::from(is_wide)].saturating_add(1), now);
+        if has_credit && queue.is_empty() {
+            self.admit(target, since);
+        } else if queue.len() < MOST_WAITING || rank == 0 {
+            waiting.insert(target, (since, now));
+            queue.push(Reverse((rank, now, target)));
+        }
+    }
+
+    /// Takes back the credit of the watches that have been answered, and gives it to the next in turn.
+    pub(super) fn admit_waiting(&mut self) {
+        let now = self.now;
+        self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
+        self.watchlist.is_scarce = now < self.admission.scarce_until;
+        self.warmth.hush_ms = if self.watchlist.is_scarce || self.waiting() > 0 { HUSH_MS } else { 0 };
+        while let Some(Reverse((rank, _, target))) = self.admission.queue.peek().copied()
+            && self.has_credit_for(rank)
+        {
+            self.admission.queue.pop();
+            let (since, warm_at) = self.admission.waiting.remove(&target).expect("it was queued");
+            if now.ms_since(warm_at) < FRESH_MS {
+                self.admit(target, since);
+            }
+        }
+        if now.ms_since(self.admission.tidied_at) >= MADE_UP.1 {
+            self.admission.tidied_at = now;
+            self.tidy_admission();
+        }
+    }
+
+    fn has_credit_for(&self, rank: u32) -> bool {
+        match rank {
+            0 => self.watchlist.credit_out() < 2 * CREDIT,
+            _ => self.watchlist.credit_out() < CREDIT && self.watchlist.len() < MOST_WATCHED,
+        }
+    }
+
+    fn admit(&mut self, target: IpNet, since: Time) {
+        if self.watchlist.credit_out() >= SCARCE.0 || !self.admission.queue.is_empty() {
+            (self.admission.scarce_until, self.watchlist.is_scarce) = (self.now.plus_ms(SCARCE.1), true);
+        }
+        self.watch_target(target);
+        self.watch_from(target, since);
+    }
+
+    fn watch_from(&mut self, target: IpNet, since: Time) {
+        let Some(track) = self.tree.track(target) else { return };
+        track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS + self.warmth.hush_ms));
+        if since < track.since {
+            track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
+            self.watchlist.ask(target, since);
+            track.asked = (self.watchlist.number(), self.now);
+        }
+    }
+
+    /// Forgets the rows that have calmed down. If there is time again, it has some plain watches described, starting with the
+    /// rows that have the fewest.
+    fn tidy_admission(&mut self) {
+        self.admission.rows.retain(|_, (_, last)| self.now.ms_since(*last) < ROW_MS);
+        if self.is_behind || !self.watchlist.has_room_to_describe(2 * MADE_UP.0) {
+            return;
+        }
+        let row_of = |target: &IpNet| self.plan.customers.covering(*target);
+        let rows = self.watchlist.plain().into_group_map_by(row_of).into_values();
+        let targets = rows.sorted_unstable_by_key(|own| (own.len(), own[0])).flatten();
+        targets.take(MADE_UP.0).for_each(|target| self.ask_for_description(target));
+    }
+
+    /// How many warm targets wait to be watched.
+    pub fn waiting(&self) -> usize {
+        self.admission.queue.len()
+    }
+}

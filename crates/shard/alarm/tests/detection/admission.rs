@@ -1,0 +1,59 @@
+//! Storms that bring more warm targets at once than a replica has credit for.
+
+use floodwall_model::Class::Udp;
+
+use crate::rig::*;
+
+const ROWS: usize = 400;
+const VICTIMS: usize = ROWS * 14;
+
+/// Fourteen hosts in each of many rows are flooded for a time, and a watch takes 200 ms to reach the collector.
+fn storm(ms: i64) -> Shard {
+    let stormed = Vec::from_iter((0..ROWS).map(|n| format!("10.{}.{}.0/28", 64 + n / 256, n % 256)));
+    let rows = stormed.iter().map(|it| row(it, [20, 1 << 20, 1 << 20]));
+    let mut shard =
+        Shard::with_collectors(rows.chain([row("10.1.0.0/16", [100, 1000, 20_000])]).collect(), 1);
+    (shard.watch_ms, shard.commits) = (vec![200], false);
+    stormed.iter().for_each(|it| shard.send(&hosts(it), Udp, 14 * 80, 0..ms));
+    shard
+}
+
+fn proved(shard: &Shard) -> usize {
+    std::collections::BTreeSet::from_iter(shard.all_crossings.iter().map(|(_, it)| it.target)).len()
+}
+
+#[test]
+fn another_rows_flood_goes_ahead_of_the_victims_that_wait() {
+    let mut shard = storm(1200);
+    shard.send(&victim(), Udp, 200, 300..1200);
+    shard.play_until(900);
+    assert!(shard.detector.waiting() > 0 && proved(&shard) < VICTIMS);
+    assert!(shard.all_crossings.iter().any(|(_, it)| it.target.addr() == victim()[0]));
+}
+
+#[test]
+fn a_flood_that_ends_while_it_waits_is_still_proved() {
+    let mut shard = storm(800);
+    shard.play_until(800);
+    assert!(shard.detector.waiting() > 0);
+    shard.play_until(2500);
+    assert_eq!((proved(&shard), shard.detector.waiting()), (VICTIMS, 0));
+}
+
+#[test]
+fn collectors_describe_few_of_a_storms_victims_until_it_has_been_taken_in() {
+    let mut shard = storm(1000);
+    shard.play_until(1500);
+    assert!(shard.described.len() < VICTIMS / 8, "{}", shard.described.len());
+}
+
+#[test]
+fn a_storm_of_heavy_records_makes_few_other_hosts_warm() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [100, 1 << 20, 1 << 30])], 1);
+    shard.commits = false;
+    shard.send(&hosts("10.1.0.0/21"), Udp, 20_460, 0..500);
+    shard.samples.iter_mut().for_each(|(_, sample)| sample.packets = 30);
+    shard.send(&hosts("10.2.0.0/16"), Udp, 10_000, 0..500);
+    shard.play_until(1000);
+    assert!((2046..2100).contains(&shard.detector.watched()), "{}", shard.detector.watched());
+}
