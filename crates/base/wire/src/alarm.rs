@@ -35,6 +35,8 @@ pub struct Alarm {
     /// Of the traffic that no rule matches and no doubt lies on.
     #[serde(with = "unless_empty")]
     pub signs: Box<(Signs<4>, Signs<16>)>,
+    /// Its signs are only those of each second's first quarter.
+    pub is_thinned: bool,
     /// The sources whose records are in no total, since another collector's copy of them counts.
     pub spare: Vec<Source>,
     /// Their signs, which are not among the others.
@@ -57,6 +59,15 @@ impl Alarm {
 
     pub fn sign_count(&self) -> usize {
         [&self.signs, &self.spare_signs].iter().map(|signs| signs.0.len() + signs.1.len()).sum()
+    }
+
+    /// Leaves out three quarters of the signs, for replicas that have no time for them. A whole quarter second shows a flood of
+    /// twice the limit, and a watch then brings all of its sums.
+    pub fn thin(&mut self) {
+        for signs in [&mut self.signs, &mut self.spare_signs] {
+            **signs = (signs.0.of_first_quarters(), signs.1.of_first_quarters());
+        }
+        self.is_thinned = true;
     }
 
     pub fn sum_count(&self) -> usize {
@@ -150,6 +161,16 @@ impl<const N: usize> Signs<N> {
     pub fn halved(&self) -> Self {
         let half = |bytes: &[u8], each: usize| bytes.chunks(each).step_by(2).flatten().copied().collect();
         Self { newest: self.newest, plain: half(&self.plain, N + 1), full: half(&self.full, N + 6) }
+    }
+
+    fn of_first_quarters(&self) -> Self {
+        let mut kept = Self { newest: self.newest, ..Self::default() };
+        self.for_each(|sign| {
+            if sign.quarter % 4 == 0 {
+                kept.push(sign);
+            }
+        });
+        kept
     }
 
     /// An empty list with room for a few more signs than this one has, most of which will be of about the quarter `present`.

@@ -119,7 +119,7 @@ impl<S: Socket> Driver<S> {
     /// Much of an alarm's cost is the same however little it holds. So ticks are long while this node is short of time, or most
     /// replicas are.
     fn period(&self) -> Duration {
-        let are_most_rationed = 2 * self.rationed.values().filter(|it| **it).count() > self.rationed.len();
+        let are_most_rationed = are_most(self.rationed.values());
         if are_most_rationed || self.collector.is_short_of_time() { LONGEST_TICK } else { self.between_ticks }
     }
 
@@ -237,7 +237,11 @@ impl<S: Socket> Driver<S> {
     }
 
     fn send_alarms(&mut self) {
-        while let Some((shard, alarm)) = self.collector.poll_alarm() {
+        while let Some((shard, mut alarm)) = self.collector.poll_alarm() {
+            let rationed = self.outbox.replicas(shard).filter_map(|replica| self.rationed.get(replica));
+            if are_most(rationed) {
+                alarm.thin();
+            }
             self.uplink.env.net.broadcast(self.outbox.replicas(shard), &Message::Alarm(alarm));
         }
         for (shard, lookout, alarm) in self.collector.lookouts().take_alarms() {
@@ -263,6 +267,10 @@ impl<S: Socket> Driver<S> {
             self.outbox.keep(id, frame, read_at, now);
         }
     }
+}
+
+fn are_most<'a>(votes: impl Iterator<Item = &'a bool>) -> bool {
+    votes.map(|vote| if *vote { 1 } else { -1 }).sum::<i32>() > 0
 }
 
 /// Hands datagrams over for up to `longest`. Returns whether the socket is empty.

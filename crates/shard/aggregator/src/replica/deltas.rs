@@ -153,7 +153,7 @@ impl Replica {
     }
 
     pub(super) fn is_short_of_time(&self, now: Now) -> bool {
-        self.is_behind || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
+        self.is_behind || self.is_rationed || self.behind_at.is_some_and(|at| now.instant - at < SHORT_FOR)
     }
 
     /// A question that one replica is slow to answer goes to the next, so a shortage of time would spread to all three.

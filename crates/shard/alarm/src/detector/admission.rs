@@ -27,7 +27,7 @@ const CREDIT: usize = 1024;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
 /// Once more than so much of that is out, credit is scarce for so long.
-const SCARCE: (usize, i64) = (512, 1000);
+const SCARCE: (usize, i64) = (512, 300);
 /// Meanwhile a target that stays warm is looked up only this often.
 const HUSH_MS: i64 = 2000;
 /// A row's count starts again when none of its targets has become warm for this long.
@@ -37,7 +37,7 @@ const MOST_WATCHED: usize = 120_000;
 /// The most targets that wait. Any more ask again for as long as they are warm.
 const MOST_WAITING: usize = 1 << 18;
 /// So many plain watches get their descriptions at a time, with so long between.
-const MADE_UP: (usize, i64) = (500, 500);
+const MADE_UP: (usize, i64) = (500, 200);
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -79,8 +79,8 @@ impl Detector {
     pub(super) fn admit_waiting(&mut self) {
         let now = self.now;
         self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
-        self.watchlist.is_scarce = now < self.admission.scarce_until;
-        self.warmth.hush_ms = if self.watchlist.is_scarce || self.waiting() > 0 { HUSH_MS } else { 0 };
+        self.watchlist.is_scarce = now < self.admission.scarce_until || self.waiting() > 0;
+        self.warmth.hush_ms = if self.watchlist.is_scarce { HUSH_MS } else { 0 };
         while let Some(Reverse((rank, _, target))) = self.admission.queue.peek().copied()
             && self.has_credit_for(rank)
         {

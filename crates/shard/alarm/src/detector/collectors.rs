@@ -11,8 +11,6 @@ use super::repeat::FRESH_MS;
 
 /// A replica that gives old alarms up keeps those of this long, whose floods can still be blocked in time.
 const KEPT_MS: i64 = 3000;
-/// One that is rationed would never catch up, so it gives them up when they are this old, and keeps so much.
-const RATIONED_MS: (i64, i64) = (1500, 100);
 /// A collector that has been heard this lately is waited for to answer a watch.
 const PRESENT_MS: i64 = 500;
 /// A collector whose reading jumps this far was held up, and its socket may have overflowed meanwhile.
@@ -89,11 +87,10 @@ impl Collectors {
 
     /// Whether a replica that is behind leaves out a collector's newest alarm. Once they are too old to start a rule, it
     /// leaves out all but the last few seconds, since only an unbroken stretch proves a flood.
-    pub(super) fn gives_up(&mut self, id: CollectorId, is_rationed: bool, now: Time) -> bool {
-        let (stream, (oldest_ms, kept_ms)) =
-            (&mut self.streams[usize::from(id)], if is_rationed { RATIONED_MS } else { (FRESH_MS, KEPT_MS) });
-        if stream.read_at >= stream.given_up_until && now.ms_since(stream.read_at) > oldest_ms {
-            stream.given_up_until = now.plus_ms(-kept_ms);
+    pub(super) fn gives_up(&mut self, id: CollectorId, now: Time) -> bool {
+        let stream = &mut self.streams[usize::from(id)];
+        if stream.read_at >= stream.given_up_until && now.ms_since(stream.read_at) > FRESH_MS {
+            stream.given_up_until = now.plus_ms(-KEPT_MS);
         }
         let gives_up = stream.read_at < stream.given_up_until;
         if gives_up {

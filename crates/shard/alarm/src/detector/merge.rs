@@ -28,7 +28,7 @@ impl Detector {
         self.is_skipping = self.is_behind && self.now.ms_since(alarm.read_at) > STALE_MS;
         self.collectors.handle(collector, alarm, answered, self.is_skipping, self.now);
         self.watchlist.handle_lateness(alarm.late_seconds, self.now);
-        if self.is_skipping && self.collectors.gives_up(collector, self.is_rationed, self.now) {
+        if self.is_skipping && self.collectors.gives_up(collector, self.now) {
             return;
         }
         self.add_or_postpone_signs(collector, alarm);

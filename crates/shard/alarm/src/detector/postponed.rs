@@ -14,7 +14,7 @@ use floodwall_wire::alarm::{Alarm, Signs};
 use super::repeat::FRESH_MS;
 use super::{CollectorId, Detector};
 
-/// A replica that is not rationed does so only for alarms that have waited this long.
+/// That is for alarms that have waited this long, unless their collector has thinned them.
 const STALE_MS: i64 = 700;
 const PART_MS: i64 = 400;
 /// By the replica's place.
@@ -55,13 +55,13 @@ impl Detector {
 
     pub(super) fn add_or_postpone_signs(&mut self, collector: CollectorId, alarm: &Alarm) {
         let (held, now) = (&mut self.postponed, self.now);
-        held.is_pressed = self.is_skipping && (self.is_rationed || now.ms_since(alarm.read_at) > STALE_MS);
+        held.is_pressed = self.is_skipping && now.ms_since(alarm.read_at) > STALE_MS;
         if alarm.sign_count() >= YOUNG.0 && !alarm.clues.is_empty() && alarm.clues.iter().all(|it| it.is_new)
         {
             return held.young.push_back((now, collector, alarm.signs.clone()));
         }
         let into_part = (alarm.read_at.0 - PART_FROM_MS[self.watchlist.place.min(2)]).rem_euclid(1000);
-        if !held.is_pressed || into_part < PART_MS {
+        if !held.is_pressed || alarm.is_thinned || into_part < PART_MS {
             return self.add_signs(collector, &alarm.signs);
         }
         held.signs += alarm.signs.0.len() + alarm.signs.1.len();

@@ -198,8 +198,28 @@ fn each_of_three_rationed_replicas_proves_a_flood_of_two_seconds_from_a_part_of_
         shard.detector.set_place(0, place);
         shard.detector.set_behind(true);
         shard.detector.set_rationed(true);
+        shard.thins = true;
         shard.send(&victim(), Udp, 200, onset..onset + 2000);
         assert!(shard.play().first().is_some_and(|it| delay(it, onset) < 2500), "{place} from {onset}");
+    }
+}
+
+#[test]
+fn a_rationed_replica_that_keeps_falling_behind_leaves_a_victims_usual_protocol_alone() {
+    for onset in (5000..7000).step_by(100) {
+        let mut shard = shard().seeded(onset as u64);
+        shard.detector.set_behind(true);
+        shard.detector.set_rationed(true);
+        shard.sample_at_random(&victim(), sample(victim()[0], Tcp, START), 40e3, -3000..12_000);
+        shard.sample_at_random(&victim(), sample(victim()[0], Udp, START), 200e3, onset..12_000);
+        let mut blocked = Vec::new();
+        for ms in (0..12_000).step_by(20) {
+            shard.stale_ms = 2000 - ms % 2000;
+            blocked.extend(
+                shard.play_until(ms).iter().map(|it| (it.classes.contains(Udp), it.classes.contains(Tcp))),
+            );
+        }
+        assert_eq!(blocked, [(true, false)], "from {onset}");
     }
 }
 

@@ -110,6 +110,8 @@ pub(crate) struct Shard {
     pub(crate) commits: bool,
     /// How long a watch takes to reach each collector.
     pub(crate) watch_ms: Vec<i64>,
+    /// The collectors thin their alarms.
+    pub(crate) thins: bool,
     /// How long alarms wait for the replica.
     pub(crate) stale_ms: i64,
     /// The replica has time for only one poll in so many milliseconds.
@@ -171,6 +173,7 @@ impl Shard {
             version: 0,
             commits: true,
             watch_ms: vec![0; collectors],
+            thins: false,
             stale_ms: 0,
             poll_ms: None,
             dead_from: Time(i64::MAX),
@@ -368,7 +371,10 @@ impl Shard {
             if now.0 % RULES_MS == 0 {
                 forwarder.set_filters(self.version, self.filters.values());
             }
-            forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, alarm| {
+            forwarder.poll_alarms(Instant(now.0 * 1000), now, |_, mut alarm| {
+                if self.thins {
+                    alarm.thin();
+                }
                 self.bytes += alarm.size();
                 self.sums += alarm.sum_count();
                 self.too_late += alarm.too_late;
