@@ -35,8 +35,6 @@ pub struct Alarm {
     /// Of the traffic that no rule matches and no doubt lies on.
     #[serde(with = "unless_empty")]
     pub signs: Box<(Signs<4>, Signs<16>)>,
-    /// Its signs are only those of each second's first quarter.
-    pub is_thinned: bool,
     /// The sources whose records are in no total, since another collector's copy of them counts.
     pub spare: Vec<Source>,
     /// Their signs, which are not among the others.
@@ -65,9 +63,8 @@ impl Alarm {
     /// twice the limit, and a watch then brings all of its sums.
     pub fn thin(&mut self) {
         for signs in [&mut self.signs, &mut self.spare_signs] {
-            **signs = (signs.0.of_first_quarters(), signs.1.of_first_quarters());
+            **signs = (signs.0.only(|it| it.quarter % 4 == 0), signs.1.only(|it| it.quarter % 4 == 0));
         }
-        self.is_thinned = true;
     }
 
     pub fn sum_count(&self) -> usize {
@@ -163,10 +160,10 @@ impl<const N: usize> Signs<N> {
         Self { newest: self.newest, plain: half(&self.plain, N + 1), full: half(&self.full, N + 6) }
     }
 
-    fn of_first_quarters(&self) -> Self {
+    pub fn only(&self, is_kept: impl Fn(&Sign<N>) -> bool) -> Self {
         let mut kept = Self { newest: self.newest, ..Self::default() };
         self.for_each(|sign| {
-            if sign.quarter % 4 == 0 {
+            if is_kept(&sign) {
                 kept.push(sign);
             }
         });

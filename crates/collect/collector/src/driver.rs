@@ -238,7 +238,8 @@ impl<S: Socket> Driver<S> {
 
     fn send_alarms(&mut self) {
         while let Some((shard, mut alarm)) = self.collector.poll_alarm() {
-            let rationed = self.outbox.replicas(shard).filter_map(|replica| self.rationed.get(replica));
+            let rationed =
+                self.outbox.replicas(shard).iter().filter_map(|replica| self.rationed.get(replica));
             if are_most(rationed) {
                 alarm.thin();
             }

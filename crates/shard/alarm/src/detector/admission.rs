@@ -8,30 +8,35 @@
 //! row's first target goes before any row's second. While credit is scarce, watches are *plain*, and bring no descriptions.
 //! `journal/admission.md` has the measurements.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
+use std::net::IpAddr;
 
 use floodwall_model::Time;
-use foldhash::HashMap;
+use floodwall_wire::alarm::Signs;
+use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::Detector;
 use super::repeat::FRESH_MS;
 use super::track::TRIAL_MS;
-use crate::backfill_ms;
+use crate::{backfill_ms, bits_of};
 
 /// So many hosts may be on their way at once. Filing their sums takes about a tenth of a second. A row's first target may
 /// go until twice as many are.
 const CREDIT: usize = 1024;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
-/// Once more than so much of that is out, credit is scarce for so long.
-const SCARCE: (usize, i64) = (512, 300);
-/// Meanwhile a target that stays warm is looked up only this often.
-const HUSH_MS: i64 = 2000;
+/// Credit is scarce while any target waits or a whole credit's worth has gone within a second, and for this long after.
+const SCARCE_MS: i64 = 300;
+/// Meanwhile the signs of a host that is known to be warm are passed over, for up to this long at a time.
+const HUSH_MS: i64 = 4000;
 /// A row's count starts again when none of its targets has become warm for this long.
-const ROW_MS: i64 = 3000;
+const ROW_MS: i64 = 10_000;
 /// With so many watched, only a row's first target is added.
 const MOST_WATCHED: usize = 120_000;
 /// The most targets that wait. Any more ask again for as long as they are warm.
@@ -49,11 +54,38 @@ pub(super) struct Admission {
     rows: HashMap<IpNet, ([u32; 2], Time)>,
     tidied_at: Time,
     scarce_until: Time,
+    /// How many targets have been admitted since some time, which is at most a second ago.
+    admitted: (usize, Time),
+    /// The hashes of the hosts whose signs are passed over, and since when the first has been.
+    hushed: (HashSet<u64>, Time),
+}
+
+#[inline]
+fn hash_of(host: IpAddr) -> u64 {
+    FixedState::default().hash_one(bits_of(host))
+}
+
+impl Admission {
+    /// Those of some signs that can tell anything new. In a storm, the rest would take half of the replica's time.
+    pub(super) fn unhushed<'a, const N: usize>(&self, signs: &'a Signs<N>) -> Cow<'a, Signs<N>>
+    where
+        IpAddr: From<[u8; N]>,
+    {
+        match &self.hushed.0 {
+            hushed if hushed.is_empty() => Cow::Borrowed(signs),
+            hushed => {
+                Cow::Owned(signs.only(|it| it.weights[0] == 0 || !hushed.contains(&hash_of(it.host.into()))))
+            }
+        }
+    }
 }
 
 impl Detector {
     /// Has a warm target of some row watched from `since` on, at once or in its turn.
     pub(super) fn apply(&mut self, target: IpNet, row: IpNet, since: Time) {
+        if self.watchlist.is_scarce && target.prefix_len() == target.max_prefix_len() {
+            self.admission.hushed.0.insert(hash_of(target.addr()));
+        }
         if self.tree.track(target).is_some() {
             return self.watch_from(target, since);
         }
@@ -79,8 +111,13 @@ impl Detector {
     pub(super) fn admit_waiting(&mut self) {
         let now = self.now;
         self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
-        self.watchlist.is_scarce = now < self.admission.scarce_until || self.waiting() > 0;
-        self.warmth.hush_ms = if self.watchlist.is_scarce { HUSH_MS } else { 0 };
+        if self.waiting() > 0 {
+            self.admission.scarce_until = now.plus_ms(SCARCE_MS);
+        }
+        self.watchlist.is_scarce = now < self.admission.scarce_until;
+        if self.admission.hushed.0.is_empty() || now.ms_since(self.admission.hushed.1) >= HUSH_MS {
+            self.admission.hushed = (HashSet::default(), now);
+        }
         while let Some(Reverse((rank, _, target))) = self.admission.queue.peek().copied()
             && self.has_credit_for(rank)
         {
@@ -104,8 +141,11 @@ impl Detector {
     }
 
     fn admit(&mut self, target: IpNet, since: Time) {
-        if self.watchlist.credit_out() >= SCARCE.0 || !self.admission.queue.is_empty() {
-            (self.admission.scarce_until, self.watchlist.is_scarce) = (self.now.plus_ms(SCARCE.1), true);
+        let (count, from) = self.admission.admitted;
+        self.admission.admitted =
+            if self.now.ms_since(from) < 1000 { (count + 1, from) } else { (1, self.now) };
+        if self.admission.admitted.0 > CREDIT {
+            (self.admission.scarce_until, self.watchlist.is_scarce) = (self.now.plus_ms(SCARCE_MS), true);
         }
         self.watch_target(target);
         self.watch_from(target, since);
@@ -113,7 +153,8 @@ impl Detector {
 
     fn watch_from(&mut self, target: IpNet, since: Time) {
         let Some(track) = self.tree.track(target) else { return };
-        track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS + self.warmth.hush_ms));
+        let hush_ms = if self.admission.hushed.0.is_empty() { 0 } else { HUSH_MS };
+        track.warm_until = track.warm_until.max(self.now.plus_ms(TRIAL_MS + hush_ms));
         if since < track.since {
             track.since = since.min(self.now.plus_ms(-backfill_ms(target)));
             self.watchlist.ask(target, since);

@@ -62,6 +62,7 @@ impl Detector {
                 work += hearings.into_iter().map(|hearing| self.close(hearing, &mut found)).sum::<usize>();
             }
         }
+        self.work += work;
         found
     }
 

@@ -80,6 +80,7 @@ impl Detector {
     where
         IpAddr: From<[u8; N]>,
     {
+        let signs = &*self.admission.unhushed(signs);
         let mut warm = std::mem::take(&mut self.warm);
         let newest = (slice_of(self.now) + i64::from(AHEAD)).div_euclid(QUARTER);
         self.warmth.count(signs, (newest, self.now), &mut warm);

@@ -121,6 +121,7 @@ pub struct Detector {
     is_skipping: bool,
     aged_at: Time,
     new_proofs: u64,
+    work: usize,
 }
 
 impl Detector {
@@ -158,6 +159,7 @@ impl Detector {
             is_skipping: false,
             aged_at: now,
             new_proofs: 0,
+            work: 0,
         }
     }
 
@@ -321,6 +323,11 @@ impl Detector {
     /// How many crossings it has sent for the first time since this was last asked.
     pub fn take_new_proofs(&mut self) -> u64 {
         std::mem::take(&mut self.new_proofs)
+    }
+
+    /// About how many shares and slices its judgements have read so far.
+    pub fn work(&self) -> usize {
+        self.work
     }
 
     /// How many prefixes it has asked the collectors to watch.

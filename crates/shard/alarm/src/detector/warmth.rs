@@ -32,10 +32,7 @@ const FEWEST_CELLS: usize = 1 << 12;
 const MOST_CELLS: usize = 1 << 20;
 /// Signs are counted this many at a time, so that their cache misses overlap.
 const BATCH: usize = 32;
-/// A target that shares its place among these is reported again for every sign, so there is room for a storm.
-const REPORTS: usize = 1 << 19;
-/// A report stands for at most so many later quarters.
-const HUSHED_QUARTERS: i16 = 16;
+const REPORTS: usize = 1 << 14;
 /// Signs are expected to come as late as any has in this time.
 pub(super) const LATENESS_MS: i64 = 600_000;
 
@@ -110,23 +107,14 @@ pub(super) struct Warmth {
     cells: usize,
     /// For how many seconds signs are kept even with no room, and until when.
     kept: (u8, Time),
-    /// What has lately been found warm, so that each further sign does not say so again. Each has some bits of a target's hash, and
-    /// the low bits of a quarter and of the time at which it was reported.
-    reports: Box<[(u32, u16, u16)]>,
-    /// For this long after a report, the target's later quarters are not reported either.
-    pub(super) hush_ms: i64,
+    /// Hashes of what has lately been found warm, so that each further sign does not say so again.
+    reports: Box<[[u32; 2]; REPORTS]>,
 }
 
 impl Default for Warmth {
     fn default() -> Self {
         let tables = Box::new(std::array::from_fn(|_| Table::default()));
-        Self {
-            tables,
-            cells: FEWEST_CELLS,
-            kept: (LEAST_KEPT, Time(0)),
-            reports: vec![(0, 0, 0); REPORTS].into(),
-            hush_ms: 0,
-        }
+        Self { tables, cells: FEWEST_CELLS, kept: (LEAST_KEPT, Time(0)), reports: Box::new([[0; 2]; _]) }
     }
 }
 
@@ -142,17 +130,10 @@ impl Warmth {
         IpAddr: From<[u8; N]>,
     {
         let mut settle = |this: &mut Self, marks: &[Mark<N>]| {
-            let (mut notable, mut count) = ([(0, 0); 2 * BATCH], 0);
-            for (nth, &Mark { hash, quarter, weight, .. }) in marks.iter().enumerate() {
+            for Mark { hash, host, length, quarter, weight } in marks.iter().copied() {
                 let quarter = newest - (newest - i64::from(quarter)).rem_euclid(QUARTERS.into());
-                if this.add(hash, quarter, weight, now) >= NOTABLE {
-                    prefetch_index(&this.reports, this.report_place(hash, quarter));
-                    (notable[count], count) = ((nth, quarter), count + 1);
-                }
-            }
-            for &(nth, quarter) in &notable[..count] {
-                let Mark { hash, host, length, .. } = marks[nth];
-                if this.is_newly_warm(hash, quarter, now) {
+                let own = this.add(hash, quarter, weight, now);
+                if own >= NOTABLE && this.is_newly_warm(hash, quarter, now) {
                     warm.push(Warm { host: host.into(), length, quarter });
                 }
             }
@@ -209,26 +190,13 @@ impl Warmth {
             | (own + b3.max(a3).max(b2 + a1).max(b1 + a2) >= WARM[3])
     }
 
-    /// A target has a place for even quarters and one for odd ones, unless one report stands for both.
-    #[inline]
-    fn report_place(&self, hash: u64, quarter: i64) -> usize {
-        (hash as usize % REPORTS) ^ usize::from(self.hush_ms == 0 && quarter % 2 == 1)
-    }
-
-    /// Whether a target is warm in a quarter, and that has not just been said.
+    /// Whether a target is warm in a quarter, and that has not been said in this second.
     fn is_newly_warm(&mut self, hash: u64, quarter: i64, now: Time) -> bool {
-        let (place, report) =
-            (self.report_place(hash, quarter), ((hash >> 24) as u32, quarter as u16, now.0 as u16));
-        let (target, said_of, said_at) = self.reports[place];
-        let (later, ago_ms) = (report.1.wrapping_sub(said_of).cast_signed(), report.2.wrapping_sub(said_at));
-        let lasts_ms = match later {
-            0 => self.hush_ms.max(1000),
-            1..=HUSHED_QUARTERS => self.hush_ms,
-            _ => 0,
-        };
-        let is_new = (target != report.0 || i64::from(ago_ms) >= lasts_ms) && self.is_warm(hash, quarter);
+        let report = FixedState::default().hash_one((hash, quarter, now.epoch()));
+        let (place, report) = (hash as usize % REPORTS, report as u32);
+        let is_new = self.reports[place][quarter as usize % 2] != report && self.is_warm(hash, quarter);
         if is_new {
-            self.reports[place] = report;
+            self.reports[place][quarter as usize % 2] = report;
         }
         is_new
     }

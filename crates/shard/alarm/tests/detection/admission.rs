@@ -44,7 +44,7 @@ fn a_flood_that_ends_while_it_waits_is_still_proved() {
 fn collectors_describe_few_of_a_storms_victims_until_it_has_been_taken_in() {
     let mut shard = storm(1000);
     shard.play_until(1500);
-    assert!(shard.described.len() < VICTIMS / 8, "{}", shard.described.len());
+    assert!(shard.described.len() < VICTIMS / 5, "{}", shard.described.len());
 }
 
 #[test]

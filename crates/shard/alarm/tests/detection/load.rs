@@ -1,6 +1,11 @@
 //! Replicas that are behind, and shards that are busy.
 
+use std::net::Ipv6Addr;
+
+use floodwall_model::BuiltIn;
 use floodwall_model::Class::{Icmp, Tcp, Udp};
+use floodwall_sketch::Sample;
+use rand::prelude::*;
 
 use crate::rig::*;
 
@@ -250,4 +255,27 @@ fn a_replica_that_is_behind_takes_totals_of_a_host_that_a_sibling_has_had_blocke
     let sums = shard.sums;
     shard.play_until(5000);
     assert!(sums > 0 && shard.sums == sums, "{sums} sums, and then {}", shard.sums);
+}
+
+#[test]
+fn a_lasting_spray_that_only_raises_an_alert_takes_no_more_work_as_its_past_grows() {
+    let mut row = row("2001:db8::/32", [200, 2000, 20_000]);
+    row.limits.built_in = BuiltIn::ALL;
+    let mut shard = Shard::with_collectors(vec![row], 1);
+    for ms in 0..60_000 {
+        let host = Ipv6Addr::new(0x2001, 0xdb8, shard.random.random_range(0..10_000), 0, 0, 0, 0, 1);
+        let (at, packets) = (START.plus_ms(ms), shard.random.random_range(1..99));
+        shard.samples.push((at, Sample { packets, ..sample(host.into(), Udp, at) }));
+    }
+    let [a, b, c, d] = [10_000, 20_000, 50_000, 60_000].map(|ms| {
+        shard.play_until(ms);
+        shard.detector.work()
+    });
+    assert!(
+        shard
+            .all_crossings
+            .iter()
+            .any(|(at, it)| at.ms_since(START) > 57_000 && it.target.prefix_len() == 32)
+    );
+    assert!(d - c < (b - a) * 3 / 2, "{} and then {}", b - a, d - c);
 }
