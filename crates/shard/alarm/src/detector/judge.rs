@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassSet, Crossing, Level, Row, Time, Volume};
+use floodwall_model::chance::INNOCENT_LOAD;
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row, Time, Volume};
 use ipnet::IpNet;
 
 use super::Detector;
@@ -14,7 +15,7 @@ use super::log::HORIZON;
 use super::matches::Unfitted;
 use super::proof::{Proof, Verdict, prove};
 use super::repeat::without_heavy;
-use super::series::{Amount, Condensed, Piece, Share, Slice, extent};
+use super::series::{Age, Amount, Condensed, Piece, Share, Slice, extent, units};
 use super::track::{Case, RuledOut, Test, WARM_LOAD, WARM_MS};
 use crate::SECOND;
 
@@ -47,6 +48,16 @@ pub(super) struct Finding {
     /// The traffic that the verdict's proof rests on.
     pub(super) shares: Vec<Share>,
     pub(super) work: usize,
+}
+
+/// Where the longest span starts that can prove a crossing from `from` on, or in recent traffic. A span needs more than an
+/// innocent load all through, so a sparse target's long past need not be gone through.
+fn useful_from(shares: &[Share], from: Slice, limits: &[ClassLimit]) -> Slice {
+    let sum = shares.iter().fold(Amount::default(), |sum, share| sum + share.amount());
+    let load = limits.iter().map(|limit| sum.load(units(limit.limit))).fold(0.0, f64::max);
+    let longest = ((load / INNOCENT_LOAD + 2.0) * f64::from(SECOND)).min(2.0 * f64::from(HORIZON));
+    let recent = shares.iter().filter(|share| share.age == Age::Recent);
+    recent.map(|share| share.interval().start).fold(from, Slice::min) - longest as Slice
 }
 
 impl Detector {
@@ -244,7 +255,9 @@ impl Detector {
         };
         let mut found = try_on(self.shares(case, from), from);
         if (found.verdict.crossing.is_some() || found.verdict.is_unsure) && from > case.floor {
-            let whole = try_on(self.shares(case, case.floor), case.floor);
+            let all = self.shares(case, case.floor);
+            let useful_from = useful_from(&all.0, from, &limits).max(case.floor);
+            let whole = try_on(all, useful_from);
             let verdict = Verdict { highest: found.verdict.highest, ..whole.verdict };
             found = Finding { verdict, work: found.work + whole.work, ..whole };
         }

@@ -117,6 +117,10 @@ pub(super) fn flooded_until(shares: &[Share], limits: &[ClassLimit]) -> Option<S
     let range = extent(shares, Slice::MIN);
     let under = |limit: &ClassLimit| {
         let left = shares.iter().filter(|share| is_left(share, limit, ClassSet::NONE));
+        let most = |it: &Share| it.amount().load(units(limit.limit)) * f64::from(it.part_in_a_second());
+        if left.clone().map(most).sum::<f64>() <= 1.0 {
+            return None;
+        }
         let trial = Trial::new(range.clone(), left.collect(), limit);
         trial.runs(range.start).into_iter().rfind(|run| trial.is_flood(run))?.last().copied()
     };

@@ -13,6 +13,8 @@ use super::track::{Case, Proved, Test};
 
 /// The first wait before a crossing is repeated. It doubles so many times.
 pub(super) const REPEAT: (i64, u32) = (250, 3);
+/// One that only raises an alert waits a millisecond for each so many shares that its renewal has read, up to so many.
+const ALERT: (i64, i64) = (100, 5000);
 /// Evidence that arrived longer ago than this starts no rule.
 pub(super) const FRESH_MS: i64 = 10_000;
 /// A class has left a flood if it is plainly under this part of its peak, and a rule can do without it.
@@ -74,8 +76,9 @@ impl Detector {
         let is_current = renewed.is_some() || proved.crossing.plan == self.plan.version;
         let crossing = renewed.unwrap_or_else(|| proved.crossing.clone());
         let (repeats, peaks) = ((proved.repeats + 1).min(REPEAT.1), peaks(&crossing, proved.peaks));
+        let rest_ms = if test == Test::Chosen { 0 } else { (finding.work as i64 / ALERT.0).min(ALERT.1) };
         let (is_fresh, repeat_at) =
-            (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(REPEAT.0 << repeats));
+            (now.ms_since(crossing.arrived_at) <= FRESH_MS, now.plus_ms(rest_ms.max(REPEAT.0 << repeats)));
         hearing.found.extend((is_fresh && is_current && !is_overtaken).then(|| crossing.clone()));
         hearing.track.proved[test as usize] =
             is_fresh.then(|| Box::new(Proved { crossing, repeat_at, repeats, is_overtaken, peaks }));

@@ -4,7 +4,7 @@
 //! before any second can be over the limit, and a bucket that overflows before any span can beat chance. These decide only
 //! when to look. Every verdict comes from the logs alone.
 
-use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Row, Time, chance};
+use floodwall_model::{Class, ClassLimit, ClassSet, Crossing, Level, Limit, Row, Time, chance};
 use floodwall_wire::alarm::Tag;
 use ipnet::IpNet;
 
@@ -210,6 +210,8 @@ impl Track {
         self.headroom = (1.0 - verdict.highest) as f32;
         self.excess =
             (Bucket::empty(now), Shape::new(chance::INNOCENT_LOAD as f32, verdict.shortfall.min(1.0) as f32));
+        // Where there is no limit, no traffic is worth a look, however old.
+        let from = if limits.iter().all(|it| it.limit == Limit::NONE) { Slice::MIN } else { from };
         (self.judged_from, self.judged_at, self.not_before) = (from, now, not_before);
         self.unjudged_from = verdict.crossed_from.unwrap_or(Slice::MAX);
     }

@@ -258,24 +258,23 @@ fn a_replica_that_is_behind_takes_totals_of_a_host_that_a_sibling_has_had_blocke
 }
 
 #[test]
-fn a_lasting_spray_that_only_raises_an_alert_takes_no_more_work_as_its_past_grows() {
+fn a_lasting_spray_of_long_flows_that_only_raises_an_alert_is_seldom_read() {
     let mut row = row("2001:db8::/32", [200, 2000, 20_000]);
     row.limits.built_in = BuiltIn::ALL;
     let mut shard = Shard::with_collectors(vec![row], 1);
     for ms in 0..60_000 {
         let host = Ipv6Addr::new(0x2001, 0xdb8, shard.random.random_range(0..10_000), 0, 0, 0, 0, 1);
         let (at, packets) = (START.plus_ms(ms), shard.random.random_range(1..99));
-        shard.samples.push((at, Sample { packets, ..sample(host.into(), Udp, at) }));
-    }
-    let [a, b, c, d] = [10_000, 20_000, 50_000, 60_000].map(|ms| {
-        shard.play_until(ms);
-        shard.detector.work()
-    });
-    assert!(
         shard
-            .all_crossings
-            .iter()
-            .any(|(at, it)| at.ms_since(START) > 57_000 && it.target.prefix_len() == 32)
-    );
-    assert!(d - c < (b - a) * 3 / 2, "{} and then {}", b - a, d - c);
+            .samples
+            .push((at, Sample { packets, start: at.plus_ms(-20_000), ..sample(host.into(), Udp, at) }));
+    }
+    shard.play_until(50_000);
+    let before = shard.detector.work();
+    shard.play_until(60_000);
+    let (at, last) = shard.all_crossings.last().unwrap();
+    assert!(at.ms_since(START) > 54_000 && last.target.prefix_len() == 32);
+    let work = shard.detector.work() - before;
+    assert!(work < 50 * shard.samples.len(), "{work} shares were read in ten seconds");
+    eprintln!("WORK {work}");
 }
