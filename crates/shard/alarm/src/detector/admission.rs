@@ -31,7 +31,7 @@ use crate::{backfill_ms, bits_of};
 const CREDIT: usize = 1024;
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
-/// Credit is scarce while any target waits or a whole credit's worth has gone within a second, and for this long after.
+/// Credit is scarce while any target waits or twice the credit has gone within a second, and for this long after.
 const SCARCE_MS: i64 = 300;
 /// Meanwhile the signs of a host that is known to be warm are passed over, for up to this long at a time.
 const HUSH_MS: i64 = 4000;
@@ -144,7 +144,7 @@ impl Detector {
         let (count, from) = self.admission.admitted;
         self.admission.admitted =
             if self.now.ms_since(from) < 1000 { (count + 1, from) } else { (1, self.now) };
-        if self.admission.admitted.0 > CREDIT {
+        if self.admission.admitted.0 > 2 * CREDIT {
             (self.admission.scarce_until, self.watchlist.is_scarce) = (self.now.plus_ms(SCARCE_MS), true);
         }
         self.watch_target(target);

@@ -276,5 +276,4 @@ fn a_lasting_spray_of_long_flows_that_only_raises_an_alert_is_seldom_read() {
     assert!(at.ms_since(START) > 54_000 && last.target.prefix_len() == 32);
     let work = shard.detector.work() - before;
     assert!(work < 50 * shard.samples.len(), "{work} shares were read in ten seconds");
-    eprintln!("WORK {work}");
 }
