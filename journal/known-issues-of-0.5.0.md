@@ -208,7 +208,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 - CI skips `protocols::table` and `rates::table_of_*`, which take minutes. They are the only large checks of "under one flood in 1,000".
 - `edges/no_cover_over_a_spared_range_at_a_full_edge` has a larger budget and another flood. Its first input now leaves one protocol passing, for want of routes.
 - 29 tests of late export in `attacks` went with the old recorder. Sieges and about 15 new tests cover their themes, but not one by one.
-- `spares::a_blocked_flood_goes_as_totals` gives a new vector on a /24 two seconds. The test that it replaced gave one, at which it fails, and the cause is not confirmed.
+- `spares::a_blocked_flood_goes_as_totals` gives a new vector on a /24 two seconds. The test that it replaced gave one, at which it failed. It is [back at one](admission.md#a-new-vector-under-a-blocked-subnet).
 - Two scripts are now among the timed ones, which CI leaves out. `two_bad_pages_lose_the_archive` races a replica's own check, and `healthy_without_its_minutes` was moved in the belief that only a busy machine fails it.
   That was wrong. On an idle machine c3745f45 passes it, and at 959d76d5 every replica takes a whole core, mostly to build series for the choice of a rule's width.
   The commits between were not bisected. It is a known issue, and belongs in CI again once it is mended.
