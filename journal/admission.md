@@ -39,6 +39,11 @@ Replicas also take the rule set as changes, where they had gone through all of i
 | --- | --- | --- |
 | credit, which also came back after a second, and was less by the targets left to judge | 2.9 / 11.5; 46 | 26,880 |
 | neither of those, and alarms are filed together | 2.6 / 4.5; 0 | 99,932 |
+| the signs of warm hosts are passed over | 1.5 / 4.4; 0 | |
+
+After the third step, 50,000 victims were blocked within 4.1 s, and other customers within 0.81 s. In the crowd, 9,000 victims were proved in three seconds, and then a thousand a second, since each had
+over a thousand sums by then. One credit's worth took two seconds to file. So the credit now shrinks with the sums that watches have lately brought.
+That bounds the queue, but not a victim's cost. The next step is a backfill that stops a second after its target became warm. It needs the collectors to tell every replica of the hole that it leaves.
 
 ## Wrong guesses
 
@@ -60,6 +65,14 @@ its main thread alone took 100 ms. The benchmark measures the ration when a fift
 Nothing was changed. A held collector reads at about 0.4 of real time. A flood that just misses one stretch waits for the next, and then for 0.55 s of it to be read, which comes to 3.1 s by calculation, and 2.9 s with the best period.
 Receiving is a quarter of the profile, so dropping the skipped datagrams in the kernel would gain about a seventh. That would not bring 4.3 s down to 3, and was not built.
 
+## Two reports that were not confirmed
+
+**Blocks that were too wide under held replicas.** Giving alarms up also marked all earlier traffic as unknown, so a flood's classes were chosen with no past. That is the likely cause, and it was not shown:
+a test with usual TCP under a UDP flood failed on the old design by a missed flood instead. It passes from twenty onsets on the new one.
+
+**A replica that died.** Under the spray below, one, two and all three replicas were stopped for 39 to 45 s, four times in all. Each was alive and ready 15 s later. The benchmark fails if any node exits,
+and none did in the seven runs of storms and crowds above or the two with held replicas, in which replicas were up to 9 s behind.
+
 ## A lasting spray
 
 3,000 records a second over 60,000 subnets took a whole core at each replica. The row only raises an alert, so it never goes as totals, and its records have only an end, so each is spread over a minute.
@@ -69,7 +82,7 @@ Receiving is a quarter of the profile, so dropping the skipped datagrams in the 
 | Each record reached back before the last judgement, and had the row judged again, against no limit. | Where there is no limit, nothing asks for a look. |
 | Renewing the alert went through 160 s for every host whose whole past came to a second's limit. | A host whose records cannot fill any one second is passed over. A dear alert is renewed every five seconds. |
 
-Two guesses came first, and neither helped this load: renewing a wide proof from its last three seconds, and judging a new target only from its recent traffic on. Both assume short records, and are kept for those.
+A replica of a development build now takes 0.45 core there, on a busy machine. Its readings and renewals still go through the whole row. Two guesses came first, and neither helped this load: renewing a wide proof from its last three seconds, and judging a new target only from its recent traffic on. Both assume short records, and are kept for those.
 A profile with symbols would have been quicker than either.
 
 ## A new vector under a blocked subnet

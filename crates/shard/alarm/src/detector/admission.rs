@@ -26,9 +26,10 @@ use super::repeat::FRESH_MS;
 use super::track::TRIAL_MS;
 use crate::{backfill_ms, bits_of};
 
-/// So many hosts may be on their way at once. Filing their sums takes about a tenth of a second. A row's first target may
-/// go until twice as many are.
+/// So many hosts may be on their way at once. A row's first target may go until twice as many are.
 const CREDIT: usize = 1024;
+/// In a storm, only as many may as have lately brought so many sums, which take a tenth of a second to file, and at least so many.
+const CREDIT_SUMS: (usize, usize) = (200_000, 32);
 /// A wider target's turn comes this many later for each host that its row has brought, since those may explain it.
 const WIDE_AFTER: u32 = 8;
 /// Credit is scarce while any target waits or twice the credit has gone within a second, and for this long after.
@@ -54,6 +55,9 @@ pub(super) struct Admission {
     rows: HashMap<IpNet, ([u32; 2], Time)>,
     tidied_at: Time,
     scarce_until: Time,
+    /// Meanwhile, the sums that backfills have lately brought, and the credit that has come back.
+    pub(super) backfilled: usize,
+    repaid: usize,
     /// How many targets have been admitted since some time, which is at most a second ago.
     admitted: (usize, Time),
     /// The hashes of the hosts whose signs are passed over, and since when the first has been.
@@ -110,7 +114,8 @@ impl Detector {
     /// Takes back the credit of the watches that have been answered, and gives it to the next in turn.
     pub(super) fn admit_waiting(&mut self) {
         let now = self.now;
-        self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
+        self.admission.repaid +=
+            self.watchlist.take_credit_back(|number| self.collectors.have_most_answered(number, now));
         if self.waiting() > 0 {
             self.admission.scarce_until = now.plus_ms(SCARCE_MS);
         }
@@ -134,9 +139,12 @@ impl Detector {
     }
 
     fn has_credit_for(&self, rank: u32) -> bool {
+        let Admission { backfilled, repaid, .. } = self.admission;
+        let credit = (CREDIT_SUMS.0 * repaid).checked_div(backfilled).filter(|_| self.watchlist.is_scarce);
+        let credit = credit.unwrap_or(CREDIT).clamp(CREDIT_SUMS.1, CREDIT);
         match rank {
             0 => self.watchlist.credit_out() < 2 * CREDIT,
-            _ => self.watchlist.credit_out() < CREDIT && self.watchlist.len() < MOST_WATCHED,
+            _ => self.watchlist.credit_out() < credit && self.watchlist.len() < MOST_WATCHED,
         }
     }
 
@@ -165,6 +173,8 @@ impl Detector {
     /// Forgets the rows that have calmed down. If there is time again, it has some plain watches described, starting with the
     /// rows that have the fewest.
     fn tidy_admission(&mut self) {
+        self.admission.backfilled /= 2;
+        self.admission.repaid /= 2;
         self.admission.rows.retain(|_, (_, last)| self.now.ms_since(*last) < ROW_MS);
         if self.is_behind || !self.watchlist.has_room_to_describe(2 * MADE_UP.0) {
             return;

@@ -46,6 +46,7 @@ impl Detector {
             let (had, first) = (self.tree.copies.note(run.source, collector, sent), pieces.len());
             self.add_sums((collector, run, read), &run.sums.v4, &mut pieces);
             self.add_sums((collector, run, read), &run.sums.v6, &mut pieces);
+            self.admission.backfilled += if run.is_backfill { pieces.len() - first } else { 0 };
             if let Some(had) = had {
                 let is_new = |piece: &Piece| {
                     let row = plan.customers.owner(piece.host).map(|id| plan.customers.row(id));

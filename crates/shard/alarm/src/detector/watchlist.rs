@@ -74,10 +74,13 @@ impl Watchlist {
         self.credit[1]
     }
 
-    pub(super) fn take_credit_back(&mut self, is_answered: impl Fn(u32) -> bool) {
+    /// Returns how much has come back.
+    pub(super) fn take_credit_back(&mut self, is_answered: impl Fn(u32) -> bool) -> usize {
+        let before = self.credit[1];
         while let Some((_, credit)) = self.credits.pop_front_if(|(number, _)| is_answered(*number)) {
             self.credit[1] -= credit;
         }
+        before - self.credit[1]
     }
 
     pub(super) fn has_room_to_describe(&self, more: usize) -> bool {

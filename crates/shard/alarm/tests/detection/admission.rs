@@ -57,3 +57,15 @@ fn a_storm_of_heavy_records_makes_few_other_hosts_warm() {
     shard.play_until(1000);
     assert!((2046..2100).contains(&shard.detector.watched()), "{}", shard.detector.watched());
 }
+
+#[test]
+fn victims_that_bring_more_sums_are_admitted_fewer_at_a_time() {
+    let mut shard = Shard::with_collectors(vec![row("10.0.0.0/8", [100, 1 << 20, 1 << 30])], 16);
+    (shard.watch_ms, shard.commits) = (vec![1000; 16], false);
+    shard.send(&hosts("10.1.0.0/20")[..2501], Udp, 2501 * 500, 0..1000);
+    shard.play_until(1000);
+    let waiting = shard.detector.waiting();
+    shard.play_until(1600);
+    let admitted = waiting - shard.detector.waiting();
+    assert!((200..800).contains(&admitted), "{admitted} of {waiting}");
+}
