@@ -59,6 +59,6 @@ no flow has several records of more than one packet within a second, which no ac
 
 ## Link headers in byte counts
 
-A match by length reached 26 bytes below what a router reported, and missed the flood behind deeper stacks. The least excess that a stream has shown would bound
-its headers, but only for the interface with the shortest. So behind a router that may count them, a match now has no least length. A router that counts IP bytes
-shows that with its first bare acknowledgement. The others lose the choice of sparing a service by its shorter packets.
+A match by length reached 26 bytes below what a router reported, and missed the flood behind deeper stacks. The first fix gave a match no least length until its router had shown
+a packet shorter than any frame. That failed the simulator's pairs, where routers with few bare acknowledgements dropped over 90% of a service. Now the least length is given up only while a stream's shortest
+packet leaves room for more than 26 bytes. That bounds only the interface with the shortest headers, so one stream that mixes plain Ethernet with deeper stacks can still miss.

@@ -33,6 +33,8 @@ pub struct Headers {
     pub length: Option<u16>,
     /// The length is from the counters of a router that may count link headers too.
     pub may_count_link: bool,
+    /// Nor has that router shown that they are no longer than Ethernet's.
+    pub may_count_more: bool,
     pub tcp_flags: Option<u8>,
     pub fragment: Fragment,
     pub blend: Blend,
@@ -73,6 +75,12 @@ const SRC_V6: u16 = 1 << 5;
 const FRAGMENT_SHIFT: u32 = 6;
 const BLEND_SHIFT: u32 = 8;
 const MAY_COUNT_LINK: u16 = 1 << 10;
+const MAY_COUNT_MORE: u16 = 1 << 11;
+
+/// Ethernet's header, with twelve bytes of tags, labels and checksum.
+pub const LINK_BYTES: u16 = 26;
+/// Ethernet pads shorter packets to this.
+const PADDED: u16 = 46;
 
 impl From<Headers> for Shape {
     #[inline(always)]
@@ -93,6 +101,7 @@ impl From<Headers> for Shape {
                 | bit(length.is_some(), LENGTH)
                 | bit(tcp_flags.is_some(), FLAGS)
                 | bit(headers.may_count_link, MAY_COUNT_LINK)
+                | bit(headers.may_count_more, MAY_COUNT_MORE)
                 | family
                 | (fragment as u16) << FRAGMENT_SHIFT
                 | (blend as u16) << BLEND_SHIFT,
@@ -133,6 +142,7 @@ impl Shape {
             dst_port: has(DST_PORT).then_some(self.dst_port),
             length: has(LENGTH).then_some(self.length),
             may_count_link: has(MAY_COUNT_LINK),
+            may_count_more: has(MAY_COUNT_MORE),
             tcp_flags: has(FLAGS).then_some(self.tcp_flags),
             fragment: [Fragment::Unknown, Fragment::No, Fragment::Likely, Fragment::Yes]
                 [two_bits(FRAGMENT_SHIFT)],
@@ -169,10 +179,14 @@ impl Headers {
             && selector.src.is_none_or(|range| self.src.is_some_and(|src| range.contains(&src)))
     }
 
-    /// The least that the length can be on the wire. Nothing bounds the tags, labels and tunnels that a router may count.
+    /// The least that the length can be on the wire.
     #[inline]
     pub fn least_length(&self) -> Option<u16> {
-        self.length.map(|length| if self.may_count_link { 0 } else { length })
+        self.length.map(|length| match self.may_count_link {
+            true if self.may_count_more || length <= PADDED + LINK_BYTES => 0,
+            true => length - LINK_BYTES,
+            false => length,
+        })
     }
 
     /// Whether a selector hits them as they are reported, and does so too if the router has counted link headers.
@@ -262,6 +276,7 @@ mod tests {
             dst_port: Some(443),
             length: Some(60),
             may_count_link: false,
+            may_count_more: false,
             tcp_flags: Some(0x02),
             fragment: Fragment::No,
             blend: Blend::Single,

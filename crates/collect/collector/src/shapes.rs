@@ -1,10 +1,10 @@
 //! Reads a record's shape. Protocols and formats come in no order, so little here branches.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hint::select_unpredictable;
 
 use floodwall_flow::{Given, Record, StreamId};
-use floodwall_model::{Blend, Class, Fragment, Headers, Shape};
+use floodwall_model::{Blend, Class, Fragment, Headers, LINK_BYTES, Shape};
 
 /// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
 const FRAGMENTED_LENGTH: u16 = 640;
@@ -12,48 +12,64 @@ const FRAGMENTED_LENGTH: u16 = 640;
 /// Past so many streams, all are learned again.
 const MOST_STREAMS: usize = 1 << 16;
 
-/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. A stream
-/// is believed once it has reported packets that are shorter than any frame of theirs, as TCP's bare acknowledgements are.
+/// How much of link headers a stream's byte counts may hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Link {
+    None,
+    Ethernet,
+    #[default]
+    Any,
+}
+
+/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. A stream's
+/// shortest packets bound what it adds. TCP's bare acknowledgements are shorter than any frame, and show that it adds nothing.
 #[derive(Default)]
 pub(crate) struct Lengths {
-    believed: HashSet<StreamId>,
-    /// The stream of the datagram in hand is one of those.
-    is_believed: bool,
+    bounded: HashMap<StreamId, Link>,
+    /// That of the datagram in hand.
+    link: Link,
 }
 
 impl Lengths {
     pub(crate) fn begin(&mut self, stream: &StreamId) {
-        self.is_believed = self.believed.contains(stream);
+        self.link = self.bounded.get(stream).copied().unwrap_or_default();
     }
 
-    /// Whether some records of the datagram in hand may count link headers.
+    /// What some records of the datagram in hand may count.
     #[inline(always)]
-    pub(crate) fn may_count_link(&mut self, stream: &StreamId, records: &[Record]) -> bool {
-        if !self.is_believed && records.iter().any(is_shorter_than_its_frame) {
-            if self.believed.len() >= MOST_STREAMS {
-                self.believed.clear();
+    pub(crate) fn link(&mut self, stream: &StreamId, records: &[Record]) -> Link {
+        if self.link != Link::None
+            && let Some(link) = records.iter().map(room_for_link).min().filter(|link| *link < self.link)
+        {
+            if self.bounded.len() >= MOST_STREAMS {
+                self.bounded.clear();
             }
-            self.believed.insert(*stream);
-            self.is_believed = true;
+            self.bounded.insert(*stream, link);
+            self.link = link;
         }
-        !self.is_believed
+        self.link
     }
 }
 
 #[inline(always)]
-fn is_shorter_than_its_frame(record: &Record) -> bool {
+fn room_for_link(record: &Record) -> Link {
     let transport = match record.protocol {
         6 if !record.later_fragment => 20,
         17 if !record.later_fragment => 8,
         _ => 0,
     };
     let least = transport + if record.dst.is_ipv4() { 20 } else { 40 };
-    let [least, framed] = [least, least + 14].map(|length| record.packets.saturating_mul(length));
-    record.given.has(Given::IP_BYTES) && (least..framed).contains(&record.bytes)
+    let [least, framed, tagged] = [least, least + 14, least + u64::from(LINK_BYTES)]
+        .map(|length| record.packets.saturating_mul(length));
+    match record.given.has(Given::IP_BYTES) && (least.max(1)..=tagged).contains(&record.bytes) {
+        true if record.bytes < framed => Link::None,
+        true => Link::Ethernet,
+        false => Link::Any,
+    }
 }
 
 #[inline(always)]
-pub(crate) fn shape_of(record: &Record, class: Class, may_count_link: bool) -> Shape {
+pub(crate) fn shape_of(record: &Record, class: Class, link: Link) -> Shape {
     let Record { protocol, src_port, dst_port, tcp_flags, packets, bytes, given, later_fragment, .. } =
         *record;
     // Routers leave zeros in the fields that their hardware does not fill.
@@ -81,7 +97,8 @@ pub(crate) fn shape_of(record: &Record, class: Class, may_count_link: bool) -> S
         src_port: (has_ports & given.has(Given::SRC_PORT)).then_some(src_port),
         dst_port: (has_ports & given.has(Given::DST_PORT)).then_some(dst_port),
         length: (length != 0).then_some(length),
-        may_count_link: may_count_link & given.has(Given::IP_BYTES),
+        may_count_link: (link != Link::None) & given.has(Given::IP_BYTES),
+        may_count_more: (link == Link::Any) & given.has(Given::IP_BYTES),
         tcp_flags: has_flags.then_some(tcp_flags),
         fragment,
         blend: select_unpredictable(packets > 1, blend, Blend::Single),
@@ -106,7 +123,7 @@ mod tests {
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
-            Lengths::default().may_count_link(&datagram.header.stream, &[record]),
+            Lengths::default().link(&datagram.header.stream, &[record]),
         )
         .headers()
     }
@@ -151,6 +168,14 @@ mod tests {
         let least = |protocol, bytes| ipfix(&[(4, protocol), (7, 9), (2, 1), (1, bytes)]).least_length();
         assert_eq!([52, 54, 142].map(|bytes| least(6, bytes)), [Some(52), Some(0), Some(0)]);
         assert_eq!([1, 41, 52].map(|bytes| least(17, bytes)), [Some(0), Some(41), Some(0)]);
+    }
+
+    #[test]
+    fn only_a_stream_with_no_short_packet_may_count_more_than_ethernets_header() {
+        let may_count_more = |bytes| ipfix(&[(4, 6), (7, 9), (2, 1), (1, bytes)]).may_count_more;
+        assert_eq!([52, 66, 67].map(may_count_more), [false, false, true]);
+        let framed = Headers { length: Some(142), may_count_link: true, ..Headers::default() };
+        assert_eq!(framed.least_length(), Some(116));
     }
 
     #[test]

@@ -47,18 +47,21 @@ pub(crate) fn resolve<T>(items: &mut [T], portion: impl Fn(&mut T) -> &mut Porti
         let same = &same[..same.partition_point(|(it, _)| key(it) == key(own))];
         let is_borne_out = same.len() >= AGREEING.0 || same.iter().map(|it| it.1).sum::<u32>() >= AGREEING.1;
         let may_borrow = doubtful == Doubtful::Kept || !is_heavy(portion(item), packets);
-        let (length, may_count_link, tcp_flags, blend) =
+        let (length, [may_count_link, may_count_more], tcp_flags, blend) =
             match own.blend == Blend::Even && (is_borne_out || are_even_near(own, &flows)) {
                 true => continue,
                 false => match (like((own, *samples), &singles, nth).filter(|_| may_borrow), doubtful) {
-                    (Some(like), _) => (like.length, like.may_count_link, like.tcp_flags, Blend::Even),
+                    (Some(like), _) => {
+                        (like.length, [like.may_count_link, like.may_count_more], like.tcp_flags, Blend::Even)
+                    }
                     (None, Doubtful::Kept) => continue,
                     (None, Doubtful::Unknown) => {
-                        (None, false, own.tcp_flags.filter(|flags| flags.is_power_of_two()), own.blend)
+                        (None, [false; 2], own.tcp_flags.filter(|flags| flags.is_power_of_two()), own.blend)
                     }
                 },
             };
-        portion(item).shape = Headers { length, may_count_link, tcp_flags, blend, ..*own }.into();
+        portion(item).shape =
+            Headers { length, may_count_link, may_count_more, tcp_flags, blend, ..*own }.into();
     }
 }
 

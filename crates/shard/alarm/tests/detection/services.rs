@@ -61,6 +61,7 @@ impl Kind {
             dst_port: has_ports.then(|| random.random_range(self.dst_port.clone())),
             length: Some(random.random_range(self.length.clone())),
             may_count_link: false,
+            may_count_more: false,
             tcp_flags: (self.protocol == 6).then_some(self.flags),
             fragment: Fragment::No,
             blend: Blend::Single,
