@@ -69,7 +69,7 @@ the sketch. The files follow the data's path.
 - [Routes that are safe in any order](safe-routes.md)
 - [Choosing a flood's matches](fingerprints.md)
 - [Matches from the ledger to the edge](matches.md)
-- [Giving up a match](giving-up-a-match.md): a match goes only on evidence that its flood is stopped without it.
+- [Giving up a match](giving-up-a-match.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)

@@ -12,7 +12,7 @@ use crate::leak::{self, Allowance};
 use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{SUPPORT, Timed, thin, vectors};
+use crate::{Peaks, SUPPORT, Timed, thin, vectors};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -45,6 +45,7 @@ const FEWEST_ALIKE: usize = 24;
 pub struct Follower {
     /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
     usual: Option<Vec<Portion>>,
+    peaks: Peaks,
     /// What the last choice was made on.
     seen: Vec<Portion>,
     /// What the rule hits was still in the export at the end of that time.
@@ -69,9 +70,10 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(now: Time) -> Self {
+    pub fn new(peaks: Peaks, now: Time) -> Self {
         Self {
             usual: None,
+            peaks,
             seen: Vec::new(),
             is_in_sight: false,
             proved_at: now,
@@ -279,7 +281,8 @@ impl Follower {
         (traffic, began): (&[Portion], Time),
         now: Time,
     ) -> Scope<'a> {
-        let vectors = vectors::find(scope, among, traffic, self.usual.as_deref().unwrap_or_default());
+        let vectors =
+            vectors::find(scope, among, traffic, (self.usual.as_deref().unwrap_or_default(), &self.peaks));
         let again = match now.ms_since(self.proved_at) {
             age if age < RISING_MS[0] && self.usual.is_some() => among.without(scope.classes | vectors.found),
             age if age < RISING_MS[1] => vectors.rising,

@@ -22,6 +22,7 @@ pub use choice::{Answer, Scope, is_held};
 use floodwall_model::{Blend, Portion};
 pub use follower::Follower;
 pub use thin::thin;
+pub use vectors::Peaks;
 
 /// The samples that a match, or a single value in one, needs.
 const SUPPORT: u32 = 4;

@@ -20,6 +20,9 @@ const CHEAP: f32 = 0.02;
 /// With fewer usual samples, only the detector's own comparison will do.
 const FEWEST_USUAL: usize = 10;
 
+/// By class, the multiple of its mean rate that the usual traffic reaches in pulses. It is one for steady traffic.
+pub type Peaks = [f32; Class::ALL.len()];
+
 #[derive(Default)]
 pub(crate) struct Vectors {
     pub(crate) found: ClassSet,
@@ -29,7 +32,12 @@ pub(crate) struct Vectors {
 }
 
 /// Looks for them among some classes. The traffic is in amounts a second.
-pub(crate) fn find(scope: Scope<'_>, among: ClassSet, now: &[Portion], usual: &[Portion]) -> Vectors {
+pub(crate) fn find(
+    scope: Scope<'_>,
+    among: ClassSet,
+    now: &[Portion],
+    (usual, peaks): (&[Portion], &Peaks),
+) -> Vectors {
     let (mut vectors, open) = (Vectors::default(), among.without(scope.classes));
     if usual.len() < FEWEST_USUAL {
         return vectors;
@@ -41,7 +49,7 @@ pub(crate) fn find(scope: Scope<'_>, among: ClassSet, now: &[Portion], usual: &[
         let mean =
             measure.sum(usual) / usual.iter().filter(|it| measure.load(it) > 0.0).count().max(1) as f32;
         let evidence = |now: &[Portion], before: &[Portion]| {
-            let (load, expected) = (measure.sum(now), measure.sum(before));
+            let (load, expected) = (measure.sum(now), measure.sum(before) * peaks[class as usize]);
             let at_most = expected + mean.max(0.01) * (1.0 + (before.len() as f32).sqrt());
             if load - expected >= LEAST.0 { surprise(now.len() as f32, load, at_most) } else { 0.0 }
         };

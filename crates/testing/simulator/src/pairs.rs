@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwall_fakes::{Conditions, member};
-use floodwall_model::{Plan, Policy, Role};
+use floodwall_model::{Plan, Policy, Role, Time};
 use floodwall_traffic::{Flood, Scenario, Score, World};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -86,6 +86,10 @@ fn script_of(text: &str, seed: u64) -> Script {
 }
 
 fn play(script: &Script) -> Vec<Played> {
+    play_with(script, |_, _| {})
+}
+
+fn play_with(script: &Script, mut disturb: impl FnMut(&mut Cluster, Time)) -> Vec<Played> {
     let seed = script.traffic.scenario().seed;
     let record = runtime(seed).block_on(async {
         let world = floodwall_fakes::World::new(seed, script.plan.members.clone());
@@ -93,6 +97,7 @@ fn play(script: &Script) -> Vec<Played> {
         script.plan.members.iter().for_each(|member| cluster.set_running(&member.name, true));
         let mut routers = Routers::new(script, StdRng::seed_from_u64(seed));
         while world.now() < script.calm {
+            disturb(&mut cluster, world.now());
             routers.step(&cluster, Default::default());
             sleep(Duration::from_millis(STEP_MS as u64)).await;
         }
@@ -201,6 +206,36 @@ fn a_flood_of_new_long_flows_is_stopped_within_3_s_of_its_first_record_and_stays
         }
     }
     assert!(late.is_empty(), "{}", late.join("\n"));
+}
+
+/// Since the restart, this is the same traffic as a flood of UDP on a server of TCP.
+#[test]
+fn a_weak_flood_of_tcp_that_begins_as_all_collectors_restart_costs_a_server_none_of_its_udp() {
+    let text = "seconds = 30
+        network = { customers = 12, addresses = 600 }
+        routers = { count = 2, records_per_second = 300, formats = ['v5'] }
+        [[flood]]
+        start = 20
+        seconds = 10
+        times_limit = 0.75
+        own_least = 0.6
+        own_most = 0.6
+        services = ['quic']
+        vectors = ['tcp flags rst length 40']";
+    for seed in 1..4 {
+        let script = script_of(text, seed);
+        let (onset, mut were_up) = (script.span_of(&script.traffic.floods()[0]).from, true);
+        let played = play_with(&script, |cluster, now| {
+            let are_up = !(onset.plus_ms(-1500)..onset).contains(&now);
+            if std::mem::replace(&mut were_up, are_up) != are_up {
+                for name in cluster.names(|it| it.role == Role::Collector) {
+                    cluster.set_running(&name, are_up);
+                }
+            }
+        });
+        let story = &played[0].story;
+        assert!(story.contains("tcp") && !story.contains("udp"), "seed {seed}: {story}");
+    }
 }
 
 #[test]

@@ -118,8 +118,7 @@ fn a_flood_of_five_protocols_that_every_collector_hears_is_stopped() {
 
 /// A flood begins in second 35. A third of it imitates the service, and with that service is just over the limit.
 #[test]
-#[should_panic(expected = "10.0.2.129/32 was due")]
-fn known_issue_a_flood_that_partly_imitates_its_service_is_stopped_in_time() {
+fn a_flood_that_partly_imitates_its_service_is_stopped_in_time() {
     assert_holds(5_000_000_039, &[]);
 }
 

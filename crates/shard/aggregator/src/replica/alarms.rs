@@ -1,6 +1,7 @@
 //! The alarm lane at a replica: alarms go to the detector, and its crossings and watches go out.
 
-use floodwall_model::{Crossing, Level, NodeName, Time};
+use floodwall_model::{Crossing, Level, NodeName, Time, Volume};
+use floodwall_sketch::Question;
 use floodwall_wire::alarm::Alarm;
 use floodwall_wire::evidence::Evidence;
 use floodwall_wire::gap::Awaited;
@@ -72,7 +73,23 @@ impl Replica {
                 crossings,
             }));
         }
+        self.recall_past();
         self.outputs.extend(self.detector.poll_watch().map(|watch| Output::Watch(None, watch)));
         self.look_out(now).into_iter().chain(self.detector.due()).min()
+    }
+
+    /// Tells the detector what some targets had before their collectors lost their past.
+    fn recall_past(&mut self) {
+        if let Some((before, targets)) = self.detector.poll_lost_past()
+            && let Some(epoch) = self.windows.newest_ready(before)
+        {
+            let found = self.windows.snapshot(epoch).find(&Question::classes(targets.clone()));
+            for (target, classes) in targets.into_iter().zip(found.classes) {
+                let each = classes
+                    .into_iter()
+                    .map(|(class, it)| (class, Volume { packets: it.packets, bytes: it.bytes }));
+                self.detector.handle_past(target, each);
+            }
+        }
     }
 }

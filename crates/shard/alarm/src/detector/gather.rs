@@ -108,6 +108,7 @@ impl Detector {
             floor: floor.max(moved.unwrap_or(Slice::MIN)),
             resumed: self.collectors.each().map(|stream| self.slice(stream.gap.end)).collect(),
             whole_from: self.slice(self.collectors.whole_from),
+            recalled: track.recalled.1.clone(),
             totalled: (totalled.as_matched() | ruled_out.unless_passing, self.slice(since)),
         }
     }

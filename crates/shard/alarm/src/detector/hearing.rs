@@ -110,6 +110,7 @@ impl Detector {
         let target = hearing.target;
         let track = self.tree.nodes[&target].track.insert(hearing.track);
         hearing.again_at.into_iter().for_each(|due| self.agenda.add(target, track, due));
+        self.recall.handle_judged(target, track, self.collectors.whole_from);
         self.repeats.extend(hearing.repeats.into_iter().map(|due| Reverse((due, target))));
         self.new_proofs += hearing.new_proofs;
         found.append(&mut hearing.found);

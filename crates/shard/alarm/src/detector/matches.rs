@@ -401,9 +401,11 @@ impl Detector {
             .flat_map(|it| it.during(&(span.start.max(span.end - LONGEST_SPAN)..span.end)))
             .collect_vec();
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
-        let usual = wants_usual.then(|| view.and_then(|it| it.before(fitting.first.0.start)));
+        let onset = fitting.first.0.start;
+        let usual = wants_usual.then(|| view.as_ref().and_then(|it| it.before(onset)));
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
-        let follower = fitting.follower.get_or_insert_with(|| Follower::new(now));
+        let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
+        let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
         usual.into_iter().for_each(|usual| follower.set_usual(usual, scope));
         let answer =
             follower.handle_proof((scope, kept), (traffic, span.len() as i64 * SLICE_MS), has_time, now);

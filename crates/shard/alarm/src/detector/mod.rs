@@ -22,6 +22,7 @@ mod plans;
 mod postponed;
 mod proof;
 mod reading;
+mod recall;
 mod repeat;
 mod series;
 mod shapes;
@@ -101,6 +102,7 @@ pub struct Detector {
     customers: customers::Customers,
     described: foldhash::HashMap<IpNet, shapes::Described>,
     reviews: matches::Reviews,
+    recall: recall::Recall,
     /// When each unanswered crossing is due again. These wait while any new flood may be on the agenda.
     repeats: BinaryHeap<Reverse<(Time, IpNet)>>,
     /// Each node, with the time of its next folding.
@@ -146,6 +148,7 @@ impl Detector {
             agenda: Agenda::default(),
             described: Default::default(),
             reviews: Default::default(),
+            recall: Default::default(),
             repeats: BinaryHeap::new(),
             foldings: VecDeque::new(),
             read: BTreeSet::new(),

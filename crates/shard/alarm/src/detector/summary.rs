@@ -3,8 +3,8 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
-use floodwall_fingerprint::{Timed, thin};
-use floodwall_model::Portion;
+use floodwall_fingerprint::{Peaks, Timed, thin};
+use floodwall_model::{Class, Portion};
 use floodwall_wire::alarm::{Description, Tag};
 use floodwall_wire::dual::Source;
 use itertools::Itertools;
@@ -30,6 +30,8 @@ const MANY: usize = 64;
 const LEAD: f32 = 0.05;
 /// Specimens count as new for this long after the newest has arrived.
 const NEW: Slice = SECOND / 2;
+/// Pulses are looked for in so many spans of this length, which is that of the shortest flood.
+const PULSES: (Slice, Slice) = (20, SECOND / 5);
 
 #[derive(Clone, Copy)]
 pub(super) struct Specimen {
@@ -156,15 +158,16 @@ impl View<'_> {
     }
 
     /// The traffic that passed in a span, in amounts a second. A large flood is proved before it has filled the shortest span, so
-    /// this starts where nearly all of the packets are still to come. It ends with the newest of them, since late routers have
-    /// yet to report the rest.
+    /// this starts where nearly all of the packets are still to come. It ends no later than their median lag ago, since late routers
+    /// have yet to report the rest.
     pub(super) fn during(&self, span: &Range<Slice>) -> Vec<Portion> {
         let inside = self
             .specimens
             .iter()
             .map(|it| (it.arrived - Slice::from(it.lag), it))
             .filter(|(last, it)| *last >= span.start && last - Slice::from(it.length) < span.end);
-        let reported = inside.clone().map(|(last, _)| last + 1).max().unwrap_or(span.end);
+        let lags = inside.clone().map(|(_, it)| Slice::from(it.lag)).sorted_unstable().collect_vec();
+        let reported = self.present + 1 - lags.get(lags.len() / 2).unwrap_or(&0);
         let firsts = inside.map(|(last, it)| (last - Slice::from(it.length), it.portion.amounts[0]));
         let firsts = firsts.sorted_unstable_by_key(|(first, _)| *first).collect_vec();
         let mut lead = LEAD * firsts.iter().map(|(_, packets)| packets).sum::<f32>();
@@ -186,6 +189,30 @@ impl View<'_> {
             (0..slices)
                 .contains(&(self.present - it.arrived))
                 .then(|| (*it, it.portion.times(seconds(slices).recip() as f32)))
+        })
+    }
+
+    /// How far each class rose over its mean in the last seconds before a flood, beyond what sampling explains.
+    pub(super) fn peaks(&self, onset: Slice) -> Peaks {
+        let end = onset - PULSES.1;
+        let known = self.known_from.iter().flatten().min().map_or(0, |from| end - from);
+        let spans = (known / PULSES.1).clamp(1, PULSES.0);
+        let mut classes = [([0.0; PULSES.0 as usize], 0.0); Class::ALL.len()];
+        for it in &self.specimens {
+            let (sums, by_chance) = &mut classes[it.portion.class as usize];
+            let (last, length) = (end - 1 - (it.arrived - Slice::from(it.lag)), Slice::from(it.length) + 1);
+            for span in (last / PULSES.1).max(0)..((last + length) / PULSES.1 + 1).min(spans) {
+                let overlap = ((span + 1) * PULSES.1).min(last + length) - (span * PULSES.1).max(last);
+                let packets = it.portion.amounts[0] * overlap.max(0) as f32 / length as f32;
+                sums[span as usize] += packets;
+                *by_chance += packets * packets;
+            }
+        }
+        classes.map(|(sums, by_chance): ([f32; _], f32)| {
+            let (sums, spans) = (&sums[..spans as usize], spans as f32);
+            let mean = sums.iter().sum::<f32>() / spans;
+            let is_pulsed = sums.iter().map(|sum| (sum - mean).powi(2)).sum::<f32>() > 2.0 * by_chance;
+            if is_pulsed { sums.iter().copied().fold(mean, f32::max) / mean } else { 1.0 }
         })
     }
 

@@ -409,3 +409,22 @@ fn a_replica_that_restarts_takes_no_match_away_though_the_export_shows_little_of
     shard.play();
     assert_parted(&shard, host(), (&voice(), &large), ONSET + 1000);
 }
+
+#[test]
+fn a_pulse_of_the_hosts_own_tcp_is_no_vector_though_each_comes_from_new_clients() {
+    for (period, phase) in [(1000, 0), (1000, 80), (1000, 160), (2000, 0), (2000, 120), (700, 40)] {
+        let mut shard = shard().seeded(phase as u64);
+        for (nth, start) in (0..).zip(((ONSET + phase) % period..END).step_by(period as usize)) {
+            let sources = 0xf100_0000 + (nth << 16)..=0xf100_00ff + (nth << 16);
+            shard.carry(
+                &victim(),
+                &[Kind { sources, ..tcp(1.0, 443, 0x18, 100..=100) }],
+                600.0,
+                start..start + 50,
+            );
+        }
+        shard.carry(&victim(), &one_length(100), 400.0, ONSET..END);
+        shard.play();
+        assert_eq!(shard.rules[&host()], ClassSet::from(Class::Udp).as_matched(), "{}", shard.story());
+    }
+}

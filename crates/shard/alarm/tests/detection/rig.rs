@@ -123,6 +123,8 @@ pub(crate) struct Shard {
     pub(crate) restarts: Vec<(usize, Range<i64>)>,
     /// When no collector ticks.
     pub(crate) paused: Range<i64>,
+    /// What the replica's last complete window before a restart has of any target.
+    pub(crate) window: Vec<(Class, Volume)>,
     pub(crate) all_crossings: Vec<(Time, Crossing)>,
     /// Those of all alarms.
     pub(crate) bytes: usize,
@@ -180,6 +182,7 @@ impl Shard {
             dead_until: Time(i64::MAX),
             restarts: Vec::new(),
             paused: 0..0,
+            window: Vec::new(),
             all_crossings: Vec::new(),
             bytes: 0,
             sums: 0,
@@ -389,6 +392,9 @@ impl Shard {
         let mut crossings = Vec::new();
         for _ in 0..self.poll_ms.map_or(4, |ms| usize::from(now.0 % ms == 0)) {
             crossings.extend(self.detector.poll_crossings());
+        }
+        for target in self.detector.poll_lost_past().into_iter().flat_map(|(_, targets)| targets) {
+            self.detector.handle_past(target, self.window.iter().copied());
         }
         if let Some(watch) = self.detector.poll_watch() {
             for (watches, ms) in self.watches.iter_mut().zip(&self.watch_ms) {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use floodwall_model::{ClassLimit, ClassSet};
 use itertools::Itertools;
 
-use super::history::Known;
+use super::history::{History, Known};
 use super::rise::{LEAST_RISE, Suspect, suspects};
 use crate::detector::proof::seconds;
 use crate::detector::series::{Amount, Slice, units};
@@ -24,6 +24,8 @@ const PLAIN: f64 = 10.5;
 const LIKELY: f64 = 8.0;
 /// The same once a flood has lasted so many seconds, after which a block is owed.
 const LASTING: (f64, f64) = (2.0, 5.0);
+/// Even traffic under this load is never a flood.
+const NEVER_BLOCKED: f64 = 0.9;
 /// The odds for which it is worth looking again.
 const POSSIBLE: f64 = -1.0;
 /// Sets are made of only so many of the most suspect classes at a time.
@@ -53,13 +55,13 @@ impl Taken {
 /// Adds to `taken` until what it leaves of the traffic in a span is no flood. `is_proved` says that what it leaves now has
 /// passed the test of a target, so that something must be added.
 pub(super) fn take(
-    traffic: &[Known],
+    (traffic, history): (&[Known], &History),
     flood: &Range<Slice>,
     limit: &ClassLimit,
     mut taken: Taken,
     is_proved: bool,
 ) -> Taken {
-    let (all, matched) = (suspects(traffic, flood, limit), taken.classes);
+    let (all, matched) = (suspects(traffic, &history.recalled, flood, limit), taken.classes);
     let (units, seconds) = (units(limit.limit), seconds(flood.len() as Slice));
     let may_rise = if is_proved { ClassSet::ALL } else { taken.rising };
     loop {
@@ -81,8 +83,12 @@ pub(super) fn take(
         let stays_over = seconds >= LASTING.0 && amount.load(units) > seconds;
         let is_needed = must || (may_be_over && on_any >= if stays_over { LASTING.1 } else { LIKELY });
         // Usual traffic wanders, which excuses a small rise only while the target stays under its limit.
-        let is_plain =
-            |it: &Suspect, odds: f64| (is_rising(it) && odds >= PLAIN) || (stays_over && it.rise >= PLAIN);
+        let is_at_limit = may_be_over && seconds >= 1.0 && amount.load(units) >= NEVER_BLOCKED * seconds;
+        let is_plain = |it: &Suspect, odds: f64| {
+            (is_rising(it) && odds >= PLAIN)
+                || (stays_over && it.rise >= PLAIN)
+                || (is_at_limit && it.has_jumped)
+        };
         let each = weighed.iter().zip(on_each);
         let wanted = each.clone().filter(|(it, odds)| is_needed || is_plain(it, *odds));
         let Some((next, odds)) = wanted.rev().max_by(|one, other| one.1.total_cmp(&other.1)) else {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwall_model::ClassSet;
+use floodwall_model::{Class, ClassSet, Volume};
 use floodwall_wire::dual::Source;
 use itertools::Itertools;
 
@@ -23,6 +23,8 @@ pub(crate) struct History {
     pub(crate) resumed: Vec<Slice>,
     /// The latest of those.
     pub(crate) whole_from: Slice,
+    /// The most that each class had in one second before it, if the replica's windows have said.
+    pub(crate) recalled: Box<[(Class, Volume)]>,
     /// What a wider rule matches came as totals, until this target was watched.
     pub(crate) totalled: (ClassSet, Slice),
 }

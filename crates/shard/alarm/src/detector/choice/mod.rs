@@ -99,7 +99,7 @@ pub(super) fn choose<'a>(flood: &Flood<'a>, ground: Ground<'_>) -> Decision<'a> 
     let known = flood.history.known(traffic);
     let span = flood_span(&known, flood.matched, proof);
     let taken = Taken { classes: flood.matched.as_matched(), ..Taken::default() };
-    let taken = take(&known, &span, &proof.limit, taken, true);
+    let taken = take((&known, &flood.history), &span, &proof.limit, taken, true);
     let age = |span| flood.sight.age_of(&traffic.pieces, span);
     let is_early =
         (taken.has_guess || taken.may_leave_flood) && flood.waited < GRACE && age(&proof.flood) < DEADLINE;
@@ -129,13 +129,13 @@ impl Flood<'_> {
         let known = self.history.known(&traffic);
         let end = known.iter().map(|it| it.share.last + 1).fold(choice.proof.flood.end, Slice::max);
         let (span, taken) = (choice.onset..end, Taken { classes: self.matched.as_matched(), ..choice.taken });
-        let mut taken = take(&known, &span, limit, taken, false);
+        let mut taken = take((&known, &self.history), &span, limit, taken, false);
         // That span understates a flood: late routers have yet to fill its end, and a class that is compared over whole
         // seconds is averaged with the time before its start. Its whole seconds that have been reported do neither.
         let left = traffic.pieces.iter().copied().filter(|it| is_left(&it.share, limit, taken.classes));
         let reported = self.sight.reported(left, &span);
         if !reported.is_empty() {
-            let more = take(&known, &reported, limit, taken, false);
+            let more = take((&known, &self.history), &reported, limit, taken, false);
             taken.classes = more.classes;
             taken.may_leave_flood |= more.may_leave_flood;
         }

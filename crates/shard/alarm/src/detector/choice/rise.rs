@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 use std::ops::Range;
 
-use floodwall_model::{Class, ClassLimit, ClassSet};
+use floodwall_model::{Class, ClassLimit, ClassSet, Volume, chance};
 use itertools::Itertools;
 
 use super::history::{Known, has_past};
@@ -18,6 +18,8 @@ const BASELINE: [Slice; 2] = [4 * SECOND, SECOND / 4];
 pub(crate) const LEAST_RISE: f64 = 0.1;
 /// A past of under a second is whatever the search for the onset left, which gives luck about this much evidence of a rise.
 const SHORT_PAST: f64 = 3.0;
+/// What it counts for a class that a window shows the rise to be in others. That is more than any prejudice against it.
+const CLEARED: f64 = 10.0;
 
 /// The chance that a flood's vector has a load within a factor of e of any given one. Few floods are of plain TCP, and no
 /// mistake costs more.
@@ -133,6 +135,8 @@ pub(super) struct Suspect {
     pub(super) classes: ClassSet,
     pub(super) amount: Amount,
     pub(super) has_doubled: bool,
+    /// Its rise passes a target's test of chance, and it is half as much again as in the second before.
+    pub(super) has_jumped: bool,
     /// The logarithm of how much likelier its whole seconds are if it has risen at all than if it is steady. It is zero
     /// unless the class is busier than in any window before.
     pub(super) rise: f64,
@@ -141,7 +145,12 @@ pub(super) struct Suspect {
 }
 
 /// The classes that a limit applies to, the most suspect first.
-pub(super) fn suspects(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLimit) -> Vec<Suspect> {
+pub(super) fn suspects(
+    traffic: &[Known],
+    recalled: &[(Class, Volume)],
+    flood: &Range<Slice>,
+    limit: &ClassLimit,
+) -> Vec<Suspect> {
     let mut courses = BTreeMap::<ClassSet, Course>::new();
     for known in traffic.iter().filter(|it| limit.classes.contains(it.share.tag.class())) {
         courses.entry(known.share.tag.needs()).or_default().add(known, flood);
@@ -151,7 +160,7 @@ pub(super) fn suspects(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLim
     let load = |amount: Amount| amount.load(units) / seconds;
     let samples = |amount: Amount| (amount.0[0].sum.powi(2) / amount.0[0].squares.max(1.0)).max(1e-9);
     let present = courses.into_iter().filter(|(_, course)| load(course.sharp.all) > 0.0);
-    let suspects = present.map(|(classes, course)| {
+    let each = present.map(|(classes, course)| {
         let (usual, during) = (course.usual(flood, units), load(course.sharp.during));
         let has_doubled =
             during >= 2.0 * usual && load(course.sharp.all) * (1.0 - usual / during) >= LEAST_RISE;
@@ -172,10 +181,22 @@ pub(super) fn suspects(traffic: &[Known], flood: &Range<Slice>, limit: &ClassLim
         let as_flood = how_hostile(classes) * (TAU / now).sqrt() * chance(before, known).min(1.0);
         let weight = rise + (as_flood / chance(now + before, seconds + known)).ln();
         let rise = if during > usual { course.whole.rise() } else { 0.0 };
-        Suspect { classes, amount: it.all, has_doubled, rise, weight }
+        let has_jumped = rise >= chance::THRESHOLD && during >= 1.5 * course.just_before.load(units);
+        Suspect { classes, amount: it.all, has_doubled, has_jumped, rise, weight }
     });
+    let mut suspects = each.collect_vec();
+    if !has_past && !recalled.is_empty() {
+        let is_new = |it: &&mut Suspect| {
+            let own = recalled.iter().filter(|(class, _)| it.classes.contains(*class));
+            load(it.amount) >= 2.0 * limit.limit.load(own.map(|(_, volume)| *volume).sum()) + LEAST_RISE
+        };
+        let (new, others): (Vec<_>, Vec<_>) = suspects.iter_mut().partition(is_new);
+        if !new.is_empty() && load(others.iter().fold(Amount::default(), |sum, it| sum + it.amount)) < 1.0 {
+            others.into_iter().for_each(|it| it.weight -= CLEARED);
+        }
+    }
     let rank = |it: &Suspect| it.weight + load(it.amount).ln();
-    suspects.sorted_by(|one, other| rank(other).total_cmp(&rank(one))).collect()
+    suspects.into_iter().sorted_by(|one, other| rank(other).total_cmp(&rank(one))).collect()
 }
 
 /// The span from a flood's onset to the end of its proof. The onset is where the traffic that a rule for `matched` leaves
