@@ -70,6 +70,7 @@ the sketch. The files follow the data's path.
 - [Choosing a flood's matches](fingerprints.md)
 - [Matches from the ledger to the edge](matches.md)
 - [Giving up a match](giving-up-a-match.md)
+- [Sparing the usual traffic](sparing-the-usual.md)
 - [Judging a filter by its matches](judging-matches.md)
 - [What `installed` means, and moving an edge](installed.md)
 - [Filter, divert, blackhole](escalation.md)

@@ -155,4 +155,4 @@ The price is time. With every collector just restarted, a mix of five protocols 
 Just after all of its collectors restart, a host has no past in the alarm lane, and its classes are told apart by their loads alone. The replica's windows still hold that past, and the choice does not use them.
 
 That is enough for a flood that is over the limit by itself: on new seeds at a worth of 100, 1 of 5,000 took an innocent protocol. It is not enough for a weaker one. UDP at 0.6 on a server of TCP at 0.75 took the TCP
-in 30 of 10,000 new seeds, so the 2 in the table were lucky. With the roles swapped the samples are the same, and the innocent UDP is nearly always taken. Only the windows' past can mend that, and it stays a known issue.
+in 30 of 10,000 new seeds, so the 2 in the table were lucky. With the roles swapped the samples are the same, and the innocent UDP is nearly always taken. Only the windows' past can mend that, which it [now does](sparing-the-usual.md).

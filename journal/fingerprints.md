@@ -52,7 +52,7 @@ On real processes, with three formats and three collectors, the corpus met every
 
 Each of the table's first two rows has one seed in which a pair misses a goal. At a worth of 20, two blocks of 260 took over 3 s. Among the further pairs, a nearly idle host loses 10% of its few packets, and misses its goal at one seed. Both sets of pairs were in use during the design.
 
-The 32 pairs of [Judging a filter by its matches](judging-matches.md) were written apart from it, though their failures then led to fixes. Over ten seeds their collateral was 1.4 points above their oracles', and 30 had no miss. The rest are in the README's known issues.
+The 32 pairs of [Judging a filter by its matches](judging-matches.md) were written apart from it, though their failures then led to fixes. Over ten seeds their collateral was 1.4 points above their oracles', and 30 had no miss. The rest are in [Sparing the usual traffic](sparing-the-usual.md).
 
 ## Cost
 
@@ -72,3 +72,5 @@ On a busy machine, the example `choice_costs` takes a median of 0.24 ms for a fl
 | flood dropped | 100% | 99.3% |
 
 So matches cost 18% more processor time and 17% more memory. One of their three runs failed, because a new filter let one flood through for 260 ms. Its cause was not traced. No run had a machine fail.
+
+Three runs of `--preset carrier --seconds 40 --kill leader,aggregator,collector` were later given 130 s each on the same kind of machine. None had ended by then, so they gave no figure.

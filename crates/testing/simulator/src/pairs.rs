@@ -17,9 +17,8 @@ use crate::script::{Climate, Script, replicas};
 use crate::{STEP_MS, runtime};
 
 const COLLECTORS: u32 = 3;
-/// The pairs that miss a goal under some seeds. The README lists them among its known issues.
-const KNOWN_ISSUES: [&str; 3] =
-    ["busy VoIP: short packets on its ports", "busy web: a mimic behind resets", "game: any port, 150 times"];
+/// This pair's answer leaves 0.93 times the limit, whose samples are often those of a leak that must be stopped.
+const AT_THE_LIMIT: &str = "busy web: a mimic behind resets";
 
 struct Played {
     flood: Flood,
@@ -36,8 +35,8 @@ impl Played {
         misses
     }
 
-    fn is_known_issue(&self) -> bool {
-        KNOWN_ISSUES.iter().any(|name| self.flood.name.as_deref() == Some(name))
+    fn is_at_the_limit(&self) -> bool {
+        self.flood.name.as_deref() == Some(AT_THE_LIMIT)
     }
 
     fn excess(&self) -> f64 {
@@ -162,7 +161,14 @@ fn every_pairs_own_answer_stops_its_flood() {
 #[test]
 fn every_filter_stops_its_flood_and_spares_its_service() {
     let mut all = play_all(1..3);
-    all.retain(|(_, it)| !it.is_known_issue());
+    for (_, it) in all.extract_if(.., |(_, it)| it.is_at_the_limit()) {
+        assert!(
+            it.misses().iter().all(|miss| miss.contains("of the service")),
+            "{:?}{}",
+            it.misses(),
+            it.story
+        );
+    }
     assert!(complaints(&all).is_empty(), "{}", complaints(&all));
     let (excess, openings) = (mean(all.iter(), Played::excess), mean(all.iter(), |it| it.score.openings));
     let dropped = mean(all.iter(), |it| it.score.dropped.unwrap_or(1.0));
@@ -173,10 +179,13 @@ fn every_filter_stops_its_flood_and_spares_its_service() {
 }
 
 #[test]
-#[should_panic(expected = "of the service")]
-fn known_issue_the_hardest_pairs_meet_their_goals() {
-    let all = play_all(1..2);
-    assert!(complaints(&all).is_empty(), "{}", complaints(&all));
+fn a_mimic_that_leaves_its_target_at_three_quarters_of_the_limit_costs_the_service_nothing() {
+    let busy = scenarios().into_iter().find(|it| it.ends_with("busy.toml")).unwrap();
+    let text = std::fs::read_to_string(busy).unwrap().replace("12 tcp flags rst", "59 tcp flags rst");
+    for seed in 1..6 {
+        let played = play(&script_of(&text, seed)).into_iter().find(Played::is_at_the_limit).unwrap();
+        assert!(played.misses().is_empty() && played.excess() < 0.01, "seed {seed}: {}", played.story);
+    }
 }
 
 /// A filter on the flows that have been reported stops none of those that follow.

@@ -169,7 +169,7 @@ impl Detector {
         };
         finding.work *= if case.track.level == Level::Host { 1 } else { 1 + CLEARING };
         let proved_at = case.track.waits_since[test as usize].unwrap_or(now);
-        let decision = match (self.has_all_sums(case), ground) {
+        let decision = match (self.has_all_sums(case) && !self.awaits_specimens(case), ground) {
             (true, Ground::Proved(_)) => choose(&self.gather(passing, whole, onset), ground),
             (true, Ground::Open(_)) => choose(&self.gather(case, covered, onset), ground),
             (false, _) => Decision::Wait,

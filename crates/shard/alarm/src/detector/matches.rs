@@ -1,6 +1,6 @@
 //! Gives each proof its fingerprint, and keeps a rule's fitted to its flood.
 //!
-//! Nothing waits for this. A proof that finds no specimens, or no time to spare, goes with its coarse classes as its
+//! No deadline waits for this. A proof that finds no specimens, or no time to spare, goes with its coarse classes as its
 //! fingerprint, and that is narrowed later.
 
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 use super::series::Slice;
-use super::track::Test;
+use super::track::{Case, Test};
 use super::tree::wider;
 use super::{Detector, WORK_PER_POLL};
 use crate::SECOND;
@@ -39,6 +39,8 @@ const LONGEST_SPAN: Slice = 4 * SECOND;
 const PAUSE_MS: [i64; 2] = [50, 400];
 /// The first wait before a fingerprint is sent again. It doubles so many times.
 const REPEAT: (i64, u32) = (250, 3);
+/// A target's first specimens come this soon after it is watched, unless a collector is slow.
+const SPECIMENS_MS: i64 = 100;
 /// For this long after a proof, a collector's first description still adds to the usual traffic.
 const USUAL_OPEN_MS: i64 = 3000;
 
@@ -281,6 +283,17 @@ impl Detector {
             None => self.tree.rules.get(&target).is_some_and(|classes| !classes.is_empty()),
         };
         is_ruled_so || self.plan.customers.row_around(target).is_none_or(|row| row.by_protocol)
+    }
+
+    /// Whether a wider target's sums have proved a flood before its own watch has been answered. A coarse rule would stay, if
+    /// the edges hid the flood from then on.
+    pub(super) fn awaits_specimens(&self, Case { target, test, track, .. }: Case<'_>) -> bool {
+        let (watch, asked_at) = track.asked;
+        test == Test::Chosen
+            && (0..SPECIMENS_MS).contains(&self.now.ms_since(asked_at))
+            && !(self.is_behind || self.watchlist.is_plain(target) || self.stays_coarse(target))
+            && self.described.get(&target).is_none_or(|it| !it.summary.is_known())
+            && !self.collectors.have_answered(watch, self.now)
     }
 
     /// Gives some crossings their fingerprints, and adds one for each rule that should have another.

@@ -1,0 +1,51 @@
+# Sparing the usual traffic
+
+Four known issues were about what a rule takes. In each, the choice was made without something that the cluster knew, or would know within a tick.
+
+## Pulses
+
+Four of 50 UDP floods had their host's own TCP taken, when that came for 50 ms of each second. The first guess was the choice of classes, but that already
+compares a class with its busiest window. The filters showed the cause: `tcp src 100.0.1.0/24`. The search for further vectors compared a pulse with the *mean* before,
+and the pulse came from new clients, so a match on it looked free.
+
+A follower now notes how far each class rose over its mean in the twenty fifths of a second before the flood, and expects that much. It does so only if those vary
+twice as much as sampling explains. Taking the busiest fifth always would raise steady traffic's bar too, and hide real vectors, so that was not built.
+The script now takes TCP in none of 50. Pulses that are over four seconds apart are still not seen as usual.
+
+## A past that all collectors have lost
+
+UDP at 0.6 times the limit and TCP at 0.75 give the same samples after a restart, whichever is the flood. The rule took the UDP.
+
+| option | why, or why not |
+| --- | --- |
+| Keep each host's classes from its signs. | It adds work to every sign, for a rare case. |
+| Let a window's counts accuse a class. | A window from before the routers began would accuse all. |
+| **Let them only clear one.** | Chosen. If some classes are at twice the window's upper bound, and the others are under the limit together, the others count as usual. |
+
+The replica reads its newest complete window that is added up already, at most four times a second, and only for choices that wait within 15 s of a break. In a whole simulated cluster
+the rule took all UDP without this, and takes only TCP with it.
+
+An upper bound may hold the host's neighbours, and a new cluster has no window. Then nothing that the cluster has tells the two situations apart, both are owed a block, and they need different ones.
+TCP is spared, since few floods are of plain TCP.
+
+## A flood that is proved before it is watched
+
+Two of ten floods at 150 times the limit kept all of UDP. That had been put down to the edge hiding too large a flood. The trace of one showed a first choice on no specimens at all, 17 ms into the flood,
+and after that the edge did hide it. A proof now waits for the collectors' answer to its target's watch, until 100 ms after that was asked for. A flood at twice its limit has been watched for longer, and does not wait.
+That pair's collateral fell from 19.2% to none over ten seeds, and that of all 32 pairs from 1.4 points above their answers' to 0.9.
+
+## A part that imitates the service
+
+A third of one flood lifted its service's UDP from 0.32 to about 0.95 times the limit, behind a router that was 0.7 s late. It was stopped 0.6 s after its deadline, for two reasons.
+
+- The class had not doubled against its busiest window, so it was left for two seconds, though its rise had a log-likelihood ratio of 29 after one. A rise that passes a target's own test of chance
+  is now taken at once if the target is at 0.9 times its limit. The class must also be half as much again as in the second before, so that a server which has just started is no rise.
+- Its matches were chosen on rates up to the present, of which the last 0.7 s had not been reported. The span now ends the median lag ago. A first form of that, which ended at the newest specimen, gained 0.2 s by itself.
+
+Beside a service at 0.7 times its limit, the longest leak in ten seeds is 1.08 s as before, for a goal of 1.2 s.
+
+## What cannot be told apart
+
+The answer of "a mimic behind resets" leaves 0.93 times a limit worth 100, and seven of ten seeds went on to drop the mimic's kind. A leak at 1.05 must be stopped within 1.2 s. In that time the two give 112 and 126
+samples, with a standard deviation of 11, and the first has a dozen such spans to be unlucky in. So no rule can stop the one and spare the other. Only traffic under 0.9 is promised no block, and 0.75 at this worth under random sampling.
+The leak's side is taken. A test holds the same pair to no collateral when it leaves 0.75, and the original to every other goal.
