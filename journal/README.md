@@ -89,6 +89,8 @@ the sketch. The files follow the data's path.
 - [A lasting record of each attack](attack-records.md)
 - [An attack has a head in the log, and its record is the saved account](attack-heads.md)
 - [Whom to call: describing a flood from its specimens](whom-to-call.md)
+- [Incidents, and a hold for each row](incidents.md)
+- [A report over a period](period-report.md)
 - [A month in a second](a-month.md)
 - [Performance of 0.3.0](performance-0.3.0.md)
 - [The baseline](baseline.md)

@@ -72,6 +72,7 @@ type Rule = {
   id: string;
   target: string;
   customer: string;
+  incident: string | null;
   mitigation: "filter" | "divert" | "blackhole";
   protocols: string[];
   signatures: string[];
@@ -193,6 +194,45 @@ type AttackRecord = Attack &
       complete: boolean;
     }[];
   };
+type Figure = { at_least: Volume; at_most: Volume | null };
+type Fate = "blocked" | "simulated" | "unconfirmed" | "under_wider_rule" | "not_blocked" | "outbound";
+type Brief = Pick<Attack, "id" | "target" | "customer" | "incident" | "ended_at" | "totals"> & {
+  began_at: number;
+  outcome: Fate;
+  vectors: string[];
+  peak: Figure;
+  time_to_block_ms: number | null;
+  time_to_block_ms_at_most: number | null;
+};
+type Sum = Record<"attacks" | "going_on" | "not_blocked" | "outbound", number> &
+  Record<"peak" | "volume" | "dropped", Figure>;
+type Digest = Sum & {
+  incidents: number;
+  sizes: { key: string; attacks: number; may_be_larger: number }[];
+  vectors: { key: string; attacks: number }[];
+  time_to_block: { key: string; ms: number; ms_at_most: number | null }[];
+};
+type Incident = {
+  id: string;
+  customer: string;
+  first_target: string;
+  began_at: number;
+  ended_at: number | null;
+  open: boolean;
+};
+type Incidents = { incidents: (Incident & { summary: Sum })[]; matching: number; unheard: string[] };
+type WholeIncident = Incident & { summary: Digest; attacks: Brief[]; largest: string; unheard: string[] };
+type PeriodSummary = {
+  from: number;
+  to: number;
+  recorded_from: number | null;
+  has_gaps: boolean;
+  summary: Digest;
+  days: (Sum & { epoch: number })[];
+  customers: (Sum & { customer: string })[];
+  largest: Brief[];
+  unheard: string[];
+};
 type Problem = { faults: string[]; consequence: string; hides_traffic: boolean };
 type Tally = {
   rules: number;

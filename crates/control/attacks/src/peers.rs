@@ -36,6 +36,8 @@ pub(crate) enum Question {
     /// These two are for copying.
     List(Search),
     Copy(Vec<Part>),
+    /// Only the heads, as they are saved.
+    Heads(Search),
 }
 
 /// A record's id, when it began, and a part of its curve.
@@ -74,6 +76,8 @@ pub struct Attacks {
     pub(crate) has_caught_up: AtomicBool,
     /// Records have been lost to damage since the copying last began.
     pub(crate) has_lost: AtomicBool,
+    /// For each peer, a time before which no attack ended that has yet to be copied from it.
+    pub(crate) copied_before: Mutex<BTreeMap<NodeName, Time>>,
     pub(crate) disk: Disk,
     /// One while the disk has no room for more records.
     pub(crate) full: Gauge,
@@ -90,6 +94,7 @@ impl Attacks {
             watch_calls: Calls::new(rand::random()),
             has_caught_up: false.into(),
             has_lost: false.into(),
+            copied_before: Mutex::default(),
             disk: peers.disk.clone(),
             full: Gauge::default(),
         })
@@ -313,6 +318,16 @@ impl Attacks {
                 self.on_disk(move |database| store::get(database, &id, &steps, unsaved))
                     .await
                     .map(Vec::from_iter)
+            }
+            Question::Heads(search) => {
+                let (heads, _) =
+                    self.on_disk(move |database| store::heads(database, &search, usize::MAX)).await?;
+                Some(
+                    heads
+                        .into_iter()
+                        .map(|head| Record { head, details: None, curve: Default::default() })
+                        .collect(),
+                )
             }
             Question::Copy(parts) => {
                 self.on_disk(move |database| {

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use floodwall_model::{Class, Epoch, NodeName, RuleId, Time, Volume};
-use floodwall_rules::Attack;
+use floodwall_rules::{Attack, Rule};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::curve::Curve;
+use crate::gist::Gist;
 use crate::totals::Totals;
 
 /// A curve begins this many seconds before the flood, to show the onset.
@@ -33,10 +34,11 @@ pub struct Head {
     pub totals: Totals,
     /// The ledger lost it, so it ended where its record broke off.
     pub is_abandoned: bool,
+    pub gist: Gist,
 }
 
 impl Head {
-    pub(crate) fn of(attack: &Attack, totals: Totals, updated_at: Time) -> Self {
+    pub(crate) fn of(attack: &Attack, rule: &Rule, totals: Totals, updated_at: Time) -> Self {
         let Attack { target, began_at, ended_at, counts_from, .. } = *attack;
         let (id, customer) = (attack.id.clone(), attack.customer.clone());
         Self {
@@ -49,6 +51,7 @@ impl Head {
             updated_at,
             totals,
             is_abandoned: false,
+            gist: Gist::of(attack, rule),
         }
     }
 
@@ -72,6 +75,15 @@ impl Head {
     pub fn has_its_seconds(&self) -> bool {
         !self.totals.was_uncounted
             && !self.lacks_any(self.began_at.epoch()..self.last_known().epoch() - UNREAD_SECONDS)
+    }
+
+    /// The least and the most milliseconds from its flood's onset until every edge had its rule. The least runs from the
+    /// detection, and the most from the start of the last second that is known to have been under the limits.
+    pub fn time_to_block(&self) -> Option<(i64, Option<i64>)> {
+        let installed_at = self.gist.installed_at.filter(|_| self.gist.was_proved && !self.is_inherited())?;
+        let calm = self.first_second() - 1;
+        let most = (!self.lacks_any(calm..calm + 1)).then(|| installed_at.ms_since(Time::start_of(calm)));
+        Some((installed_at.ms_since(self.began_at), most))
     }
 
     /// Whether any second before its last is missing or incomplete. Another copy's curve may then hold more than its head shows.
@@ -129,6 +141,7 @@ impl Head {
             std::mem::swap(self, &mut other);
         }
         self.totals.merge(other.totals);
+        self.gist.merge(other.gist);
     }
 
     /// Whether merging `other` would teach this head anything about the attack.

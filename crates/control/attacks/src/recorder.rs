@@ -150,7 +150,7 @@ impl Open {
             curve.merge([(epoch.max(attack.counts_from), second)]);
         }
         curve.relate();
-        Record { head: Head::of(attack, totals, now), details: Some(details), curve }
+        Record { head: Head::of(attack, &self.rule, totals, now), details: Some(details), curve }
     }
 
     /// What each edge has dropped of it. An edge counts by rule, so that says nothing once the rule may have served

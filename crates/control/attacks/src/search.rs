@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use floodwall_model::{Epoch, RuleId, Time};
+use floodwall_rules::Incident;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,9 @@ use crate::Head;
 
 /// Behind late export, a flood can begin this long before it is detected.
 const LATE_SECONDS: i64 = 600;
+
+/// An attack that waited for a leader can have been detected well before the first of its incident.
+const UNCOMMITTED_MS: i64 = 86_400_000;
 
 /// Which attacks are wanted. They come newest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +25,9 @@ pub struct Search {
     /// Only those whose [`Head::key`] is less.
     pub before: Option<(Time, RuleId)>,
     pub customer: Option<String>,
+    pub incident: Option<RuleId>,
+    /// Only those whose [`Head::first_second`] is this or later.
+    pub since: Option<Epoch>,
     /// Only those whose target overlaps this.
     pub within: Option<IpNet>,
     /// As for [`is_found_by`].
@@ -29,6 +36,16 @@ pub struct Search {
 }
 
 impl Search {
+    /// Every record that it finds began then or later.
+    pub(crate) fn start(&self) -> i64 {
+        let incident = self
+            .incident
+            .as_deref()
+            .and_then(Incident::time_in)
+            .map(|at| at.0.saturating_sub(UNCOMMITTED_MS));
+        incident.max(self.since.map(|since| since.saturating_mul(1000))).unwrap_or(i64::MIN)
+    }
+
     /// Every record that it finds has a lesser key.
     pub(crate) fn end(&self) -> (i64, &str) {
         let to = self.to.map_or(i64::MAX, |to| to.saturating_add(LATE_SECONDS).saturating_mul(1000));
@@ -41,6 +58,8 @@ impl Search {
             && self.from.zip(head.ended_at).is_none_or(|(from, ended_at)| ended_at >= from)
             && self.to.is_none_or(|to| head.first_second() < to)
             && self.customer.as_ref().is_none_or(|customer| head.customer == *customer)
+            && self.since.is_none_or(|since| head.first_second() >= since)
+            && (self.incident.is_none() || self.incident == head.gist.incident)
             && self.within.is_none_or(|within| within.contains(&head.target) || head.target.contains(&within))
             && (*head.id == *self.text || is_found_by(&self.text, &head.customer, head.target))
     }

@@ -84,6 +84,7 @@ fn combine(
         totals.extend(&curve);
         minutes.insert(minute, curve);
     }
+    record.details.iter().for_each(|details| record.head.gist.set_vectors(&details.vectors));
     Ok((record, minutes))
 }
 
@@ -300,18 +301,38 @@ fn with_details(transaction: &ReadTransaction, head: Head) -> Result<Record, Err
 /// The matching records, without their curves.
 pub(crate) fn search(database: &Database, search: &Search) -> Result<Vec<Record>, Error> {
     let transaction = database.begin_read()?;
-    let mut found = Vec::new();
-    for entry in transaction.open_table(HEADS)?.range(..search.end())?.rev() {
-        if found.len() == search.limit {
+    let (found, _) = scan(&transaction, search, usize::MAX)?;
+    found.into_iter().map(|head| with_details(&transaction, head)).collect()
+}
+
+/// The matching heads among the next so many, and the search for the rest if there are more.
+pub(crate) fn heads(
+    database: &Database,
+    search: &Search,
+    most_read: usize,
+) -> Result<(Vec<Head>, Option<Search>), Error> {
+    scan(&database.begin_read()?, search, most_read)
+}
+
+fn scan(
+    transaction: &ReadTransaction,
+    search: &Search,
+    most_read: usize,
+) -> Result<(Vec<Head>, Option<Search>), Error> {
+    let (mut found, start) = (Vec::new(), search.start());
+    for (read, entry) in (1..).zip(transaction.open_table(HEADS)?.range(..search.end())?.rev()) {
+        let (key, bytes) = entry?;
+        if found.len() == search.limit || key.value().0 < start {
             break;
         }
-        let (key, bytes) = entry?;
-        let head = unseal(key.value(), bytes.value())?;
-        if search.matches(&head) {
-            found.push(with_details(&transaction, head)?);
+        let head: Head = unseal(key.value(), bytes.value())?;
+        let rest = (read == most_read).then(|| Search { before: Some(head.key()), ..search.clone() });
+        found.extend(Some(head).filter(|head| search.matches(head)));
+        if rest.is_some() {
+            return Ok((found, rest));
         }
     }
-    Ok(found)
+    Ok((found, None))
 }
 
 /// Those of `heads` whose records may know something that this store does not.

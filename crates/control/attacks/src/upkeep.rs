@@ -35,6 +35,7 @@ pub(crate) async fn run(attacks: &Attacks) {
     let mut noted_at = None;
     loop {
         attacks.has_caught_up.store(false, Ordering::Relaxed);
+        attacks.copied_before().clear();
         let mut copied_to = catch_up(attacks).await;
         attacks.has_caught_up.store(true, Ordering::Relaxed);
         let mut next_round = Instant::now();
@@ -44,6 +45,8 @@ pub(crate) async fn run(attacks: &Attacks) {
                     watch::note(attacks, &mut noted_at).await;
                 }
                 tidy(attacks, &mut copied_to).await;
+                *attacks.copied_before() =
+                    copied_to.iter().map(|(peer, at)| (peer.clone(), at.plus_ms(-2 * OVERLAP_MS))).collect();
                 let since_restore_ms =
                     attacks.controller.restored_at().map(|at| attacks.controller.now().ms_since(at));
                 let is_just_restored =

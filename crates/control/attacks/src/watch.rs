@@ -25,6 +25,11 @@ pub struct Unwatched {
 }
 
 impl Unwatched {
+    /// The first second that was watched.
+    pub fn first_watched(&self) -> Epoch {
+        self.before
+    }
+
     /// Whether some seconds had a break, or were all before the first that was watched.
     pub fn touches(&self, seconds: &Range<Epoch>) -> bool {
         seconds.end <= self.before

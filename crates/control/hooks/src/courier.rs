@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use floodwall_config::Hook;
+use floodwall_config::{Hook, HookFormat};
 use floodwall_controller::Handle;
 use floodwall_rules::{Command, HookNews, Ledger, Progress};
 use futures_util::future::join_all;
@@ -161,17 +161,17 @@ impl Courier {
     async fn run(self: Arc<Self>, controller: Handle) {
         let mut reconciler = Reconciler::new(&self.name, self.receiver.style());
         let mut pace = Pace::of(self.receiver.format(), Instant::now());
-        let (mut running, mut done) = (JoinSet::new(), Vec::new());
+        let (mut running, mut done) = (JoinSet::<(Vec<Call>, _)>::new(), Vec::new());
         loop {
             let mut joined = tokio::select! {
                 Some(joined) = running.join_next() => Some(joined),
                 () = sleep(LOOK_EVERY) => None,
             };
-            while let Some(Ok((call, outcome))) = joined.take().or_else(|| running.try_join_next()) {
+            while let Some(Ok((calls, outcome))) = joined.take().or_else(|| running.try_join_next()) {
                 if self.handle_outcome(outcome, &mut pace) {
-                    done.push(call);
+                    done.extend(calls);
                 } else {
-                    reconciler.handle_settled(&call, controller.now());
+                    calls.iter().for_each(|call| reconciler.handle_settled(call, controller.now()));
                 }
             }
             if self.record_ends(&done, &mut reconciler, &controller).await {
@@ -182,14 +182,16 @@ impl Courier {
                 self.lock().failing = None;
                 reconciler.handle_deposed();
             } else if pace.allows(Instant::now()) {
-                for call in self.due_calls(&mut reconciler, &mut pace, &controller).await.unwrap_or_default()
-                {
-                    reconciler.handle_begun(&call);
-                    let courier = self.clone();
+                let mut due =
+                    self.due_calls(&mut reconciler, &mut pace, &controller).await.unwrap_or_default();
+                due.iter().for_each(|call| reconciler.handle_begun(call));
+                while !due.is_empty() {
+                    let together = if self.receiver.format() == HookFormat::Slack { due.len() } else { 1 };
+                    let (courier, calls) = (self.clone(), Vec::from_iter(due.drain(..together)));
                     running.spawn(async move {
-                        let call = courier.with_sources(call).await;
-                        let outcome = courier.deliver(&call).await;
-                        (call, outcome)
+                        let calls = join_all(calls.into_iter().map(|call| courier.with_sources(call))).await;
+                        let outcome = courier.deliver(&calls).await;
+                        (calls, outcome)
                     });
                 }
             }
@@ -205,11 +207,11 @@ impl Courier {
         }
     }
 
-    async fn deliver(&self, call: &Call) -> Result<(), Failure> {
+    async fn deliver(&self, calls: &[Call]) -> Result<(), Failure> {
         if self.waits_for_sources {
             self.sender.check_lead().await?;
         }
-        self.receiver.deliver(call, &self.sender).await
+        self.receiver.deliver(calls, &self.sender).await
     }
 
     /// The calls to make now, once the ledger has noted them.

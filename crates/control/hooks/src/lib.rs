@@ -25,9 +25,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwall_attacks::Attacks;
+use floodwall_attacks::{Attacks, Search};
 use floodwall_config::{Config, Hook, HookFormat, HookKind, edge};
 use floodwall_controller::Handle;
+use floodwall_model::{RuleId, Volume};
 use floodwall_node::Monitor;
 use floodwall_rules::{EdgeState, Event, EventKind};
 
@@ -41,6 +42,8 @@ use crate::webhook::Webhook;
 /// A message for people waits this long for the edges to confirm its rule, and for its flood to be described.
 const INSTALLED_WITHIN_MS: i64 = 3000;
 const PEERS_ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// That is longer than a silent controller is waited for.
+const SURVEYED_WITHIN: Duration = Duration::from_secs(4);
 /// The most events in one message to Slack.
 const SLACK_EVENTS: usize = 50;
 
@@ -102,13 +105,25 @@ impl Sender {
     }
 
     /// Another controller's record can be a second ahead of this one's, but no message waits long for it.
-    async fn peak(&self, id: &str) -> Option<floodwall_model::Volume> {
+    async fn peak(&self, id: &str) -> Option<Volume> {
         let merged = async {
             Some(self.attacks.get(id, |_| Default::default()).await.ok()?.value?.0.head.totals.peak)
         };
         match tokio::time::timeout(PEERS_ANSWER_WITHIN, merged).await {
             Ok(Some(peak)) => Some(peak),
             _ => self.attacks.peak(id).await,
+        }
+    }
+
+    /// An incident as the ledger has it, if it still does, and its largest attack's recorded peak.
+    async fn ended(&self, id: &RuleId) -> message::Ended {
+        let (search, mut peak) = (Search { incident: Some(id.clone()), ..Search::default() }, Volume::ZERO);
+        let survey = self.attacks.survey(search, |head| peak = peak.larger(head.totals.peak));
+        _ = tokio::time::timeout(SURVEYED_WITHIN, survey).await;
+        message::Ended {
+            id: id.clone(),
+            incident: self.controller.peek(|ledger| ledger.incident(id).cloned()),
+            peak,
         }
     }
 
@@ -206,7 +221,7 @@ impl Receiver {
     fn style(&self) -> Style {
         match self.format() {
             HookFormat::Json => Style::Events(1),
-            HookFormat::Slack => Style::Events(SLACK_EVENTS),
+            HookFormat::Slack => Style::Chat(SLACK_EVENTS),
             HookFormat::Pagerduty => Style::Incidents,
             HookFormat::Fastnetmon => Style::Bans(Bans::new(false)),
             HookFormat::FastnetmonCidr => Style::Bans(Bans::new(true)),
@@ -220,10 +235,11 @@ impl Receiver {
         }
     }
 
-    async fn deliver(&self, call: &Call, sender: &Sender) -> Result<(), Failure> {
+    /// There is one call, or for a chat several switches.
+    async fn deliver(&self, calls: &[Call], sender: &Sender) -> Result<(), Failure> {
         match self {
-            Self::Webhook(webhook) => webhook.deliver(call, sender).await,
-            Self::Script(script) => script.deliver(call, sender).await,
+            Self::Webhook(webhook) => webhook.deliver(calls, sender).await,
+            Self::Script(script) => script.deliver(&calls[0], sender).await,
         }
     }
 }

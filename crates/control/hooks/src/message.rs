@@ -2,8 +2,8 @@
 
 use floodwall_config::rate::traffic;
 use floodwall_config::words;
-use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, Volume};
-use floodwall_rules::{EdgeState, Event, EventKind, Facet, Origin, Rule, Subject};
+use floodwall_model::{Action, ClassSet, EdgeKinds, Mitigation, RuleId, Volume};
+use floodwall_rules::{EdgeState, Event, EventKind, Facet, Incident, Origin, Rule, Subject};
 use serde_json::{Value, json};
 
 const LINK_TEXT: &str = "Open in floodwall";
@@ -40,25 +40,53 @@ impl Reach {
     }
 }
 
+/// An incident whose page is resolved.
+pub(crate) struct Ended {
+    pub(crate) id: RuleId,
+    pub(crate) incident: Option<Incident>,
+    /// That of its largest attack, or zero if that is not known.
+    pub(crate) peak: Volume,
+}
+
+impl Ended {
+    fn headline(&self) -> String {
+        let rate =
+            if self.peak == Volume::ZERO { String::new() } else { format!(", peak {}", traffic(self.peak)) };
+        match &self.incident {
+            Some(Incident { first_target, customer, attacks: ..=1, .. }) => {
+                format!("Ended: {first_target} ({}){rate}", short(customer))
+            }
+            Some(Incident { first_target, customer, attacks, .. }) => {
+                format!("Ended: {attacks} attacks, the first on {first_target} ({}){rate}", short(customer))
+            }
+            None => format!("Ended: incident {}{rate}", self.id),
+        }
+    }
+}
+
 /// A message for an incoming webhook. Users' text is plain text in the blocks, and escaped in the notification.
-pub(crate) fn slack(news: &[(Event, Reach)], dashboard: &str) -> Value {
+pub(crate) fn slack(news: &[(Event, Reach)], ends: &[Ended], dashboard: &str) -> Value {
     let plain = |text: String| json!({ "type": "plain_text", "text": text, "emoji": false });
-    let headlines = Vec::from_iter(news.iter().map(|(event, reach)| headline(event, *reach)));
+    let headlines = Vec::from_iter(
+        news.iter().map(|(event, reach)| headline(event, *reach)).chain(ends.iter().map(Ended::headline)),
+    );
     let section = |lines: &[String]| json!({ "type": "section", "text": plain(lines.join("\n")) });
     let mut blocks = Vec::from_iter(headlines.chunks(SECTION_LINES).map(section));
-    let (text, link) = if let [(event, _)] = news {
-        blocks[0]["fields"] =
-            facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
-        (headlines[0].clone(), link(&event.rule, dashboard))
-    } else {
-        (
-            format!("{}, and {} more", headlines[0], news.len() - 1),
-            format!("{}/#/attacks", dashboard.trim_end_matches('/')),
-        )
+    let (text, links) = match (news, ends) {
+        ([(event, _)], []) => {
+            blocks[0]["fields"] =
+                facts(&event.rule).map(|(name, value)| plain(format!("{name}: {value}"))).collect();
+            (headlines[0].clone(), links(&event.rule, dashboard))
+        }
+        ([], [end]) => (headlines[0].clone(), vec![incident_link(&end.id, dashboard)]),
+        _ => (
+            format!("{}, and {} more", headlines[0], headlines.len() - 1),
+            vec![(page("attacks", dashboard), LINK_TEXT)],
+        ),
     };
-    blocks.push(
-        json!({ "type": "section", "text": { "type": "mrkdwn", "text": format!("<{link}|{LINK_TEXT}>") } }),
-    );
+    blocks.extend(links.iter().map(|(link, text)| {
+        json!({ "type": "section", "text": { "type": "mrkdwn", "text": format!("<{link}|{text}>") } })
+    }));
     json!({
         "text": text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;"),
         "mrkdwn": false,
@@ -74,8 +102,8 @@ pub(crate) fn pagerduty(
     routing_key: &str,
 ) -> Value {
     let dedup_key = match subject {
-        Subject::Incident(_, id, detected_at) => format!("floodwall-{id}-{}", detected_at.0),
-        Subject::Target(target) => format!("floodwall-{target}"),
+        Subject::Lone(_, id, detected_at) => format!("floodwall-{id}-{}", detected_at.0),
+        other => format!("floodwall-{other}"),
     };
     let Some(&(ref event, reach)) = news else {
         return json!({ "routing_key": routing_key, "event_action": "resolve", "dedup_key": dedup_key });
@@ -89,13 +117,16 @@ pub(crate) fn pagerduty(
         (Origin::Operator { .. }, Mitigation::Filter) => "info",
         (_, Mitigation::Filter) => "warning",
     };
+    let links = Vec::from_iter(
+        links(rule, dashboard).iter().map(|(href, text)| json!({ "href": href, "text": text })),
+    );
     json!({
         "routing_key": routing_key,
         "event_action": "trigger",
         "dedup_key": dedup_key,
         "client": "floodwall",
-        "client_url": link(rule, dashboard),
-        "links": [{ "href": link(rule, dashboard), "text": LINK_TEXT }],
+        "client_url": links[links.len() - 1]["href"],
+        "links": links,
         "payload": {
             "summary": headline(event, reach),
             "severity": severity,
@@ -107,8 +138,23 @@ pub(crate) fn pagerduty(
     })
 }
 
-fn link(rule: &Rule, dashboard: &str) -> String {
-    format!("{}/#/attack?id={}", dashboard.trim_end_matches('/'), rule.id())
+fn page(path: &str, dashboard: &str) -> String {
+    format!("{}/#/{path}", dashboard.trim_end_matches('/'))
+}
+
+fn incident_link(id: &str, dashboard: &str) -> (String, &'static str) {
+    (page(&format!("incident?id={id}"), dashboard), "All attacks of this incident")
+}
+
+/// The address and the text of a link to its attack, and of one to its incident.
+fn links(rule: &Rule, dashboard: &str) -> Vec<(String, &'static str)> {
+    let own = (page(&format!("attack?id={}", rule.id()), dashboard), LINK_TEXT);
+    [own].into_iter().chain(rule.incident.as_ref().map(|id| incident_link(id, dashboard))).collect()
+}
+
+fn short(customer: &str) -> String {
+    let customer = if customer.is_empty() { "no customer" } else { customer };
+    String::from_iter(customer.chars().take(LONGEST_NAME)).replace(char::is_control, " ")
 }
 
 /// For example `Blocked: 198.18.0.7/32 (acme), peak 412 kpps, 3.30 Gbps`.
@@ -127,8 +173,7 @@ fn headline(event: &Event, reach: Reach) -> String {
         (Mitigation::Filter, Action::RateLimit { .. }) => "Rate-limited",
         (Mitigation::Filter, Action::Drop) => "Blocked",
     };
-    let customer = if rule.customer.is_empty() { "no customer" } else { &rule.customer };
-    let customer = String::from_iter(customer.chars().take(LONGEST_NAME)).replace(char::is_control, " ");
+    let customer = short(&rule.customer);
     let rate = peak(rule).map_or(String::new(), |rate| format!(", peak {rate}"));
     let part = match reach {
         Reach::Some(having, all) => format!(" at {having} of {all} edges"),

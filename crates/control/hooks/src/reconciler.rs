@@ -31,8 +31,10 @@ const READ_AHEAD: usize = 1000;
 pub(crate) enum Style {
     /// Every event, in order, and up to so many in one call.
     Events(usize),
-    /// An incident for each rule and alert. Those in force go ahead of those that came and went unheard.
+    /// A page for each incident, and for each rule that is in none. Those in force go ahead of those that came and went unheard.
     Incidents,
+    /// The same for incidents, and every event of the rules that are in none. Up to so many calls make one message.
+    Chat(usize),
     Bans(Bans),
 }
 
@@ -66,6 +68,8 @@ pub(crate) struct Switch {
     pub(crate) subject: Subject,
     /// The rule to switch it on for. `None` switches it off.
     pub(crate) rule: Option<Arc<Rule>>,
+    /// A digest of what it says, if it switches on.
+    print: Option<u64>,
     /// What the ledger must have before the call is made.
     pub(crate) record: Told,
 }
@@ -140,6 +144,14 @@ impl Reconciler {
                 self.follow(ledger, now);
                 self.find_unheard_incident(ledger, now);
             }
+            Style::Chat(_) if self.is_telling || !self.running.is_empty() => return Vec::new(),
+            Style::Chat(most) => {
+                self.follow(ledger, now);
+                self.find_unheard_incident(ledger, now);
+                if let Some(call) = self.next_events(most, ledger, now) {
+                    return vec![call];
+                }
+            }
             Style::Bans(_) => {
                 self.follow(ledger, now);
                 self.unheard.retain(|_, rule| now.ms_since(rule.acknowledged_at) < RECENT_MS);
@@ -166,8 +178,8 @@ impl Reconciler {
                 self.place = events.iter().map(|it| it.sequence).fold(self.place, u64::max)
             }
             Call::Sync(gap) => self.skip_to(gap.through, gap.is_restore),
-            Call::Switch(Switch { rule, record, .. }) => {
-                let heard = rule.as_deref().map(print).or(record.heard);
+            Call::Switch(Switch { print, record, .. }) => {
+                let heard = print.or(record.heard);
                 return Some(Told { has_ended: true, heard, ..*record });
             }
         }
@@ -200,10 +212,17 @@ impl Reconciler {
             let open = ledger.all_standing().cloned().collect();
             return Some(Call::Sync(Gap { through, is_restore, at: now, open }));
         }
-        let unbroken =
-            self.ahead.iter().zip(self.place + 1..).take_while(|(event, next)| event.sequence == *next);
+        let unbroken = self
+            .ahead
+            .iter()
+            .zip(self.place + 1..)
+            .take_while(|(event, next)| event.sequence == *next && self.takes_event_of(&event.rule));
         let events = Vec::from_iter(unbroken.take(most).map(|(event, _)| event.clone()));
         (!events.is_empty()).then_some(Call::Events(events))
+    }
+
+    fn takes_event_of(&self, rule: &Rule) -> bool {
+        matches!((&self.style, &rule.incident), (Style::Events(_), _) | (Style::Chat(_), None))
     }
 
     /// If a gap comes before the next event, returns its end and whether a restore made it.
@@ -223,16 +242,27 @@ impl Reconciler {
         self.place = self.place.max(through);
     }
 
-    /// Goes on to the next end of a rule or alert that never had its incident.
+    /// Goes on to the next end of a rule or alert that never had its page, or to the next event that must be told.
     fn find_unheard_incident(&mut self, ledger: &Ledger, now: Time) {
         self.unheard.clear();
         for _ in 0..READ_AHEAD {
             if let Some((through, is_restore)) = self.read_ahead(ledger) {
+                if matches!(self.style, Style::Chat(_)) {
+                    return;
+                }
                 self.skip_to(through, is_restore);
             }
             let Some(Event { sequence, kind, rule, .. }) = self.ahead.front().cloned() else { return };
-            let subject = Subject::incident(&rule);
-            if kind == EventKind::End && self.told(&subject, ledger).is_none_or(|told| told.heard.is_none()) {
+            if self.takes_event_of(&rule) {
+                return;
+            }
+            // A rule that an operator has taken over can end long after its incident's page was resolved.
+            let (subject, has_outlived) =
+                (Subject::page(&rule), rule.incident.is_some() && rule.revision > 0);
+            if kind == EventKind::End
+                && !has_outlived
+                && self.told(&subject, ledger).is_none_or(|told| told.heard.is_none())
+            {
                 self.unheard.insert(subject.clone(), rule);
                 return self.enqueue([subject], now);
             }
@@ -262,7 +292,9 @@ impl Reconciler {
             self.unheard
                 .extend(begun.map(|event| (Subject::Target(event.rule.target()), event.rule.clone())));
         } else {
-            subjects.extend(rules.into_iter().map(|rule| Subject::incident(rule)));
+            subjects.extend(
+                rules.into_iter().filter(|rule| !self.takes_event_of(rule)).map(|rule| Subject::page(rule)),
+            );
         }
         let given_up = self.running.extract_if(.., |_, call| now.ms_since(call.called_at) >= LONGEST_MS);
         subjects.extend(given_up.map(|(subject, _)| subject).chain(std::mem::take(&mut self.watched)));
@@ -284,7 +316,11 @@ impl Reconciler {
                 continue;
             };
             let is_late = is_slow || now.ms_since(self.queue[0].1) >= PROMPT_MS;
-            let most = if is_late && matches!(self.style, Style::Bans(_)) { MOST_RUNNING } else { 1 };
+            let most = match self.style {
+                Style::Bans(_) if is_late => MOST_RUNNING,
+                Style::Chat(most) => most,
+                _ => 1,
+            };
             if calls.len() + self.running.len() >= most {
                 break;
             }
@@ -300,13 +336,13 @@ impl Reconciler {
         }
         let last = self.told(subject, ledger);
         let (was_on, heard) = last.map_or((false, None), |last| (last.is_on, last.heard));
-        let is_incident = matches!(subject, Subject::Incident(..));
+        let is_incident = !matches!(subject, Subject::Target(_));
         let is_news =
             |rule: &Rule| last.is_none_or(|last| !last.is_on && last.called_at <= rule.acknowledged_at);
         let unheard = self.unheard.get(subject).filter(|rule| is_incident || is_news(rule)).cloned();
         let rule = match self.wish(subject, ledger) {
             Wish::On(rule) => Some(rule),
-            Wish::Wait if was_on => {
+            Wish::Wait if was_on && (heard.is_some() || !is_incident || unheard.is_none()) => {
                 self.watched.insert(subject.clone());
                 return None;
             }
@@ -316,7 +352,9 @@ impl Reconciler {
         let like = |is_on| if is_on { Strays::Ons } else { Strays::Offs };
         let unseen = last.filter(|last| !last.has_ended).map(|last| (like(last.is_on), last.called_at));
         let stray = (unseen.into_iter().chain(last.and_then(|last| last.stray)))
-            .reduce(|new, old| (if new.0 == old.0 { new.0 } else { Strays::Both }, new.1.max(old.1)));
+            .reduce(|new, old| (if new.0 == old.0 { new.0 } else { Strays::Both }, new.1.max(old.1)))
+            // A chat keeps no state that a late call could spoil.
+            .filter(|_| !matches!(self.style, Style::Chat(_)));
         let is_repeat_due = last.zip(stray).is_some_and(|(last, (strays, since))| {
             if strays == like(is_on) {
                 // The record is kept for a later call's sake, and only a call's end takes it from the ledger.
@@ -325,7 +363,12 @@ impl Reconciler {
             now.ms_since(last.called_at) >= last.called_at.ms_since(since).max(FIRST_REPEAT_MS)
         });
         self.watched.extend(stray.map(|_| subject.clone()));
-        let has_changed = is_incident && is_on && rule.as_deref().map(print) != heard;
+        // An incident is told again only as it gets graver, however many attacks it has.
+        let print = rule.as_deref().map(|rule| match subject {
+            Subject::Incident(id) => ledger.incident(id).map_or(0, |it| it.worst as u64),
+            _ => print(rule),
+        });
+        let has_changed = is_incident && is_on && print != heard;
         let record = Told {
             is_on,
             called_at: now,
@@ -336,7 +379,7 @@ impl Reconciler {
             kept_through: if is_incident { ledger.last_event() } else { 0 },
         };
         let is_due = is_on != was_on || has_changed || unseen.is_some() || is_repeat_due;
-        is_due.then(|| Switch { subject: subject.clone(), rule, record })
+        is_due.then(|| Switch { subject: subject.clone(), rule, print, record })
     }
 
     fn wish(&self, subject: &Subject, ledger: &Ledger) -> Wish {
@@ -347,7 +390,12 @@ impl Reconciler {
                 };
                 bans.wish(*target, is_banned, ledger)
             }
-            (Subject::Incident(target, id, _), Style::Incidents) => {
+            (Subject::Incident(id), Style::Incidents | Style::Chat(_))
+                if ledger.incident(id).is_some_and(|it| it.is_paged) =>
+            {
+                ledger.gravest_in(id).cloned().map_or(Wish::Wait, Wish::On)
+            }
+            (Subject::Lone(target, id, _), Style::Incidents) => {
                 ledger.standing(*target, id).cloned().map_or(Wish::Off, Wish::On)
             }
             _ => Wish::Off,
@@ -361,13 +409,17 @@ impl Reconciler {
             (Subject::Target(target), Style::Bans(bans)) => {
                 bans.takes(*target) || told.called_at != Time::default()
             }
-            (subject, style) => matches!((subject, style), (Subject::Incident(..), Style::Incidents)),
+            (subject, style) => matches!(
+                (subject, style),
+                (Subject::Lone(..), Style::Incidents)
+                    | (Subject::Incident(_), Style::Incidents | Style::Chat(_))
+            ),
         };
         ledger.hooks().told.get(&self.hook)?.get(subject).copied().filter(is_own)
     }
 }
 
-/// Changes with what an incident says of its rule.
+/// Changes with what a page says of its rule.
 fn print(rule: &Rule) -> u64 {
     let said = postcard::to_stdvec(&(&rule.filter, &rule.origin, rule.is_lifted()));
     xxhash_rust::xxh3::xxh3_64_with_seed(

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use floodwall_model::Volume;
-use floodwall_rules::Rule;
+use floodwall_rules::{Rule, Subject};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{AccessFlags, Pid, access};
 use tokio::io::AsyncWriteExt;
@@ -48,9 +48,11 @@ impl Script {
     }
 
     /// A call with the arguments and input of FastNetMon's `notify_script`.
-    async fn switch(&self, Switch { subject, rule, record }: &Switch) -> Result<(), Failure> {
-        let target = subject.target();
-        let target = if is_host(target) { target.addr().to_string() } else { target.to_string() };
+    async fn switch(&self, Switch { subject, rule, record, .. }: &Switch) -> Result<(), Failure> {
+        let target = match subject {
+            Subject::Target(target) if is_host(*target) => target.addr().to_string(),
+            wider => wider.to_string(),
+        };
         let (action, event) = if rule.is_some() { ("ban", "rule.start") } else { ("unban", "rule.end") };
         let id = format!("{}-{target}", record.called_at.0);
         let child = self.spawn(&[&target, "incoming", &record.packets.to_string(), action], event, &id)?;

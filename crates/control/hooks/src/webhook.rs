@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use floodwall_config::{HookFormat, HookUrl, Secrets};
-use floodwall_rules::{Event, EventKind};
+use floodwall_rules::{Event, EventKind, Subject};
+use futures_util::future::join_all;
 use ureq::Agent;
 use ureq::http::{HeaderMap, HeaderValue, Request, StatusCode, Uri, header, request};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -77,34 +78,53 @@ impl Webhook {
         Ok((request.header(header::AUTHORIZATION, bearer), token))
     }
 
-    /// A call's id and body.
-    async fn word(&self, call: &Call, token: &str, sender: &Sender) -> Result<(String, String), Failure> {
-        let dashboard = self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard);
-        let notice = match call {
+    /// The id and the body of one call, or of some switches.
+    async fn word(&self, calls: &[Call], token: &str, sender: &Sender) -> Result<(String, String), Failure> {
+        let (dashboard, format) =
+            (self.settings.dashboard_url.as_ref().unwrap_or(&sender.dashboard), self.settings.format);
+        let notice = match &calls[0] {
             Call::Events(events) => Notice::of(&events[0], sender.describe),
             Call::Sync(gap) => Notice::sync(gap),
-            Call::Switch(Switch { subject, rule, record }) => {
-                let event = rule.clone().map(|rule| {
-                    let kind = if rule.ending.is_some() { EventKind::End } else { EventKind::Change };
-                    let at = rule.timeline.last().map_or(rule.acknowledged_at, |step| step.at);
-                    Event { sequence: 0, kind, at, rule }
-                });
-                let news = for_people(event.as_slice(), sender).await?;
-                let id = format!("{}-{}", record.called_at.0, subject.target());
-                return Ok((id, message::pagerduty(subject, news.first(), dashboard, token).to_string()));
+            Call::Switch(first) => {
+                let (mut events, mut ends) = (Vec::new(), Vec::new());
+                for call in calls {
+                    match call {
+                        Call::Switch(Switch { rule: Some(rule), .. }) => {
+                            // In a chat, the end has a message of its own.
+                            let is_end = rule.ending.is_some() && format == HookFormat::Pagerduty;
+                            let kind = if is_end { EventKind::End } else { EventKind::Change };
+                            let at = rule.timeline.last().map_or(rule.acknowledged_at, |step| step.at);
+                            events.push(Event { sequence: 0, kind, at, rule: rule.clone() });
+                        }
+                        Call::Switch(Switch { subject: Subject::Incident(id), .. })
+                            if format == HookFormat::Slack =>
+                        {
+                            ends.push(sender.ended(id));
+                        }
+                        _ => {}
+                    }
+                }
+                let (ends, news) = (join_all(ends).await, for_people(&events, sender).await?);
+                let body = match format {
+                    HookFormat::Slack => message::slack(&news, &ends, dashboard),
+                    _ => message::pagerduty(&first.subject, news.first(), dashboard, token),
+                };
+                return Ok((format!("{}-{}", first.record.called_at.0, first.subject), body.to_string()));
             }
         };
-        let body = match call {
-            _ if self.settings.format == HookFormat::Json => notice.json(),
-            Call::Events(events) => message::slack(&for_people(events, sender).await?, dashboard).to_string(),
+        let body = match &calls[0] {
+            _ if format == HookFormat::Json => notice.json(),
+            Call::Events(events) => {
+                message::slack(&for_people(events, sender).await?, &[], dashboard).to_string()
+            }
             _ => serde_json::json!({ "text": notice.text }).to_string(),
         };
         Ok((notice.id, body))
     }
 
-    pub(crate) async fn deliver(&self, call: &Call, sender: &Sender) -> Result<(), Failure> {
+    pub(crate) async fn deliver(&self, calls: &[Call], sender: &Sender) -> Result<(), Failure> {
         let (request, token) = self.request()?;
-        let (id, body) = self.word(call, &token, sender).await?;
+        let (id, body) = self.word(calls, &token, sender).await?;
         let request = request.header("Idempotency-Key", id).body(body);
         let agent = self.agent.clone();
         let post = tokio::task::spawn_blocking(move || {
@@ -138,7 +158,7 @@ async fn for_people(events: &[Event], sender: &Sender) -> Result<Vec<(Event, Rea
         let event = sender.with_kinds_of_edge(sender.with_recorded_peak(event).await);
         (sender.with_description(event).await, reach)
     };
-    let news = futures_util::future::join_all(events.iter().map(describe)).await;
+    let news = join_all(events.iter().map(describe)).await;
     // That took time, in which a successor may have delivered these events and later ones.
     if !news.is_empty() {
         sender.check_lead().await?;

@@ -26,6 +26,9 @@ pub struct Attack {
     pub target: IpNet,
     /// Empty outside customer space.
     pub customer: String,
+    pub incident: Option<RuleId>,
+    /// Since then its rule has been an operator's, and has matched nothing for a flood.
+    pub(crate) only_ordered_since: Option<Time>,
     /// When its flood was detected, or its target changed hands.
     pub began_at: Time,
     /// Behind late export, a target can have changed hands before `began_at`.
@@ -87,6 +90,8 @@ impl Attack {
             is_sighting: rule.sighting.is_some(),
             target: rule.target(),
             customer: rule.customer.clone(),
+            incident: rule.incident.clone(),
+            only_ordered_since: None,
             began_at: rule.detected_at,
             ended_at: None,
             counts_from,
@@ -176,7 +181,9 @@ impl Attack {
         let answer = self.answer().map(|it| Answer { from: it.from.max(began_at), ..it.clone() });
         let (id, answers) = (format!("{}.{from}", self.rule).into(), Vec::from_iter(answer));
         let counts_from = self.counts_from.max(from);
-        let next = Self { id, customer, began_at, counts_from, proved_in: from, answers, ..self.clone() };
+        let incident = self.incident.clone().filter(|_| self.only_ordered_since.is_none());
+        let next =
+            Self { id, customer, incident, began_at, counts_from, proved_in: from, answers, ..self.clone() };
         self.end(began_at.plus_ms(-1));
         next
     }

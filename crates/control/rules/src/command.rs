@@ -63,7 +63,7 @@ pub enum Command {
     Expire,
     /// Ends these alerts, whose floods rules have come to block.
     Answered(Vec<(IpNet, RuleId)>),
-    /// Has the ledger notice that targets have changed hands, as it does before any command.
+    /// Has the ledger notice that targets have changed hands or incidents have ended, as it does before any command.
     HandOver,
     /// These attacks' records have ended, in a history that this log lacks. Each that goes on is followed by a new one.
     Renew(Vec<(IpNet, RuleId)>),

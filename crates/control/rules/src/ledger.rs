@@ -9,6 +9,7 @@ mod automatic;
 mod changes;
 mod escalation;
 mod hooks;
+mod incidents;
 pub(crate) mod notes;
 mod operator;
 mod seniority;
@@ -18,6 +19,7 @@ mod vetoes;
 pub use attacks::Attacks;
 pub(crate) use automatic::{ALERTS, HOLD_SECONDS};
 pub use hooks::{HookNews, Hooks, Strays, Subject, Told};
+pub use incidents::{Gravity, Incident};
 pub(crate) use notes::Notes;
 pub(crate) use operator::MOST_ORDERS;
 use std::collections::BTreeMap;
@@ -144,6 +146,7 @@ impl Ledger {
                 });
             match permit {
                 Ok(permit) => {
+                    self.review_hold(&rule, permit.row);
                     let filter =
                         self.filter_at(rule.filter.step(), &permit, &rule.filter, &rule.origin, &rule.orders);
                     if filter != rule.filter || permit.row.customer != rule.customer {
@@ -328,6 +331,7 @@ impl Ledger {
         (rule.first_version, rule.version) = (self.version, self.version);
         rule.edge_kinds = self.abilities.kinds;
         rule.queue(None);
+        self.enrol(&mut rule);
         self.touch(target, at);
         let rule = Arc::new(rule);
         self.journal.record(EventKind::Start, at, &rule);

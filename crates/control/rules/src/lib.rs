@@ -39,7 +39,7 @@ pub use floodwall_policy as policy;
 use floodwall_policy::is_fresh;
 pub use journal::{Event, EventKind, Progress};
 pub use ledger::notes::Covered;
-pub use ledger::{Attacks, HookNews, Hooks, Ledger, Strays, Subject, Told};
+pub use ledger::{Attacks, Gravity, HookNews, Hooks, Incident, Ledger, Strays, Subject, Told};
 pub use order::{Measure, Order};
 pub use packed::Packed;
 pub use pending::ASSENT_HOLDS;

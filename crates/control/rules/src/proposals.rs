@@ -25,8 +25,7 @@ impl Decider {
             ];
             commands.extend(records.into_iter().filter_map(|record| record(self, context)));
             commands.extend(self.unnoted.command(context));
-            commands
-                .extend(context.ledger.attacks().is_handover_due(context.now).then_some(Command::HandOver));
+            commands.extend(context.ledger.attacks().is_due(context.now).then_some(Command::HandOver));
             commands.extend(context.ledger.is_expiry_due(context.now).then_some(Command::Expire));
             commands.extend(self.sightings.poll_commands(&self.heard, context));
         }

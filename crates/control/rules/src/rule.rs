@@ -23,6 +23,8 @@ pub struct Rule {
     pub filter: Filter,
     /// Empty for an alert outside customer space.
     pub customer: String,
+    /// That of its present attack. A rule that no flood began is in none.
+    pub incident: Option<RuleId>,
     pub origin: Origin,
     /// What operators have asked for, and has not run out.
     pub orders: Vec<Order>,
@@ -82,6 +84,7 @@ impl Rule {
         Self {
             filter,
             customer,
+            incident: None,
             origin,
             orders: Vec::new(),
             revision: 0,

@@ -145,7 +145,7 @@ impl Decision {
             filter: permit.filter(ledger.next_id(permit.target), matching, ledger.abilities()),
             customer: permit.row.customer.clone(),
             evidence: evidence.clone(),
-            hold_seconds: ledger.next_hold(permit.target, now),
+            hold_seconds: ledger.next_hold(permit.target, permit.row, now),
             floods,
         }
     }

@@ -2,8 +2,10 @@
 //!
 //! It names no other customer, no operator and no router's address, and it holds nobody's remarks.
 
+pub mod summaries;
+
 use floodwall_config::rate::scaled;
-use floodwall_model::{Customers, Mitigation, Time, Volume};
+use floodwall_model::{Customers, Level, Mitigation, Time, Volume};
 use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -171,6 +173,9 @@ pub fn render(record: &Record, now: Time) -> String {
                 h1 { (heading) }
                 p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
                 dl {
+                    @if rule.level == Some(Level::Customer) {
+                        dt { "Cause" } dd { "The customer's total was over its limit, and this target was picked to bring it under." }
+                    }
                     dt { "Peak" } dd {
                         (known(totals.peak, totals.has_all() && totals.peak_at_most.is_none(), rates))
                         @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
@@ -219,6 +224,7 @@ pub fn render(record: &Record, now: Time) -> String {
                 }
                 .tables {
                     (table("Vector", "Peak, at least", shares(&record.vectors)))
+                    (table("Sender", "Peak, at least", shares(&rule.top_sources)))
                     (table("Edge", if record.edges_complete { "Dropped" } else { "Dropped, at least" }, edges))
                 }
                 (makeup(&record.makeup))

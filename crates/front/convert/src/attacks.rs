@@ -2,11 +2,13 @@
 //!
 //! A value that cannot be read is left as it is. The controller then finds it damaged, and copies it from another.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use floodwall_attacks::packing::{decompress, pack, seal, unseal};
-use floodwall_attacks::{Curve, CurveSecond, Head};
-use floodwall_model::{Bounds, ClassSet, Epoch, Volume};
+use floodwall_attacks::{Curve, CurveSecond, Gist, Head};
+use floodwall_model::{Bounds, ClassSet, Epoch, Protocol, RuleId, Time, Volume};
+use floodwall_rules::Incident;
 use rangemap::RangeSet;
 use redb::{ReadableTable, WriteTransaction};
 use serde::de::DeserializeOwned;
@@ -25,9 +27,14 @@ const UNREAD_SECONDS: Epoch = 6;
 pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     let open = |name| tables::open::<Key<'static>>(transaction, name);
     let (mut heads, mut details, mut curves) = (open("heads")?, open("details")?, open("curves")?);
+    let mut incidents = Incidents::default();
     rewrite(&mut heads, |key, bytes| {
-        let story = stored::<old::Details>(&details, key).unwrap_or_default().story;
-        Some(seal(key, &head(read(key, bytes)?, &story, &curves)))
+        let old::Details { story, vectors, .. } = stored(&details, key).unwrap_or_default();
+        let story: serde_json::Value = serde_json::from_str(&story).unwrap_or_default();
+        let mut head = head(read(key, bytes)?, &story, &curves);
+        head.gist.set_vectors(&vectors);
+        head.gist.incident = head.gist.was_proved.then(|| incidents.of(&head, story["origin"] == "operator"));
+        Some(seal(key, &head))
     })?;
     rewrite(&mut details, |key, bytes| Some(pack(key, &unpack::<old::Details>(key, bytes)?)))?;
     rewrite(&mut curves, |key, bytes| {
@@ -37,7 +44,46 @@ pub(crate) fn convert(transaction: &WriteTransaction) -> Result {
     })
 }
 
-fn rewrite(table: &mut Table<'_>, convert: impl Fn(Key<'_>, &[u8]) -> Option<Vec<u8>>) -> Result {
+/// Groups the attacks, which come in the order of their beginnings.
+#[derive(Default)]
+struct Incidents {
+    /// Each customer's latest, with the end of its last attack.
+    latest: BTreeMap<String, (RuleId, Time)>,
+    last_number: i64,
+}
+
+impl Incidents {
+    fn of(&mut self, head: &Head, is_operators: bool) -> RuleId {
+        let open = self
+            .latest
+            .remove(&head.customer)
+            .filter(|(_, end)| head.began_at.plus_ms(-Incident::GAP_MS) < *end);
+        let (id, end) = open.unwrap_or_else(|| {
+            self.last_number = head.began_at.0.max(self.last_number + 1);
+            (format!("i{}", self.last_number).into(), head.began_at)
+        });
+        // A rule that an operator has taken over holds its incident no longer than its flood does.
+        let flood_end = head.totals.flood.filter(|_| is_operators).map(|(_, last)| Time::start_of(last + 60));
+        let own_end = head.ended_at.into_iter().chain(flood_end).min().unwrap_or(Time(i64::MAX));
+        self.latest.insert(head.customer.clone(), (id.clone(), end.max(own_end)));
+        id
+    }
+}
+
+fn gist(story: &serde_json::Value) -> Gist {
+    let protocols: Vec<Protocol> = serde_json::from_value(story["protocols"].clone()).unwrap_or_default();
+    let is_alert = story["origin"] == "alert";
+    Gist {
+        is_alert,
+        is_answered: !is_alert,
+        was_proved: !story["measured"].is_null(),
+        installed_at: story["installed_at"].as_i64().map(Time),
+        flooded: protocols.into_iter().flat_map(|protocol| protocol.classes().iter()).collect(),
+        ..Gist::default()
+    }
+}
+
+fn rewrite(table: &mut Table<'_>, mut convert: impl FnMut(Key<'_>, &[u8]) -> Option<Vec<u8>>) -> Result {
     let mut last = None::<(i64, String)>;
     loop {
         let (after, mut rows) = (last.as_ref().map(|(at, id)| (*at, &**id)), Vec::new());
@@ -90,8 +136,7 @@ fn second(old: &old::Second) -> CurveSecond {
     }
 }
 
-fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
-    let story: serde_json::Value = serde_json::from_str(story).unwrap_or_default();
+fn head(old: old::Head, story: &serde_json::Value, curves: &Table<'_>) -> Head {
     let mut steps = story["timeline"].as_array().into_iter().flatten();
     let was_limited =
         !story["rate_limit_bps"].is_null() || steps.any(|step| step["may_change_action"] == true);
@@ -150,6 +195,7 @@ fn head(old: old::Head, story: &str, curves: &Table<'_>) -> Head {
             },
         },
         is_abandoned: false,
+        gist: gist(story),
     }
 }
 
@@ -187,7 +233,7 @@ mod tests {
                 flood: Some((100, 110)),
                 complete: Vec::from_iter(Some(90..200)),
             };
-            head(old, "", &curves).is_complete()
+            head(old, &Value::Null, &curves).is_complete()
         };
         assert_eq!([1, 3, 5, 6, 60].map(is_complete), [false, false, false, true, true]);
     }
@@ -216,6 +262,10 @@ mod tests {
                     (true, head.customer == "bolt"),
                     "{head:?}"
                 );
+                let gist = &head.gist;
+                assert!(gist.incident.is_some() && gist.vectors.iter().count() == 1, "{head:?}");
+                assert_eq!(head.time_to_block().is_none(), gist.is_alert);
+                assert_eq!(gist.is_alert, said["dropped"].is_null());
                 let packed = details.get(key.value()).unwrap().unwrap();
                 floodwall_attacks::packing::unpack::<floodwall_attacks::Details>(key.value(), packed.value())
                     .unwrap();

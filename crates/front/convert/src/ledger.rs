@@ -132,6 +132,8 @@ fn rule_with(old: &frozen::Rule, own: Option<ClassSet>, by_row: Option<Action>) 
     Rule {
         filter,
         customer: old.customer.clone(),
+        // Its hooks have been told of it alone, and will be of its end.
+        incident: None,
         origin,
         revision: if orders.is_empty() { 0 } else { old.version },
         orders,

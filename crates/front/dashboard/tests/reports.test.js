@@ -1,8 +1,9 @@
 // An attack's figures, on its page and in the customer's report, against floods whose true size is known.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { SERVER, see, seeFigure, withBrowser } from "./browser.js";
+import { SERVER, follow, press, see, seeFigure, withBrowser } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const CUSTOMERS = `customer,prefix,host_pps,syn_pps,action
@@ -11,6 +12,7 @@ web,198.18.1.0/24,1M,30k,
 limited,198.18.2.0/24,100k,,rate-limit 300M
 bolt,198.19.0.0/24,100k,,
 plain,198.19.1.0/24,,,
+<i>cask,198.19.2.0/24,100k,,
 `;
 
 const cluster = new Cluster(6, 2);
@@ -96,6 +98,37 @@ test("an attack's page names its router and its packets, and calls no unreported
   await row(/^192\.0\.2\.0\/24.*100%/);
   await row(/^500.*100%/);
   assert.equal(await page.getByRole("columnheader", { name: "Interface" }).count(), 0);
+});
+
+test("a customer's attacks have one incident's page and report, and are summed up over a period", async (t) => {
+  first.syns.add("198.19.2.8");
+  const [id] = [await flood(t, "198.19.2.7", 30), await flood(t, "198.19.2.8", 20)];
+  const page = await signedIn(`attack?id=${id}`);
+  async function saved() {
+    const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Report")]);
+    const html = await readFile(await download.path(), "utf8");
+    assert.match(html, /&lt;i&gt;cask.*198\.19\.2\.7\/32/s);
+    assert.match(html, /198\.19\.2\.8\/32/);
+    assert.doesNotMatch(html, /acme|198\.18\.|127\.0\.0/);
+  }
+  await page.getByRole("link", { name: "Its incident" }).click();
+  await seeFigure(page, "Attacks", /^2$/);
+  await seeFigure(page, "Highest peak", /^≥ 1\.\d\d Gbit/);
+  await see(page, "<b>ams-1", "tbody");
+  await see(page, /^syn$/, "tbody");
+  await saved();
+
+  await page.getByRole("link", { name: "Incidents" }).click();
+  await see(page, "<i>cask", "tbody");
+  assert.equal(await page.locator("tr", { hasText: "<i>cask" }).count(), 1);
+  await page.getByRole("link", { name: "Summary" }).click();
+  await see(page, /^Records begin at /);
+  await follow(page, "<i>cask");
+  await seeFigure(page, "Incidents", /^1$/);
+  await seeFigure(page, "Attacks", /^2$/);
+  await see(page, "99th percentile", "tbody");
+  await saved();
+  await see(await signedIn("report?customer=nobody"), /no customer is named "nobody"/);
 });
 
 test("a row's page does not say that limits which nobody chose drop a flood", async () => {

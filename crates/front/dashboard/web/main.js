@@ -10,6 +10,8 @@ import { startSearch } from "./ui/search.js";
 import { attackView } from "./views/attack.js";
 import { attacksView } from "./views/attacks.js";
 import { healthView } from "./views/health.js";
+import { incidentView } from "./views/incident.js";
+import { reportView } from "./views/report.js";
 import { settingsView } from "./views/settings.js";
 import { trafficView } from "./views/traffic.js";
 
@@ -21,6 +23,8 @@ const GATHER_MS = 40;
 const VIEWS = new Map([
   ["attacks", attacksView],
   ["attack", attackView],
+  ["incident", incidentView],
+  ["report", reportView],
   ["health", healthView],
   ["settings", settingsView],
 ]);

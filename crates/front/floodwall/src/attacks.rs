@@ -38,6 +38,9 @@ struct Search {
     /// Only this customer's
     #[arg(long, value_name = "NAME")]
     customer: Option<String>,
+    /// Only those of this incident
+    #[arg(long, value_name = "ID")]
+    incident: Option<String>,
     /// Only those whose target overlaps this network or address
     #[arg(long, value_name = "NETWORK", value_parser = parse_network)]
     within: Option<IpNet>,
@@ -73,14 +76,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Some(Action::Report { attack, output }) => {
             let id = id_of(&client, attack, args.search)?;
             let report = client.get_text(Route::new("attacks").item(&id).item("report"))?;
-            match output.unwrap_or_else(|| format!("attack-{id}.html").into()) {
-                path if path.as_os_str() == "-" => output::line(report),
-                path => {
-                    std::fs::write(&path, report)
-                        .with_context(|| format!("cannot write {}", path.display()))?;
-                    output::line(format!("Wrote {}.", path.display()))
-                }
-            }
+            crate::report::save(&report, &output.unwrap_or_else(|| format!("attack-{id}.html").into()))
         }
     }
 }
@@ -93,6 +89,7 @@ fn search(client: &Client, search: &Search) -> Result<Attacks> {
             .maybe("from", search.from)
             .maybe("to", search.to)
             .maybe("customer", search.customer.as_ref())
+            .maybe("incident", search.incident.as_ref())
             .maybe("within", search.within)
             .maybe("before", all.next.take());
         let page: Attacks = client.get(route)?;
@@ -160,7 +157,7 @@ fn table(attacks: &[Attack]) -> Result<()> {
     table.print()
 }
 
-fn note_unheard(unheard: &[NodeName]) -> Result<()> {
+pub(crate) fn note_unheard(unheard: &[NodeName]) -> Result<()> {
     unheard.iter().try_for_each(|name| output::line(format!("{name} did not answer, and may know more.")))
 }
 
@@ -175,6 +172,12 @@ fn list(found: Attacks) -> Result<()> {
 fn show(record: Record) -> Result<()> {
     table(std::slice::from_ref(&record.attack))?;
     output::line(format!("\n{}", units::in_words(&record.attack.totals)))?;
+    record
+        .attack
+        .rule
+        .incident
+        .iter()
+        .try_for_each(|id| output::line(format!("It is part of incident {id}.")))?;
     section(&["TIME", "STEP"], record.timeline.iter().map(|step| vec![moment(step.at), step.what.clone()]))?;
     let edges = record.edges.iter();
     let figure = |volume, show| bounded(Some(volume), record.edges_complete, show);

@@ -14,6 +14,7 @@ mod drain;
 mod explain;
 mod export;
 mod https;
+mod incidents;
 mod init;
 mod load;
 mod narrator;
@@ -22,6 +23,7 @@ mod output;
 mod plan;
 mod preview;
 mod reload;
+mod report;
 mod resize;
 mod restore;
 mod rules;
@@ -75,6 +77,10 @@ enum Command {
     Rules(rules::Args),
     /// Search past and present attacks, show one, or write its report
     Attacks(attacks::Args),
+    /// List the incidents that group a customer's attacks, show one, or write its report
+    Incidents(incidents::Args),
+    /// Sum up a period's attacks, for one customer or for all
+    Report(report::Args),
     /// Say who owns an address, and why it is or is not blocked
     Explain(explain::Args),
     /// Apply the edited customers, limits, policy and nodes to the running cluster
@@ -142,6 +148,8 @@ fn main() -> ExitCode {
         Command::Top(args) => top::run(args),
         Command::Rules(args) => rules::run(args),
         Command::Attacks(args) => attacks::run(args),
+        Command::Incidents(args) => incidents::run(args),
+        Command::Report(args) => report::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Reload(args) => reload::run(args),
         Command::Export(args) => export::run(args),

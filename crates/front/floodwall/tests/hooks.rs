@@ -548,3 +548,83 @@ fn slack_hears_of_every_rule_of_a_storm_in_one_message_a_second() {
     });
     assert!(posts <= leaders(&cluster) + began.elapsed().as_secs() as usize, "{posts} posts");
 }
+
+#[test]
+fn a_flood_that_moves_during_a_failover_is_one_incident_with_one_page_and_one_report() {
+    let [slack, pagerduty, plain] = [200, 202, 200].map(Listener::answering);
+    let hooks = format!(
+        "[[hook]]\nname = 'chat'\nformat = 'slack'\nurl = '{}'\n[[hook]]\nname = 'plain'\nurl = '{}'\n\
+         [[hook]]\nname = 'pager'\nformat = 'pagerduty'\nurl = '{}'\ntoken_file = 'key'",
+        slack.url, plain.url, pagerduty.url
+    );
+    let mut cluster = init(Spec::default(), &hooks);
+    fs::write(cluster.dir().join("secrets/key"), "k".repeat(32)).unwrap();
+    cluster.start_all();
+    let (router, mut sequences) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), 0..);
+    let mut attack = |cluster: &Cluster, controller: &str, host: [u8; 4]| {
+        eventually("the flood's rule", || {
+            let mut datagram = flood(sequences.next().unwrap());
+            datagram[28..32].copy_from_slice(&host);
+            router.send_to(&datagram, cluster.node("collector-0").flows.as_ref().unwrap()).unwrap();
+            let path = format!("/api/v1/rules?within={}", std::net::Ipv4Addr::from(host));
+            cluster.get(controller, &path).1["rules"].get(0).cloned()
+        })
+    };
+    let (leader, other) = roles(&cluster);
+    let mut rules = vec![attack(&cluster, other, [198, 18, 0, 7]), attack(&cluster, other, [198, 18, 1, 7])];
+    let incident = rules[0]["incident"].as_str().unwrap().to_owned();
+    let told = |listener: &Listener, field: &str| {
+        let requests = listener.heard.requests.lock().unwrap();
+        let own = requests.iter().filter(|it| it.2.to_string().contains(&incident));
+        Vec::from_iter(own.map(|it| it.2[field].as_str().unwrap().to_owned()))
+    };
+    eventually("the page", || told(&slack, "text").pop().and(told(&pagerduty, "dedup_key").pop()));
+    let earlier_leaders = leaders(&cluster);
+    cluster.kill(leader);
+    rules.push(attack(&cluster, other, [198, 18, 2, 7]));
+    assert!(rules.iter().all(|rule| rule["incident"] == *incident), "{rules:?}");
+    assert_ne!(attack(&cluster, other, [198, 19, 0, 7])["incident"].as_str().unwrap(), incident);
+
+    eventually("the other customer's message", || {
+        slack.heard.requests.lock().unwrap().iter().any(|it| it.2.to_string().contains("bolt")).then_some(())
+    });
+    rules.iter().for_each(|rule| withdraw(&cluster, other, rule["id"].as_str().unwrap()));
+    let end = eventually("Slack's last message", || {
+        told(&slack, "text").pop().filter(|it| it.starts_with("Ended"))
+    });
+    assert!(end.contains(" attacks, the first on 198.18.0.7/32 (acme), peak "), "{end}");
+    eventually("the page's end", || told(&pagerduty, "event_action").pop().filter(|it| it == "resolve"));
+    // Only a new leader may repeat a call.
+    let most = 1 + earlier_leaders + leaders(&cluster);
+    let keys = told(&pagerduty, "dedup_key");
+    assert!(
+        keys.len().max(told(&slack, "text").len()) <= most && keys.iter().all(|key| *key == keys[0]),
+        "{keys:?}"
+    );
+    let ends = || told(&plain, "event").iter().filter(|event| *event == "rule.end").count();
+    eventually("each rule's own end", || (ends() >= 3).then_some(()));
+
+    let printed = |words: &[&str]| cluster.succeed(words).parse::<Value>().unwrap();
+    assert_eq!(printed(&["incidents", "--json"])["incidents"].as_array().unwrap().len(), 2);
+    let all = printed(&["report", "--json"])["summary"].clone();
+    assert_eq!((&all["incidents"], &all["vectors"][0]["key"]), (&json!(2), &json!("udp")), "{all}");
+    assert_eq!(printed(&["report", "--json", "--to=1h"])["summary"]["attacks"], 0);
+    for words in [
+        &["incidents", "show", &incident][..],
+        &["incidents", "report", &incident, "-o-"],
+        &["attacks", "--incident", &incident],
+        &["report", "--customer=acme"],
+        &["report", "--customer=acme", "--from=1h", "-o-"],
+    ] {
+        let text = cluster.succeed(words);
+        assert!(rules.iter().all(|rule| text.contains(rule["target"].as_str().unwrap())), "{text}");
+        assert!(!text.contains("198.19.") && !text.contains("bolt"), "{text}");
+    }
+    for words in [
+        &["report", "--customer=acne"][..],
+        &["report", "--from=1h", "--to=2h"],
+        &["incidents", "show", "i1"],
+    ] {
+        assert!(!cluster.command(words).status.success(), "{words:?}");
+    }
+}

@@ -42,7 +42,7 @@ use self::record::Record;
 use self::routers::Routers;
 pub use self::script::FIRST_SERVICE;
 use self::script::{Climate, Script};
-pub use self::siege::{FIRST_MIXED_SIEGE, FIRST_RAID, FIRST_SIEGE};
+pub use self::siege::{FIRST_MIXED_SIEGE, FIRST_RAID, FIRST_SIEGE, PULSED_SIEGES};
 
 /// How often routers export and faults may begin or end. The nodes' own timers fire in between.
 const STEP_MS: i64 = 10;

@@ -1,6 +1,6 @@
 //! The first sieges, and seeds in which a rule or a filter once went too early, or too late.
 
-use floodwall_simulator::{FIRST_MIXED_SIEGE, FIRST_RAID, FIRST_SIEGE, run, run_many};
+use floodwall_simulator::{FIRST_MIXED_SIEGE, FIRST_RAID, FIRST_SIEGE, PULSED_SIEGES, run, run_many};
 
 #[track_caller]
 fn assert_holds(seed: u64) {
@@ -28,6 +28,12 @@ fn totals_are_blocked_and_outbound_and_unlisted_floods_are_reported_in_the_first
     let batch =
         run_many(FIRST_RAID..FIRST_RAID + 16, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(batch.failures.is_empty() && batch.counters["raids under faults"] > 10, "{batch}");
+}
+
+#[test]
+fn a_rows_hold_keeps_its_rules_through_pulses_and_faults_and_no_longer() {
+    let batch = run_many(PULSED_SIEGES.start..PULSED_SIEGES.start + 6, 6);
+    assert!(batch.failures.is_empty() && batch.counters["ends under faults"] >= 24, "{batch}");
 }
 
 /// One replica gets the subnet's rule before it has proved that flood itself.

@@ -294,3 +294,22 @@ async fn a_hole_that_no_head_shows_is_mended_after_the_attack() {
     sleep(Duration::from_secs(200)).await;
     assert_eq!(cluster.records(NAMES[0]).await[0].curve.0.len(), 83);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_visits_each_record_once_whoever_has_it_and_names_a_controller_that_is_silent() {
+    let mut cluster = Cluster::holding(0).await;
+    let (mut record, page) =
+        (Record { curve: Default::default(), ..whole_record() }, crate::survey::PAGE as u32);
+    record.head.ended_at = None;
+    for (name, numbers) in NAMES.into_iter().zip([0..page + 5, page..2 * page + 1]) {
+        cluster.attacks(name).save(numbers.map(|number| numbered(&record, number)).collect()).await.unwrap();
+    }
+    cluster.world.crash(NAMES[2]);
+    cluster.running.remove(NAMES[2]);
+    let mut ids = Vec::new();
+    let unheard =
+        cluster.attacks(NAMES[0]).survey(Search::default(), |head| ids.push(head.id)).await.unwrap();
+    ids.sort();
+    assert!(ids.into_iter().eq((0..=2 * page).map(|number| numbered(&record, number).head.id)));
+    assert_eq!(unheard, [NAMES[2].into()]);
+}

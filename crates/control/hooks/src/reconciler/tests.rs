@@ -153,7 +153,7 @@ impl Rig {
                 } else {
                     ["resolve", "trigger"]
                 };
-                format!("{} {}", verbs[usize::from(rule.is_some())], subject.target())
+                format!("{} {subject}", verbs[usize::from(rule.is_some())])
             }
             Call::Events(events) => format!("{:?} {}", events[0].kind, events[0].rule.target()),
             Call::Sync(gap) => {
@@ -517,7 +517,7 @@ fn a_receiver_ends_in_step_whatever_becomes_of_the_leaders() {
         let (mut rng, is_pager) = (rand::rngs::StdRng::seed_from_u64(seed), seed % 2 == 0);
         let mut rig = if is_pager { Rig::of(|| Style::Incidents) } else { Rig::new(false) };
         let name = |rule: &Arc<Rule>| {
-            if is_pager { Subject::incident(rule) } else { Subject::Target(rule.target()) }
+            if is_pager { Subject::page(rule) } else { Subject::Target(rule.target()) }
         };
         let mut effects = Vec::new();
         for step in 0..3000 {
@@ -554,3 +554,5 @@ fn a_receiver_ends_in_step_whatever_becomes_of_the_leaders() {
         assert!(!is_pager || rig.ledger.history().all(was_on), "seed {seed}");
     }
 }
+
+mod incidents;

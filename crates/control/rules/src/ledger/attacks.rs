@@ -8,7 +8,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::ALERTS;
-use crate::{Attack, EventKind, Ledger, Rule};
+use super::incidents::Incidents;
+use crate::{Attack, EndedBy, Ending, EventKind, Ledger, Rule};
 
 /// So many ended attacks are kept for a controller that was away.
 const ENDED: usize = 10_000;
@@ -53,6 +54,7 @@ pub struct Attacks {
     dropped_alerts: BTreeSet<IpNet>,
     /// The slots whose attacks have yet to be held against the plans. It is empty between the log's entries.
     unowned: Vec<Slot>,
+    pub(super) incidents: Incidents,
 }
 
 impl Attacks {
@@ -76,6 +78,11 @@ impl Attacks {
         self.handovers.first().is_some_and(|(from, _)| *from <= now.epoch())
     }
 
+    /// Whether the passing of time alone calls for a command.
+    pub(crate) fn is_due(&self, now: Time) -> bool {
+        self.is_handover_due(now) || self.incidents.is_due(now)
+    }
+
     fn newest(&self, slot: Slot) -> Option<&Arc<Attack>> {
         self.by_change.get(self.newest.get(&slot)?)
     }
@@ -85,11 +92,13 @@ impl Attacks {
     }
 
     /// Adds an attack, in place of the one that goes on in its slot.
-    fn put(&mut self, attack: Attack) {
+    fn put(&mut self, mut attack: Attack) {
         let (slot, serial) =
             ((attack.target, Kind::new(attack.is_alert, attack.is_sighting)), self.serial() + 1);
         let handover = |attack: &Attack| attack.next_owners.first().map(|(from, _)| (*from, slot));
-        if let Some(before) = self.going_on(slot) {
+        let before = self.going_on(slot).cloned();
+        self.incidents.follow(before.as_deref(), &mut attack);
+        if let Some(before) = &before {
             handover(before).inspect(|it| _ = self.handovers.remove(it));
             self.by_change.remove(&self.newest[&slot]);
         }
@@ -159,7 +168,7 @@ impl Attacks {
         self.hand_over(now);
     }
 
-    /// Carries out the changes of hands that are due.
+    /// Carries out the changes of hands that are due, and the ends of incidents.
     pub(super) fn hand_over(&mut self, now: Time) {
         while self.is_handover_due(now)
             && let Some((_, slot)) = self.handovers.pop_first()
@@ -167,7 +176,9 @@ impl Attacks {
             let mut next = None;
             self.edit(slot, |attack| next = Some(attack.hand_over()));
             next.into_iter().for_each(|next| self.put(next));
+            self.incidents.moved.push(slot.0);
         }
+        self.incidents.handle_time(now);
     }
 }
 
@@ -232,6 +243,7 @@ impl Ledger {
             }
         }
         attacks.hand_over(at);
+        self.follow_moves();
     }
 
     /// Brings the attacks into line with a rule or an alert that has just begun, changed or ended.
@@ -247,7 +259,13 @@ impl Ledger {
             alert if alert.is_alert() => attack.answer_with(self.rule_over(alert).map(|rule| &**rule), at),
             rule => attack.answer_with(Some(rule).filter(|rule| !rule.is_lifted()), at),
         }
+        let is_only_ordered = !rule.orders.is_empty() && rule.filter.classes.is_empty();
+        attack.only_ordered_since = is_only_ordered.then(|| attack.only_ordered_since.unwrap_or(at));
+        let incident = attack.incident.clone();
         self.attacks.put(attack);
+        if let Some((id, Ending { by: EndedBy::Operator { .. }, .. })) = incident.zip(rule.ending.as_ref()) {
+            self.attacks.incidents.handle_withdrawal(&id, at);
+        }
         if rule.is_alert() {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwall_model::{Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, RuleId, Time};
+use floodwall_model::{Crossing, Filter, Fingerprint, Matching, Mitigation, Plan, Row, RuleId, Time};
 use ipnet::IpNet;
 
 use crate::rule::add_crossed;
@@ -19,12 +19,20 @@ const LONGEST_HOLD_SECONDS: u32 = 480;
 pub(crate) const ALERTS: usize = 100_000;
 
 impl Ledger {
-    /// The quiet seconds that end a rule which starts on `target` now.
-    pub(crate) fn next_hold(&self, target: IpNet, now: Time) -> u32 {
-        let returned = self.past(target).filter(|past| now.ms_since(past.ended_at) < SOON_MS);
-        returned
-            .and_then(|past| past.quiet_after)
-            .map_or(HOLD_SECONDS, |hold| LONGEST_HOLD_SECONDS.min(hold * 2))
+    /// The quiet seconds that end a rule which starts on `target` at this time.
+    pub(crate) fn next_hold(&self, target: IpNet, row: &Row, at: Time) -> u32 {
+        let returned = self.past(target).filter(|past| at.ms_since(past.ended_at) < SOON_MS);
+        let doubled =
+            returned.and_then(|past| past.quiet_after).map(|hold| LONGEST_HOLD_SECONDS.min(hold * 2));
+        row.limits.hold_s().max(doubled).unwrap_or(HOLD_SECONDS)
+    }
+
+    /// Gives an automatic rule its row's hold under a new plan. The quiet seconds that it has had still count.
+    pub(super) fn review_hold(&mut self, rule: &Rule, row: &Row) {
+        let hold = rule.hold_seconds.map(|_| self.next_hold(rule.target(), row, rule.acknowledged_at));
+        if let Some(rule) = self.rules.get_mut(&rule.target()).filter(|it| it.hold_seconds != hold) {
+            Arc::make_mut(rule).hold_seconds = hold;
+        }
     }
 
     pub(super) fn decide(&mut self, Decisions { judged, list, settles }: &Decisions, at: Time, plan: &Plan) {
@@ -88,7 +96,9 @@ impl Ledger {
             Decision::Start { filter, customer, evidence, hold_seconds, floods } => {
                 let origin = if floods.is_cover { Origin::Cover } else { Origin::Automatic };
                 let mut rule = Rule::proved(filter.clone(), customer.clone(), origin, evidence, at);
-                rule.hold_seconds = Some(*hold_seconds);
+                // The plan may be later than the one that it was decided by.
+                let by_row = plan.customers.row_around(filter.target).and_then(|row| row.limits.hold_s());
+                rule.hold_seconds = by_row.max(Some(*hold_seconds));
                 add_crossed(&mut rule.crossed, &floods.crossed);
                 self.start(rule);
                 self.take_on(floods, filter.target, &filter.rule_id, at);
@@ -232,6 +242,7 @@ impl Ledger {
         };
         let mut alert = Rule::proved(filter, customer.into(), Origin::Alert(why), evidence, at);
         alert.hold_seconds = Some(HOLD_SECONDS);
+        self.enrol(&mut alert);
         alert
     }
 

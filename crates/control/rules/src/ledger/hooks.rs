@@ -17,7 +17,7 @@ pub struct Hooks {
     /// For each hook whose receiver keeps a state, the subjects that it has or may have on.
     #[serde(serialize_with = "as_pairs")]
     pub told: BTreeMap<String, BTreeMap<Subject, Told>>,
-    /// Rises whenever a call is put in doubt behind the leader's back.
+    /// Rises whenever a call is put in doubt behind the leader's back, or a rule goes to another incident with no event.
     pub doubts: u64,
 }
 
@@ -34,18 +34,26 @@ fn as_pairs<S: Serializer>(
 pub enum Subject {
     /// A script's ban.
     Target(IpNet),
-    /// A pager's incident, by its rule's or alert's target, id and time of detection.
-    Incident(IpNet, RuleId, Time),
+    /// The page for a rule that is in no incident, by its target, id and time of detection.
+    Lone(IpNet, RuleId, Time),
+    /// The page for an incident.
+    Incident(RuleId),
 }
 
 impl Subject {
-    pub fn incident(rule: &Rule) -> Self {
-        Self::Incident(rule.target(), rule.id().clone(), rule.detected_at)
+    /// The page that tells of a rule or an alert.
+    pub fn page(rule: &Rule) -> Self {
+        let lone = || Self::Lone(rule.target(), rule.id().clone(), rule.detected_at);
+        rule.incident.clone().map_or_else(lone, Self::Incident)
     }
+}
 
-    pub fn target(&self) -> IpNet {
-        let (Self::Target(target) | Self::Incident(target, ..)) = self;
-        *target
+impl std::fmt::Display for Subject {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Target(target) | Self::Lone(target, ..) => target.fmt(f),
+            Self::Incident(id) => id.fmt(f),
+        }
     }
 }
 
@@ -131,7 +139,7 @@ impl Ledger {
         for (hook, told) in &mut self.tail.hooks.told {
             let position = self.journal.progress.of(hook);
             if position != before.of(hook)
-                && matches!(told.last_key_value(), Some((Subject::Incident(..), _)))
+                && matches!(told.last_key_value(), Some((Subject::Lone(..) | Subject::Incident(_), _)))
             {
                 told.retain(|_, call| !call.is_spent(position));
             }

@@ -146,7 +146,7 @@ impl Ledger {
             None if self.notes(target).was_cover => Origin::Cover,
             None => Origin::Automatic,
         };
-        let hold_seconds = orders.is_empty().then(|| self.next_hold(target, at));
+        let hold_seconds = orders.is_empty().then(|| self.next_hold(target, permit.row, at));
         let filter = self.reordered(&rule, &permit, &origin, &orders);
         self.change(target, at, Change::Expired(spent.iter().map(|it| it.measure).collect()), |rule| {
             (rule.filter, rule.origin, rule.hold_seconds, rule.orders) =

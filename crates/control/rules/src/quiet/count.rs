@@ -103,8 +103,8 @@ pub(super) fn run(seconds: &RangeSet<Epoch>, floor: Epoch, enough: u32, now: Epo
 }
 
 fn long_hold(hold: u32, rule: &Rule) -> u32 {
-    let double = |seconds: u32, _| LONGEST_HOLD_SECONDS.min(seconds.saturating_mul(2));
-    (0..rule.lifting.times).fold(hold.saturating_mul(LONG_HOLD_FACTOR), double)
+    let times = 2u32.saturating_pow(rule.lifting.times).saturating_mul(LONG_HOLD_FACTOR);
+    hold.saturating_mul(times).min(LONGEST_HOLD_SECONDS).max(hold)
 }
 
 impl Count {

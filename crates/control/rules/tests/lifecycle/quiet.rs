@@ -576,3 +576,19 @@ fn what_an_edge_cannot_count_is_not_shown_as_zero() {
     let dropped: Vec<_> = rig.edge_views(&rig.rule(VICTIM)).iter().map(|edge| edge.dropped).collect();
     assert_eq!(dropped, [None, Some(packets(0))]);
 }
+
+#[test]
+fn a_reload_gives_a_rule_in_force_its_rows_hold_and_takes_that_away_again() {
+    for (holds, seconds) in [(&[Some(200)][..], 200..=205), (&[Some(200), None], 60..=65)] {
+        let mut rig = Rig::flooded();
+        rig.pass(30, &Second::quiet());
+        for hold in holds {
+            rig.replan(|plan| {
+                let mut rows = plan.customers.rows().to_vec();
+                rows.iter_mut().for_each(|row| row.limits.change_extras(|extras| extras.hold_s = *hold));
+                plan.customers = rows.into();
+            });
+        }
+        assert!(seconds.contains(&(30 + rig.lasts(&Second::quiet()).unwrap())));
+    }
+}

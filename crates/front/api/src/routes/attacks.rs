@@ -44,7 +44,7 @@ pub struct Attack {
 
 impl Attack {
     fn new(head: &Head, story: &Story) -> Self {
-        Self { rule: story.rule.clone(), totals: Totals::new(head, story), answers: story.answers.clone() }
+        Self { rule: story.rule.clone(), totals: Totals::new(head), answers: story.answers.clone() }
     }
 }
 
@@ -162,6 +162,7 @@ pub(super) fn story_of(record: &floodwall_attacks::Record) -> Result<Story, Erro
         }
     }
     story.rule.customer.clone_from(&record.head.customer);
+    story.rule.incident.clone_from(&record.head.gist.incident);
     Ok(if story.rule.id == record.head.id { story } else { inherited(story, &record.head) })
 }
 
@@ -197,6 +198,8 @@ pub(super) struct SearchQuery {
     to: Option<Epoch>,
     /// Only those of the customer with exactly this name.
     customer: Option<String>,
+    /// Only those of this incident.
+    incident: Option<String>,
     /// Only those whose target overlaps this network or address.
     within: Option<String>,
     /// Part of a customer's name or of a target, or an address or network that the target overlaps.
@@ -230,6 +233,8 @@ pub(super) async fn search(
         to: query.to,
         before: query.before.map(cursor).transpose()?,
         customer: query.customer,
+        incident: query.incident.map(Into::into),
+        since: None,
         within: query.within.as_deref().map(network).transpose()?,
         text: query.q.unwrap_or_default().trim().to_lowercase(),
         limit: limit + 1,

@@ -9,10 +9,12 @@ pub mod explain;
 mod hearing;
 pub mod history;
 pub mod hits;
+pub mod incidents;
 pub mod limits;
 pub(crate) mod live;
 pub mod makeup;
 pub mod new_rule;
+pub mod period;
 pub mod plans;
 mod present;
 pub mod problems;
@@ -20,6 +22,7 @@ mod report;
 pub mod review;
 pub mod rule;
 pub mod rules;
+pub mod summary;
 mod totals;
 pub mod traffic;
 
@@ -66,6 +69,11 @@ pub(crate) fn all() -> OpenApiRouter<Api> {
         .routes(routes!(attacks::search))
         .routes(routes!(attacks::show))
         .routes(routes!(report::report))
+        .routes(routes!(incidents::incidents))
+        .routes(routes!(incidents::incident))
+        .routes(routes!(report::incident_report))
+        .routes(routes!(period::summary))
+        .routes(routes!(report::period_report))
         .routes(routes!(customers::lookup))
         .routes(routes!(customers::search))
         .routes(routes!(explain::explain))

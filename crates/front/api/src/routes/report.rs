@@ -1,11 +1,13 @@
-//! An attack's report for the customer.
+//! The reports for customers: on an attack, an incident or a period.
 
 use axum::Extension;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 
 use super::attacks::{CurveQuery, must_find};
+use super::incidents;
+use super::period::{self, PeriodQuery};
 use crate::confine::Whose;
 use crate::{Api, Error, report};
 
@@ -15,10 +17,37 @@ use crate::{Api, Error, report};
 pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
     let mut record = must_find(&api, &id, CurveQuery::whole(report::POINTS)).await?;
     report::hide_other_customers(&mut record, &api.plan()?.customers);
+    let html = report::render(&record, api.controller.now());
+    Ok((Extension(Whose(record.attack.rule.customer)), page(html)).into_response())
+}
+
+/// The same for all attacks of an incident.
+#[utoipa::path(get, path = "/incidents/{id}/report", tag = "attacks", params(("id" = String, Path)),
+    responses((status = OK, content_type = "text/html", body = String)))]
+pub(super) async fn incident_report(
+    State(api): State<Api>,
+    Path(id): Path<String>,
+) -> Result<Response, Error> {
+    let incident = incidents::find(&api, &id).await?;
+    let mut largest = must_find(&api, &incident.largest, CurveQuery::whole(report::POINTS)).await?;
+    report::hide_other_customers(&mut largest, &api.plan()?.customers);
+    Ok(page(report::summaries::of_incident(&incident, &largest, api.controller.now())))
+}
+
+/// `/summary` as one HTML file. With `customer`, it names no other.
+#[utoipa::path(get, path = "/summary/report", tag = "attacks", params(PeriodQuery),
+    responses((status = OK, content_type = "text/html", body = String)))]
+pub(super) async fn period_report(
+    State(api): State<Api>,
+    Query(query): Query<PeriodQuery>,
+) -> Result<Response, Error> {
+    Ok(page(report::summaries::of_period(&period::find(&api, query).await?, api.controller.now())))
+}
+
+fn page(html: String) -> Response {
     let headers = [
         (header::CONTENT_TYPE, "text/html; charset=utf-8"),
         (header::CONTENT_SECURITY_POLICY, report::POLICY),
     ];
-    let html = report::render(&record, api.controller.now());
-    Ok((Extension(Whose(record.attack.rule.customer)), headers, html).into_response())
+    (headers, html).into_response()
 }

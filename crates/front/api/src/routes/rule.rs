@@ -29,6 +29,9 @@ pub struct Rule {
     /// For an outbound alert, the customer's addresses that have sent the most while over their limits, each with its peak.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub top_sources: Vec<Share>,
+    /// A customer's attacks that overlap, or follow within five minutes, share this. Null for a rule that no flood began.
+    #[schema(value_type = Option<String>)]
+    pub incident: Option<RuleId>,
     /// `filter`; `divert`, when its traffic goes through a scrubbing centre; or `blackhole`, when all of it is dropped.
     #[schema(value_type = String)]
     pub mitigation: Mitigation,
@@ -258,6 +261,7 @@ impl Rule {
                 .top_sources()
                 .map(|(address, it)| Share::new(address.to_string(), it))
                 .collect(),
+            incident: rule.incident.clone(),
             mitigation: rule.filter.step(),
             protocols: rule.filter.stopped().protocols().collect(),
             signatures: rule.filter.stopped().signatures().collect(),

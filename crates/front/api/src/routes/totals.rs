@@ -5,7 +5,6 @@ use floodwall_model::Volume;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::rule::{Source, Story};
 use crate::schema;
 
 /// Two ends agree if the upper is no more than this many times the lower.
@@ -40,11 +39,11 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub(super) fn new(head: &Head, Story { rule, answers, .. }: &Story) -> Self {
-        let (totals, has_all, is_alert) = (&head.totals, head.is_complete(), rule.origin == Source::Alert);
+    pub(super) fn new(head: &Head) -> Self {
+        let (totals, has_all, is_alert) = (&head.totals, head.is_complete(), head.gist.is_alert);
         let known = |volume: Volume| (has_all || volume != Volume::ZERO).then_some(volume);
         // What proved an alert's flood counts for the rule that dropped it.
-        let proved = if is_alert && !answers.is_empty() { Volume::ZERO } else { totals.peak };
+        let proved = if is_alert && head.gist.is_answered { Volume::ZERO } else { totals.peak };
         let volume = totals.volume().larger(proved);
         let upper_end = |least: Volume, most: Volume| {
             (has_all && !most.within(least.times(AGREED))).then(|| most.larger(least))

@@ -49,7 +49,11 @@ function freshness() {
 /** @param {Pulse | undefined} pulse */
 function navigation(pulse) {
   const { path } = current();
-  const section = path.startsWith("attack") ? "attacks" : ["health", "settings"].includes(path) ? path : "";
+  const section = /^(attack|incident|report)/.test(path)
+    ? "attacks"
+    : ["health", "settings"].includes(path)
+      ? path
+      : "";
   /** @param {string} to @param {Child[]} label */
   const tab = (to, ...label) => h("a", { href: `#/${to}`, "aria-current": to === section && "page" }, label);
   const { rules = 0, alerts = 0 } = pulse?.tally ?? {};

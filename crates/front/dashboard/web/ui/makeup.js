@@ -51,10 +51,10 @@ function tables(makeup, facets) {
 export const packetTables = (makeup) => tables(makeup, PACKETS);
 
 /** @param {Makeup} makeup */
-export function sourcesPanel(makeup) {
+export function sourcesPanel(makeup, title = "Where it comes from") {
   const [content, { described }] = [tables(makeup, SOURCES), makeup];
   return mainPanel(
-    "Where it comes from",
+    title,
     described && `at ${time(described.at)}, ±${Math.ceil(100 * described.margin)} points`,
     described?.complete === false && h(".notice.warn", null, "Some routers' traffic may be missing."),
     content.length > 0 ? content : empty("Not known."),

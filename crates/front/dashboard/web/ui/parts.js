@@ -150,3 +150,18 @@ export function slot(selector) {
   const element = h(selector);
   return { element, draw: (/** @type {Child[]} */ ...content) => patch(element, content) };
 }
+
+/** A local date and time, kept in the address as a Unix second. @param {string} name @param {string} label @param {number | undefined} epoch */
+export function timeBox(name, label, epoch) {
+  const box = /** @type {HTMLInputElement} */ (h("input", { type: "datetime-local" }));
+  if (epoch)
+    box.valueAsNumber = 60_000 * (Math.floor(epoch / 60) - new Date(epoch * 1000).getTimezoneOffset());
+  // A change is reported at each key of a year that is being typed, so the box applies when it is left.
+  const apply = () =>
+    (location.hash = changed({ [name]: new Date(box.value).getTime() / 1000 || null, before: null }));
+  box.onchange = () => {
+    box.onblur = apply;
+    box.onkeydown = (event) => event.key === "Enter" && box.blur();
+  };
+  return h("label.muted", null, `${label} `, box);
+}

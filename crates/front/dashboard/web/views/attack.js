@@ -1,6 +1,6 @@
 // One rule or alert: its traffic against the limit, what proved it, what was done and when, and each edge.
 
-import { Answer, call, describe, send } from "../api.js";
+import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
 import { UNKNOWN, bounded, day, delay, duration, instant, limit, rate, si, target, time } from "../format.js";
 import { live } from "../live.js";
@@ -24,6 +24,7 @@ import {
   ruleState,
   total,
 } from "../ui/rules.js";
+import { reportButton } from "../ui/summary.js";
 
 /** @import { Tone } from "../ui/parts.js" */
 
@@ -56,18 +57,7 @@ export function attackView({ id = "?", ...query }) {
   const body = h(".thirds", null, story.element, evidence.element, edges.element);
   /** @type {Answer<AttackRecord>} */
   const recorded = new Answer(() => call("GET", path, zoomed), 1000);
-  let failure = "";
-
-  async function saveReport() {
-    try {
-      const href = URL.createObjectURL(await (await send(`${path}/report`, {}, {})).blob());
-      h("a", { href, download: `attack-${id}.html` }).click();
-      URL.revokeObjectURL(href);
-      failure = "";
-    } catch (error) {
-      failure = `No report: ${describe(error)}.`;
-    }
-  }
+  const report = reportButton(`${path}/report`, {}, `attack-${id}.html`);
 
   function draw() {
     const record = recorded.value;
@@ -90,9 +80,8 @@ export function attackView({ id = "?", ...query }) {
     heading.draw(
       title(rule),
       goesOn && h("a.button.warn", { href: link("attack", { id: goesOn }) }, "It goes on in another record"),
-      failure && h("span.bad", null, failure),
       zoomed.from && h("a.button.warn", { href: changed({ from: null, to: null }) }, "Zoomed ✕"),
-      h("button", { type: "button", onclick: saveReport }, "Report"),
+      report(),
     );
     figures.draw(headline(rule, record?.totals));
     const picture = curve(rule, record);
@@ -129,7 +118,7 @@ function storyFor(id, rule, record) {
   const isOwn = rule?.live
     ? rule.live.attack_id === id
     : rule?.id === id && rule.ended_at === (record?.ended_at ?? rule.ended_at);
-  if (rule && isOwn) return record ? { ...rule, customer: record.customer } : rule;
+  if (rule && isOwn) return record ? { ...rule, customer: record.customer, incident: record.incident } : rule;
   if (!record?.ended_at) return rule && undefined;
   const ended_because = record.ended_because ?? "its record ends here, and its rule went on in another";
   return { ...record, ended_because, span_end: null, edges: [], classes: [], would_still_drop: [] };
@@ -174,6 +163,7 @@ function title(rule) {
       ruleState(rule),
       customerLink(rule.customer),
     ),
+    rule.incident && h("a.button", { href: link("incident", { id: rule.incident }) }, "Its incident"),
     goesToCustomer && h("a.button", { href: link("", { within: name }) }, "Its traffic"),
     live.operator &&
       rule.live &&

@@ -4,9 +4,9 @@ import { Answer, call } from "../api.js";
 import { h } from "../dom.js";
 import { UNKNOWN, day, duration, rate, si, target, time, whole } from "../format.js";
 import { live } from "../live.js";
-import { changed, epochOf } from "../route.js";
+import { changed, epochOf, link } from "../route.js";
 import { askToPause, askToUnsuppress, askToWithdraw } from "../ui/actions.js";
-import { choice, cutShort, empty, figure, filterBox, mainPanel, slot, table } from "../ui/parts.js";
+import { choice, cutShort, empty, figure, filterBox, mainPanel, slot, table, timeBox } from "../ui/parts.js";
 import {
   customerLink,
   dropping,
@@ -21,6 +21,7 @@ import {
   untilThen,
   total,
 } from "../ui/rules.js";
+import { incidentsPanel, unheardNotices } from "../ui/summary.js";
 
 /** @type {[string, string][]} */
 const TABS = [
@@ -29,6 +30,7 @@ const TABS = [
   ["manual", "By hand"],
   ["suppressed", "Suppressed"],
   ["past", "Past"],
+  ["incidents", "Incidents"],
 ];
 const ORDERS = ["newest", "packets", "bits", "target"];
 const PAST_LIFE_MS = 5000;
@@ -56,13 +58,17 @@ export function attacksView({ customer, within, q = "", ...query }) {
   /** @returns {Answer<Attacks>} */
   const searchPast = () => new Answer(() => call("GET", "attacks", search), PAST_LIFE_MS);
   let past = searchPast();
+  const period = { customer, from: search.from, to: search.to };
+  /** @type {Answer<Incidents>} */
+  const incidents = new Answer(() => call("GET", "incidents", period), PAST_LIFE_MS);
+  const isOfRecords = ["past", "incidents"].includes(show);
   const [title, actions, figures, content] = [
     slot(".trail"),
     slot(".actions"),
     slot(".figures"),
     slot(".stack"),
   ];
-  const topics = show === "past" ? [] : ["rules"];
+  const topics = isOfRecords ? [] : ["rules"];
   const filter = filterBox("Filter by customer or target", q, (text) => {
     Object.assign(pushed, { q: text, page: 0 });
     Object.assign(search, { q: text, before: undefined });
@@ -80,19 +86,26 @@ export function attacksView({ customer, within, q = "", ...query }) {
           value === "suppressed" && tally?.suppressions ? `${label} (${whole(tally.suppressions)})` : label,
         ]),
     );
-    const tabs = choice("show", show, counted, { page: null, before: null });
+    const tabs = choice(
+      "show",
+      show,
+      counted.filter(([value]) => !within || value !== "incidents"),
+      { page: null, before: null },
+    );
     title.draw(
       scope
         ? [h("a", { href: changed({ customer: null, within: null }) }, "Attacks"), h("h1", null, scope)]
         : h("h1", null, "Attacks"),
     );
     actions.draw(
+      h("a.button", { href: link("report", period) }, "Summary"),
       live.operator &&
         tally?.paused === false &&
         h("button", { type: "button", onclick: () => askToPause(true) }, "Pause blocking…"),
     );
     figures.draw(headline(tally));
     if (show === "past") content.draw(pastPanel(tabs, past, !!search.before));
+    else if (show === "incidents") content.draw(incidentsPanel(tabs, incidents));
     else if (show === "suppressed") content.draw(suppressionsPanel(tabs, page));
     else content.draw(currentPanel(tabs, page, order));
   }
@@ -101,8 +114,8 @@ export function attacksView({ customer, within, q = "", ...query }) {
     ".heading",
     null,
     title.element,
-    show === "past" && [timeBox("from", "From", search.from), timeBox("to", "To", search.to)],
-    filter,
+    isOfRecords && [timeBox("from", "From", search.from), timeBox("to", "To", search.to)],
+    show !== "incidents" && filter,
     actions.element,
   );
   return {
@@ -112,21 +125,6 @@ export function attacksView({ customer, within, q = "", ...query }) {
     query: pushed,
     draw,
   };
-}
-
-/** A local date and time, kept in the address as a Unix second. @param {string} name @param {string} label @param {number | undefined} epoch */
-function timeBox(name, label, epoch) {
-  const box = /** @type {HTMLInputElement} */ (h("input", { type: "datetime-local" }));
-  if (epoch)
-    box.valueAsNumber = 60_000 * (Math.floor(epoch / 60) - new Date(epoch * 1000).getTimezoneOffset());
-  // A change is reported at each key of a year that is being typed, so the box applies when it is left.
-  const apply = () =>
-    (location.hash = changed({ [name]: new Date(box.value).getTime() / 1000 || null, before: null }));
-  box.onchange = () => {
-    box.onblur = apply;
-    box.onkeydown = (event) => event.key === "Enter" && box.blur();
-  };
-  return h("label.muted", null, `${label} `, box);
 }
 
 /** @param {Tally | null | undefined} tally */
@@ -225,9 +223,7 @@ function stopped(attack) {
 /** @param {Child} tabs @param {Answer<Attacks>} past @param {boolean} isLaterPage */
 function pastPanel(tabs, past, isLaterPage) {
   const found = past.value;
-  const unheard = found?.unheard.map((name) =>
-    h(".notice.warn", null, `${name} did not answer, and may know more.`),
-  );
+  const unheard = unheardNotices(found?.unheard);
   if (!found?.attacks.length) return mainPanel(tabs, null, unheard, empty(found ? "None." : past.error));
   const content = table(
     found.attacks,

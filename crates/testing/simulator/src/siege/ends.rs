@@ -10,8 +10,8 @@ use crate::Outcome;
 use crate::record::seconds;
 
 const HOLD: Epoch = 60;
-/// Sixty-five quiet seconds, and the last broken one.
-const LONGEST_HOLD: Epoch = 66;
+/// Five more quiet seconds, and the last broken one.
+const LATE: Epoch = 6;
 /// Loads between these may be judged either way, since a second's ends are not sharp.
 const LOADS: [f64; 2] = [0.85, 1.15];
 /// A node or router that returns has caught up within this many seconds, and is missed within as many.
@@ -24,8 +24,13 @@ struct Case<'a> {
 }
 
 pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
-    for rule in siege.rules.values().filter(|rule| rule.hold_seconds == Some(HOLD as u32)) {
+    for rule in siege.rules.values() {
         let row = siege.script.plan.customers.row_around(rule.target()).expect("every scene is in a row");
+        let hold = row.limits.hold_s().map_or(HOLD, Epoch::from);
+        // A flood that returns may be held longer.
+        if rule.hold_seconds.is_none_or(|own| Epoch::from(own) > hold) {
+            continue;
+        }
         let case = Case { siege, rule, row };
         let ended_at = rule.ending.as_ref().map(|ending| ending.at);
         let life = rule.detected_at.epoch()..ended_at.unwrap_or(siege.script.end).epoch();
@@ -38,8 +43,8 @@ pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
             let last = (life.start..life.end - 2).rfind(|epoch| case.is_plainly_flooded(*epoch, life.end));
             let last = last.unwrap_or(life.start - 1);
             outcome.require(
-                "P3: a rule stays for 60 s after its true traffic was over a limit",
-                life.end - last > HOLD,
+                "P3: a rule stays for its hold after its true traffic was over a limit",
+                life.end - last > hold,
                 || about(last),
             );
             outcome.require(
@@ -61,8 +66,8 @@ pub(super) fn check(siege: &Siege, outcome: &mut Outcome) {
         }
         let last = life.clone().rfind(|epoch| case.may_be_flooded(*epoch)).unwrap_or(life.start);
         outcome.require(
-            "P3: a rule ends within 65 seconds that can be shown to be quiet",
-            life.end - last <= LONGEST_HOLD,
+            "P3: a rule ends within five seconds of a hold that can be shown to be quiet",
+            life.end - last <= hold + LATE,
             || about(last),
         );
     }

@@ -5,6 +5,7 @@
 //! every packet, and each rule's end and record are judged by that [`Truth`].
 
 mod ends;
+mod incidents;
 mod raid;
 mod records;
 mod routers;
@@ -34,6 +35,8 @@ pub const FIRST_SIEGE: u64 = 4_000_000_000;
 pub const FIRST_MIXED_SIEGE: u64 = FIRST_SIEGE + 1_000_000;
 /// Those from this one on are [raids](raid).
 pub const FIRST_RAID: u64 = 4_900_000_000;
+/// In these, rows have holds of their own, and floods come in pulses over a minute apart.
+pub const PULSED_SIEGES: std::ops::Range<u64> = FIRST_SIEGE + 100_000_000..FIRST_SIEGE + 200_000_000;
 const STEP_MS: i64 = 20;
 
 /// What a siege's checks have to go by.
@@ -54,13 +57,15 @@ pub(crate) fn run(seed: u64) -> Outcome {
             let (script, raid) = raid::draw(&mut rng);
             return raid.check(&play(script, rng.random()).await);
         }
-        let mut script = Script::draw(&mut rng);
+        let draw = if PULSED_SIEGES.contains(&seed) { Script::draw_pulsed } else { Script::draw };
+        let mut script = draw(&mut rng);
         if seed >= FIRST_MIXED_SIEGE {
             script.mix_edges(&mut rng);
         }
         let (siege, mut outcome) = (play(script, rng.random()).await, Outcome::default());
         ends::check(&siege, &mut outcome);
         records::check(&siege, &mut outcome);
+        incidents::check(&siege, &mut outcome);
         outcome
     })
 }

@@ -1,5 +1,7 @@
 //! Draws a siege: its rows, its edges, its traffic and its troubles.
 
+mod pulsed;
+
 use std::net::Ipv4Addr;
 use std::ops::Range;
 

@@ -185,3 +185,52 @@ fn in_any_history_a_second_has_one_attack_of_each_kind_and_that_is_its_owners() 
         }
     }
 }
+
+impl Log {
+    fn end_alert(&mut self) {
+        let named = self.ledger.alerts().map(|it| (it.target(), it.id().clone(), it.version));
+        self.apply(&Command::Quiet(named.collect()));
+    }
+
+    /// Raises an alert, and returns its incident.
+    fn incident(&mut self) -> RuleId {
+        self.alert(Class::Udp, 0);
+        self.ledger.alerts().next().unwrap().incident.clone().unwrap()
+    }
+}
+
+#[test]
+fn an_attack_joins_an_incident_for_five_minutes_after_its_last_whatever_operators_block_meanwhile() {
+    let mut log = Log::new();
+    let first = log.incident();
+    log.block(SUBNET, Class::Gre.into(), Action::Drop);
+    log.after(3600).end_alert();
+    log.ledger = postcard::from_bytes(&postcard::to_stdvec(&log.ledger).unwrap()).unwrap();
+    assert_eq!(log.after(299).incident(), first);
+    log.after(70).end_alert();
+    assert!(!log.ledger.attacks().is_due(log.now.plus_ms(299_999)));
+    assert!(log.ledger.attacks().is_due(log.now.plus_ms(300_000)));
+    let second = log.after(300).incident();
+    assert_eq!([&first, &second].map(|id| log.ledger.is_incident_open(id)), [false, true]);
+    assert_eq!([&first, &second].map(|id| log.ledger.incident(id).unwrap().attacks), [2, 1]);
+    assert!(log.ledger.rules().all(|rule| rule.incident.is_none()));
+}
+
+#[test]
+fn no_incident_has_two_customers_attacks_when_a_target_changes_hands() {
+    for late_seconds in [None, Some(20)] {
+        let mut log = Log::new();
+        if late_seconds.is_none() {
+            log.incident();
+        }
+        log.give_to("bolt");
+        log.after(10).alert(Class::Udp, late_seconds.unwrap_or(0));
+        let attacks = log.attacks();
+        assert_eq!(attacks.len(), 2);
+        for attack in &attacks {
+            let incident = log.ledger.incident(attack.incident.as_ref().unwrap()).unwrap();
+            assert_eq!((&incident.customer, incident.attacks), (&attack.customer, 1));
+        }
+        assert_eq!(log.ledger.alerts().next().unwrap().incident, attacks[1].incident);
+    }
+}

@@ -404,7 +404,7 @@ mod tests {
     ) -> Vec<(Level, bool)> {
         let head = serde_json::json!({
             "id": "r", "target": "10.0.1.7/32", "customer": "acme", "began_at": 1000, "ended_at": 5000, "counts_from": 0,
-            "updated_at": 5000, "totals": floodwall_attacks::Totals::default(), "is_abandoned": false,
+            "updated_at": 5000, "totals": floodwall_attacks::Totals::default(), "is_abandoned": false, "gist": floodwall_attacks::Gist::default(),
         });
         let (head, details) = (serde_json::from_value(head).unwrap(), Some(Default::default()));
         let mut record = Record { head, details, curve: Default::default() };

@@ -1,0 +1,61 @@
+//! What a summary of many attacks needs of each. It is kept in the head, so that no story has to be unpacked.
+
+use std::collections::BTreeMap;
+
+use floodwall_model::{Class, ClassSet, RuleId, Time, Volume};
+use floodwall_rules::{Attack, Rule};
+use serde::{Deserialize, Serialize};
+
+/// A vector is one of an attack's own if it has this part of the packets or the bytes of the largest.
+const MAIN_SHARE: f64 = 0.1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gist {
+    pub incident: Option<RuleId>,
+    pub is_alert: bool,
+    /// Its target sent the flood.
+    pub is_outbound: bool,
+    /// Its own rule has answered it, or for an alert a wider one.
+    pub is_answered: bool,
+    /// A flood began its rule or alert.
+    pub was_proved: bool,
+    /// When every edge had its rule.
+    pub installed_at: Option<Time>,
+    /// No edge that it has had was real.
+    pub is_simulated: bool,
+    /// The classes that are taken for its flood's, and the main ones among them.
+    pub flooded: ClassSet,
+    pub vectors: ClassSet,
+}
+
+impl Gist {
+    pub(crate) fn of(attack: &Attack, rule: &Rule) -> Self {
+        let flooded = rule.evidence.as_ref().map(|proof| (rule.filter.classes | proof.classes).as_matched());
+        Self {
+            incident: attack.incident.clone(),
+            is_alert: attack.is_alert,
+            is_outbound: rule.is_outbound(),
+            is_answered: !attack.answers.is_empty(),
+            was_proved: rule.evidence.is_some(),
+            installed_at: rule.installed_at,
+            is_simulated: rule.edge_kinds.simulated && !rule.edge_kinds.real,
+            flooded: flooded.unwrap_or(ClassSet::ALL),
+            vectors: ClassSet::NONE,
+        }
+    }
+
+    pub(crate) fn merge(&mut self, older: Self) {
+        self.incident = self.incident.take().or(older.incident);
+        self.installed_at = self.installed_at.or(older.installed_at);
+        self.is_answered |= older.is_answered;
+        self.flooded = self.flooded | older.flooded;
+        self.vectors = self.vectors | older.vectors;
+    }
+
+    /// Takes each class's busiest second.
+    pub fn set_vectors(&mut self, peaks: &BTreeMap<Class, Volume>) {
+        let own = || peaks.iter().filter(|(class, _)| self.flooded.contains(**class));
+        let minor = own().fold(Volume::ZERO, |most, (_, peak)| most.larger(*peak)).times(MAIN_SHARE);
+        self.vectors = own().filter(|(_, peak)| !peak.within(minor)).map(|(class, _)| *class).collect();
+    }
+}

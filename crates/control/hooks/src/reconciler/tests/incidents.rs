@@ -1,0 +1,128 @@
+use floodwall_rules::Unblocked;
+
+use super::*;
+
+/// That of a flood which begins as a rig does.
+const FIRST: &str = "i1000000";
+
+fn pager_and_chat() -> [Rig; 2] {
+    [Rig::of(|| Style::Incidents), Rig::of(|| Style::Chat(50))]
+}
+
+impl Rig {
+    fn fall_quiet(&mut self) {
+        let named = self.ledger.all_standing().map(|it| (it.target(), it.id().clone(), it.version));
+        self.apply(Command::Quiet(named.collect()));
+    }
+
+    fn pass(&mut self, seconds: i64) {
+        self.now = self.now.plus_ms(1000 * seconds);
+        self.apply(Command::HandOver);
+    }
+
+    fn alert(&mut self, target: &str) {
+        let (customer, evidence, why) = ("acme".into(), self.evidence(target), Unblocked::Budget);
+        let list = vec![Decision::Alert { customer, evidence, why }];
+        self.apply(Command::Decide(Decisions { judged: self.ledger.version(), list, settles: false }));
+    }
+}
+
+#[test]
+fn a_carpet_that_moves_and_pauses_is_one_page_through_failovers_and_a_later_flood_is_another() {
+    for mut rig in pager_and_chat() {
+        let mut calls = Vec::new();
+        for number in 0..20 {
+            rig.flood(&format!("198.18.{number}.0/24"), &[]);
+            calls.extend(rig.calls(30, true));
+            if number % 5 == 4 {
+                rig.fall_quiet();
+                rig.commit_progress();
+                rig.fail_over();
+                rig.pass(290);
+                calls.extend(rig.calls(30, true));
+            }
+        }
+        assert_eq!(calls, [format!("trigger {FIRST}")]);
+        rig.pass(10);
+        rig.expect(&[("resolve", FIRST)]);
+        rig.fail_over();
+        rig.expect(&[]);
+        let next = format!("i{}", rig.now.0);
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", &next)]);
+        rig.commit_progress();
+        assert_eq!(rig.ledger.hooks().told["script"].len(), 1);
+    }
+}
+
+#[test]
+fn a_page_is_updated_once_when_a_flood_of_its_incident_is_not_blocked() {
+    for mut rig in pager_and_chat() {
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", FIRST)]);
+        rig.alert("198.18.1.1/32");
+        let [Call::Switch(Switch { rule: Some(told), .. })] = &rig.step(true)[..] else {
+            panic!("no update")
+        };
+        assert!(told.is_alert());
+        rig.alert("198.18.1.2/32");
+        rig.expect(&[]);
+    }
+}
+
+#[test]
+fn the_withdrawal_of_its_last_rule_resolves_a_page_unless_the_flood_goes_on() {
+    for goes_on in [false, true] {
+        for mut rig in pager_and_chat() {
+            rig.flood(HOST, &[]);
+            rig.expect(&[("trigger", FIRST)]);
+            rig.withdraw(HOST);
+            rig.expect(&[]);
+            if goes_on {
+                rig.flood(SUBNET, &[]);
+            }
+            rig.pass(5);
+            rig.expect(if goes_on { &[] } else { &[("resolve", FIRST)] });
+            rig.pass(300);
+            rig.expect(&[]);
+        }
+    }
+}
+
+#[test]
+fn an_incident_that_came_and_went_unheard_is_opened_and_resolved_once() {
+    for mut rig in pager_and_chat() {
+        rig.commit_progress();
+        [HOST, SUBNET].into_iter().for_each(|target| rig.flood(target, &[]));
+        rig.fall_quiet();
+        rig.pass(400);
+        rig.expect(&[("trigger", FIRST), ("resolve", FIRST)]);
+    }
+}
+
+#[test]
+fn a_rule_that_an_operator_keeps_for_good_neither_holds_its_page_nor_opens_another_at_its_end() {
+    for mut rig in pager_and_chat() {
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", FIRST)]);
+        rig.block(HOST);
+        let named = rig.ledger.rules().map(|it| (it.target(), it.id().clone(), it.version));
+        rig.apply(Command::Narrow(named.collect()));
+        rig.expect(&[]);
+        rig.pass(300);
+        rig.expect(&[("resolve", FIRST)]);
+        rig.commit_progress();
+        rig.withdraw(HOST);
+        rig.expect(&[]);
+    }
+}
+
+#[test]
+fn a_chat_hears_each_event_of_an_operators_rule_beside_an_incident() {
+    let mut rig = Rig::of(|| Style::Chat(50));
+    rig.flood(HOST, &[]);
+    rig.block(SUBNET);
+    rig.flood("198.18.1.1/32", &[]);
+    rig.withdraw(SUBNET);
+    rig.expect(&[("Start", SUBNET), ("End", SUBNET), ("trigger", FIRST)]);
+}

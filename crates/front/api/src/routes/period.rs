@@ -1,0 +1,129 @@
+//! The attacks that began in a period, summed up for one customer or for all. It needs no leader.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use floodwall_attacks::Search;
+use floodwall_model::{Epoch, NodeName};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::summary::{Brief, Digest, Digester, Fate, Sum, keep_first};
+use crate::{Api, Error};
+
+const DAY: Epoch = 86_400;
+const USUAL_DAYS: Epoch = 30;
+const MOST_LARGEST: usize = 10;
+const MOST_CUSTOMERS: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PeriodQuery {
+    /// The period's first Unix second. By default 30 days before its end.
+    from: Option<Epoch>,
+    /// The second after its last. By default the next.
+    to: Option<Epoch>,
+    /// Only the attacks of the customer with exactly this name.
+    customer: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PeriodSummary {
+    pub from: i64,
+    pub to: i64,
+    pub customer: Option<String>,
+    /// Set if the period begins before the records do. Earlier attacks may be missing.
+    pub recorded_from: Option<i64>,
+    /// No controller was recording for a while after that, as after a restore, so attacks may be missing.
+    pub has_gaps: bool,
+    pub summary: Digest,
+    /// The days in UTC on which any began.
+    pub days: Vec<DaySum>,
+    /// The 100 that had the most attacks. It is empty for one customer.
+    pub customers: Vec<CustomerSum>,
+    /// The ten with the highest peaks in bytes.
+    pub largest: Vec<Brief>,
+    /// The controllers that did not answer. They may know more.
+    #[schema(value_type = Vec<String>)]
+    pub unheard: Vec<NodeName>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DaySum {
+    pub epoch: i64,
+    #[serde(flatten)]
+    pub sum: Sum,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CustomerSum {
+    pub customer: String,
+    #[serde(flatten)]
+    pub sum: Sum,
+}
+
+/// Sums up the attacks that began in a period: their number, sizes and vectors, and their time to block.
+#[utoipa::path(get, path = "/summary", tag = "attacks", params(PeriodQuery), responses((status = OK, body = PeriodSummary)))]
+pub(super) async fn summary(
+    State(api): State<Api>,
+    Query(query): Query<PeriodQuery>,
+) -> Result<Json<PeriodSummary>, Error> {
+    Ok(Json(find(&api, query).await?))
+}
+
+pub(super) async fn find(
+    api: &Api,
+    PeriodQuery { from, to, customer }: PeriodQuery,
+) -> Result<PeriodSummary, Error> {
+    let (now, plans) = (api.controller.now().epoch(), api.controller.plans_or_files());
+    let to = to.unwrap_or(now + 1);
+    let from = from.unwrap_or(to.saturating_sub(USUAL_DAYS * DAY));
+    if from >= to {
+        return Err(Error::Invalid("the period ends before it begins".into()));
+    }
+    let (mut all, mut largest) = (Digester::default(), BTreeMap::new());
+    let (mut days, mut customers) = (BTreeMap::<_, Sum>::new(), BTreeMap::<_, Sum>::new());
+    let search = Search { since: Some(from), to: Some(to), customer: customer.clone(), ..Search::default() };
+    let survey = api.attacks.survey(search, |head| {
+        // An operator's block is an attack only if it has met a flood.
+        if head.gist.incident.is_some() || head.totals.flood.is_some() {
+            let attack = Brief::new(head);
+            all.add(&attack);
+            days.entry(attack.began_at.epoch().div_euclid(DAY) * DAY).or_default().add(&attack);
+            if customer.is_none() {
+                customers.entry(attack.customer.clone()).or_default().add(&attack);
+            }
+            if attack.outcome != Fate::Outbound {
+                keep_first(&mut largest, MOST_LARGEST, attack.rank(), attack);
+            }
+        }
+    });
+    let (unheard, unwatched) = tokio::join!(survey, api.attacks.unwatched());
+    // A misspelt name must not read as a quiet month.
+    if let Some(name) = customer.as_ref().filter(|_| unheard.is_ok() && days.is_empty())
+        && !api.plan()?.customers.rows().iter().any(|row| row.customer == *name)
+    {
+        return Err(Error::NotFound(format!("no customer is named {name:?}")));
+    }
+    // A client's "30 days ago" is a moment earlier than ours, so a minute is allowed.
+    let expired_before = now - Epoch::from(plans.newest().policy.retention_days) * DAY - 60;
+    let recorded_from = unwatched.first_watched().max(expired_before);
+    let mut customers =
+        Vec::from_iter(customers.into_iter().map(|(customer, sum)| CustomerSum { customer, sum }));
+    customers.sort_by_key(|it| Reverse(it.sum.attacks));
+    customers.truncate(MOST_CUSTOMERS);
+    Ok(PeriodSummary {
+        from,
+        to,
+        customer,
+        recorded_from: (from < recorded_from).then_some(recorded_from),
+        has_gaps: recorded_from < to && unwatched.touches(&(from.max(recorded_from)..to)),
+        summary: all.finish(),
+        days: days.into_iter().map(|(epoch, sum)| DaySum { epoch, sum }).collect(),
+        customers,
+        largest: largest.into_values().collect(),
+        unheard: unheard?,
+    })
+}
