@@ -25,7 +25,7 @@ test("a customer's token, made in the settings, shows its own traffic and attack
   const isItsOwn = async () =>
     assert.doesNotMatch(
       await page.locator("body").innerText(),
-      /nestling|198\.18\.0\.(128|200)|Health|Settings|enforcer-|controller-|budget|null|undefined|NaN/,
+      /nestling|All customers|198\.18\.0\.(128|200)|Health|Settings|enforcer-|controller-|budget|null|undefined|NaN/,
     );
   await seeFigure(page, "Rules in force now", /^1$/);
   await isItsOwn();
@@ -40,6 +40,8 @@ test("a customer's token, made in the settings, shows its own traffic and attack
   await seeFigure(page, "Peak", /pps/);
   await see(page, "installed at every edge");
   await isItsOwn();
+  await page.locator("#nav").getByRole("link", { name: "Traffic" }).click();
+  await see(page, /^acme$/, "h1");
 });
 
 test("behind a proxy that names the user, the page asks for no token and can make changes", async () => {

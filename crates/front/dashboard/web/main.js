@@ -80,7 +80,9 @@ function draw() {
   [drawnAt, isDrawDue] = [performance.now(), false];
   if (!view) return;
   const { path, query } = current();
-  const isCarriers = path ? ["health", "settings"].includes(path) : !query.customer && !query.within;
+  const isCarriers = VIEWS.has(path)
+    ? ["health", "settings"].includes(path)
+    : !query.customer && !query.within;
   if (live.customer && isCarriers) return location.replace(link("", { customer: live.customer }));
   drawFrame(view.title, notice);
   view.element.hidden = !!live.refusal;

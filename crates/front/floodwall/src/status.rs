@@ -55,7 +55,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 .map(|one| one.health.name.as_ref().ok_or(one.health.address))
                 .collect::<BTreeSet<_>>()
                 .len(),
-            or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), rules.budget))),
+            or_dash(rules.map(|rules| format!("{} of {}", rules.rules.len(), or_dash(rules.budget)))),
             status.controller,
         ))?;
         health.notes.iter().try_for_each(|note| output::line(format!("note: {note}")))?;

@@ -27,11 +27,19 @@ const SECRETS: [&str; 12] = [
     "controller-",
     "127.0.0.",
     "\"budget\":3000",
-    "\"name\":\"enforcer-",
+    "enforcer-",
 ];
 
 fn start() -> Cluster {
-    Cluster::start(env!("CARGO_BIN_EXE_floodwall"), Spec { customers: CUSTOMERS.into(), ..Spec::default() })
+    let spec = Spec { customers: CUSTOMERS.into(), ..Spec::default() };
+    let mut cluster = Cluster::init(env!("CARGO_BIN_EXE_floodwall"), spec);
+    let (file, router) = (
+        cluster.dir().join("floodwall.toml"),
+        "\n[[exporters.router]]\naddress = \"127.0.0.1\"\nname = \"backstage\"\n",
+    );
+    fs::write(&file, fs::read_to_string(&file).unwrap() + router).unwrap();
+    cluster.start_all();
+    cluster
 }
 
 fn add_token(cluster: &Cluster, words: &str) -> String {
@@ -160,8 +168,8 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
             }
         }
     }
-    let read = "alerts attacks attacks/{id} attacks/{id}/report customers live \
-        lookup/{address} minutes/{epoch} rules series/minutes series/seconds whoami windows/{epoch}";
+    let read = "alerts attacks attacks/{id} attacks/{id}/report customers incidents incidents/{id} incidents/{id}/report live \
+        lookup/{address} minutes/{epoch} rules series/minutes series/seconds summary summary/report whoami windows/{epoch}";
     let expected =
         read.split(' ').map(|it| format!("GET /{it}")).chain(["POST /windows/{epoch}/counts".into()]);
     // The flood's minute may not have ended.

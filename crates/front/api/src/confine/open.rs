@@ -31,9 +31,12 @@ const STORY: &str = "span_end timeline at what changes_filter classes source_asn
     source_ports destination_ports lengths label share described traffic samples margin others unknown";
 const RECORD: &str = "vectors edges_complete step curve epoch seen dropped_at_most";
 const TALLY: &str = "tally rules pending alerts dropping dropping_complete paused";
+const SUMS: &str = "incidents matching id customer first_target target incident began_at ended_at open summary attacks \
+    largest going_on not_blocked at_least at_most outcome outcomes sizes may_be_larger vectors time_to_block ms \
+    ms_at_most time_to_block_ms time_to_block_ms_at_most to recorded_from has_gaps days epoch";
 
 /// The fields whose own keys are data, and which pass whole.
-pub(super) const TABLES: [&str; 1] = ["limits"];
+pub(super) const TABLES: [&str; 2] = ["limits", "outcomes"];
 /// What a rule keeps of the flood that an earlier owner of its target got.
 pub(super) const OF_FIRST_OWNER: Fields = &[STORY, "measured measured_load dropped top_sources incident"];
 
@@ -51,7 +54,10 @@ pub(super) fn route(method: &Method, route: &str) -> Option<(bool, Answer)> {
         "/rules" | "/alerts" => (true, Json(&[AMOUNTS, RULE, LIVE, "rules alerts paused"])),
         "/attacks" => (true, Json(&[AMOUNTS, RULE, TOTALS, "attacks next"])),
         "/attacks/{id}" => (false, Json(&[AMOUNTS, RULE, TOTALS, STORY, RECORD])),
-        "/attacks/{id}/report" => (false, Page),
+        "/incidents" | "/summary" => (true, Json(&[AMOUNTS, TOTALS, SUMS])),
+        "/incidents/{id}" => (false, Json(&[AMOUNTS, TOTALS, SUMS])),
+        "/attacks/{id}/report" | "/incidents/{id}/report" => (false, Page),
+        "/summary/report" => (true, Page),
         "/live" => (true, Stream),
         _ => return None,
     })

@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 
-use super::attacks::{CurveQuery, must_find};
+use super::access::Caller;
+use super::attacks::{CurveQuery, Record, must_find};
 use super::incidents;
 use super::period::{self, PeriodQuery};
 use crate::confine::Whose;
@@ -14,9 +15,12 @@ use crate::{Api, Error, report};
 /// A report for the customer: one HTML file with a plot, which loads nothing else and holds no operator's remarks.
 #[utoipa::path(get, path = "/attacks/{id}/report", tag = "attacks", params(("id" = String, Path)),
     responses((status = OK, content_type = "text/html", body = String)))]
-pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Result<Response, Error> {
-    let mut record = must_find(&api, &id, CurveQuery::whole(report::POINTS)).await?;
-    report::hide_other_customers(&mut record, &api.plan()?.customers);
+pub(super) async fn report(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Response, Error> {
+    let record = reported(&api, &id, &caller).await?;
     let html = report::render(&record, api.controller.now());
     Ok((Extension(Whose(record.attack.rule.customer)), page(html)).into_response())
 }
@@ -26,12 +30,13 @@ pub(super) async fn report(State(api): State<Api>, Path(id): Path<String>) -> Re
     responses((status = OK, content_type = "text/html", body = String)))]
 pub(super) async fn incident_report(
     State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
 ) -> Result<Response, Error> {
     let incident = incidents::find(&api, &id).await?;
-    let mut largest = must_find(&api, &incident.largest, CurveQuery::whole(report::POINTS)).await?;
-    report::hide_other_customers(&mut largest, &api.plan()?.customers);
-    Ok(page(report::summaries::of_incident(&incident, &largest, api.controller.now())))
+    let largest = reported(&api, &incident.largest, &caller).await?;
+    let html = report::summaries::of_incident(&incident, &largest, api.controller.now());
+    Ok((Extension(Whose(incident.incident.customer)), page(html)).into_response())
 }
 
 /// `/summary` as one HTML file. With `customer`, it names no other.
@@ -42,6 +47,16 @@ pub(super) async fn period_report(
     Query(query): Query<PeriodQuery>,
 ) -> Result<Response, Error> {
     Ok(page(report::summaries::of_period(&period::find(&api, query).await?, api.controller.now())))
+}
+
+/// An operator who sends a report may name routers and edges. A customer who fetches it is not told of them.
+async fn reported(api: &Api, id: &str, caller: &Caller) -> Result<Record, Error> {
+    let mut record = must_find(api, id, CurveQuery::whole(report::POINTS)).await?;
+    report::hide_other_customers(&mut record, &api.plan()?.customers);
+    if caller.customer.is_some() {
+        (record.makeup.exporters, record.makeup.interfaces, record.edges) = Default::default();
+    }
+    Ok(record)
 }
 
 fn page(html: String) -> Response {

@@ -27,8 +27,8 @@ pub struct Rules {
     pub rules: Vec<Rule>,
     /// New floods raise alerts and are not blocked.
     pub paused: bool,
-    /// The most rules that may be in force.
-    pub budget: u32,
+    /// The most rules that may be in force. Null for a customer's token.
+    pub budget: Option<u32>,
     /// The targets that are not blocked for now, because an operator withdrew their rules.
     pub suppressions: Vec<Suppression>,
 }
@@ -115,7 +115,7 @@ pub(super) async fn list(
     let InForce { views, moment, paused, budget, suppressions } = in_force(&api).await?;
     let wanted = views.iter().filter(|view| is_wanted(&view.rule)).take(most(filters.limit.or(Some(0))));
     let rules = wanted.map(|view| moment.rule(view, &api.attacks)).collect();
-    Ok(Json(Rules { rules, paused, budget, suppressions }))
+    Ok(Json(Rules { rules, paused, budget: Some(budget), suppressions }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
