@@ -121,6 +121,7 @@ pub(super) struct Front {
     rates: [Ms; 2],
     /// For how long it may stand still. A slow timer shows a step whole, and makes each wait a long one.
     patience: Ms,
+    usual_pause: Ms,
     /// For how long records have come without moving it.
     pub(super) standing: Ms,
     usual_standing: Usual,
@@ -154,6 +155,7 @@ impl Front {
             records: 0,
             rates: [0; 2],
             patience: HARMLESS,
+            usual_pause: SECOND,
             standing: 0,
             pile: Pile::NONE,
             usual_standing: Usual::new(arrived),
@@ -193,6 +195,7 @@ impl Front {
                 .max(0);
         self.moved_at = if advance > 0 { arrived } else { self.moved_at };
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
+        self.usual_pause = usual_pause;
         self.records += records;
         self.pile.observe(records, advance, arrived);
         if behind > self.most_disorder() {
@@ -250,8 +253,10 @@ impl Front {
     /// Whether it is nearer than in the last round, by more than a steady router or chance allows.
     pub(super) fn has_gained(&self) -> bool {
         let gain = (self.nearest[1] - self.distance()).min(MEMORY);
-        gain > HARMLESS + CREDIT
-            && self.rate() * ROUND * (gain - STEADY) > 2 * LUCK * SECOND * self.reach().max(SECOND)
+        // It would have had to be that late after each of that round's bursts.
+        let tries = (ROUND / self.usual_pause.max(gain).max(1)).max(1);
+        let odds = self.surprise(gain - STEADY, self.rate()).min(self.rate() * (gain - STEADY) / SECOND);
+        gain > HARMLESS + CREDIT && tries * odds > 2 * LUCK
     }
 
     /// What a burst shows is known only once all of it has come.
@@ -310,15 +315,16 @@ impl Front {
     /// Judges the flows that have fallen far behind. If a step back is all but sure, returns its least length.
     pub(super) fn take_recession(&mut self, is_disturbed: bool) -> Option<Ms> {
         let Fallen { behind, most, is_on_time } = self.fallen.take().filter(|_| self.is_ordered())?;
+        // Few flows show less disorder than there is.
+        let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
+        let on_time = if is_sure { CREDIT } else { HARMLESS + CREDIT };
         // A step back leaves the front late, unless the delay has changed too.
-        if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= CREDIT {
+        if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= on_time {
             return None;
         }
         if self.rate() > 0 {
             self.receded = Recession { at: self.arrived, by: self.disorder.get() };
         }
-        // Few flows show less disorder than there is.
-        let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
         is_sure.then_some(behind - most)
     }
 

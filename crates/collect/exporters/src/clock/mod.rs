@@ -465,7 +465,7 @@ impl Clock {
         if !front.is_ordered() {
             // With no other trouble, it has only just been taken for a cache, and that may be wrong.
             let step = if self.disturbance.is_troubled(arrived) { by_headers } else { late.min(by_headers) };
-            return Doubt::new(step, step, true);
+            return Doubt::new(step.min(front.reach().max(SECOND)), step, true);
         }
         if arrived <= self.disturbance.shaken_until {
             let stretch = front.reach() + self.disturbance.unfenced;

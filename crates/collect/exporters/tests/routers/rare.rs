@@ -83,6 +83,9 @@ replay! {
     an_overtaken_datagram_in_a_delay_is_no_step: check_two_seconds(30_000_277, Ipfix);
     a_thin_streams_flood_gets_no_slack_in_a_delay: check_two_seconds(41_000_557, Ipfix);
     a_front_that_is_early_by_luck_hides_no_burst: check_one_second(31_001_957, Ipfix);
+    a_front_that_is_early_by_luck_on_a_slow_timer_hides_no_burst: check_one_second(42_003_303, Ipfix);
+    a_new_streams_growing_disorder_hides_no_burst: check_one_second(42_002_026, Ipfix);
+    known_issue_two_seconds_are_blocked_42009006: check_two_seconds(42_009_006, Ipfix) => "blocked at None";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
