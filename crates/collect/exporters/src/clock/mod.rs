@@ -463,7 +463,8 @@ impl Clock {
         }
         let late = self.disturbance.lateness(front, self.estimate.offset);
         if !front.is_ordered() {
-            // With no other trouble, it has only just been taken for a cache, and that may be wrong.
+            // With no other trouble, it has only just been taken for a cache, and that may be wrong if its flows are close.
+            let late = if front.reach() > WIDEST { 0 } else { late };
             let step = if self.disturbance.is_troubled(arrived) { by_headers } else { late.min(by_headers) };
             return Doubt::new(step.min(front.reach().max(SECOND)), step, true);
         }

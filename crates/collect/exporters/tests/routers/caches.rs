@@ -30,7 +30,7 @@ fn check_blocked(export: &Export, worth: f64, allowed: i64) -> Result<(), String
 
 #[test]
 fn a_flood_through_a_steady_cache_is_blocked_in_time() {
-    for_each_seed(0..150, |dice| {
+    for_each_seed((0..150).chain([43_000_426]), |dice| {
         let (cache, from) = (Cache::draw(dice), WARM + dice.roll(0..20_000));
         let (length, allowed) = dice.pick(&[(2_000, 3_000), (100_000, 1_050)]);
         let (export, worth, what) = flood(&cache, dice, from, length);
