@@ -399,11 +399,10 @@ impl Clock {
     fn judge_recession(&mut self) {
         let late = self.lateness();
         let Some(front) = &mut self.front else { return };
-        let (now, before, repeated) = (
-            self.dial.newest_arrived,
-            front.receded.at,
-            front.take_recession(self.disturbance.is_on() || front.has_gained()),
-        );
+        let (now, before) = (self.dial.newest_arrived, front.receded.at);
+        // A cache's flow that leaves early makes the front gain too, but never takes it past the arrivals.
+        let is_ahead = front.has_gained() && self.estimate.offset - front.distance() > STEADY;
+        let repeated = front.take_recession(is_ahead || self.disturbance.is_troubled(now));
         // A fine header shows any step by itself.
         if !self.dial.whole_seconds && late < STEADY && !self.disturbance.is_on() {
             return;
@@ -474,9 +473,8 @@ impl Clock {
         }
         // A step back makes the header and the front late, unless a delay ends or a step ahead follows.
         let (has_receded, has_stood) = (arrived - front.receded.at <= SECOND, front.pile.is_sure(arrived));
-        let is_front_blind = has_receded
-            || has_stood
-            || (self.disturbance.has_gained(arrived) && self.disturbance.is_troubled(arrived));
+        let may_have_gained = has_stood || self.disturbance.has_gained(arrived);
+        let is_front_blind = has_receded || (may_have_gained && self.disturbance.is_troubled(arrived));
         let by_front = if is_front_blind { late.max(front.reach()) } else { late.max(front.deviation) };
         let is_header_blind = has_receded || (is_front_blind && self.steps.was_late(arrived));
         let step = if is_header_blind { by_front } else { by_front.min(by_headers) };

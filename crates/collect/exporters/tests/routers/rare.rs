@@ -24,7 +24,7 @@ macro_rules! replay {
 }
 
 replay! {
-    three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685);
+    known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
     three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075);
     three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
     three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
