@@ -7,7 +7,7 @@
 //! A record that was stamped after a step back passed later than it seems, by the step's length. With that much slack, no
 //! span surely holds more than passed in it, whatever other traffic does. The slack can be [`SPARE`] shorter.
 
-use super::front::{Front, LUCK};
+use super::front::{Front, LUCK, WIDEST};
 use super::scale::Offset;
 use super::{HARMLESS, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -39,7 +39,7 @@ impl Doubt {
         let (least, is_long) = (FREE, has_shown && step.min(stretch) > FREE + SPARE);
         Self {
             least,
-            most: if is_long { Self::likely(step.min(2 * stretch - SECOND)).most } else { least },
+            most: if is_long { Self::likely(step.min(2 * stretch.min(WIDEST) - SECOND)).most } else { least },
             stretch,
         }
     }
@@ -145,7 +145,7 @@ impl Disturbance {
     /// Takes how much later or earlier than usual the front is. A delay that is ending makes it early, and can bring it
     /// back at once after a step, so its return proves nothing then.
     pub(super) fn observe_front(&mut self, front: &Front, offset: Offset, now: Ms) {
-        let late = front.deviation;
+        let (late, is_calm) = (front.deviation, self.ends.is_none());
         let is_late = self.ends.is_none()
             && late > 2 * HARMLESS
             && front.surprise(late - STEADY, front.rate()) > 2 * LUCK;
@@ -154,6 +154,9 @@ impl Disturbance {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
         }
         if is_early {
+            if is_calm {
+                self.usual_lag = front.earlier_distance() - offset;
+            }
             self.gained_at = now;
         }
         if front.is_hurried() || (is_early && offset - front.distance() > STEADY) {

@@ -173,14 +173,14 @@ impl Front {
     }
 
     /// Takes the ends of a datagram's flows, of which there are some, and its stream's usual pause. Its header is so
-    /// `late`, unless a fault could pass for a cache's order.
+    /// `late`, unless the offset has only just jumped.
     pub(super) fn observe(
         &mut self,
         ends: Ends,
         arrived: Ms,
         usual_pause: Ms,
         late: Option<Ms>,
-        is_on_time: bool,
+        is_troubled: bool,
     ) {
         let (Ends { latest, earliest, behind, leap, records, .. }, before) = (ends, self.stamp);
         let (pause, advance) = ((arrived - self.arrived).max(0), (latest - before).max(0));
@@ -207,9 +207,9 @@ impl Front {
         }
         self.observe_deviation(if pause > EXACT { usual_pause - pause } else { 0 }, usual_pause);
         if let Some(late) = late {
-            self.observe_order(ends, late, usual_pause);
+            self.observe_order(ends, late, usual_pause, is_troubled && self.is_ordered());
         }
-        self.observe_disorder(behind, is_on_time, arrived);
+        self.observe_disorder(behind, late == Some(0), arrived);
         if !self.is_ordered() {
             (self.suspicion, self.standing, self.deviation) = (None, 0, 0);
         }
@@ -271,20 +271,26 @@ impl Front {
     }
 
     /// Looks for the marks of a cache: flows far apart, or one that leaves early while the others stay as old as ever.
-    fn observe_order(&mut self, Ends { earliest, behind, leap, .. }: Ends, late: Ms, usual_pause: Ms) {
+    fn observe_order(
+        &mut self,
+        Ends { earliest, behind, leap, .. }: Ends,
+        late: Ms,
+        usual_pause: Ms,
+        may_mislead: bool,
+    ) {
         let pause = usual_pause.min(SECOND);
         let before =
             self.rested.filter(|rested| late == 0 && *rested - self.usual_distance() <= SECOND + STEADY);
         // A backlog or a drain brings the front on by degrees. Only a slow scan's early flows can do the same.
         let has_leapt = leap > 2 * HARMLESS || !self.is_ordered();
         let before = before.filter(|_| has_leapt).unwrap_or(self.usual_distance()).max(self.usual_distance());
-        if self.rate() > 0 && (has_leapt || pause > SECOND / 2) {
+        if !may_mislead && self.rate() > 0 && (has_leapt || pause > SECOND / 2) {
             self.order.note_gain((leap.min(MEMORY) - pause).max(before - self.distance()), self.arrived);
         }
         let oldest = Offset::between(earliest, self.arrived);
         let is_no_luck = |gain| behind > self.most_disorder() || self.surprise(gain, self.rate()) > 2 * LUCK;
         if behind > WIDEST + pause + late
-            || self.order.lone_gain(oldest, late, self.arrived).is_some_and(is_no_luck)
+            || (!may_mislead && self.order.lone_gain(oldest, late, self.arrived).is_some_and(is_no_luck))
         {
             self.order.note_cache(self.arrived);
         }
@@ -355,6 +361,11 @@ impl Front {
 
     pub(super) fn usual_distance(&self) -> Offset {
         self.suspicion.map_or(self.nearest[0].min(self.nearest[1]), |suspicion| suspicion.usual)
+    }
+
+    /// The least of the last round that has ended.
+    pub(super) fn earlier_distance(&self) -> Offset {
+        self.nearest[1]
     }
 
     /// A step back has been followed, and explains that much of its distance.

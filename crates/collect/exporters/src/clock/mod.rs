@@ -376,13 +376,12 @@ impl Clock {
         let front = self.front.get_or_insert_with(|| Front::new(latest, now));
         let is_shaken = now <= self.disturbance.shaken_until;
         let proved_late = if late < SECOND && self.estimate.late_since.is_none() { 0 } else { late };
-        let may_mislead = is_shaken || (self.disturbance.is_troubled(now) && front.is_ordered());
         front.observe(
             ends,
             now,
             self.usual_pause,
-            (!may_mislead).then_some(proved_late),
-            !is_shaken && proved_late == 0,
+            (!is_shaken).then_some(proved_late),
+            self.disturbance.is_troubled(now),
         );
         // Only the end of a timer's burst shows where the front has got to, and its records wait for that.
         if self.coarseness() <= STEADY {
