@@ -1,5 +1,7 @@
 # A ceiling on evidence while a step back may be hiding
 
+[Slack](slack-for-steps.md) has since replaced the refusals described here.
+
 This entry is about routers whose flows have stamps: NetFlow v5, v9 and IPFIX. Seeds that draw an sFlow agent were skipped.
 
 ## The problem

@@ -25,7 +25,7 @@ They get a second or more if flows have receded or the offset has jumped. They a
 and the stream's total is over its ceiling. The ceiling is now only that sign, and refuses nothing. Slack fades by a quarter of the time that passes.
 
 Two fences, the cutting of long flows and the sizes of recent faults went. The pile, and a wait for a punctual tick, came. So the code
-grew a little, and the aim of shrinking it was missed.
+grew by about 250 lines, and the aim of shrinking it was missed.
 
 ## What each step gained
 
@@ -50,6 +50,8 @@ mostly at a worth of 20, in worlds with no step and mostly with flows in no orde
 - **Calling a step likely when the front stood still suddenly.** A starved router's thin turns do that too.
 - **A cap of 1,275 ms,** to spare floods at a worth of 100. Steps that add up to over 1.6 s then crossed.
 - **Doubting after any early front.** A thin stream on a slow timer is early by luck, and a steady router's burst was missed.
+- **Trusting a recession after any gain of the front.** A steady cache's first long flow does both, and its block came 2 s later.
+- **Taking no stream for a cache after a fault.** One whose flows lay 15 s apart then got as much slack, for a minute.
 - **Adding the slack to that of whole seconds.** Real softflowd's floods of two seconds were missed after a slipped scan.
 - **A quick slew from the first sign of a fall.** It ended 4 of 13 wrong windows, but shrank a step of 150 ms until it
   passed for a steady move. It now begins a second later.
