@@ -49,6 +49,8 @@ pub(crate) struct Entry {
     pub(crate) uncounted: Option<u32>,
     /// The least that its customer's total was, if its rule is for that.
     pub(crate) total: Volume,
+    /// That total is overdue, or may have been over its limit.
+    pub(crate) is_total_doubted: bool,
 }
 
 impl Entry {

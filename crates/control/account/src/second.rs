@@ -64,6 +64,11 @@ impl Second {
         self.entry.total
     }
 
+    /// Whether it cannot be told if that total was over its limit.
+    pub fn is_total_doubted(&self) -> bool {
+        self.entry.is_total_doubted
+    }
+
     /// Whether any replica has read it.
     pub fn is_read(&self) -> bool {
         self.entry.export.is_some()

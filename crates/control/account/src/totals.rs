@@ -43,6 +43,15 @@ impl Account {
         std::mem::take(&mut self.customers.changed)
     }
 
+    /// Notes in a target's book whether the verdict on its customer's total is lacking.
+    pub fn doubt_total(&mut self, target: IpNet, epoch: Epoch, is_doubted: bool) {
+        let book = self.books.get_mut(&target);
+        if let Some(book) = book.filter(|it| it.entries.get(epoch).is_total_doubted != is_doubted) {
+            book.entries.open(epoch).is_total_doubted = is_doubted;
+            mark(&mut self.queues, target, book, Changed::of([epoch]));
+        }
+    }
+
     /// Judges one second of a total that has rules on these targets, and notes in their books how much it was at least.
     pub fn judge_total(
         &mut self,

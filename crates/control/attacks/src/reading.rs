@@ -95,7 +95,8 @@ impl TargetLimits {
             is_flood,
             is_reached: is_flood && is_over(&second.surely_within()),
             is_beside_flood: false,
-            may_be_flood: self.loads(second, own).any(|load| load.most >= Some(1.0)),
+            may_be_flood: self.loads(second, own).any(|load| load.most >= Some(1.0))
+                || second.is_total_doubted() && second.offered(own & stopped).least != Volume::ZERO,
         };
         let mut vectors = if read.is_flood { second.vectors() } else { Vec::new() };
         vectors.retain(|(class, _)| classes.contains(*class));

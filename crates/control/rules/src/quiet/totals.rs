@@ -67,6 +67,9 @@ impl Totals {
                 for (target, _) in standing.iter().filter(|_| verdict == Verdict::Flood) {
                     account.handle_flood(*target, epoch - 1..=epoch);
                 }
+                let is_doubted = epoch <= context.now.epoch() - DUE_SECONDS
+                    && !matches!(verdict, Verdict::Flood | Verdict::Quiet);
+                standing.iter().for_each(|(target, _)| account.doubt_total(*target, epoch, is_doubted));
                 (epoch, verdict)
             };
             let verdicts = changed[&row.customer].iter().map(verdict).collect();

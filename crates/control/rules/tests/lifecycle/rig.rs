@@ -286,7 +286,7 @@ impl Rig {
         }
     }
 
-    fn account(&mut self) -> &mut Account {
+    pub(crate) fn account(&mut self) -> &mut Account {
         self.counts.handle_time(&mut self.account, &self.plan, self.now, self.instant);
         &mut self.account
     }

@@ -55,3 +55,14 @@ fn a_rule_for_another_limit_does_not_wait_for_the_total_unless_it_was_widened_fo
     rig.pass(65, &Second::seen(&[(Class::Udp, 300)]));
     assert_eq!(rig.targets(), [VICTIM, "10.0.0.9/32", "10.0.2.7/32"]);
 }
+
+#[test]
+fn a_second_whose_total_is_overdue_is_in_doubt_and_a_quiet_one_is_not() {
+    for (left, is_doubted) in [(None, true), (Some(100), false)] {
+        let mut rig = picked();
+        rig.left_of_total = left;
+        rig.pass(30, &Second::seen(&[(Class::Udp, 260)]));
+        let epoch = rig.now.epoch() - 15;
+        assert_eq!(rig.account().second(VICTIM.parse().unwrap(), epoch).is_total_doubted(), is_doubted);
+    }
+}
