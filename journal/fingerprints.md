@@ -74,3 +74,7 @@ On a busy machine, the example `choice_costs` takes a median of 0.24 ms for a fl
 So matches cost 18% more processor time and 17% more memory. One of their three runs failed, because a new filter let one flood through for 260 ms. Its cause was not traced. No run had a machine fail.
 
 Three runs of `--preset carrier --seconds 40 --kill leader,aggregator,collector` were later given 130 s each on the same kind of machine. None had ended by then, so they gave no figure.
+
+Two more, of e52371a6, were given 300 s. Their host was short of processors, and the machine waited 544 and 675 CPU-seconds for it. The first did not end. In the second, the simulated routers fell up to 3.7 s behind
+and skipped 34 M records. Time to block was 2,825 ms at the median and 14,336 ms at the 99th percentile, 383 floods were missed and 427 late, and collateral was 23.7%. No block was false or too wide, and no count out of bound.
+So the goal of 800 ms with a machine failing is not met. The first three runs waited only 3 to 46 CPU-seconds, so the host may not be the whole cause. That was not traced.
