@@ -72,3 +72,7 @@ Three seeds of an earlier range still fail. In 32001425 a short stall as a delay
 Turns of 370, 1 and 739 samples are steady traffic with one turn held over, or a pause and then a burst. `slack.rs` builds both. An earlier reading asked for the block, since the turns come on time.
 But real pmacct did just this by itself in 3 of 13 minutes, so hosts at 0.75 times a limit would be blocked every few minutes behind an exporter that the manual recommends.
 A burst of one second is owed only up to 50 ms of slack, and slack includes any backlog that an agent may have. So no block stays the answer. Twice the limit in that turn is blocked, which a test holds.
+
+In 32001425 a queue empties in no order, and the backlog of a stall inside it seems merely overtaken, so it gets no slack. Sorting the datagrams that wait anyway did not mend that. Holding them for longer did,
+but then seed 12002328 was blocked, since records from before a step back were placed beyond its fence. Neither was kept.
+A further 4,000 mixes, run with that sorting, blocked 0.75 three times, and those seeds fail without any of this page's changes too. In each, an agent drains in bursts every 200 ms. They were not traced, and `rare.rs` lists them.

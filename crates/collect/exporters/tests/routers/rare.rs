@@ -62,6 +62,10 @@ replay! {
     the_end_of_a_slow_drain_is_in_no_complete_window_26003582: check_disturbed_windows(26_003_582);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248);
+    known_issue_three_quarters_is_not_blocked_32001425: check_three_quarters(32_001_425, Sflow) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_35002701: check_three_quarters(35_002_701, Sflow) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_35003038: check_three_quarters(35_003_038, Sflow) => "blocked at";
+    known_issue_three_quarters_is_not_blocked_35003340: check_three_quarters(35_003_340, Sflow) => "blocked at";
     a_step_ahead_in_a_stall_does_not_prolong_it: check_lasting_when_disturbed(27_011_119);
     a_short_stall_does_not_prolong_a_step_ahead: check_lasting_when_disturbed(32_000_865, Sflow);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
