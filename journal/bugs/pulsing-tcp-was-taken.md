@@ -20,4 +20,4 @@ The last two together pass the ordinary tests of detection and fail `protocols::
 
 **Test.** The script `pulsing_tcp_is_taken` is expected to fail.
 
-[The new choice of a rule](../choosing-a-rule.md) ended that cause. The script then failed for [another](../sparing-the-usual.md), which is mended too.
+[The new choice of a rule](../choosing-a-rule.md) ended that cause. The script then failed for [another](../sparing-the-usual.md), which is mended for pulses up to four seconds apart.

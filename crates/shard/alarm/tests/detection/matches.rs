@@ -412,7 +412,18 @@ fn a_replica_that_restarts_takes_no_match_away_though_the_export_shows_little_of
 
 #[test]
 fn a_pulse_of_the_hosts_own_tcp_is_no_vector_though_each_comes_from_new_clients() {
-    for (period, phase) in [(1000, 0), (1000, 80), (1000, 160), (2000, 0), (2000, 120), (700, 40)] {
+    assert_spares_pulses(&[(1000, 0), (1000, 80), (1000, 160), (2000, 0), (2000, 120), (700, 40)]);
+}
+
+#[test]
+#[should_panic(expected = "tcp")]
+fn known_issue_a_pulse_that_comes_every_five_seconds_is_no_vector() {
+    assert_spares_pulses(&[(5000, 0)]);
+}
+
+/// Each has the milliseconds between pulses, and from the flood's onset to one of them.
+fn assert_spares_pulses(cases: &[(i64, i64)]) {
+    for &(period, phase) in cases {
         let mut shard = shard().seeded(phase as u64);
         for (nth, start) in (0..).zip(((ONSET + phase) % period..END).step_by(period as usize)) {
             let sources = 0xf100_0000 + (nth << 16)..=0xf100_00ff + (nth << 16);
