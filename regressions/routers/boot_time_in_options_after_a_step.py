@@ -23,7 +23,7 @@ for step in (-3, 3):
     with routers_rig.Cluster() as cluster:
         router, edge = rig.Templated(10, fields=rig.BASE_FIELDS + [(22, 4), (21, 4)]), load_rig.EdgeWatcher(cluster, every=0.1)
         began = routers_rig.next_second()
-        for tick, elapsed in rig.ticks(48):
+        for tick, elapsed in rig.ticks(48, within=0.2):
             if tick == 1050:
                 error, router.boot = step, router.boot + step
             sets = []

@@ -21,7 +21,7 @@ with routers_rig.Cluster() as cluster:
     router, now = rig.Templated(10), {"rate": 4000, "host": 0, "announced": 0, "is_over": False}
 
     def export():
-        for tick, _ in rig.ticks(300):
+        for tick, _ in rig.ticks(300, within=0.2):
             if now["is_over"]:
                 return
             if tick % 500 == 0:

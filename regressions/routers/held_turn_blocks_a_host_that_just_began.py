@@ -15,7 +15,7 @@ MOVES_AT = 12 if "--control" in sys.argv else 14
 with rig.Cluster(rig.binary(), "customer,prefix,host_pps\nacme,198.18.0.0/16,1000\n") as cluster:
     agent = rig.Sflow()
     agent.uptime = lambda fine=agent.uptime: fine() // 1000 * 1000
-    for turn, _ in rig.ticks(19, every=1):
+    for turn, _ in rig.ticks(19, every=1, within=0.2):
         count, host = {14: 1, 15: 739}.get(turn, 370), "198.18.0.7" if turn < MOVES_AT else "198.18.1.8"
         samples = [agent.plain(host, length=120, rate=2) for _ in range(count)]
         for datagram in [agent.datagram(samples[first:first + 6]) for first in range(0, count, 6)]:

@@ -29,7 +29,7 @@ with routers_rig.Cluster(collectors=2) as cluster:
     routers, on_the_way = [rig.Templated(10), rig.Templated(10, "127.0.0.2" if ONE else "127.0.0.3")], []
     routers[1].sequence = 5_000_000
     began = routers_rig.next_second()
-    for tick, elapsed in rig.ticks(32):
+    for tick, elapsed in rig.ticks(32, within=0.2):
         flows = [routers[0].flow(HOST, 1, more={8: f"203.0.113.{random.randrange(250)}", 7: random.randrange(1024, 65536)})
                  for _ in range(3 if tick % 5 else 2)]
         copies = [it.datagram(*[it.template(), it.rate(1000)] if tick % 50 == 0 else [], it.data(flows)) for it in routers]

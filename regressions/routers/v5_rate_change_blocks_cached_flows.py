@@ -15,7 +15,7 @@ import rig
 CONTROL, HOST = "--control" in sys.argv, "198.18.0.7"
 with rig.Cluster(rig.binary()) as cluster:
     router = rig.Templated(9) if CONTROL else rig.V5()
-    for tick, elapsed in rig.ticks(24):
+    for tick, elapsed in rig.ticks(24, within=0.2):
         now, rate = time.time(), 1000 if tick < 745 else 4000
         flows = [("198.18.9.1", 1, now, now)]
         if tick and tick % 250 == 0:
