@@ -207,7 +207,7 @@ impl Clock {
             0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause
-                && self.front.as_ref().is_some_and(|front| front.leapt_at >= now) =>
+                && self.front.as_ref().is_some_and(|front| front.has_leapt_whole(now)) =>
             {
                 STEADY + blur.min(SECOND / 2)
             }

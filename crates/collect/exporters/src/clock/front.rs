@@ -115,7 +115,9 @@ pub(super) struct Front {
     /// By how much the last datagram left it later than usual.
     pub(super) deviation: Ms,
     /// When it last left a long stretch of stamps unused, as a step ahead makes it do.
-    pub(super) leapt_at: Ms,
+    leapt_at: Ms,
+    /// How far behind it the last datagram's oldest flow ended.
+    spread: Ms,
     /// The records of the present round, and those in a second of the last two.
     records: Ms,
     rates: [Ms; 2],
@@ -152,6 +154,7 @@ impl Front {
             soon_at: LONG_AGO,
             usual_sooner: Usual::new(arrived),
             leapt_at: LONG_AGO,
+            spread: 0,
             records: 0,
             rates: [0; 2],
             patience: HARMLESS,
@@ -202,6 +205,7 @@ impl Front {
             self.pile.suspect(arrived);
         }
         (self.stamp, self.arrived) = (before + advance, arrived);
+        self.spread = self.stamp - earliest;
         if leap > SECOND / 2 && leap.min(SECOND) * self.rate() > SURE * SECOND {
             self.leapt_at = arrived;
         }
@@ -243,6 +247,11 @@ impl Front {
         }
         self.usual_sooner.observe(sooner, self.arrived);
         self.deviation = self.distance() - self.usual_distance();
+    }
+
+    /// Whether it has leapt since then, and the flows that followed have not stayed behind as a cache's do.
+    pub(super) fn has_leapt_whole(&self, since: Ms) -> bool {
+        self.leapt_at >= since && self.spread.min(self.reach()) <= SECOND / 2
     }
 
     /// Whether the last burst beat its timer.

@@ -6,7 +6,8 @@ use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
 use crate::mixes::for_each_seed;
-use crate::rig::Rig;
+use crate::rig::{Rig, Router, START};
+use crate::wire::{Head, Item, encode};
 
 /// The first records of every cache have come by then, and its router has warmed up.
 const WARM: i64 = 22_000;
@@ -130,5 +131,37 @@ fn a_short_flood_is_blocked_though_the_scan_of_its_cache_has_just_slipped() {
             rig.run_to(now + 1);
         }
         assert!(blocked_at(evidence(&rig), 200.0).is_some(), "the flood of second {scan} was missed");
+    }
+}
+
+/// Both timeouts are a second, and a scan sends its flows in the order of their starts. Until the flood, no flow shows how
+/// late in the header's second the scan comes.
+#[test]
+fn a_caches_first_fresh_flow_is_no_step_ahead_and_is_blocked_at_once() {
+    for phase in (50..1_000).step_by(100) {
+        let (mut rig, mut router) = (Rig::new([]), Router::new(Format::Ipfix));
+        for second in 3..=22 {
+            let now = START + second * 1_000 + phase;
+            let flow = |start| match (second, now - start) {
+                (22, 1_300) => (start, now, 0, 520),
+                _ => (start, start, 1, 1),
+            };
+            let item = |(start, end, host, packets)| Item {
+                number: 0,
+                start,
+                end,
+                input: 1,
+                egress: false,
+                host,
+                packets,
+            };
+            let flows: Vec<_> = (now - 2_000..now - 1_000).step_by(10).map(flow).map(item).collect();
+            for batch in flows.chunks(25) {
+                let payload = encode(Format::Ipfix, &Head { unix_ms: now, ..router.head }, batch);
+                rig.run_to(now - START).inject(router.source, payload);
+                router.count_sent(batch.len() as u32);
+            }
+        }
+        assert!(blocked_at(evidence(rig.run_to(22_100 + phase)), 200.0).is_some(), "scans at {phase} ms");
     }
 }
