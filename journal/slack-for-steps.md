@@ -75,3 +75,42 @@ is a second ahead and holds its flows a second longer sends the same bytes.
 | Always read such headers as rounded up | Not built. A router on NTP that rounds down would count a second late. |
 | Do so unless the clock is right as the headers stand | Kept. Both kinds are right on NTP, and Open vSwitch is right at any error but about minus one second. |
 
+## A cache's first fresh flow
+
+A cache that is scanned once a second shows where in the header's second it sends only when a fresh flow leaves. That is often
+a flood's first record. If the offset then fell by over 600 ms, it passed for a step ahead, and the block waited 2 s for the
+next record. A leap now counts as a step only if the flows after it have not stayed behind. A scan in the order of the flows'
+ends sends its fresh flow last, so that one can still be mistaken.
+
+## New seeds
+
+No fix had seen the seeds from 44,000,000. Mixes were forced to one format, and IPFIX is a third of the usual draw. The column
+before is from other seeds, from 30,000,000. The goal of no failure was missed.
+
+| check | before | now |
+| --- | --- | --- |
+| 0.75 times is blocked, IPFIX mixes | 4 of 12,000 | 1 of 7,000 |
+| the same, NetFlow v9 mixes | 0 of 4,000 | 0 of 2,000 |
+| the same, caches that step | 3 of 3,000 | 0 of 3,000 |
+| the same, about 3,000 worlds of flow records | 3 | 1 |
+| 0.9 times is blocked behind steady IPFIX | not run | 0 of 1,500 |
+| two seconds are missed, IPFIX mixes | 1 of 6,000 | 0 of 7,000 |
+| the same, NetFlow v9 mixes | 0 of 3,000 | 0 of 2,000 |
+| a promised flood is missed, those worlds | 18 | 1 |
+| a burst of 1.5 times is missed, IPFIX mixes | 1 of 4,000 | 3 of 5,000 |
+| steady IPFIX is not detected within a second | 0 of 3,000 | 0 of 1,500 |
+| a lasting flood is late, IPFIX mixes | 0 of 3,000 | 3 of 2,000, by up to 0.8 s |
+| a steady cache's record is doubted, or its window partial | 4 of 800 | 1 of 1,000 |
+| a complete window is wrong, IPFIX mixes | 9 of 4,000 | 6 of 3,000 |
+| the same, those worlds | 6 | 9 |
+
+The old code fails the same seeds, but for the missed world, the cache's partial window and two of the late floods. Those four are the price of the slack.
+
+| what is left | seeds |
+| --- | --- |
+| A step back of about a second or more lies in a backlog, and its repeats come before the total shows them. | IPFIX 44002024, world 44004969 |
+| A step back meets a step ahead or the end of a delay, and the router looks steady until the block. | 9008685 |
+| A step back puts off a scan that sorts its flows, so none recedes. Doubting every backlog in order would cost delayed floods. | its known issue's test |
+| A thin stream is taken for a cache, and a delay that grows by degrees is fenced as its step. | IPFIX 42009006, 42000941 |
+| A step ahead of under 100 ms stretches a burst at a worth near 150. | IPFIX 44000185, 44002920 |
+| A coarse clock's step ahead is slewed, or a step of little over 100 ms is seen late. Few of the wrong windows were traced. | IPFIX 44000549, world 44001100 |

@@ -90,6 +90,8 @@ replay! {
     a_front_that_is_early_by_luck_on_a_slow_timer_hides_no_burst: check_one_second(42_003_303, Ipfix);
     a_new_streams_growing_disorder_hides_no_burst: check_one_second(42_002_026, Ipfix);
     known_issue_two_seconds_are_blocked_42009006: check_two_seconds(42_009_006, Ipfix) => "blocked at None";
+    known_issue_a_steady_caches_windows_are_complete: check_steady_records(44_000_436) => "window 43";
+    known_issue_three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix) => "blocked at";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
