@@ -61,8 +61,10 @@ mostly at a worth of 20, in worlds with no step and mostly with flows in no orde
 | innocent | owed a block | test |
 | --- | --- | --- |
 | At 0.75 times a limit, the clock steps back by a second as a delay of a second, there from the start, ends. | A steady router carries 1.5 times the limit for a second. | `a_step_back_that_the_end_of_a_delay_cancels` builds both, and holds the block. |
+| At 0.75 times a limit, the clock of a cache that is scanned once a second steps back by 995 ms, and no header changes. | A steady cache's traffic doubles for that long, and its flows stay that much longer from then on. | `a_step_back_that_a_scans_header_hides` does the same. |
 
-No generator excuses this pair, so its seeds count as failures below.
+No generator excuses the first pair, so its seeds count as failures below. The caches' generator does not draw the second.
+If no flow has shown the router to be a cache, the second pair's front is doubted, and neither side is blocked.
 
 ## Headers that are rounded up
 

@@ -6,7 +6,7 @@ use crate::cache::{Cache, Export};
 use crate::detector::{blocked_at, crossed_at, evidence};
 use crate::mix::Dice;
 use crate::mixes::for_each_seed;
-use crate::rig::{Rig, Router, START};
+use crate::rig::{Rig, Router, START, noise};
 use crate::wire::{Head, Item, encode};
 
 /// The first records of every cache have come by then, and its router has warmed up.
@@ -164,4 +164,58 @@ fn a_caches_first_fresh_flow_is_no_step_ahead_and_is_blocked_at_once() {
         }
         assert!(blocked_at(evidence(rig.run_to(22_100 + phase)), 200.0).is_some(), "scans at {phase} ms");
     }
+}
+
+/// A cache that is scanned at 995 ms into each second of its clock. It sends, in no order, the flows that are `due`,
+/// and another host's that has waited for an idle timeout of 15 s.
+fn scanned_each_second(due: impl Fn(i64) -> Vec<i64>) -> Vec<(i64, Vec<u8>)> {
+    let (mut router, mut sent) = (Router::new(Format::Ipfix), Vec::new());
+    for now in (2_995..25_000).step_by(1_000) {
+        let (mut ends, idle) = (due(now), now - 15_000);
+        ends.push(idle);
+        ends.sort_by_key(|end| noise(*end, 1 << 40));
+        for batch in ends.chunks(25) {
+            let item =
+                |end| Item { number: 0, start: end, end, input: 1, egress: false, host: 0, packets: 1 };
+            let items = Vec::from_iter(
+                batch.iter().map(|end| Item { host: u64::from(*end == idle), ..item(START + end) }),
+            );
+            sent.push((now, encode(Format::Ipfix, &Head { unix_ms: START + now, ..router.head }, &items)));
+            router.count_sent(batch.len() as u32);
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_step_back_that_a_scans_header_hides_sends_a_steady_caches_burst_which_is_blocked() {
+    let clock = |time: i64| time - if time < 13_995 { 0 } else { 995 };
+    assert!((2_995..25_000).step_by(1_000).all(|scan| clock(scan) / 1_000 == scan / 1_000));
+    let innocent = scanned_each_second(|now| (now - 1_000..now).step_by(5).map(clock).collect());
+
+    // The traffic doubles. Its new flows, and all later ones, stay in the cache for 995 ms more.
+    let usual = (0..25_000).step_by(5).map(|end| (end, if end < 13_995 { 0 } else { 995 }));
+    let flows = usual.chain((13_000..13_995).step_by(5).map(|end| (end, 995)));
+    let burst = scanned_each_second(|now| {
+        flows
+            .clone()
+            .filter(|(end, held)| (now - 1_000..now).contains(&(end + held)))
+            .map(|(end, _)| end)
+            .collect()
+    });
+    assert!(innocent == burst);
+
+    let (mut rig, source) = (Rig::new([]), Router::new(Format::Ipfix).source);
+    burst.into_iter().for_each(|(at, payload)| rig.run_to(at).inject(source, payload));
+    assert!(blocked_at(evidence(rig.run_to(30_000)), 200.0 / 0.75).is_some_and(|at| at <= 14_995 + 3_000));
+}
+
+#[test]
+#[should_panic(expected = "slack")]
+fn known_issue_a_steady_caches_records_have_no_slack() {
+    let dice = &mut Dice::new(257);
+    let cache = Cache { format: Format::Ipfix, active: 1_000, short_flows: 100, ..Cache::draw(dice) };
+    let from = WARM + dice.roll(0..5_000);
+    let export = cache.run(dice, from + 8_000, |now| if now > from { 400 } else { 0 });
+    assert!(export.rig.counted.iter().all(|flow| flow.at <= WARM || flow.slack.ms() == 0), "slack");
 }
