@@ -45,6 +45,23 @@ After the third step, 50,000 victims were blocked within 4.1 s, and other custom
 over a thousand sums by then. One credit's worth took two seconds to file. So the credit now shrinks with the sums that watches have lately brought.
 That bounds the queue, but not a victim's cost. The next step is a backfill that stops a second after its target became warm. It needs the collectors to tell every replica of the hole that it leaves.
 
+## What it costs
+
+The whole `--preset crowd` ran in turn before and after, with seeds 1 to 3. Other work landed between the two builds. The host was busy in the first run after and in the first two before.
+
+| | before | after |
+| --- | --- | --- |
+| other customers, median (s) | 3.1, 7.1, 3.0 | 1.5, 0.9, 1.0 |
+| longest | 9.5, 14.0, 9.3 | 7.5, 2.0, 2.5 |
+| late or missed, of 150 | 81, 121, 76 | 43, 0, 0 |
+| victims, median (s) | 1.6, 1.6, 1.8 | 3.0, 2.0, 4.0 |
+| longest | 9.2, 13.8, 8.4 | **34.0, 18.0, 28.4** |
+| missed, of 20,000 | 0, 0, 0 | **2,732,** 0, 0 |
+| windows complete in time, of 37 | 9, 5, 16 | 22, 33, 37 |
+
+So the crowd's last victims are much worse off. A victim that is watched at once is proved from its first half second, where one that has waited brings all of its records since.
+Admission was kept because it protects the other rows, and helps the victims too where each has few records. Neither design meets the goals.
+
 ## Wrong guesses
 
 - That credit needs a timeout. It forced 1,536 new watches a second on a replica that could take 700, and the lag grew to 7 s. Half of the collectors' answers now bring it back.
