@@ -44,6 +44,9 @@ A third of one flood lifted its service's UDP from 0.32 to about 0.95 times the 
 
 Beside a service at 0.7 times its limit, the longest leak in ten seeds is 1.08 s as before, for a goal of 1.2 s.
 
+Seed 5034000041 then showed another way to be late, which is open. The samples of a flood at six times its limit showed 2.5 times in its first second, probably because one of its two routers was late.
+Matches that seemed to leave 0.7 left more than the limit, and the flood was stopped 1.1 s after its deadline.
+
 ## What cannot be told apart
 
 The answer of "a mimic behind resets" leaves 0.93 times a limit worth 100, and seven of ten seeds went on to drop the mimic's kind. A leak at 1.05 must be stopped within 1.2 s. In that time the two give 112 and 126

@@ -164,3 +164,11 @@ fn a_carpet_is_blocked_after_most_nodes_restart_together_whatever_the_edges_disk
         assert_holds(45_003_937, &faults);
     }
 }
+
+/// A flood at six times its limit begins in second 73, and a third of it imitates the service. Its first samples show under
+/// half of its rate.
+#[test]
+#[should_panic(expected = "10.0.0.65/32 was due")]
+fn known_issue_a_mimic_whose_samples_understate_it_is_stopped_in_time() {
+    assert_holds(5_034_000_041, &[]);
+}
