@@ -60,4 +60,7 @@ Sieges now also post once a second, mix exporting and posting edges, and judge a
 | 1 | The second in which a filter was removed waited for hindsight that never came. |
 | 4 | The check did not know that an edge which only exports makes the export and the counters add up. One of these also had the short pause above, and a record that might have had a flood and gave no duration. |
 
+Four of 150 pulsed sieges then had a volume whose upper end was up to 2% too low. A pulse's first second can be over the limit although its drops are counted only in the next, and what was exported in it had been left out.
+Adding the export of the seconds on both sides made exact volumes into ranges, so only the one before is added.
+
 Reading the code showed that a post across a change of hands gave up to a second of the earlier owner's flood to the next. It now counts for neither, and both records are marked.

@@ -24,8 +24,10 @@ pub struct CurveSecond {
     pub is_flood: bool,
     /// The flood surely had not ended before it.
     pub is_reached: bool,
-    /// One reading of the counters covers a part of it, and a part of a second that may be flooded.
-    pub is_beside_flood: bool,
+    /// The next second may be flooded, and its counters may hold drops of this one that the export lacks.
+    pub is_before_flood: bool,
+    /// The last second may be flooded, and this one's counters may hold its drops.
+    pub is_after_flood: bool,
     /// Nothing is missing, and it may still have been: a counter can cover classes that have different limits.
     pub may_be_flood: bool,
 }
@@ -40,7 +42,8 @@ impl CurveSecond {
         hidden: None,
         is_flood: false,
         is_reached: false,
-        is_beside_flood: false,
+        is_before_flood: false,
+        is_after_flood: false,
         may_be_flood: false,
     };
 
@@ -64,7 +67,8 @@ impl CurveSecond {
             hidden: bounds(hidden(self), hidden(other)).most,
             is_flood: self.is_flood || other.is_flood,
             is_reached: self.is_reached || other.is_reached,
-            is_beside_flood: self.is_beside_flood || other.is_beside_flood,
+            is_before_flood: self.is_before_flood || other.is_before_flood,
+            is_after_flood: self.is_after_flood || other.is_after_flood,
             may_be_flood: self.may_be_flood || other.may_be_flood,
         }
     }
@@ -103,8 +107,8 @@ impl Curve {
             };
             second.is_reached |= next.is_flood && second.dropped != Volume::ZERO;
             if next.early != Volume::ZERO {
-                second.is_beside_flood |= next.is_suspect() && next.hidden != Some(Volume::ZERO);
-                next.is_beside_flood |= second.is_suspect();
+                second.is_before_flood |= next.is_suspect() && next.hidden != Some(Volume::ZERO);
+                next.is_after_flood |= second.is_suspect();
             }
         }
     }

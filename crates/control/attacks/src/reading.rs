@@ -94,7 +94,8 @@ impl TargetLimits {
             hidden: second.by_amounts().hidden(classes),
             is_flood,
             is_reached: is_flood && is_over(&second.surely_within()),
-            is_beside_flood: false,
+            is_before_flood: false,
+            is_after_flood: false,
             may_be_flood: self.loads(second, own).any(|load| load.most >= Some(1.0))
                 || second.is_total_doubted() && second.offered(own & stopped).least != Volume::ZERO,
         };

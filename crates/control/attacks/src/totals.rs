@@ -79,10 +79,12 @@ impl Sums {
                 sums.dropped_in_flood += second.dropped;
             }
             let hidden = second.hidden.unwrap_or(second.dropped);
-            if second.is_suspect() {
+            if second.is_suspect() || second.is_before_flood {
                 sums.doubt.most += second.seen.most.unwrap_or(second.seen.least) + hidden;
-            } else if second.is_beside_flood {
+            } else if second.is_after_flood {
                 sums.doubt.most += hidden;
+            }
+            if !second.is_suspect() && (second.is_before_flood || second.is_after_flood) {
                 sums.doubt.fringe += second.dropped;
             }
             sums.dropped += second.dropped;
@@ -127,7 +129,8 @@ impl Totals {
             self.hidden = self.hidden.larger(unseen.unwrap_or_default());
             self.flood = widest([self.flood, second.is_flood.then_some((epoch, epoch))]);
             self.reached = self.reached.max(second.is_reached.then_some(epoch));
-            let may_begin = (second.may_be_flood || second.is_beside_flood).then_some(epoch);
+            let may_begin =
+                (second.may_be_flood || second.is_before_flood || second.is_after_flood).then_some(epoch);
             self.may_begin_in = self.may_begin_in.into_iter().chain(may_begin).min();
             self.may_last_to = self.may_last_to.max(second.may_be_flood.then_some(epoch));
         }

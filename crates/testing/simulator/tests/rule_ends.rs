@@ -77,3 +77,9 @@ fn a_stall_in_an_edges_first_report_holds_no_rule() {
 fn an_edge_that_only_another_controller_has_met_holds_a_rule() {
     assert_holds(12_003_553);
 }
+
+/// Its drops are counted only in the next second, and one edge exports its share without counting it.
+#[test]
+fn the_upper_end_of_a_volume_holds_what_was_exported_in_a_pulses_first_second() {
+    assert_holds(4_144_000_020);
+}
