@@ -358,6 +358,8 @@ Four stay that the interface does not spell out. An added shard excuses a rule's
 
 Seeds from 4,900,000,000 are sieges of a [customer's total](customer-totals.md), with [outbound and unlisted floods](lookouts.md) beside it. They have a range of their own, so that no older seed is redrawn. Each flood has an innocent twin at 0.7 times its limit, and most runs have a fault. The checks are the deadline, the number of rules, their ends, one alert for each flood, its top sources, and each record's size. The first 168 seeds pass, and CI runs 16, at about 9 s of processor time each.
 
+One check was wrong. It asked for nine seconds of flood in every record. In seed 4944000071 the first rules left the total at 0.98 times its limit, so another came four seconds before the flood's end, and its record rightly had five. The check now asks for nine where there are so many, and also that a rule's record reaches from its detection to the flood's end.
+
 ## It can fail
 
 Each patch of [`experiments/mutations`](../experiments/mutations), on 68f83be and seeds 0 to 23, which pass without it:

@@ -31,6 +31,11 @@ fn totals_are_blocked_and_outbound_and_unlisted_floods_are_reported_in_the_first
 }
 
 #[test]
+fn a_rule_that_is_added_late_to_a_total_has_the_rest_of_its_flood_in_its_record() {
+    assert_holds(4_944_000_071);
+}
+
+#[test]
 fn a_rows_hold_keeps_its_rules_through_pulses_and_faults_and_no_longer() {
     let batch = run_many(PULSED_SIEGES.start..PULSED_SIEGES.start + 6, 6);
     assert!(batch.failures.is_empty() && batch.counters["ends under faults"] >= 24, "{batch}");

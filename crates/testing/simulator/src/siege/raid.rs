@@ -214,9 +214,15 @@ impl Raid {
 
     fn check_record(&self, rule: &Rule, pps: f64, siege: &Siege, outcome: &mut Outcome) {
         let totals = siege.records.iter().find(|it| it.head.id == *rule.id()).map(|it| &it.head.totals);
+        // A rule that is added late has only the rest of the flood. A sighting has only some of its seconds.
+        let (from, until) = (rule.detected_at.epoch(), self.flood.end.epoch() - 1);
+        let covers = |(first, last)| {
+            first <= from
+                && last - first >= (until - from).min(8)
+                && (last >= until || rule.sighting.is_some())
+        };
         let is_right = totals.is_some_and(|it| {
-            let is_long =
-                it.flood.is_some_and(|(first, last)| last - first >= 8) || !siege.script.troubles.is_empty();
+            let is_long = it.flood.is_some_and(covers) || !siege.script.troubles.is_empty();
             is_long && (pps == 0.0 || (0.9..1.1).contains(&(it.peak.packets as f64 / pps)))
         });
         outcome
