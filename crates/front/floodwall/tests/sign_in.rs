@@ -61,7 +61,9 @@ fn get(cluster: &Cluster, path: &str) -> Value {
 /// Floods a host of each customer from the rival's addresses. Returns a second that has all three, and their attacks.
 fn flood(cluster: &Cluster) -> (i64, Vec<Value>) {
     let (router, mut sequence) = (UdpSocket::bind("127.0.0.1:0").unwrap(), 0);
-    let records = [0xc612_0007, 0xc612_00c8, 0xc613_0007].map(|host| (0xc613_0109, host, 5)).repeat(10);
+    // With equal floods, one customer's count over three datagrams would be the carrier's total over one.
+    let floods = [(0xc612_0007, 5), (0xc612_00c8, 7), (0xc613_0007, 11)];
+    let records = floods.map(|(host, packets)| (0xc613_0109, host, packets)).repeat(10);
     let mut epoch = None;
     eventually("every flood to be counted and described", || {
         let datagram = v5_datagram(sequence, unix_ms() as u32, &records);
@@ -90,6 +92,15 @@ fn no_route_shows_a_customers_token_anything_of_another_customer_or_of_the_carri
     });
     assert_ne!(own["total"], own["covered"]);
     cluster.token = add_token(&cluster, "portal --customer acme");
+
+    for command in ["rules", "attacks", "incidents", "report"] {
+        let output = eventually(command, || {
+            let mut line = Command::new(env!("CARGO_BIN_EXE_floodwall"));
+            line.arg(command).arg(cluster.dir()).env("FLOODWALL_TOKEN", &cluster.token);
+            line.output().ok().filter(|output| output.status.code() != Some(3))
+        });
+        assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+    }
 
     let targets = json!({"targets": ["198.18.0.0/24"]});
     for (method, path, body) in [

@@ -33,7 +33,7 @@ const RECORD: &str = "vectors edges_complete step curve epoch seen dropped_at_mo
 const TALLY: &str = "tally rules pending alerts dropping dropping_complete paused";
 const SUMS: &str = "incidents matching id customer first_target target incident began_at ended_at open summary attacks \
     largest going_on not_blocked at_least at_most outcome outcomes sizes may_be_larger vectors time_to_block ms \
-    ms_at_most time_to_block_ms time_to_block_ms_at_most to recorded_from has_gaps days epoch";
+    ms_at_most time_to_block_ms time_to_block_ms_at_most to recorded_from has_gaps days epoch outbound";
 
 /// The fields whose own keys are data, and which pass whole.
 pub(super) const TABLES: [&str; 2] = ["limits", "outcomes"];

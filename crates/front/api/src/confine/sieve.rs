@@ -7,8 +7,8 @@ use serde_json::{Map, Value};
 use super::open::{Fields, OF_FIRST_OWNER, TABLES};
 
 const WITHHELD: &str = "(withheld)";
-/// The fields that can name a flood's sources, which may be other customers.
-const WITH_SOURCES: [&str; 4] = ["src", "matches_text", "what", "stopped"];
+/// The texts that can name a flood's sources, which may be other customers.
+const WITH_SOURCES: [&str; 3] = ["matches_text", "what", "stopped"];
 /// The other steps of a timeline name operators, unless they change the filter.
 const PLAIN_STEPS: [&str; 3] = ["detected", "acknowledged", "installed at every edge"];
 
@@ -77,6 +77,7 @@ impl Sieve<'_> {
         match value {
             value if !has(self.fields, name) => withheld(&value),
             value if TABLES.contains(&name) => value,
+            Value::String(network) if name == "src" && self.is_anothers(&network) => Value::Null,
             Value::String(text) if WITH_SOURCES.contains(&name) => {
                 let words =
                     text.split_inclusive([' ', ';']).map(|part| match part.trim_end_matches([' ', ';']) {
