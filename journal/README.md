@@ -57,6 +57,7 @@ the sketch. The files follow the data's path.
 - [Revoking a machine's keys](revocation.md)
 - [Replacing owners, and keeping limits](sync.md)
 - [Planned work](drains.md)
+- [A carrier's routine, checked by the manual](routine-checked.md)
 - [A restore is declared](restore.md)
 - [Following the manual through restores, new keys and upgrades](following-the-manual.md)
 - [Counting quiet seconds](quiet-counting.md), by shares that are now gone
