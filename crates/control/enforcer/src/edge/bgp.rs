@@ -1,7 +1,7 @@
 //! FlowSpec, diversion and blackhole routes, announced through a GoBGP daemon on this machine.
 //!
-//! `room` chooses what fits, `flows` and `routes` make the routes, `changes` leads to them within the budget, and
-//! `delivery` says which the routers were sent.
+//! `room` chooses what fits, `flows` and `routes` make the routes, `cuts` paces those that no block needs,
+//! `changes` leads to them within the budget, and `delivery` says which the routers were sent.
 //!
 //! GoBGP forgets injected routes when it restarts, and others may inject routes too. Ours carry a path
 //! identifier of their own, so a listing tells which are ours without any memory, and a foreign route for
@@ -9,6 +9,7 @@
 
 mod attributes;
 mod changes;
+mod cuts;
 mod delivery;
 mod flows;
 mod gobgp;
@@ -28,6 +29,8 @@ use floodwall_policy::{outermost, remainder};
 use ipnet::IpNet;
 use tokio::time::Instant;
 
+use self::changes::Change;
+use self::cuts::Cuts;
 use self::delivery::{Delivery, Hindrance};
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
@@ -38,6 +41,10 @@ use crate::wanted::Filters;
 
 /// How long a sparing route outlasts its block when a filter is waiting for its place.
 const LEAST_SHELTER: Duration = Duration::from_millis(50);
+/// The time that a router is given for each update before cuts go on. It needs about 4 ms.
+const PER_UPDATE: Duration = Duration::from_millis(10);
+/// Routes that GoBGP rejects are sent again and again, and must not put cuts off for ever.
+const LONGEST_QUEUE: Duration = Duration::from_secs(60);
 
 pub(super) struct Speaker {
     settings: Bgp,
@@ -58,6 +65,8 @@ pub(super) struct Speaker {
     withheld: BTreeSet<IpNet>,
     /// When a destination with no action last had an unwanted block around it.
     sheltered_at: Option<Instant>,
+    /// When the routers should have worked through all that they were sent.
+    idle_at: Instant,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
 }
@@ -76,6 +85,7 @@ impl Speaker {
             unsent: BTreeSet::new(),
             withheld: BTreeSet::new(),
             sheltered_at: None,
+            idle_at: Instant::now(),
             has_unicast: true,
         }
     }
@@ -84,14 +94,20 @@ impl Speaker {
         let may_go = |route: &Route| terms.prune && !sheltered.contains(&route.destination);
         let changes = changes::between(&self.held, &self.wanted, terms.budget.all, may_go);
         if !changes.is_empty() {
-            // If the call fails, only the next listing can say what became of these.
-            changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
-            self.is_read = false;
+            self.note_sending(&changes);
             self.gobgp.update(&changes).await?;
             self.held.extend(changes.into_iter().filter_map(|(key, route)| Some((key, route?))));
         }
         self.unsent = self.wanted.keys().filter(|key| !self.held.contains_key(key)).cloned().collect();
         Ok(())
+    }
+
+    fn note_sending(&mut self, changes: &[Change]) {
+        // If the call fails, only the next listing can say what became of these.
+        changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
+        self.is_read = false;
+        let now = Instant::now();
+        self.idle_at = (self.idle_at.max(now) + PER_UPDATE * changes.len() as u32).min(now + LONGEST_QUEUE);
     }
 
     /// The destinations whose routes must stay for now. GoBGP may be found with a wide block, and a route with no action
@@ -228,7 +244,8 @@ impl Edge for Speaker {
     }
 
     fn compile(&mut self, filters: &Filters, terms: Terms<'_>) {
-        self.wanted = routes::unicast(filters, terms.guard, &self.settings);
+        let before =
+            std::mem::replace(&mut self.wanted, routes::unicast(filters, terms.guard, &self.settings));
         let Some(flowspec) = &self.settings.flowspec else { return };
         let is_filtered = |piece: &IpNet| {
             std::iter::successors(Some(*piece), IpNet::supernet).any(|target| filters.contains_key(&target))
@@ -261,6 +278,12 @@ impl Edge for Speaker {
         }
         (self.forms, self.fitted) = (forms, fitted);
         self.wanted.append(&mut routes);
+        if !terms.trusted.is_empty() {
+            let cuts = Cuts::new(&self.wanted, &self.held, &self.fitted, terms, flowspec);
+            let wanted = cuts.as_they_are();
+            let is_idle = terms.prune && self.idle_at <= Instant::now() && wanted == before;
+            self.wanted = if is_idle { cuts.advanced() } else { wanted };
+        }
     }
 
     fn is_empty(&self) -> bool {

@@ -4,6 +4,7 @@
 //! with nested destinations change together, the new before the old, and the nests that free places go first.
 //! Whenever the next route would pass the budget, the next withdrawal comes before it. Old routes therefore go in the order
 //! in which their last successors come, and routes that succeed none come last.
+//! If the budget has room for old and new together, no announcement waits for any withdrawal.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -30,6 +31,9 @@ pub(super) fn between(
     let mut steps = in_order(announce.collect(), withdraw.collect());
 
     let mut count = held.keys().filter(|key| key.safi == FLOWSPEC).count();
+    if count + wanted.keys().filter(|key| key.safi == FLOWSPEC && !held.contains_key(key)).count() <= budget {
+        steps.make_contiguous().sort_by_key(|(_, route)| route.is_none());
+    }
     let mut changes = Vec::new();
     while let Some((key, route)) = steps.pop_front() {
         match route {

@@ -12,7 +12,7 @@ pub(super) const UNICAST: u8 = 1;
 pub(super) const FLOWSPEC: u8 = 133;
 
 /// What a route matches.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Key {
     pub(super) afi: u8,
     pub(super) safi: u8,

@@ -35,6 +35,10 @@ const LEAST_SHARE: usize = 32;
 #[derive(Default)]
 pub(super) struct Fitted {
     pub(super) flows: Vec<(IpNet, Vec<Flow>)>,
+    /// The destinations whose drops have room to be cut around the trusted sources.
+    pub(super) cut: BTreeSet<IpNet>,
+    /// The most routes that cuts may hold, with those that are still to be undone.
+    pub(super) for_cuts: usize,
     /// The target, piece and part of each claim that has no room.
     pub(super) waiting: Vec<(IpNet, IpNet, Part)>,
     /// The same for each claim that has no room to be repeated inside some rate limit.
@@ -138,9 +142,10 @@ pub(super) fn fit(
     }
 
     let pieces = table.stacks.keys().filter(|piece| table.at(**piece).next().is_some());
-    let mut flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect_vec();
-    table.avoid_trusted(&mut flows, &mut left);
-    let mut fitted = Fitted { flows, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
+    let flows = pieces.map(|piece| (*piece, table.flows(*piece, true))).collect_vec();
+    let (cut, for_cuts) = table.avoid_trusted(&flows, &mut left);
+    let mut fitted =
+        Fitted { flows, cut, for_cuts, coarse, allowed: terms.budget.ordinary, ..Fitted::default() };
     table.refined.clear();
     for claim in refused {
         if !table.has(claim) {
@@ -339,23 +344,26 @@ impl Table<'_> {
         fits
     }
 
-    /// Has each destination's drops avoid the trusted sources, oldest first, as far as what is `left` allows.
-    fn avoid_trusted(&self, all: &mut [(IpNet, Vec<Flow>)], left: &mut Leftover) {
+    /// The destinations whose drops can avoid the trusted sources with what is `left`, oldest first, and the most routes
+    /// that cuts may hold. A drop keeps its own places too, so that it can always be made whole again.
+    fn avoid_trusted(&self, all: &[(IpNet, Vec<Flow>)], left: &mut Leftover) -> (BTreeSet<IpNet>, usize) {
+        let (mut chosen, free, mut largest) = (BTreeSet::new(), left.all, left.spare);
         let untrusted = Untrusted::new(self.terms.trusted);
-        let exposed = all.iter_mut().filter(|(piece, _)| self.terms.trusted_by(*piece).next().is_some());
+        let exposed = all.iter().filter(|(piece, _)| self.terms.trusted_by(*piece).next().is_some());
         for (piece, flows) in
             exposed.sorted_by_cached_key(|(piece, _)| self.at(*piece).map(|it| it.rank).min())
         {
-            let count = |it: &Flow| {
-                it.sources(untrusted.to(*piece)).len()
-                    * nlri::count(*piece, &it.selectors, self.flowspec.single_protocols)
+            let added = |flow: &Flow| {
+                let [whole, cut] =
+                    [flow, &flow.clone().avoiding_trusted()].map(|it| it.sources(untrusted.to(*piece)));
+                cut.iter().filter(|it| !whole.contains(it)).count()
+                    * nlri::count(*piece, &flow.selectors, self.flowspec.single_protocols)
             };
-            let cut = flows.iter().cloned().map(Flow::avoiding_trusted).collect_vec();
-            let [had, needs] = [&*flows, &cut].map(|flows| flows.iter().map(count).sum::<usize>());
-            if left.take(needs.saturating_sub(had), needs) {
-                *flows = cut;
-            }
+            let needs = flows.iter().map(added).sum();
+            largest = largest.max(needs);
+            chosen.extend(left.take(needs, needs).then_some(*piece));
         }
+        (chosen, free - left.all.min(largest))
     }
 
     /// The parts for which some claims stand, each with its filter's target.

@@ -57,13 +57,18 @@ pub(super) fn flowspec(flows: &[(IpNet, Vec<Flow>)], terms: Terms<'_>, settings:
                 }
                 Verb::Redirect => route(Job::Step, settings.redirect.map(attributes::redirect)),
             };
-            let sources = flow.sources(untrusted.to(destination)).into_iter();
-            let keys =
-                sources.flat_map(|it| nlri::matching(it, destination, selectors, settings.single_protocols));
+            let keys = keys(flow, destination, &untrusted, settings).into_iter();
             routes.extend(keys.map(|key| (key, route.clone())));
         }
     }
     routes
+}
+
+pub(super) fn keys(flow: &Flow, destination: IpNet, untrusted: &Untrusted, settings: &Flowspec) -> Vec<Key> {
+    let sources = flow.sources(untrusted.to(destination)).into_iter();
+    sources
+        .flat_map(|it| nlri::matching(it, destination, &flow.selectors, settings.single_protocols))
+        .collect()
 }
 
 /// Blackholes (RFC 7999) and diversions. Routers hold a million such routes, so they count against no budget.

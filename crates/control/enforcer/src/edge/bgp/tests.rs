@@ -1,6 +1,7 @@
 //! Filters' routes, as a router that reads their bytes would act on them.
 
 mod fingerprints;
+mod pace;
 mod router;
 mod trusted;
 
@@ -77,10 +78,14 @@ impl Bench {
         routers_between(&held, &speaker.wanted, self.budget)
     }
 
+    /// What fits, and its routes once every cut has been made.
     fn fit(&self) -> (Fitted, Routes) {
         let terms = self.terms();
         let flowspec = self.settings.flowspec.as_ref().unwrap();
-        let fitted = room::fit(&self.filters, terms, flowspec, &self.withheld);
+        let mut fitted = room::fit(&self.filters, terms, flowspec, &self.withheld);
+        for (_, flows) in fitted.flows.iter_mut().filter(|(piece, _)| fitted.cut.contains(piece)) {
+            *flows = flows.drain(..).map(Flow::avoiding_trusted).collect();
+        }
         let routes = routes::flowspec(&fitted.flows, terms, flowspec);
         assert!(routes.len() <= self.budget);
         (fitted, routes)

@@ -2,11 +2,11 @@
 
 use super::*;
 
-fn host(number: usize) -> IpNet {
+pub(super) fn host(number: usize) -> IpNet {
     net(&format!("10.1.{}.{}/32", number / 256, number % 256))
 }
 
-fn is_dropped_by_any(routes: &Routes, packet: Packet) -> bool {
+pub(super) fn is_dropped_by_any(routes: &Routes, packet: Packet) -> bool {
     routes.clone().into_iter().any(|route| Router::new(&[route].into()).verdict(packet) == Verdict::Allow(0))
 }
 
