@@ -73,8 +73,25 @@ Cutting one trusted address out of a drop takes 32 routes, or 128 in IPv6. At fi
 | Cut drops in place of the route with no action. | When a storm takes the room back, that route and the wide drop would again be sent together. |
 | **Cut drops with the routes that are left over, and keep that route.** | Chosen. Fingerprints are served first, since their collateral lasts. Enough stay free to exchange the largest cut drop, new before old. |
 
-The price is updates. A router that installs 250 routes a second takes 130 ms over such a rule, where it took 8. By the same arithmetic, the first 80 floods of a burst take it 11 s.
 Rate limits are not cut. Each route would let the whole rate through, and a share of it for each would throttle senders that are within the limit.
+
+### The pace of cuts
+
+The price is updates. A router that installs 250 routes a second takes 130 ms over a cut drop, and 8 ms over a whole one. The times here follow from that rate, and the counts are those of `bgp/tests/pace.rs`.
+
+| option | against |
+| --- | --- |
+| Cut a drop in its first announcement. | This was built first. In a burst of 80 floods, 2,449 extra updates came before the last block, which is 10 s. |
+| Announce it whole, and cut one rule at each inspection. | One trusted IPv6 address makes that 129 updates, and several fill the queue for good. |
+| Undo a cut as soon as it loses its room. | A storm's blocks wait behind withdrawals while the last tenth of the budget stands empty. |
+| **Announce it whole, and add or withdraw 32 routes of cuts whenever the routers should be idle.** | Chosen. No extra update comes before any of the 80 blocks. The drops rely on the sparing route until they are cut, which takes a second for each. |
+
+Routers count as idle once every update has had 10 ms, so cuts never average over 100 updates a second. The whole drop goes when its last part has come, and returns before its first part goes. It keeps its place in the budget meanwhile.
+A cut that has lost its room stays in free places until its turn. Once a storm has filled those, each new route costs one withdrawal, which the budget makes unavoidable.
+Progress is read from GoBGP's table, so an enforcer that restarts undoes nothing, and a GoBGP that restarts gets whole drops first.
+
+One cost remains. A cut drop that ends or changes has all its routes withdrawn at once, since pacing that would drop traffic that no rule covers. Blocks in the same update go first if the budget has room for both.
+But a block that comes just afterwards waits 130 ms for each such drop, which is 10 s if 80 end together.
 
 ## ICMP
 
