@@ -86,7 +86,7 @@ The price is updates. A router that installs 250 routes a second takes 130 ms ov
 | Undo a cut as soon as it loses its room. | A storm's blocks wait behind withdrawals while the last tenth of the budget stands empty. |
 | **Announce it whole, and add or withdraw 32 routes of cuts whenever the routers should be idle.** | Chosen. No extra update comes before any of the 80 blocks. The drops rely on the sparing route until they are cut, which takes a second for each. |
 
-Routers count as idle once every update has had 10 ms, so cuts never average over 100 updates a second. The whole drop goes when its last part has come, and returns before its first part goes. It keeps its place in the budget meanwhile.
+Routers count as idle once every update has had 10 ms, so cuts never average over 100 updates a second. The whole drop goes a step after its last part has come, since updates that are sent together can pass each other, and returns before its first part goes. It keeps its place in the budget meanwhile.
 A cut that has lost its room stays in free places until its turn. Once a storm has filled those, each new route costs one withdrawal, which the budget makes unavoidable.
 Progress is read from GoBGP's table, so an enforcer that restarts undoes nothing, and a GoBGP that restarts gets whole drops first.
 

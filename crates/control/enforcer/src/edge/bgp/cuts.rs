@@ -1,7 +1,7 @@
 //! The pace at which drops are cut around the trusted sources.
 //!
 //! A cut takes dozens of routes, and a router works through its updates in turn. So a drop is first announced whole. The
-//! routes of its cut follow a few at a time, when nothing else is being sent, and the whole drop goes once they are all there.
+//! routes of its cut follow a few at a time, when nothing else is being sent, and the whole drop goes in the step after the last.
 //! A cut that has lost its room is taken apart at the same pace, or else route by route as its places are needed.
 //! How far a cut has come is read from what GoBGP holds, so a restart of the enforcer undoes nothing.
 
@@ -63,7 +63,7 @@ impl<'a> Cuts<'a> {
     /// The routes to hold if cuts change no more than they must.
     pub(super) fn as_they_are(&self) -> Routes {
         let held = self.held_parts(true).chain(self.held_parts(false));
-        self.with(held.take(self.room).collect())
+        self.with(held.take(self.room).collect(), |it| !self.holds(&it.whole))
     }
 
     /// The routes to hold after one more step.
@@ -71,9 +71,15 @@ impl<'a> Cuts<'a> {
         let mut surplus = self.held_parts(false).collect_vec();
         let undone = surplus.len().min(STEP);
         surplus.truncate(surplus.len() - undone);
-        let is_ready = |it: &Forms| it.has_room && it.whole.iter().all(|key| self.held.contains_key(key));
+        let is_ready = |it: &Forms| it.has_room && self.holds(&it.whole);
         let next = self.parts(is_ready).filter(|key| !self.held.contains_key(key)).take(STEP - undone);
-        self.with(self.held_parts(true).chain(surplus).chain(next).take(self.room).collect())
+        let parts = self.held_parts(true).chain(surplus).chain(next);
+        // Updates that are sent together can pass each other.
+        self.with(parts.take(self.room).collect(), |it| self.holds(&it.cut))
+    }
+
+    fn holds(&self, keys: &[Key]) -> bool {
+        keys.iter().all(|key| self.held.contains_key(key))
     }
 
     /// The routes that the cuts of some drops add to the plain ones.
@@ -86,12 +92,13 @@ impl<'a> Cuts<'a> {
         self.parts(move |it| it.has_room == has_room).filter(|key| self.held.contains_key(key))
     }
 
-    /// The plain routes and these parts, less the whole drops that they stand for.
-    fn with(&self, parts: BTreeSet<&Key>) -> Routes {
+    /// The plain routes and these parts, less the whole drops that they stand for and that `may_go`.
+    fn with(&self, parts: BTreeSet<&Key>, may_go: impl Fn(&Forms) -> bool) -> Routes {
         let mut routes = self.plain.clone();
-        for Forms { whole, cut, .. } in &self.drops {
+        for forms @ Forms { whole, cut, .. } in &self.drops {
             let Some(route) = whole.first().and_then(|key| self.plain.get(key)) else { continue };
-            let is_done = cut.iter().all(|key| parts.contains(key) || self.plain.contains_key(key));
+            let is_done =
+                may_go(forms) && cut.iter().all(|key| parts.contains(key) || self.plain.contains_key(key));
             if is_done {
                 whole.iter().for_each(|key| _ = routes.remove(key));
             }

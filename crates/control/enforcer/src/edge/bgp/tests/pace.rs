@@ -84,7 +84,7 @@ async fn a_storm_takes_the_free_places_first_and_then_one_route_of_a_cut_for_eac
 async fn a_block_comes_before_the_withdrawals_of_cuts_that_end_or_change_with_it() {
     let mut run = Run::new(1000);
     run.burst(1, 2);
-    run.rest(2).await;
+    run.rest(3).await;
     run.bench.filters.remove(&host(0));
     run.bench.put(filter(host(1), &Class::ALL));
     assert_eq!(run.burst(1, 1), 1, "only the wider block is ahead");
@@ -96,7 +96,7 @@ async fn a_long_cut_takes_several_steps_and_a_restart_of_the_enforcer_undoes_non
     run.bench.trusted.push(net("fd00::53/128"));
     run.bench.put(filter(net("2001:db8::7/128"), &[Class::Udp]));
     assert_eq!(run.round().len(), 2);
-    for updates in [32, 32, 32, 33] {
+    for updates in [32, 32, 32, 32, 1] {
         assert_eq!(run.rest(1).await, updates);
         let held = std::mem::take(&mut run.speaker.held);
         run.speaker = Speaker { held, ..Speaker::new(run.bench.settings.clone()) };
