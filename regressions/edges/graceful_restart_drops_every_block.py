@@ -79,8 +79,13 @@ try:
             need(lambda: "Established" in birdc("show protocols"), 60, "the session")
             time.sleep(3)
         with open(root + "/bird.log") as log:
-            changes = re.findall(r"(?m)^([\d.]+) .* > (added|removed) .*dst 198\.18\.0\.7/32; (?:src 0\.0\.0\.0/1; )?proto 17", log.read())
+            changes = re.findall(r"(?m)^([\d.]+) .* > (added|removed) .*dst 198\.18\.0\.7/32; (src 0\.0\.0\.0/1; )?proto 17", log.read())
 finally:
     bird.kill()
-gaps = [round(float(back) - float(at), 2) for (at, what), (back, _) in itertools.pairwise(changes) if what == "removed"]
+# Sources in 0.0.0.0/1 are blocked by the whole drop, or by the part that later stands for it.
+held, states = set(), []
+for at, what, source in changes:
+    (held.add if what == "added" else held.discard)(source)
+    states.append((float(at), bool(held)))
+gaps = [round(back - at, 2) for (at, is_blocked), (back, _) in itertools.pairwise([*states, (float("inf"), True)]) if not is_blocked]
 finish(sum(gaps) < 0.3, f"in 3 resets BIRD lost its blocks {len(gaps)} times, for {gaps} s")
