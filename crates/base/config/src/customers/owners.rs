@@ -41,6 +41,9 @@ impl Owners {
 
     fn add(&mut self, customer: String, prefix: &str) -> Result<(), String> {
         let prefix = parse_network(prefix)?;
+        if prefix.prefix_len() == 0 {
+            return Err(format!("{prefix} is a default route, which would give {customer:?} every address"));
+        }
         let first = self.by_prefix.entry(prefix).or_insert_with(|| customer.clone());
         if *first != customer {
             return Err(format!("{prefix} is given to both {first:?} and {customer:?}"));

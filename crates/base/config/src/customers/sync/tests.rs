@@ -133,6 +133,7 @@ fn a_faulty_list_is_refused_with_its_cause() {
         ("customer,prefix\n,10.0.0.0/8\n", "line 2: the customer is empty"),
         ("customer,prefix\na,10.0.0.0/8\nb,10.1.0\n", "line 3: \"10.1.0\" is not a prefix"),
         ("customer,prefix\na,10.0.0.0/8\nb,10.0.0.0/8\n", "line 3: 10.0.0.0/8 is given to both"),
+        ("customer,prefix\na,10.0.0.0/8\nb,0.0.0.0/0\n", "line 3: 0.0.0.0/0 is a default route"),
         ("customer,prefix,note\na,10.0.0.0/8,\"x\nb,11.0.0.0/8,\n", "line 2: a quote is left open"),
         ("{ \"a\": [\n{ \"prefix\": \"10.0.0.0\\/8\" },\n", "not the whole output"),
         ("{ \"NN\": [{ \"prefix\": \"10.0.0.0\\/8\" }] }", "with -l"),
