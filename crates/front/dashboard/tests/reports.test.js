@@ -113,7 +113,7 @@ test("a customer's attacks have one incident's page and report, and are summed u
   }
   await page.getByRole("link", { name: "Its incident" }).click();
   await seeFigure(page, "Attacks", /^2$/);
-  await seeFigure(page, "Highest peak", /^≥ 1\.\d\d Gbit/);
+  await seeFigure(page, "Peak on one target", /^≥ 1\.\d\d Gbit/);
   await see(page, "<b>ams-1", "tbody");
   await see(page, /^syn$/, "tbody");
   await saved();

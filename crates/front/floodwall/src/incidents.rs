@@ -77,7 +77,7 @@ fn list(Incidents { incidents, matching, unheard }: Incidents) -> Result<()> {
         "ATTACKS",
         "NOT BLOCKED",
         "FLOODS SENT",
-        "HIGHEST PEAK",
+        "PEAK ON ONE TARGET",
     ]);
     for ListedIncident { incident, summary } in &incidents {
         table.row([

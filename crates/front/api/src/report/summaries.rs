@@ -81,7 +81,7 @@ fn sums<'a>(first: &'static str, sums: impl Iterator<Item = (String, &'a Sum)>) 
             it.volume.in_words(amounts),
         ]
     });
-    table([first, "Attacks", "Not blocked", "Highest peak", "Volume"], rows)
+    table([first, "Attacks", "Not blocked", "Peak on one target", "Volume"], rows)
 }
 
 impl Sheet {
@@ -145,7 +145,7 @@ impl Sheet {
         self.facts.extend((sum.outbound > 0).then(|| ("Floods sent", sum.outbound.to_string())));
         if sum.attacks > 0 {
             self.facts.extend([
-                ("Highest peak", sum.peak.in_words(rates)),
+                ("Peak on one target", sum.peak.in_words(rates)),
                 ("Volume", sum.volume.in_words(amounts)),
                 ("Dropped", sum.dropped.in_words(amounts)),
             ]);

@@ -66,7 +66,7 @@ export function sumFigures({ attacks, going_on, not_blocked, outbound, peak, vol
     figure("Not blocked", whole(not_blocked), "alerts only", not_blocked ? "bad" : "plain"),
     outbound > 0 && figure("Floods sent", whole(outbound), "in no other figure", "bad"),
     figure(
-      "Highest peak",
+      "Peak on one target",
       ends(peak, bits),
       ends(peak, (second) => rate(second, "packets")),
     ),
@@ -79,7 +79,7 @@ export function sumFigures({ attacks, going_on, not_blocked, outbound, peak, vol
 export const SUM_COLUMNS = [
   ["Attacks", (sum) => whole(sum.attacks), "num"],
   ["Not blocked", (sum) => whole(sum.not_blocked), "num"],
-  ["Highest peak", (sum) => ends(sum.peak, bits), "num"],
+  ["Peak on one target", (sum) => ends(sum.peak, bits), "num"],
   ["Volume", (sum) => ends(sum.volume, bytes), "num"],
 ];
 
