@@ -1,6 +1,7 @@
 # How each known issue of 0.5.0 ended
 
 An independent, model-run reading checked every row against the code, the tests and the manual at 8dfbf2f1. It ran nothing.
+A [second reading](known-issues-since-0.5.0.md) brought the open rows and the counts up to 2c9930cd, and did not check the others again.
 The parts are stored state and edges (1), routers and detection (2), attacks and screens (3), and overload (4).
 
 A row may end in five ways. It is fixed (1), or two situations that need different answers cannot be told apart (2), or it is
@@ -9,9 +10,9 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 | | way 1 | 2 | 3 | 4 | 5 | open |
 | --- | --- | --- | --- | --- | --- | --- |
-| README rows (105) | 63 | 15 | 7 | 2 | 0 | 18 |
-| not shown by a test (15) | 6 | 0 | 0 | 0 | 5 | 4 |
-| later finds (30) | 22 | 2 | 1 | 0 | 0 | 5 |
+| README rows (105) | 64 | 20 | 7 | 2 | 0 | 12 |
+| not shown by a test (15) | 7 | 0 | 0 | 0 | 5 | 3 |
+| later finds (30) | 22 | 2 | 2 | 0 | 0 | 4 |
 
 ## The README's rows
 
@@ -31,14 +32,14 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | counters_just_before | 2 | 1 | Agree. |
 | routers/move_off_a_slow_path_blocks | 2 | 2 | Agree. It is fixed if the numbers carry on, and pairs.rs builds the rest. |
 | a_long_flow_with_no_times, flows_that_are_all | 2 | 2 | Agree. Both tests pass. Many long flows that expire in turn can still be blocked; see objection 11. |
-| a_copy_ | 2 | open | **Put back in part**. Three cases are fixed. The quicker copy, and under ten senders, end by way 2. |
+| a_copy_ | 2 | open | Listed, narrowed. Random orders and late copies are fixed. The quicker copy, few senders and a fixed order end by way 2. A copy beyond the replicas' memory is left. |
 | three_quarters | 2 | open | Listed. |
-| a_step_that_whole_seconds | 2 | open | Listed. |
+| a_step_that_whole_seconds | 2 | 2 | Agree, at the second reading. It is fixed, but for a step that no header shows, whose twin is built. |
 | fifty_randomly_sampled, eight_randomly_sampled | 2 | 3 | Agree. At a worth of 20 the manual gives the rate, and rates.rs asserts it. |
 | floods_on_single_addresses | 2 | 2 | Agree. INTERFACE.md forbids a wait for an exporter that carried none of the target. |
 | a_site_that_is_cut_off | 1 | 1 | Agree. |
-| a_weak_flood_takes | 2 | open | Listed, narrowed. At a worth of 20 the rate after a restart rose from 14 to 25 in 7,000, which the manual states. |
-| detect/pulsing_tcp_is_taken | 2 | open | It had been called fixed, and its script deleted. **Restored after this reading, it is wrong** (4 of 50), and is listed again. |
+| a_weak_flood_takes | 2 | 2 | Agree, at the second reading. A window now tells the classes apart. With none, the two floods have the same samples. |
+| detect/pulsing_tcp_is_taken | 2 | open | It had been called fixed and its script deleted, but the restored script was wrong (4 of 50). That passes now. Pulses over 4 s apart are listed. |
 | a_busy_collector_tells | 2 | 1 | Agree. |
 | ordinary_tcp | 3 | 2 | Agree. It is fixed where classes are counted. One posted counter cannot tell, and the rule is held. |
 | a_filter_that_the_leader_dismisses | 1 | 1 | Agree. |
@@ -56,16 +57,16 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | rules/operators_wide_rule_splits_a_flood | 3 | 1 | Agree. Sieges replace the script. |
 | rules/dissolved_rows_rule_ends_though_flood_is_back | 3 | 1 | Agree. Sieges replace the script. |
 | history/spread_pulse_in_a_cut | 3 | 1 | Agree. |
-| a_flood_that_only_a_subnets_rule | 1 | open | **Put back in part**. Way 2 holds for a subnet. |
+| a_flood_that_only_a_subnets_rule | 1 | 2 | Put back in part, and since fixed for a host inside a cover. Way 2 holds for a subnet. |
 | upkeep/restore_leaves_a_script_out_of_step | 1 | 2 | Agree for bans that nobody remembers. |
 | upkeep/restore_leaves_a_json_hook_without_an_end | 1 | 1 | Agree. A `sync` event replaces the end, with an upgrade step. |
-| a_storm_that_a_replica | 4 | open | Its test passes, but the overload row still lists late blocks. |
+| a_storm_that_a_replica | 4 | open | Its test passes, but the overload row still lists late and missed blocks. |
 | a_flood_that_is_exported | 4 | 4 | Agree. The limit is 160 s, against 60 s in BRIEF.md, with FloodwallRecordsTooLate and a test. |
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |
 | two_seconds_are_blocked | 2 | open | Listed. |
 | one_second_is_blocked | 2 | open | Listed. |
-| a_burst_of_one_second | 2 | open | **It vanished while its test still failed. Put back**. |
+| a_burst_of_one_second | 2 | 2 | Put back, since it had vanished while its test failed. The second reading accepts the safe side. |
 | routers/restart_between_turns_hides_a_flood | 2 | 1 | Agree. |
 | a_small_flood_is_evidence | 2 | 3 | Agree. Its test passes. A worth of 20 is owed only up to 300 ms of slack. |
 | swings_hide_no_flood | 2 | 3 | Agree. It is fixed from a worth of 100, and 20 is beyond the slack. |
@@ -76,7 +77,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_flood_after_a_stream_thins | 2 | 1 | Agree. |
 | history/hidden_pulse_in_a_cut | 3 | 1 | Agree. Sieges replace the script. |
 | a_lasting_flood_behind | 3 | 2 | Agree. Nothing shows the flood, and 30 minutes is longer than INTERFACE.md asks. |
-| a_hidden_syn_flood | 3 | open | **Put back**. |
+| a_hidden_syn_flood | 3 | 2 | Put back, and since fixed for filters. A blackhole's one counter cannot tell, and it is lifted after 30 minutes. |
 | icmp_routes | 1 | 1 | Agree. The other family's number now counts as `other`, which the changelog says. |
 | tokens_made_since_the_backup | 1 | 1 | Agree. |
 | a_retired_key | 1 | 1 | Agree. |
@@ -107,18 +108,18 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_killed_leader | 1 | 1 | Agree. |
 | history/inner_traffic_restarts_subnets_count | 3 | 1 | Agree. |
 | counts/history_refused_after_outage_with_one_replica_away | 1 | 2 | Agree. The disks are the same, and INTERFACE.md asks for a 503. |
-| a_starved_replica | 4 | open | **Its test and row were deleted, and the behaviour stays. Put back**. |
+| a_starved_replica | 4 | open | Put back, since its test and row had been deleted while the behaviour stayed. Listed, with no test. |
 | windows_around_a_disturbance | 2 | open | Listed. |
-| a_steady_caches_records, windows_after_a_stream_thins | 2 | open | Listed. |
+| a_steady_caches_records, windows_after_a_stream_thins | 2 | open | Listed, narrowed to needless slack and a rare partial window. |
 | detect/new_router_hides_floods | 2 | open | Listed. |
-| a_minute_is_saved_in_time | 1 | open | **Put back**. |
+| a_minute_is_saved_in_time | 1 | 1 | Put back, and since fixed. That widens the loss under clocks_that_run_ahead to steps of a few seconds. |
 | a_replica_that_was_down | 1 | 2 | Agree. The two histories are equal, and a saved minute may never change. |
 | windows_are_complete_behind_three | 2 | 1 | Agree. |
 | a_moments_doubt | 2 | 1 | Agree. Its four excused seeds moved to failed-seeds.txt after this reading. |
 | a_window_that_has_settled | 1 | 1 | Agree. |
 | a_stall_before_a_collectors_restart | 2 | 1 | Agree. |
 | rules/moved_rule_held_by_unrelated_router, a_router_that_brought_only_usual | 3 | 1 | Agree. |
-| a_lasting_flood_is_blocked, a_flood_is_detected_in_time | 2 | open | Listed. Its worst case rose from 7 to 14 s. |
+| a_lasting_flood_is_blocked, a_flood_is_detected_in_time | 2 | open | Listed. Its worst case rose from 7 to 14 s, and is now 8 s. |
 | any_mixed_flood | 2 | 3 | Agree. The restart is fixed. Under random sampling a test holds a second after the proof. |
 | detect/innocent_cache_delays_prompt_carpet, a_prompt_carpet | 2 | 3 | Agree. Detection is under 1 s by INTERFACE.md's `detected_at`. The block is no sooner, but that wait is allowed, and its twin is tested. |
 | a_carpet_that_sweeps, a_carpet_whose_hosts | 2 | 1 | Agree, for detection as INTERFACE.md defines it. The block takes as long as before. |
@@ -127,7 +128,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 | row | part | way | verdict |
 | --- | --- | --- | --- |
-| read: a cache's scan of over 200 ms | 2 | open | It is fixed up to 0.9 s. Longer scans are listed. |
+| read: a cache's scan of over 200 ms | 2 | 1 | Agree, at the second reading. A scan of two seconds passes. |
 | read: a shrinking reload takes a large rule off | 1 | 1 | Agree. |
 | read: a wide rule makes rate limits wait | 1 | 1 | Agree. |
 | read: a withdrawn rule's record with trusted sources | 3 | 5 | Agree. A script has that input. |
@@ -140,7 +141,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | seeds 45002171 and 45004172 | 2 | 5 | Agree, weakly. They were only rerun, and the like seed 33000603 is listed. |
 | a saturated shard restarted | 4 | open | Listed. |
 | an aggregator died around a pause | 4 | open | Listed. |
-| a controller reached neither replica | 4 | open | Listed. |
+| a controller reached neither replica | 4 | open | It had left the README with no record of an attempt, and the second reading put it back. |
 | a minute 251 records short | 1 | 5 | Agree: 160 seeds. |
 
 ## The finds
@@ -149,7 +150,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | --- | --- | --- | --- |
 | reports 1: a kept start | 2 | 1 | Agree. |
 | reports 2: times with no length | 2 | 1 | Agree. |
-| reports 3: packets that are not samples | 2 | open | Both false blocks are fixed, and v9 is way 2. **The fix misses floods, so it has a row**. |
+| reports 3: packets that are not samples | 2 | 3 | Both false blocks are fixed, and v9 is way 2. Floods of whole flows are now blocked from about 160 flows, which a test asserts. |
 | reports 4: `installed` with nothing sent | 1 | 1 | Agree. |
 | reports 5: a sample leaving the device | 2 | 1 | Agree. |
 | reports 6: four smaller ones | 1 | 1 | Agree. |
@@ -182,7 +183,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 | row | part | way | verdict |
 | --- | --- | --- | --- |
-| no_route_by_itself | 1 | open | **Put back**. |
+| no_route_by_itself | 1 | open | Listed, narrowed to the time before a drop is cut. |
 | a_rule_with_a_hole | 1 | 2 | Agree. At a full edge the budget and the never-block list do conflict. |
 | a_rate_limit_that_widens | 1 | 1 | Agree. |
 | a_delta_is_kept | 1 | 1 | Agree. |
@@ -192,28 +193,27 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 ## What would settle the rows that were put back
 
+Five of the eight have ended since. These are left:
+
 | row | what it needs |
 | --- | --- |
-| a hidden SYN flood | Hold the filter while the posted drops are over the limit. |
-| whole-flow samplers | Count distinct flows as samples. |
-| copies | Raise an alert for a copy that is over five minutes late, and match random orders of senders. |
-| a trusted source at a FlowSpec edge | Use the routes that are safe in any order while there is room. |
-| a burst after a thin turn | Block it, as is done after two thin turns. `slack.rs` holds the opposite side. |
-| FastNetMon inside a cover | Ban the cover's busiest host. |
+| copies | Remember enough for the tier-1's 2,000 routers, and raise an alert beyond that. |
+| a trusted source at a FlowSpec edge | Cut a lone drop in its first announcement, and show that a burst cannot have both that and its deadline. |
 | a starved replica | Show a run that is normal 10 s later. |
-| a minute after a step ahead | Save it in 15 s, and mark it superseded if need be. |
 
 ## Tests that are less strict than before
+
+Later changes are in [the second reading](known-issues-since-0.5.0.md#changed-tests).
 
 - CI skips `protocols::table` and `rates::table_of_*`, which take minutes. They are the only large checks of "under one flood in 1,000".
 - `edges/no_cover_over_a_spared_range_at_a_full_edge` has a larger budget and another flood. Its first input now leaves one protocol passing, for want of routes.
 - 29 tests of late export in `attacks` went with the old recorder. Sieges and about 15 new tests cover their themes, but not one by one.
-- `spares::a_blocked_flood_goes_as_totals` gives a new vector on a /24 two seconds. The test that it replaced gave one, at which it failed. It is [back at one](admission.md#a-new-vector-under-a-blocked-subnet).
-- Two scripts are now among the timed ones, which CI leaves out. `two_bad_pages_lose_the_archive` races a replica's own check, and `healthy_without_its_minutes` was moved in the belief that only a busy machine fails it.
-  That was wrong. On an idle machine c3745f45 passes it, and at 959d76d5 every replica takes a whole core, mostly to build series for the choice of a rule's width.
-  The commits between were not bisected. It is a known issue, and belongs in CI again once it is mended.
-- `regressions/run` plays an unjudged script once more, also after a hang or a crash.
+- `two_bad_pages_lose_the_archive` is among the timed scripts, which CI leaves out, since it races a replica's own check.
+- `regressions/run` plays an unjudged script up to twice more, also after a hang or a crash.
 - No test builds the innocent side of long flows with no times that expire in turn.
+
+Two easings have been undone. `spares::a_blocked_flood_goes_as_totals` is [back at one second](admission.md#a-new-vector-under-a-blocked-subnet), from two. `healthy_without_its_minutes` had left CI in the wrong belief
+that only a busy machine fails it. Its [cause is mended](admission.md#a-lasting-spray), and it is in CI again.
 
 These were eased too, and the promises justify them:
 

@@ -1,0 +1,99 @@
+# How the later known issues ended
+
+An independent, model-run reading checked every row that left the README, or was narrowed, between d2fa5720 and 2c9930cd. It also read every changed test and the changes to the manual.
+It ran three small probes, which are named below, and no suite. That a test failed before its fix is the author's word, unless it had been expected to fail.
+[The first reading](known-issues-of-0.5.0.md) explains the five ways. A row is given under its weakest.
+
+## The rows
+
+| row | way | verdict |
+| --- | --- | --- |
+| a flood begins as all collectors restart | 2 | Agree. It is fixed where a window shows the new class. With none, both floods have the same samples, and a test holds that TCP is spared. |
+| three quarters of a limit | open | Listed. The step that puts off a sorted scan is newly listed, but its test fails at d2fa5720 too. |
+| a starved agent's blocks | open | Listed, narrowed. Agree with way 2 for the rest, [weakly](#the-starved-agent). |
+| a starved agent's windows | open | **Put back.** |
+| a step back in a flow cache | 2 | Agree. New seeds gave 0 of 3,000. The twin of the step that no header shows was built after this reading. |
+| pulsing TCP | open | **Put back.** Over 20 phases, pulses 3 s apart were never taken, at 4.5 s they were 11 times, and at 5 to 7.5 s always. |
+| a second export | open | **Put back in part.** Random orders are fixed, and a fixed order is way 2. The limit of memory is not way 4: it is reached at 400 routers, and another address raises no alert. |
+| the hardest pairs | 3 | Two are fixed. Agree with way 3 for [the mimic](#the-mimic), but not with way 2. |
+| a trusted source at a FlowSpec edge | open | **Put back in part.** No room and rate limits are way 2. Since cuts are paced, each new drop is exposed for a while although there is room. |
+| storms | open | Listed. Other customers gain, but a crowd's last victims wait 18 to 34 s, where they waited 8 to 14, and one run missed 2,732. |
+| two seconds, one second, wrong windows, late lasting floods | open | Listed, with rates from new seeds. |
+| a hidden SYN flood | 2 | Agree. A filter on TCP is narrowed to SYNs, and not lifted. A blackhole's counter cannot tell, and it keeps the look after 30 minutes that the first reading accepted. |
+| whole-flow samplers | 3 | Agree, weakly. A test asserts the bound, but 160 flows are nearly three times what the ordinary test of chance would ask. |
+| a burst after a thin turn | 2 | Agree, [on other grounds](#the-thin-turn). |
+| no leader, and the choosing replica lost | 1 | Agree. Its test is unchanged. |
+| a router falls silent long after the flood | 1 | Agree. It stands for its peak share. |
+| over 26 bytes of link headers | open | **Put back in part.** It is fixed unless one stream mixes depths, which had been moved among the unshown. |
+| an exchange of routes at a full edge | open | **Put back in part.** Narrowing is fixed, and a widening is way 2. The gap after an enforcer's restart was only in the journal. |
+| new matches leave one out | 1 | Agree for both seeds. The benchmark's leak of 260 ms was never traced, and a likely cause is mended. |
+| FastNetMon inside a cover | 1 | Agree. Past 16,384 hosts it is way 4. |
+| slack stays after an agent's stop | 3 | Agree. The misses that are left lie in a stop, or in the slack of a possible backlog. Recordings were replayed, and no cluster was run. |
+| a header that is rounded up | 2 | Agree, and both kinds are built. A router that rounds down and has a wrong clock was right before, and now counts a second off, as the manual says. |
+| a split flood's peak; `preview`; `suggest` | 1 | Agree for all three. |
+| figures behind posted drops | 2 | Agree. The truth lies between their ends. A pulse shorter than two readings gives the same counters as an even flood, which no test builds. |
+| a steady cache's records | open | Listed, narrowed. |
+| a first filter leaves a little over the limit | open | Its seed is fixed, and the busy service is within its goal. Another seed is listed. |
+| a minute after a step ahead | 1 | Agree, [at a price](#the-minute-after-a-step-ahead). |
+| a lasting carpet takes a core | 1 | Agree. Its script is in CI again. |
+
+### The starved agent
+
+Its blocks are hardly rarer, at 55 in 1,000 runs against 59. The rest of the drop to 4 is an excuse in the test. For blocks that excuse is sound: a test asserts that the twin sends equal turns, and
+a block is excused only if the samples from steady stretches prove it alone. But `hidden.rs` defines a steady stretch by the product's own constants, so it cannot show that those are too short.
+
+For windows it is too wide, since it judges only those that overlap a stop of over 1.1 s. Seeds 77,000 to 77,149 of both kinds of agent were run with three criteria:
+
+| windows that are judged | runs with a wrong complete window, of 300 |
+| --- | --- |
+| all | 26 |
+| also those in which `hidden.rs` itself says that the agent is not steady | 12 |
+| as the test stands | 1 |
+
+In the second line the twin is still in its disturbance, and is owed no complete window.
+
+### The thin turn
+
+The two situations do send the same bytes. But the limit of 50 ms does not settle it. Beyond that slack a block is still owed when the samples surely inside a span prove it, and
+INTERFACE.md says that a steady agent has no backlog. By its letter the burst is owed, as one after two thin turns is. Real pmacct breaks that premise every few minutes, so the promise contradicts
+the one that 0.75 times a limit is never blocked. The safe side is taken, and tested.
+
+### The mimic
+
+No two inputs are equal here. A leak at 1.05 and a rest at 0.93 only cannot be told apart by chance within 1.2 s, and nothing is promised to traffic over 0.9. A test asserts no collateral at 0.75. Nothing tests the loads between that and 0.9.
+
+### The minute after a step ahead
+
+Until the clocks return, a step that stands and one that is taken back read the same, and INTERFACE.md asks for 15 s. So the fix is right by the rules, but it trades a late answer for lost counts.
+Clocks that run ahead for seconds can now cost the rest of the minute that they leave, and the minute that they enter if its end passes. Both are marked superseded. 0.5.0 kept them for steps that lasted under 60 s.
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| `worlds.rs` excuses a starved agent's windows | **Less strict, and not justified.** See above. |
+| `regressions/run` replayed a wrong script whose router had overslept, and let a right one stand | **Not justified,** since about 200 scripts could be rerun until they passed. It was reverted after this reading. |
+| Eight scripts that need a steady router are void if it oversleeps, right or wrong | As strict. |
+| An unjudged script is played twice more, where it was once | Less strict, since a hang or a crash counts as unjudged. |
+| `worlds.rs` excuses a starved agent's blocks | Justified by the twin. Two seeds are back in the run. |
+| `piles.rs` holds the other side of the thin turn | Justified as above. |
+| `outgrows_any_backlog` waits for the test of chance | Justified by INTERFACE.md. It is the only reason why seed 12019644 passes. |
+| `keeping.rs` accepts a superseded minute | Justified by INTERFACE.md. Its deadline is stricter. |
+| The mimic is excused from the goal on collateral | Justified as above. Three pairs that were left out are now held to every other goal. |
+| A test of the restart with no past was replaced | Justified. It demanded one of two equal cases. |
+| Three tests of lifting became tests of narrowing | As strict. |
+| The tests of the collectors' descriptions were deleted | The code is gone. Their successors allow for sampling, where routers' shares had been exact. |
+| Four scripts and the soak go by `dropped_complete` | As strict. `withdrawal_loses_last_drops` also accepts a last point of zero with an upper end, whose size it does not check. |
+| Sieges that post once a second skip two lower bounds | Only new seeds are affected. |
+| A raid's record needs nine seconds only if so many were left | As strict. The old demand was impossible, and both ends are now checked. |
+| `graceful_restart_drops_every_block` counts the time with neither form of a drop | As strict in its limit, and a loss that never ends now fails. It watches one of a cut drop's 32 routes. |
+| `sign_in.rs` plays three unequal floods | As strict, since no assertion went. That equal floods caused its one failure is not shown. |
+| The test of 1,000 rules with a trusted source counts the routes that are needed | As strict. |
+| `bad_pages_rig` makes minutes until 55 are saved | As strict. |
+
+## Promises and programs
+
+- `guarantees.md` has two more faults that are blocked: a backlog that stays hidden, and a clock step that does not show. Both have twins, as INTERFACE.md requires.
+- Slack and PagerDuty page once for an incident, which the changelog says. That an endless alert holds back a customer's later pages was only in the journal, and is now in the manual.
+- The API's schemas were compared with 0.5.0's by their fields. Only `may_change_action` is gone. It had no upgrade step, and nor did the lists of sources, which became estimates. Both now have one.
+- Cutting drops around trusted sources would have put 80 blocks off by 10 s on a slow router. It was [paced](safe-routes.md#the-pace-of-cuts) after this reading, and what is left is listed.
