@@ -78,3 +78,22 @@ Three runs of `--preset carrier --seconds 40 --kill leader,aggregator,collector`
 Two more, of e52371a6, were given 300 s. Their host was short of processors, and the machine waited 544 and 675 CPU-seconds for it. The first did not end. In the second, the simulated routers fell up to 3.7 s behind
 and skipped 34 M records. Time to block was 2,825 ms at the median and 14,336 ms at the 99th percentile, 383 floods were missed and 427 late, and collateral was 23.7%. No block was false or too wide, and no count out of bound.
 So the goal of 800 ms with a machine failing is not met. The first three runs waited only 3 to 46 CPU-seconds, so the host may not be the whole cause. That was not traced.
+
+b8b039b0 and 4dce9f55 then took turns on one machine, each with its own benchmark. So the second has varied traffic and is judged by matches, and the difference holds every change between them, not only matches.
+Each cell is one run of each. The last column ran under `perf`. No flood was missed or late in any run, and no block was false.
+
+| figure | half, with three kills | whole, no fault | the same |
+| --- | --- | --- | --- |
+| time to block, median (ms) | 515 → 518 | 562 → 621 | 590 → 741 |
+| 99th percentile | 845 → 650 | 896 → 1,584 | 897 → 1,535 |
+| the routers' worst delay (ms) | 9 → 14 | 112 → 768 | 442 → 1,282 |
+| windows complete in time | 21 → 21 of 31 | 21 → 11 of 21 | 19 → 7 of 21 |
+| cores: collectors | 4.29 → 4.95 | 8.96 → 10.76 | 9.04 → 10.95 |
+| replicas | 2.25 → 2.39 | 5.26 → 4.99 | 5.12 → 4.78 |
+| controllers | 0.93 → 0.95 | 1.49 → 1.51 | 1.54 → 1.48 |
+| enforcers | 1.11 → 1.49 | 2.17 → 2.99 | 2.19 → 3.10 |
+| memory (PSS), MiB | 5,310 → 6,424 | 10,281 → 12,643 | 10,294 → 12,665 |
+| routes, and collateral apart from mimics | 1,546, 0.7% | 2,136, 2.9% | 2,134, 3.5% |
+
+The whole carrier has become slower. It takes 13% more processor time, all in collectors and enforcers, and with the routers that is 27.5 of 32 cores on average. Since half the load blocks as quickly as before,
+the likely cause is the full machine. The runs that did not end were probably still being judged: here the nodes had stopped by 75 s while the benchmark went on alone, and `Truth::tally` and a hash map led the profile.
