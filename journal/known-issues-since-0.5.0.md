@@ -48,7 +48,7 @@ For windows it is too wide, since it judges only those that overlap a stop of ov
 | --- | --- |
 | all | 26 |
 | also those in which `hidden.rs` itself says that the agent is not steady | 12 |
-| as the test stands | 1 |
+| as the test then stood | 1 |
 
 In the second line the twin is still in its disturbance, and is owed no complete window.
 
@@ -71,11 +71,11 @@ Clocks that run ahead for seconds can now cost the rest of the minute that they 
 
 | change | verdict |
 | --- | --- |
-| `worlds.rs` excuses a starved agent's windows | **Less strict, and not justified.** See above. |
+| `worlds.rs` excuses a starved agent's windows | **Less strict, and not justified.** See above. It was undone after this reading, and seeds 89 and 173 are again expected to fail, on their windows alone. |
 | `regressions/run` replayed a wrong script whose router had overslept, and let a right one stand | **Not justified,** since about 200 scripts could be rerun until they passed. It was reverted after this reading. |
 | Eight scripts that need a steady router are void if it oversleeps, right or wrong | As strict. |
 | An unjudged script is played twice more, where it was once | Less strict, since a hang or a crash counts as unjudged. |
-| `worlds.rs` excuses a starved agent's blocks | Justified by the twin. Two seeds are back in the run. |
+| `worlds.rs` excuses a starved agent's blocks | Justified by the twin. |
 | `piles.rs` holds the other side of the thin turn | Justified as above. |
 | `outgrows_any_backlog` waits for the test of chance | Justified by INTERFACE.md. It is the only reason why seed 12019644 passes. |
 | `keeping.rs` accepts a superseded minute | Justified by INTERFACE.md. Its deadline is stricter. |

@@ -116,27 +116,32 @@ mod tests {
         words.iter().flat_map(|word| word.to_be_bytes()).collect()
     }
 
-    fn headers(payload: &[u8]) -> Headers {
+    fn headers(lengths: &mut Lengths, payload: &[u8]) -> Headers {
         let mut datagram = Datagram::default();
         Decoder::default().decode(([192, 0, 2, 1], 4000).into(), payload, &mut datagram).unwrap();
         let record = datagram.records[0];
+        lengths.begin(&datagram.header.stream);
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
-            Lengths::default().link(&datagram.header.stream, &[record]),
+            lengths.link(&datagram.header.stream, &[record]),
         )
         .headers()
     }
 
-    /// A record with a destination and these other fields, each of four bytes.
     fn ipfix(fields: &[(u32, u32)]) -> Headers {
+        next_ipfix(&mut Lengths::default(), fields)
+    }
+
+    /// A record with a destination and these other fields, each of four bytes.
+    fn next_ipfix(lengths: &mut Lengths, fields: &[(u32, u32)]) -> Headers {
         let (count, fields) = (fields.len() as u32 + 1, [&[(12, 0x0a00_0001)], fields].concat());
         let mut all = vec![10 << 16 | (28 + 8 * count), 1_800_000_000, 0, 1];
         all.extend([2 << 16 | (8 + 4 * count), 256 << 16 | count]);
         all.extend(fields.iter().map(|(id, _)| id << 16 | 4));
         all.push(256 << 16 | (4 + 4 * count));
         all.extend(fields.iter().map(|(_, value)| value));
-        headers(&words(&all))
+        headers(lengths, &words(&all))
     }
 
     #[test]
@@ -179,10 +184,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a packet of 200 bytes is taken to have at least 204")]
+    fn known_issue_mixed_link_headers_in_one_stream_leave_a_packets_length_in_its_match() {
+        let lengths = &mut Lengths::default();
+        // A bare acknowledgement over plain Ethernet, and then UDP behind four more labels on another interface.
+        next_ipfix(lengths, &[(4, 6), (7, 9), (10, 1), (2, 1), (1, 52 + 14)]);
+        let flood = next_ipfix(lengths, &[(4, 17), (7, 9), (10, 2), (2, 1), (1, 200 + 30)]);
+        let least = flood.least_length().unwrap();
+        assert!(least <= 200, "a packet of 200 bytes is taken to have at least {least}");
+    }
+
+    #[test]
     fn a_packet_sample_has_the_length_of_its_ip_header_and_not_of_its_frame() {
         let packet = [0x4500_0028, 0, 0x4006_0000, 0xc000_0207, 0x0a00_0001, 0x0fa0_01bb, 0, 0, 0x5000_0000];
         let head = [5, 1, 0xc000_0201, 0, 1, 1000, 1, 1, 92, 1, 7, 512, 0, 0, 7, 8, 1, 1, 52, 11, 64, 0, 36];
-        let seen = headers(&words(&[&head[..], &packet].concat()));
+        let seen = headers(&mut Lengths::default(), &words(&[&head[..], &packet].concat()));
         assert_eq!((seen.length, seen.tcp_flags, seen.dst_port), (Some(40), Some(0), Some(443)));
     }
 }

@@ -1,8 +1,8 @@
 //! Backlogs that an sFlow agent's export hides.
 //!
 //! Any export of a starved agent is also that of its *twin*: an agent with the same silences and no other fault, whose
-//! traffic passed just before it was sent. Where the twin has plainly been steady again, its floods are owed their blocks,
-//! and its windows are complete. Only there is a starved agent held to the twin's truth in place of its own.
+//! traffic passed just before it was sent. Where the twin has plainly been steady again, its floods are owed their blocks.
+//! Only there are a starved agent's blocks held to the twin's truth in place of its own.
 
 use std::ops::Range;
 
@@ -19,8 +19,6 @@ const STOP: i64 = 1_000 + STEADY;
 pub(crate) struct Looks {
     /// For each millisecond.
     is_steady: Vec<bool>,
-    /// The stops after which it did not resume at its old pace.
-    stops: Vec<Range<i64>>,
     turns: Vec<i64>,
 }
 
@@ -44,7 +42,7 @@ impl Looks {
             (count(start..end) / (end - start).max(1) as f64, start)
         };
         let (mut is_steady, mut doubted_until) = (vec![true; END as usize + 1], 0);
-        let (mut silences, mut paces, mut stops) = (0..0, [0.0; 3], Vec::new());
+        let (mut silences, mut paces) = (0..0, [0.0; 3]);
         for (&last, &now) in turns.iter().zip(&turns[1..]) {
             let gap = now - last;
             if gap > if timer <= STEADY { timer + STEADY } else { STOP }
@@ -57,7 +55,6 @@ impl Looks {
                 let until =
                     if gap > STOP { doubted_until.max(last) + 5 * gap } else { now + (4 * gap).min(1_000) };
                 (silences.end, doubted_until) = (now, doubted_until.max(until));
-                stops.extend((gap > STOP).then_some(last..now));
             }
             is_steady[last as usize + 1..=now as usize].fill(doubted_until <= last);
             let missing =
@@ -67,19 +64,10 @@ impl Looks {
                 paces.iter().any(|pace| (own - pace).abs() <= pace / 4.0).then_some(start)
             });
             if doubted_until > 0 && kept_since >= Some(silences.end) {
-                let only_paused = kept_since <= Some(silences.end + timer + STEADY);
-                stops.retain(|stop: &Range<i64>| !only_paused || stop.start < silences.start);
                 doubted_until = 0;
             }
         }
-        Self { is_steady, stops, turns }
-    }
-
-    /// Whether a window has more than a steady agent's delay of a stop in it.
-    pub(crate) fn shows_a_stop(&self, window: i64) -> bool {
-        self.stops
-            .iter()
-            .any(|stop| stop.start + STEADY < window * 1_000 + 1_000 && window * 1_000 + STEADY < stop.end)
+        Self { is_steady, turns }
     }
 
     /// The victim's samples that were sent while the agent looked steady, with the times of the twin's.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use floodwall_model::{Action, Class, Limit, Limits, Plan, Plans, Policy, Row, Slack};
 use floodwall_sketch::{Sample, Sketch, Sketcher, Treatment};
-use floodwall_wire::dual::PRINTS;
+use floodwall_wire::dual::{Machine, PRINTS, Stamp};
 use proptest::prelude::*;
 
 use super::*;
@@ -302,4 +302,54 @@ fn two_replays_at_different_paces_lose_nothing_to_a_handover() {
     assert_ne!(play(&paths).missing(0..8000), [] as [i64; 0]);
     let outcome = play_to(Arbiter { replaying: [0, 1].into(), ..Arbiter::default() }, &paths);
     assert_eq!((outcome.missing(0..8000), outcome.doubted), Default::default());
+}
+
+/// Whether a replica links one of 400 busy routers to its copy from another address, which is `late` by so many seconds and
+/// `lasts` so many. Each sends 100 series a second, of which only `one_in` are played.
+fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
+    const ROUTERS: u64 = 400;
+    let mut links = links::Links::default();
+    for second in 0..late + lasts {
+        let copy = second.checked_sub(late).map(|then| (ROUTERS, 1, then));
+        for (source, router, then) in (0..ROUTERS).map(|router| (router, router, second)).chain(copy) {
+            let (first, sent) = ((then * ROUTERS + router) * 100, Time(second as i64 * 1_000));
+            let hashes = (first.next_multiple_of(one_in)..first + 100).step_by(one_in as usize);
+            let clues = Clues {
+                source,
+                exporter: Ipv6Addr::from_bits(source.into()).into(),
+                sent: Stretch { from: sent, to: sent },
+                is_new: then == 0,
+                group: None,
+                clock_offset: 0,
+                machine: Machine::Unknown,
+                numbers: [0; 2],
+                records: Vec::new(),
+                numbered: None,
+                run: None,
+                series: hashes.map(|hash| (hash, Stamp::Unix(then as u32 * 1_000))).collect(),
+            };
+            links.add(
+                Feed::new(source, 0),
+                &clues,
+                |_| true,
+                Instant::default() + Duration::from_secs(second),
+            );
+        }
+    }
+    links.are_linked(Feed::new(1, 0), Feed::new(ROUTERS, 0))
+}
+
+#[test]
+#[should_panic(expected = "the first export is forgotten after 25 s")]
+fn known_issue_a_late_copy_among_400_routers_is_found_in_its_first_second() {
+    assert!(finds_a_copy_among_400_routers(10, 1, 1));
+    assert!(finds_a_copy_among_400_routers(25, 1, 1), "the first export is forgotten after 25 s");
+}
+
+/// Only the series that are remembered for longest are played, which keeps it quick.
+#[test]
+#[should_panic(expected = "the first export is forgotten after 25 minutes")]
+fn known_issue_a_late_copy_among_400_routers_is_found_in_the_end() {
+    assert!(finds_a_copy_among_400_routers(600, 60, 256));
+    assert!(finds_a_copy_among_400_routers(1_500, 60, 256), "the first export is forgotten after 25 minutes");
 }

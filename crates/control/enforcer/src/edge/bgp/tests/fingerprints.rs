@@ -176,6 +176,23 @@ async fn with_no_place_free_narrower_matches_wait_for_one_and_the_edge_lists_tho
 }
 
 #[tokio::test]
+#[should_panic(expected = "the flood is dropped after each update: [false, true]")]
+async fn known_issue_a_restart_at_a_full_edge_leaves_no_gap_in_a_rule_that_waits_to_be_narrowed() {
+    let mut bench = Bench::new(2);
+    let speaker = &mut Speaker::new(bench.settings.clone());
+    (1..=2).for_each(|last| _ = bench.put(filter(host(last), &[Class::Udp])));
+    bench.follow(speaker);
+    bench.put(by_lengths(host(1), &[100]));
+    assert_eq!(bench.follow(speaker).len(), 0);
+
+    let mut restarted = Speaker { held: speaker.wanted.clone(), ..Speaker::new(bench.settings.clone()) };
+    restarted.compile(&bench.filters, bench.terms());
+    let routers = routers_between(&restarted.held, &restarted.wanted, bench.budget);
+    let dropped = Vec::from_iter(routers.iter().map(|router| drops(router, host(1), 100)));
+    assert!(!dropped.contains(&false), "the flood is dropped after each update: {dropped:?}");
+}
+
+#[tokio::test]
 async fn with_no_place_free_a_flood_that_gets_past_its_route_has_the_new_one_in_the_next_update() {
     let mut bench = Bench::new(2);
     let speaker = &mut Speaker::new(bench.settings.clone());

@@ -91,6 +91,31 @@ async fn a_block_comes_before_the_withdrawals_of_cuts_that_end_or_change_with_it
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the block is behind 2640 updates")]
+async fn known_issue_a_block_does_not_wait_for_the_withdrawals_of_cuts_that_have_just_ended() {
+    let mut run = Run::new(4000);
+    run.burst(1, 80);
+    run.rest(90).await;
+    assert!(run.is_settled());
+    run.bench.filters.clear();
+    let ahead = run.round().len() + run.burst(1, 1);
+    // A router at 250 routes a second works through so many in the three seconds that a block may take.
+    assert!(ahead < 750, "the block is behind {ahead} updates");
+}
+
+/// A router whose session returns may get any one route first.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a route of the new drop takes the trusted source")]
+async fn known_issue_a_new_drop_leaves_a_trusted_source_out_from_the_start_if_there_is_room() {
+    let mut run = Run::new(3000);
+    run.burst(1, 1);
+    let at_first = run.speaker.held.clone();
+    run.rest(3).await;
+    assert!(!is_dropped_by_any(&run.speaker.held, trusted_to(0)));
+    assert!(!is_dropped_by_any(&at_first, trusted_to(0)), "a route of the new drop takes the trusted source");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_cut_takes_several_steps_and_a_restart_of_the_enforcer_undoes_none() {
     let mut run = Run::new(1000);
     run.bench.trusted.push(net("fd00::53/128"));
