@@ -45,3 +45,18 @@ The rules take whole classes. Finer matches are chosen at a target's own shard a
 Each target is under its own limits, so by itself it is always quiet, and its rule would end each minute only to be made again. A total's rules are therefore judged together. Each second the controllers name their targets to the home, so a new leader or a restarted replica needs no state. The home reports what no rule matches. [The account](account.md) adds what the total's rules match, with their drops and doubts.
 
 A reading comes too late for a flood that returns in a rule's last second, so the home also sends a crossing that holds the rules at once. It does not say which routers carried the flood, so any silent router holds them.
+
+## What it costs
+
+`floodwall bench --preset carrier --scale 0.5 --seconds 30` ran on 724b5cc7, on 32 cores of an AMD EPYC, three times as it is and three times with `--limits customer_pps=5G,outbound_pps=500k,unlisted_pps=1M`. That gives every customer a total, and opens both [lookouts](lookouts.md). Every run blocked all 503 floods, with no false, late or over-wide block. These are medians and ranges.
+
+| | none set | all three set |
+| --- | --- | --- |
+| cores, whole cluster | 9.42 (8.93 to 9.47) | 10.20 (10.07 to 11.04) |
+| cores, collectors | 4.96 (4.66 to 4.96) | 5.57 (5.50 to 6.10) |
+| cores, aggregators | 2.29 (2.16 to 2.37) | 2.46 (2.45 to 2.56) |
+| PSS, MiB | 5,736 (5,731 to 5,755) | 6,305 (6,280 to 6,316) |
+| time to block, median, ms | 516 (516 to 519) | 519 (519 to 520) |
+| time to block, 99th percentile, ms | 635 (632 to 637) | 638 (638 to 661) |
+
+Together they take 8% more processor time, mostly at the collectors, and 10% more memory. In the run of 11.04 cores the machine waited for its host, and the generator fell behind. This is the cost of keeping watch: no flood was aimed at these limits, and they were not measured apart.
