@@ -61,6 +61,8 @@ The whole `--preset crowd` ran in turn before and after, with seeds 1 to 3. Othe
 
 So the crowd's last victims are much worse off. A victim that is watched at once is proved from its first half second, where one that has waited brings all of its records since.
 Admission was kept because it protects the other rows, and helps the victims too where each has few records. Neither design meets the goals.
+In three runs of the whole `--preset storm`, the slowest victim took 3.9 to 4.1 s and the slowest other flood 0.7 to 1.3 s, where one run before had 12.8 and 11.0 s.
+Three runs with 100,000 victims were cut off at 200 s with no result. Whether the cluster or the benchmark's own judging took that long is not known.
 
 ## Wrong guesses
 
@@ -85,7 +87,7 @@ Receiving is a quarter of the profile, so dropping the skipped datagrams in the 
 ## Two reports that were not confirmed
 
 **Blocks that were too wide under held replicas.** Giving alarms up also marked all earlier traffic as unknown, so a flood's classes were chosen with no past. That is the likely cause, and it was not shown:
-a test with usual TCP under a UDP flood failed on the old design by a missed flood instead. It passes from twenty onsets on the new one.
+a test with usual TCP under a UDP flood failed on the old design by a missed flood instead. It passes from twenty onsets on the new one, and none of four runs with held replicas had such a block.
 
 **A replica that died.** Under the spray below, one, two and all three replicas were stopped for 39 to 45 s, four times in all. Each was alive and ready 15 s later. The benchmark fails if any node exits,
 and none did in the seven runs of storms and crowds above or the two with held replicas, in which replicas were up to 9 s behind.
