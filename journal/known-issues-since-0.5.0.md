@@ -96,4 +96,14 @@ Clocks that run ahead for seconds can now cost the rest of the minute that they 
 - `guarantees.md` has two more faults that are blocked: a backlog that stays hidden, and a clock step that does not show. Both have twins, as INTERFACE.md requires.
 - Slack and PagerDuty page once for an incident, which the changelog says. That an endless alert holds back a customer's later pages was only in the journal, and is now in the manual.
 - The API's schemas were compared with 0.5.0's by their fields. Only `may_change_action` is gone. It had no upgrade step, and nor did the lists of sources, which became estimates. Both now have one.
-- Cutting drops around trusted sources would have put 80 blocks off by 10 s on a slow router. It was [paced](safe-routes.md#the-pace-of-cuts) after this reading, and what is left is listed.
+- Cutting drops around trusted sources would have put 80 blocks off by 10 s on a slow router. It was [paced](safe-routes.md#the-pace-of-cuts) after this reading.
+
+## Rows that ended after this reading
+
+No independent reader has judged these yet. [Safe routes](safe-routes.md#what-cannot-be-had-together) gives the two situations for each that is way 2.
+
+| row | way | how |
+| --- | --- | --- |
+| a restart at a full edge | 1 | The wider matches are [read from GoBGP](matches.md#an-edge-that-is-short-of-routes). |
+| a trusted source until a new drop is cut | 2 | It is fixed within an allowance of 200 updates. |
+| a block behind the withdrawals of cuts | 2 | It is fixed for up to 27 drops that end together. |

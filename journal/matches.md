@@ -46,7 +46,10 @@ the wrong protocol's route went, or a cover's members went while an ended rule's
 | --- | --- |
 | Keep one route free. | A large flood passes for as long as the edge is full, to save one update. At a budget of 10 that route is the whole last tenth. |
 | Make every fingerprint coarse before the last place is taken. | Thousands of services lose their protocol each time that the edge fills, and a signature that widens still needs an exchange. |
-| **Narrower matches wait for a place, and only a widening goes ahead.** | Chosen. The edge lists the matches that it really has. It remembers them only while it runs, so a restart at a full edge makes the exchange after all. |
+| **Narrower matches wait for a place, and only a widening goes ahead.** | Chosen. The edge lists the matches that it really has. |
+
+At first the enforcer remembered the wider matches, so a restart made the exchange after all. Saving them would not survive a lost disk, so they are now decoded from the routes that GoBGP holds.
+A route is kept if it holds a new match and lies within the rule's coarse form. My first version asked it to hold the coarse form of a fingerprint that had no room, and a test found the gap in that.
 
 A widening with no place free [cannot avoid its gap](safe-routes.md#what-cannot-be-had-together).
 

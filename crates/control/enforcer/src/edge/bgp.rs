@@ -1,7 +1,7 @@
 //! FlowSpec, diversion and blackhole routes, announced through a GoBGP daemon on this machine.
 //!
-//! `room` chooses what fits, `flows` and `routes` make the routes, `cuts` paces those that no block needs,
-//! `changes` leads to them within the budget, and `delivery` says which the routers were sent.
+//! `room` and `narrowing` choose what fits, `flows`, `routes` and `cuts` make the routes, `pace` holds back those that no
+//! block needs, `changes` leads to them within the budget, and `delivery` says which the routers were sent.
 //!
 //! GoBGP forgets injected routes when it restarts, and others may inject routes too. Ours carry a path
 //! identifier of their own, so a listing tells which are ours without any memory, and a foreign route for
@@ -13,7 +13,9 @@ mod cuts;
 mod delivery;
 mod flows;
 mod gobgp;
+mod narrowing;
 mod nlri;
+mod pace;
 mod room;
 mod routes;
 #[cfg(test)]
@@ -30,10 +32,10 @@ use ipnet::IpNet;
 use tokio::time::Instant;
 
 use self::changes::Change;
-use self::cuts::Cuts;
 use self::delivery::{Delivery, Hindrance};
 use self::gobgp::Gobgp;
 use self::nlri::{FLOWSPEC, Key, UNICAST};
+use self::pace::Pace;
 use self::room::Fitted;
 use self::routes::{Job, Route, Routes};
 use super::{Counted, Edge, EdgeError, INSPECT_EVERY, Lack, Terms};
@@ -41,10 +43,6 @@ use crate::wanted::Filters;
 
 /// How long a sparing route outlasts its block when a filter is waiting for its place.
 const LEAST_SHELTER: Duration = Duration::from_millis(50);
-/// The time that a router is given for each update before cuts go on. It needs about 4 ms.
-const PER_UPDATE: Duration = Duration::from_millis(10);
-/// Routes that GoBGP rejects are sent again and again, and must not put cuts off for ever.
-const LONGEST_QUEUE: Duration = Duration::from_secs(60);
 
 pub(super) struct Speaker {
     settings: Bgp,
@@ -65,8 +63,7 @@ pub(super) struct Speaker {
     withheld: BTreeSet<IpNet>,
     /// When a destination with no action last had an unwanted block around it.
     sheltered_at: Option<Instant>,
-    /// When the routers should have worked through all that they were sent.
-    idle_at: Instant,
+    pace: Pace,
     /// The unicast tables may hold routes of ours. Otherwise they are not read: routers may have filled them.
     has_unicast: bool,
 }
@@ -85,14 +82,19 @@ impl Speaker {
             unsent: BTreeSet::new(),
             withheld: BTreeSet::new(),
             sheltered_at: None,
-            idle_at: Instant::now(),
+            pace: Pace::new(),
             has_unicast: true,
         }
     }
 
+    fn changes(&self, terms: Terms<'_>, sheltered: &BTreeSet<IpNet>) -> Vec<Change> {
+        changes::between(&self.held, &self.wanted, terms.budget.all, |key, route| {
+            (terms.prune || self.pace.is_undone(key)) && !sheltered.contains(&route.destination)
+        })
+    }
+
     async fn update(&mut self, terms: Terms<'_>, sheltered: &BTreeSet<IpNet>) -> Result<(), EdgeError> {
-        let may_go = |route: &Route| terms.prune && !sheltered.contains(&route.destination);
-        let changes = changes::between(&self.held, &self.wanted, terms.budget.all, may_go);
+        let changes = self.changes(terms, sheltered);
         if !changes.is_empty() {
             self.note_sending(&changes);
             self.gobgp.update(&changes).await?;
@@ -106,8 +108,7 @@ impl Speaker {
         // If the call fails, only the next listing can say what became of these.
         changes.iter().for_each(|(key, _)| drop(self.held.remove(key)));
         self.is_read = false;
-        let now = Instant::now();
-        self.idle_at = (self.idle_at.max(now) + PER_UPDATE * changes.len() as u32).min(now + LONGEST_QUEUE);
+        self.pace.handle_sent(changes.len());
     }
 
     /// The destinations whose routes must stay for now. GoBGP may be found with a wide block, and a route with no action
@@ -178,14 +179,6 @@ impl Speaker {
         let carried = Filter { except, mitigation, ..with_only(filter, &left) };
         Some(Lack { why, carried: (!left.is_empty()).then(|| Arc::new(carried)) })
     }
-}
-
-/// A filter with the fingerprint of its `old` form, if that differs and hits all that it does.
-fn unnarrowed(new: &Filter, old: &Filter) -> Option<Arc<Filter>> {
-    let is_narrower = new.fingerprint != old.fingerprint
-        && new.rule_id == old.rule_id
-        && new.matches().all(|it| old.matches().any(|wider| wider.holds(it)));
-    is_narrower.then(|| Filter { fingerprint: old.fingerprint.clone(), ..new.clone() }.into())
 }
 
 /// A filter that has these of its matches and no others.
@@ -259,12 +252,8 @@ impl Edge for Speaker {
             (routes::flowspec(&fitted.flows, terms, flowspec), fitted)
         };
         let (mut forms, (mut routes, mut fitted)) = (filters.clone(), fit(filters));
-        // With no place free, an old route would have to go before the new one comes. Only a widening is worth that.
         if routes.len() >= terms.budget.all {
-            let fine = filters.iter().filter(|(target, _)| !fitted.coarse.contains_key(target));
-            let kept = Filters::from_iter(
-                fine.filter_map(|(target, new)| Some((*target, unnarrowed(new, self.forms.get(target)?)?))),
-            );
+            let kept = narrowing::put_off(filters, &self.held, &routes, flowspec.single_protocols);
             if !kept.is_empty() {
                 forms.extend(kept);
                 (routes, fitted) = fit(&forms);
@@ -278,12 +267,8 @@ impl Edge for Speaker {
         }
         (self.forms, self.fitted) = (forms, fitted);
         self.wanted.append(&mut routes);
-        if !terms.trusted.is_empty() {
-            let cuts = Cuts::new(&self.wanted, &self.held, &self.fitted, terms, flowspec);
-            let wanted = cuts.as_they_are();
-            let is_idle = terms.prune && self.idle_at <= Instant::now() && wanted == before;
-            self.wanted = if is_idle { cuts.advanced() } else { wanted };
-        }
+        let plain = std::mem::take(&mut self.wanted);
+        self.wanted = self.pace.next(plain, &before, &self.held, &self.fitted, terms, flowspec);
     }
 
     fn is_empty(&self) -> bool {

@@ -24,10 +24,10 @@ pub(super) fn between(
     held: &Routes,
     wanted: &Routes,
     budget: usize,
-    may_go: impl Fn(&Route) -> bool,
+    may_go: impl Fn(&Key, &Route) -> bool,
 ) -> Vec<Change> {
     let announce = wanted.iter().filter(|(key, route)| held.get(key) != Some(route));
-    let withdraw = held.iter().filter(|(key, route)| !wanted.contains_key(key) && may_go(route));
+    let withdraw = held.iter().filter(|(key, route)| !wanted.contains_key(key) && may_go(key, route));
     let mut steps = in_order(announce.collect(), withdraw.collect());
 
     let mut count = held.keys().filter(|key| key.safi == FLOWSPEC).count();
@@ -112,7 +112,7 @@ mod tests {
         let say = |(key, route): Change| {
             format!("{}{}", if route.is_some() { '+' } else { '-' }, String::from_utf8(key.nlri).unwrap())
         };
-        between(held, wanted, budget, |_| prune).into_iter().map(say).collect()
+        between(held, wanted, budget, |_, _| prune).into_iter().map(say).collect()
     }
 
     #[test]

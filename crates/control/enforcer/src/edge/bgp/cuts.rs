@@ -1,8 +1,8 @@
-//! The pace at which drops are cut around the trusted sources.
+//! The steps by which drops are cut around the trusted sources.
 //!
-//! A cut takes dozens of routes, and a router works through its updates in turn. So a drop is first announced whole. The
-//! routes of its cut follow a few at a time, when nothing else is being sent, and the whole drop goes in the step after the last.
-//! A cut that has lost its room is taken apart at the same pace, or else route by route as its places are needed.
+//! A cut takes dozens of routes. A new drop is cut from the start if there is time for them all, and is otherwise announced
+//! whole. Its cut then follows when nothing else is being sent, and the whole drop goes in the step after the last part.
+//! A cut that has lost its room is taken apart in the same steps, or else route by route as its places are needed.
 //! How far a cut has come is read from what GoBGP holds, so a restart of the enforcer undoes nothing.
 
 use std::collections::BTreeSet;
@@ -15,9 +15,6 @@ use super::nlri::Key;
 use super::room::Fitted;
 use super::routes::{self, Routes};
 use crate::edge::Terms;
-
-/// The most routes that one step adds to cuts or takes from them.
-const STEP: usize = 32;
 
 /// One drop's routes, in both forms.
 struct Forms {
@@ -60,22 +57,50 @@ impl<'a> Cuts<'a> {
         Self { plain, held, drops, room: fitted.for_cuts }
     }
 
-    /// The routes to hold if cuts change no more than they must.
-    pub(super) fn as_they_are(&self) -> Routes {
-        let held = self.held_parts(true).chain(self.held_parts(false));
-        self.with(held.take(self.room).collect(), |it| !self.holds(&it.whole))
+    /// The held parts of the drops that are still wanted.
+    pub(super) fn all_held(&self) -> impl Iterator<Item = &Key> {
+        self.held_parts(true).chain(self.held_parts(false))
     }
 
-    /// The routes to hold after one more step.
-    pub(super) fn advanced(&self) -> Routes {
+    /// The routes to hold if cuts change no more than they must.
+    pub(super) fn as_they_are(&self) -> Routes {
+        self.with(self.all_held().take(self.room).collect(), |it| !self.is_whole(it))
+    }
+
+    /// The same, but with the new drops cut as far as so many `updates` go. `ended` places are held by cuts that have ended.
+    pub(super) fn begun(&self, updates: usize, ended: usize) -> Routes {
+        let mut parts = self.held_parts(true).collect_vec();
+        let surplus = self.held_parts(false).collect_vec();
+        // Past the free places, each part also costs a withdrawal.
+        let free = self.room.saturating_sub(parts.len() + surplus.len() + ended);
+        let mut left = updates.min((updates + free) / 2);
+        for new in self.drops.iter().filter(|it| it.has_room && !self.is_whole(it)) {
+            let is_lacking = |key: &&Key| !self.held.contains_key(key) && !self.plain.contains_key(key);
+            if let Some(rest) = left.checked_sub(new.cut.iter().filter(is_lacking).count()) {
+                parts.extend(new.cut.iter().filter(is_lacking));
+                left = rest;
+            }
+        }
+        self.with(parts.into_iter().chain(surplus).take(self.room).collect(), |it| !self.is_whole(it))
+    }
+
+    /// The routes to hold after a `step` of so many parts.
+    pub(super) fn advanced(&self, step: usize) -> Routes {
         let mut surplus = self.held_parts(false).collect_vec();
-        let undone = surplus.len().min(STEP);
+        let undone = surplus.len().min(step);
         surplus.truncate(surplus.len() - undone);
         let is_ready = |it: &Forms| it.has_room && self.holds(&it.whole);
-        let next = self.parts(is_ready).filter(|key| !self.held.contains_key(key)).take(STEP - undone);
+        let next = self.parts(is_ready).filter(|key| !self.held.contains_key(key)).take(step - undone);
         let parts = self.held_parts(true).chain(surplus).chain(next);
         // Updates that are sent together can pass each other.
         self.with(parts.take(self.room).collect(), |it| self.holds(&it.cut))
+    }
+
+    /// Whether the whole drop is held, and not just a rate limit that matches the same.
+    fn is_whole(&self, forms: &Forms) -> bool {
+        forms.whole.iter().all(|key| {
+            self.held.get(key).is_some_and(|it| it.attributes.is_empty() || self.plain.get(key) == Some(it))
+        })
     }
 
     fn holds(&self, keys: &[Key]) -> bool {

@@ -65,16 +65,52 @@ impl Key {
 
     /// `None` for a route of a form that floodwall does not make.
     pub(super) fn destination(&self) -> Option<IpNet> {
-        let (length, bytes) = match (self.safi, self.afi, &*self.nlri) {
-            (UNICAST, _, [length, bytes @ ..])
-            | (FLOWSPEC, 1, [_, component::DESTINATION, length, bytes @ ..])
-            | (FLOWSPEC, 2, [_, component::DESTINATION, length, 0, bytes @ ..]) => (*length, bytes),
-            _ => return None,
+        match (self.safi, &*self.nlri) {
+            (UNICAST, [length, bytes @ ..]) => read_address(self.afi, *length, &mut &*bytes),
+            (FLOWSPEC, [_, bytes @ ..]) => read_prefix(component::DESTINATION, self.afi, &mut &*bytes),
+            _ => None,
+        }
+    }
+
+    pub(super) fn source(&self) -> Option<IpNet> {
+        read_prefix(component::SOURCE, self.afi, &mut self.after_destination()?)
+    }
+
+    /// The selectors from which [`matching`] makes this route, if it does. All traffic is the six protocols.
+    pub(super) fn selectors(&self, single_protocols: bool) -> Option<Vec<Selector>> {
+        use component::{DESTINATION_PORT, FRAGMENT, LENGTH, PROTOCOL, SOURCE, SOURCE_PORT, TCP_FLAGS};
+        let bytes = &mut self.after_destination()?;
+        let src = read_prefix(SOURCE, self.afi, bytes);
+        if bytes.is_empty() {
+            return Some(Protocol::ALL.map(|it| Selector { src, ..Selector::whole(it) }).into());
+        }
+        let [numbers, dst_ports, src_ports, flags, lengths, fragment] =
+            [PROTOCOL, DESTINATION_PORT, SOURCE_PORT, TCP_FLAGS, LENGTH, FRAGMENT]
+                .map(|it| read_terms(it, bytes).unwrap_or_default());
+        let number = u8::try_from(numbers.first()?.1).ok();
+        let named = Protocol::ALL.into_iter().find(|it| it.number(self.afi == 1) == number);
+        let mask = |not| {
+            let masks = flags.iter().filter(|(operator, _)| operator & operator::NOT == not);
+            masks.fold(0, |all, (_, mask)| all | *mask as u8)
         };
-        let (mut octets, size) = ([0; 16], usize::from(length.div_ceil(8)));
-        octets.get_mut(..size)?.copy_from_slice(bytes.get(..size)?);
-        let address = if self.afi == 1 { IpAddr::from(*octets.first_chunk::<4>()?) } else { octets.into() };
-        IpNet::new(address, length).ok()
+        let common = Selector {
+            protocol: named.unwrap_or(Protocol::Other),
+            src,
+            src_port: None,
+            dst_port: read_ranges(&dst_ports).next(),
+            length: read_ranges(&lengths).next(),
+            tcp_flags: (!flags.is_empty()).then(|| TcpFlags { set: mask(0), clear: mask(operator::NOT) }),
+            fragment: !fragment.is_empty(),
+        };
+        let by_port = read_ranges(&src_ports).map(|it| Selector { src_port: Some(it), ..common });
+        let selectors = by_port.pad_using(1, |_| common).collect_vec();
+        matching(src, self.destination()?, &selectors, single_protocols).contains(self).then_some(selectors)
+    }
+
+    fn after_destination(&self) -> Option<&[u8]> {
+        let mut bytes = self.nlri.get(1..).filter(|_| self.safi == FLOWSPEC)?;
+        read_prefix(component::DESTINATION, self.afi, &mut bytes)?;
+        Some(bytes)
     }
 
     pub(super) fn family(&self) -> (u8, u8) {
@@ -179,6 +215,38 @@ fn flowspec_key(destination: IpNet, rest: &[u8]) -> Key {
 fn flowspec_prefix(component: u8, net: IpNet) -> Vec<u8> {
     let offset = net.addr().is_ipv6().then_some(0);
     [component, net.prefix_len()].into_iter().chain(offset).chain(prefix_bytes(net)).collect()
+}
+
+/// Takes a component from the front of `bytes`, if it is there.
+fn read_prefix(component: u8, afi: u8, bytes: &mut &[u8]) -> Option<IpNet> {
+    let ((1, [length, rest @ ..]) | (2, [length, 0, rest @ ..])) = (afi, bytes.strip_prefix(&[component])?)
+    else {
+        return None;
+    };
+    *bytes = rest;
+    read_address(afi, *length, bytes)
+}
+
+fn read_address(afi: u8, length: u8, bytes: &mut &[u8]) -> Option<IpNet> {
+    let (mut octets, size) = ([0; 16], usize::from(length.div_ceil(8)));
+    octets.get_mut(..size)?.copy_from_slice(bytes.split_off(..size)?);
+    let address = if afi == 1 { IpAddr::from(*octets.first_chunk::<4>()?) } else { octets.into() };
+    IpNet::new(address, length).ok()
+}
+
+fn read_terms(component: u8, bytes: &mut &[u8]) -> Option<Vec<(u8, u16)>> {
+    *bytes = bytes.strip_prefix(&[component])?;
+    let mut terms = Vec::new();
+    while terms.last().is_none_or(|(operator, _)| operator & operator::END == 0) {
+        let operator = *bytes.split_off_first()?;
+        let value = bytes.split_off(..if operator & operator::TWO_BYTES == 0 { 1 } else { 2 })?;
+        terms.push((operator, value.iter().fold(0, |high, low| high << 8 | u16::from(*low))));
+    }
+    Some(terms)
+}
+
+fn read_ranges(terms: &[(u8, u16)]) -> impl Iterator<Item = (u16, u16)> {
+    terms.chunk_by(|_, (next, _)| next & operator::AND != 0).map(|it| (it[0].1, it[it.len() - 1].1))
 }
 
 fn prefix_bytes(net: IpNet) -> Vec<u8> {

@@ -32,19 +32,7 @@ struct Bench {
 
 impl Bench {
     fn new(budget: usize) -> Self {
-        let rows =
-            [("10.0.0.0/8", Threshold::Always), (UNDIVERTED, Threshold::Never)].map(|(prefix, divert)| Row {
-                customer: "acme".into(),
-                prefix: net(prefix),
-                limits: Limits::NONE,
-                action: Action::Drop,
-                alert_only: false,
-                by_protocol: false,
-                escalation: Escalation { divert, ..Escalation::NONE },
-            });
-        let (customers, policy) = (rows.to_vec().into(), Policy::default());
-        let guard =
-            Guard::new(&Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy });
+        let guard = guard(Policy::default());
         let settings = toml::from_str("api = '127.0.0.1:1'\nflowspec.redirect = '64500:1'").unwrap();
         let (trusted, withheld, filters, version) = Default::default();
         Self { settings, guard, trusted, budget, withheld, filters, version, is_large: false }
@@ -73,9 +61,9 @@ impl Bench {
 
     /// What a router holds after each update that brings it from a speaker's last filters to these.
     fn follow(&self, speaker: &mut Speaker) -> Vec<Router> {
-        let held = speaker.wanted.clone();
+        speaker.held = speaker.wanted.clone();
         speaker.compile(&self.filters, self.terms());
-        routers_between(&held, &speaker.wanted, self.budget)
+        routers_between(&speaker.held, &speaker.wanted, self.budget)
     }
 
     /// What fits, and its routes once every cut has been made.
@@ -104,6 +92,21 @@ impl Bench {
         let holds = move |net: &IpNet| net.contains(&packet.dst);
         self.filters.values().filter(move |it| holds(&it.target) && !it.except.iter().any(holds))
     }
+}
+
+fn guard(policy: Policy) -> Guard {
+    let rows =
+        [("10.0.0.0/8", Threshold::Always), (UNDIVERTED, Threshold::Never)].map(|(prefix, divert)| Row {
+            customer: "acme".into(),
+            prefix: net(prefix),
+            limits: Limits::NONE,
+            action: Action::Drop,
+            alert_only: false,
+            by_protocol: false,
+            escalation: Escalation { divert, ..Escalation::NONE },
+        });
+    let customers = rows.to_vec().into();
+    Guard::new(&Plan { version: 1, from: 0, customers, shards: 1, members: Vec::new(), policy })
 }
 
 fn filter(target: IpNet, classes: &[Class]) -> Filter {
@@ -184,7 +187,7 @@ fn routers_between(held: &Routes, wanted: &Routes, budget: usize) -> Vec<Router>
         assert!(routes.len() <= budget);
         Router::new(&routes)
     };
-    changes::between(held, wanted, budget, |_| true).into_iter().map(apply).collect()
+    changes::between(held, wanted, budget, |_, _| true).into_iter().map(apply).collect()
 }
 
 #[test]

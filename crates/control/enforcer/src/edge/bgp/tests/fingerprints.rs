@@ -176,20 +176,59 @@ async fn with_no_place_free_narrower_matches_wait_for_one_and_the_edge_lists_tho
 }
 
 #[tokio::test]
-#[should_panic(expected = "the flood is dropped after each update: [false, true]")]
-async fn known_issue_a_restart_at_a_full_edge_leaves_no_gap_in_a_rule_that_waits_to_be_narrowed() {
-    let mut bench = Bench::new(2);
+async fn a_restart_at_a_full_edge_leaves_no_gap_in_a_rule_that_waits_to_be_narrowed() {
+    let signatures = |classes| filter(host(1), classes);
+    let ntp = signatures(&[Class::Ntp]).matches().next().unwrap().selector;
+    let [short, long] = [100, 200].map(|it| Selector { length: Some((it, it)), ..ntp }.to_string());
+    let wide = [signatures(&[Class::Udp]), signatures(&[Class::Ntp, Class::Dns]), signatures(&Class::ALL)];
+    let wide = wide.into_iter().chain([matching(host(1), &["udp length 100-200"])]);
+    for (wide, narrow) in itertools::iproduct!(wide, [&[&*short][..], &[&short, &long]]) {
+        let mut bench = Bench::new(9);
+        let speaker = &mut Speaker::new(bench.settings.clone());
+        bench.put(wide.clone());
+        bench.put(filter(host(2), &[Class::Udp]));
+        bench.budget = bench.follow(speaker).len();
+        bench.put(Filter { classes: wide.classes, ..matching(host(1), narrow) });
+
+        let listed = |route| Route { attributes: Vec::new(), job: Job::Filter(ClassSet::ALL), ..route };
+        let held = speaker.wanted.clone().into_iter().map(|(key, route)| (key, listed(route))).collect();
+        let restarted = &mut Speaker { held, ..Speaker::new(bench.settings.clone()) };
+        restarted.compile(&bench.filters, bench.terms());
+        let mut routers = routers_between(&speaker.wanted, &restarted.wanted, bench.budget);
+        bench.filters.remove(&host(2));
+        routers.extend(bench.follow(restarted));
+        let flood = Packet { src_port: 123, length: 100, ..Packet::to("10.1.0.1") };
+        assert!(routers.iter().all(|it| it.verdict(flood) == Verdict::Allow(0)), "{wide:?} to {narrow:?}");
+        assert_eq!(restarted.wanted, bench.fit().1);
+    }
+}
+
+#[tokio::test]
+async fn a_full_edge_keeps_no_route_that_is_wider_than_its_rules_classes() {
+    let mut bench = Bench::new(1);
     let speaker = &mut Speaker::new(bench.settings.clone());
-    (1..=2).for_each(|last| _ = bench.put(filter(host(last), &[Class::Udp])));
+    bench.put(filter(host(1), &Class::ALL));
     bench.follow(speaker);
     bench.put(by_lengths(host(1), &[100]));
-    assert_eq!(bench.follow(speaker).len(), 0);
+    bench.follow(speaker);
+    assert_eq!(speaker.wanted, bench.fit().1);
+}
 
-    let mut restarted = Speaker { held: speaker.wanted.clone(), ..Speaker::new(bench.settings.clone()) };
-    restarted.compile(&bench.filters, bench.terms());
-    let routers = routers_between(&restarted.held, &restarted.wanted, bench.budget);
-    let dropped = Vec::from_iter(routers.iter().map(|router| drops(router, host(1), 100)));
-    assert!(!dropped.contains(&false), "the flood is dropped after each update: {dropped:?}");
+#[test]
+fn a_route_is_read_as_the_selector_that_it_was_made_from() {
+    let dice = &mut Dice(0);
+    let any = (0..2000).map(|_| dice.any_match().selector).filter(|it| !it.is_empty());
+    for selector in any.chain(Protocol::ALL.map(Selector::whole)) {
+        let selector = Selector { src: selector.src.map(|it| it.trunc()), ..selector };
+        let v6 = selector.src.is_none().then(|| net("2001:db8::/47"));
+        for destination in v6.into_iter().chain([host(1)]) {
+            let key = &nlri::matching(selector.src, destination, &[selector], false)[0];
+            assert_eq!(key.selectors(false), Some(vec![selector]));
+            assert_eq!((key.source(), key.destination()), (selector.src, Some(destination)));
+            let short = Key { nlri: key.nlri[..key.nlri.len() - 1].to_vec(), ..*key };
+            assert_eq!(short.selectors(false), None);
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,12 +1,17 @@
 //! How many updates a router must work through before each new block, while drops are cut around a trusted source.
 
+use super::super::pace::ALLOWANCE;
 use super::trusted::{host, is_dropped_by_any};
 use super::*;
+
+/// What a router at 250 routes a second works through in the two seconds that detection leaves of a block's three.
+const IN_TIME: usize = 500;
 
 struct Run {
     bench: Bench,
     speaker: Speaker,
     floods: usize,
+    is_current: bool,
 }
 
 fn trusted_to(number: usize) -> Packet {
@@ -17,14 +22,15 @@ impl Run {
     fn new(budget: usize) -> Self {
         let mut bench = Bench::new(budget);
         bench.trusted.push(trusted_to(0).src.into());
-        Self { speaker: Speaker::new(bench.settings.clone()), bench, floods: 0 }
+        Self { speaker: Speaker::new(bench.settings.clone()), bench, floods: 0, is_current: true }
     }
 
     fn round(&mut self) -> Vec<changes::Change> {
-        self.speaker.compile(&self.bench.filters, self.bench.terms());
-        let sent = changes::between(&self.speaker.held, &self.speaker.wanted, self.bench.budget, |_| true);
+        let terms = Terms { prune: self.is_current, ..self.bench.terms() };
+        self.speaker.compile(&self.bench.filters, terms);
+        let sent = self.speaker.changes(terms, &BTreeSet::new());
         self.speaker.note_sending(&sent);
-        self.speaker.held = self.speaker.wanted.clone();
+        self.speaker.held.extend(sent.iter().cloned().filter_map(|(key, route)| Some((key, route?))));
         sent
     }
 
@@ -52,19 +58,39 @@ impl Run {
         most
     }
 
+    /// The floods with a route that drops the trusted source. A router whose session returns may get that one first.
+    fn exposed(&self) -> usize {
+        let is_exposed = |number: &usize| {
+            let own = self.speaker.held.iter().filter(|(_, route)| route.destination == host(*number));
+            is_dropped_by_any(&own.map(|(key, it)| (key.clone(), it.clone())).collect(), trusted_to(*number))
+        };
+        (0..self.floods).filter(is_exposed).count()
+    }
+
+    async fn with_cuts(budget: usize, floods: usize) -> Self {
+        let mut run = Self::new(budget);
+        run.burst(1, floods);
+        run.rest(16).await;
+        assert!(run.is_settled() && run.exposed() == 0);
+        run
+    }
+
     fn is_settled(&self) -> bool {
         self.speaker.held == self.bench.fit().1
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_block_of_a_burst_waits_for_a_cut_and_those_with_room_are_cut_afterwards() {
-    for (commits, each) in [(80, 1), (1, 80)] {
-        let mut run = Run::new(3000);
-        assert_eq!(run.burst(commits, each), 0);
+async fn a_burst_whose_cuts_would_miss_the_deadline_is_blocked_in_time_and_cut_afterwards() {
+    for (commits, each, cut_at_once) in [(80, 1, 6), (1, 80, 1)] {
+        let mut run = Run::new(4000);
+        let ahead = run.burst(commits, each);
+        assert!(ahead <= ALLOWANCE && ahead + 2 * 80 <= IN_TIME);
+        assert!(run.bench.fit().1.len() > 5 * IN_TIME);
+        assert_eq!(run.exposed(), 80 - cut_at_once);
         assert_eq!(run.round(), [], "the router is still busy");
-        assert_eq!(run.rest(82).await, 33);
-        assert!(run.is_settled() && !is_dropped_by_any(&run.speaker.held, trusted_to(78)));
+        assert!(run.rest(14).await <= ALLOWANCE + ALLOWANCE.div_ceil(32));
+        assert!(run.is_settled() && run.exposed() == 0);
     }
 }
 
@@ -76,7 +102,7 @@ async fn a_storm_takes_the_free_places_first_and_then_one_route_of_a_cut_for_eac
     assert_eq!(run.speaker.held.len(), 26 * 33);
     assert_eq!(run.burst(40, 1), 0);
     assert!(run.burst(10, 10) <= 200 + 200_usize.div_ceil(32));
-    assert!(run.rest(10).await <= 34);
+    assert!(run.rest(2).await <= ALLOWANCE + ALLOWANCE.div_ceil(32));
     assert!(run.is_settled());
 }
 
@@ -87,32 +113,91 @@ async fn a_block_comes_before_the_withdrawals_of_cuts_that_end_or_change_with_it
     run.rest(3).await;
     run.bench.filters.remove(&host(0));
     run.bench.put(filter(host(1), &Class::ALL));
-    assert_eq!(run.burst(1, 1), 1, "only the wider block is ahead");
+    run.bench.put(filter(host(2), &[Class::Udp]));
+    let sent = run.round();
+    assert!(sent.is_sorted_by_key(|(_, route)| route.is_none()) && run.is_settled());
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the block is behind 2640 updates")]
-async fn known_issue_a_block_does_not_wait_for_the_withdrawals_of_cuts_that_have_just_ended() {
-    let mut run = Run::new(4000);
-    run.burst(1, 80);
-    run.rest(90).await;
-    assert!(run.is_settled());
+/// Ends so many cut drops, and blocks a flood then and at each inspection. Returns the longest queue up to such a block.
+async fn longest_queue_after_ends(ends: usize) -> usize {
+    let mut run = Run::with_cuts(4000, ends).await;
     run.bench.filters.clear();
-    let ahead = run.round().len() + run.burst(1, 1);
-    // A router at 250 routes a second works through so many in the three seconds that a block may take.
-    assert!(ahead < 750, "the block is behind {ahead} updates");
+    let (mut queue, mut longest) = (0_usize, 0);
+    for _ in 0..3 {
+        queue = queue.saturating_sub(250) + run.round().len() + run.burst(1, 1) + 2;
+        longest = longest.max(queue);
+        tokio::time::advance(INSPECT_EVERY).await;
+    }
+    assert!(run.speaker.held.values().all(|it| it.destination >= host(ends)), "the ends took over 2 s");
+    longest
 }
 
-/// A router whose session returns may get any one route first.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a route of the new drop takes the trusted source")]
-async fn known_issue_a_new_drop_leaves_a_trusted_source_out_from_the_start_if_there_is_room() {
+async fn a_block_does_not_wait_for_the_withdrawals_of_cuts_that_have_time_to_go() {
+    assert!(longest_queue_after_ends(18).await <= ALLOWANCE + 2);
+    assert!(longest_queue_after_ends(27).await <= IN_TIME);
+}
+
+/// The enforcer sends the same to a fast router, which is owed the ends, and to a slow one, which is owed the block.
+#[tokio::test(start_paused = true)]
+async fn more_cuts_than_a_slow_router_can_remove_in_time_still_end_in_time() {
+    assert_eq!(longest_queue_after_ends(80).await, 80 * 33 - 2 * ALLOWANCE + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ended_cut_goes_at_once_if_it_is_alone_or_its_places_are_needed_or_the_plan_forbids_it() {
+    let mut run = Run::with_cuts(1000, 26).await;
+    run.bench.filters.remove(&host(0));
+    assert!(run.round().len() == 33 && run.is_settled());
+    run.bench.filters.clear();
+    run.round();
+    assert!(run.speaker.held.len() > 600);
+
+    let new = Packet { src: [203, 0, 113, 1].into(), ..trusted_to(25) };
+    assert!(is_dropped_by_any(&run.speaker.held, new));
+    run.bench.trusted.push(new.src.into());
+    run.round();
+    assert!(!is_dropped_by_any(&run.speaker.held, new));
+
+    let reaches = |run: &Run, number| run.speaker.held.values().any(|it| it.destination == host(number));
+    assert!(reaches(&run, 25));
+    run.bench.guard = guard(Policy { never_block: vec![host(25)], ..Policy::default() });
+    run.round();
+    assert!(!reaches(&run, 25) && reaches(&run, 24));
+
+    run.burst(1, 300);
+    assert!(run.speaker.held.len() < 1000 && run.speaker.fitted.waiting.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_or_changed_drop_leaves_a_trusted_source_out_from_the_start() {
     let mut run = Run::new(3000);
-    run.burst(1, 1);
-    let at_first = run.speaker.held.clone();
-    run.rest(3).await;
-    assert!(!is_dropped_by_any(&run.speaker.held, trusted_to(0)));
-    assert!(!is_dropped_by_any(&at_first, trusted_to(0)), "a route of the new drop takes the trusted source");
+    for _ in 0..10 {
+        run.burst(6, 1);
+        assert_eq!(run.exposed(), 0);
+        run.rest(1).await;
+    }
+    let wider = filter(host(0), &[Class::Udp, Class::Syn]);
+    let limit = Filter { action: Action::RateLimit { bps: 8000 }, ..wider.clone() };
+    for changed in [wider.clone(), limit, wider, filter(host(0), &Class::ALL)] {
+        run.bench.put(changed);
+        run.rest(1).await;
+        assert!(run.is_settled() && run.exposed() == 0);
+    }
+    run.bench.trusted.push(net("fd00::53/128"));
+    run.bench.put(filter(net("2001:db8::7/128"), &[Class::Udp]));
+    assert!(run.rest(1).await == 129 && run.is_settled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_that_may_be_stale_has_its_new_drops_cut_and_their_places_still_go_to_floods() {
+    let mut run = Run { is_current: false, ..Run::new(150) };
+    run.burst(3, 1);
+    assert_eq!(run.exposed(), 0);
+    run.burst(8, 8);
+    let router = Router::new(&run.speaker.held);
+    let floods = (0..67).map(|it| Packet { src: [203, 0, 113, 1].into(), ..trusted_to(it) });
+    assert!(floods.map(|it| router.verdict(it)).eq([Verdict::Allow(0); 67]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,8 +205,9 @@ async fn a_long_cut_takes_several_steps_and_a_restart_of_the_enforcer_undoes_non
     let mut run = Run::new(1000);
     run.bench.trusted.push(net("fd00::53/128"));
     run.bench.put(filter(net("2001:db8::7/128"), &[Class::Udp]));
-    assert_eq!(run.round().len(), 2);
-    for updates in [32, 32, 32, 32, 1] {
+    run.bench.trusted.push(net("2001:db8:1::53/128"));
+    assert_eq!(run.round().len(), 3);
+    for updates in [ALLOWANCE, 254 - ALLOWANCE, 1] {
         assert_eq!(run.rest(1).await, updates);
         let held = std::mem::take(&mut run.speaker.held);
         run.speaker = Speaker { held, ..Speaker::new(run.bench.settings.clone()) };
@@ -129,7 +215,7 @@ async fn a_long_cut_takes_several_steps_and_a_restart_of_the_enforcer_undoes_non
     }
     assert!(run.is_settled());
     run.speaker.held.clear();
-    assert_eq!(run.rest(1).await, 2, "a GoBGP that has restarted gets the whole drop first");
+    assert_eq!(run.rest(1).await, 3, "a GoBGP that has restarted gets the whole drop first");
 }
 
 #[tokio::test(start_paused = true)]
@@ -148,6 +234,33 @@ async fn however_far_cuts_have_come_no_update_lets_a_flood_through_or_drops_the_
             {
                 let flood = Packet { src: [203, 0, 113, 1].into(), ..packet };
                 assert_eq!([packet, flood].map(|it| router.verdict(it)), [Verdict::Pass, Verdict::Allow(0)]);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_that_change_and_end_at_any_pace_leave_no_gap_for_any_source() {
+    let forms = [&[Class::Udp][..], &[Class::Udp, Class::Syn, Class::Gre], &Class::ALL];
+    for seed in 0..6 {
+        let (mut run, dice) = (Run::new(300), &mut Dice(seed));
+        for step in 0..40 {
+            let (held, had) = (run.speaker.held.clone(), run.floods);
+            run.floods = dice.pick(&[had, had, had, 2, 4, 8, 50]);
+            run.bench.filters.retain(|target, _| *target < host(run.floods));
+            for number in (had..run.floods).chain(0..dice.below(3).min(run.floods)) {
+                run.bench.put(filter(host(number), dice.pick(&forms)));
+            }
+            tokio::time::advance(Duration::from_millis(dice.pick(&[0, 200, 1000]))).await;
+            run.round();
+            let routers = routers_between(&held, &run.speaker.held, 300);
+            let lasting = (0..had.min(run.floods).min(3)).map(trusted_to);
+            for (router, packet) in itertools::iproduct!(&routers, lasting) {
+                assert_eq!(router.verdict(packet), Verdict::Pass);
+                for source in remainder(net("0.0.0.0/0"), &run.bench.trusted) {
+                    let verdict = router.verdict(Packet { src: source.addr(), ..packet });
+                    assert_eq!(verdict, Verdict::Allow(0), "seed {seed}, step {step}");
+                }
             }
         }
     }
