@@ -68,7 +68,6 @@ impl Sink {
         }
         self.printer.add(flows, |print| self.apart.note(print));
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
-        let link = self.lengths.link(flows.stream, flows.records);
         let first = self.samples.all.len();
         // Written in place: a sample that is made elsewhere and then moved stalls the processor.
         self.samples.all.extend(flows.records.iter().map(
@@ -83,7 +82,7 @@ impl Sink {
                 Sample {
                     dst: record.dst,
                     class,
-                    shape: shape_of(record, class, link),
+                    shape: shape_of(record, class, self.lengths.link(record)),
                     treatment: if self.trusted.contains(record.src) { Treatment::Trusted } else { untrusted },
                     protocol_unknown: record.protocol_unknown,
                     is_rest: flows.is_rest,

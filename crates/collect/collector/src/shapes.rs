@@ -1,18 +1,18 @@
 //! Reads a record's shape. Protocols and formats come in no order, so little here branches.
 
-use std::collections::HashMap;
 use std::hint::select_unpredictable;
 
 use floodwall_flow::{Given, Record, StreamId};
 use floodwall_model::{Blend, Class, Fragment, Headers, LINK_BYTES, Shape};
+use foldhash::HashMap;
 
 /// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
 const FRAGMENTED_LENGTH: u16 = 640;
 
-/// Past so many streams, all are learned again.
-const MOST_STREAMS: usize = 1 << 16;
+/// Past so many streams or interfaces, all are learned again.
+const MOST: usize = 1 << 17;
 
-/// How much of link headers a stream's byte counts may hold.
+/// How much of link headers an interface's byte counts may hold.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Link {
     None,
@@ -21,33 +21,39 @@ pub(crate) enum Link {
     Any,
 }
 
-/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. A stream's
-/// shortest packets bound what it adds. TCP's bare acknowledgements are shorter than any frame, and show that it adds nothing.
+/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. Headers
+/// belong to a link, so an input interface's shortest packets bound what is added there, and nowhere else. TCP's bare
+/// acknowledgements are shorter than any frame, and show that nothing is.
 #[derive(Default)]
 pub(crate) struct Lengths {
-    bounded: HashMap<StreamId, Link>,
-    /// That of the datagram in hand.
-    link: Link,
+    numbers: HashMap<StreamId, u32>,
+    /// By a stream's number and an interface.
+    bounded: HashMap<(u32, u32), Link>,
+    /// The number of the datagram in hand's stream.
+    stream: u32,
 }
 
 impl Lengths {
     pub(crate) fn begin(&mut self, stream: &StreamId) {
-        self.link = self.bounded.get(stream).copied().unwrap_or_default();
+        if self.numbers.len().max(self.bounded.len()) >= MOST {
+            *self = Self::default();
+        }
+        let next = self.numbers.len() as u32;
+        self.stream = *self.numbers.entry(*stream).or_insert(next);
     }
 
-    /// What some records of the datagram in hand may count.
+    /// What a record of the datagram in hand may count.
     #[inline(always)]
-    pub(crate) fn link(&mut self, stream: &StreamId, records: &[Record]) -> Link {
-        if self.link != Link::None
-            && let Some(link) = records.iter().map(room_for_link).min().filter(|link| *link < self.link)
-        {
-            if self.bounded.len() >= MOST_STREAMS {
-                self.bounded.clear();
-            }
-            self.bounded.insert(*stream, link);
-            self.link = link;
+    pub(crate) fn link(&mut self, record: &Record) -> Link {
+        if !record.given.has(Given::IP_BYTES) {
+            return Link::Any;
         }
-        self.link
+        let (interface, own) = ((self.stream, record.input), room_for_link(record));
+        let known = self.bounded.get(&interface).copied().unwrap_or_default();
+        if own < known {
+            self.bounded.insert(interface, own);
+        }
+        own.min(known)
     }
 }
 
@@ -61,7 +67,7 @@ fn room_for_link(record: &Record) -> Link {
     let least = transport + if record.dst.is_ipv4() { 20 } else { 40 };
     let [least, framed, tagged] = [least, least + 14, least + u64::from(LINK_BYTES)]
         .map(|length| record.packets.saturating_mul(length));
-    match record.given.has(Given::IP_BYTES) && (least.max(1)..=tagged).contains(&record.bytes) {
+    match (least.max(1)..=tagged).contains(&record.bytes) {
         true if record.bytes < framed => Link::None,
         true => Link::Ethernet,
         false => Link::Any,
@@ -124,7 +130,7 @@ mod tests {
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
-            lengths.link(&datagram.header.stream, &[record]),
+            lengths.link(&record),
         )
         .headers()
     }
@@ -184,14 +190,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a packet of 200 bytes is taken to have at least 204")]
-    fn known_issue_mixed_link_headers_in_one_stream_leave_a_packets_length_in_its_match() {
+    fn mixed_link_headers_in_one_stream_leave_a_packets_length_in_its_match() {
         let lengths = &mut Lengths::default();
         // A bare acknowledgement over plain Ethernet, and then UDP behind four more labels on another interface.
         next_ipfix(lengths, &[(4, 6), (7, 9), (10, 1), (2, 1), (1, 52 + 14)]);
         let flood = next_ipfix(lengths, &[(4, 17), (7, 9), (10, 2), (2, 1), (1, 200 + 30)]);
         let least = flood.least_length().unwrap();
         assert!(least <= 200, "a packet of 200 bytes is taken to have at least {least}");
+    }
+
+    #[test]
+    fn each_interface_keeps_the_bound_that_its_own_packets_have_shown() {
+        let lengths = &mut Lengths::default();
+        let mut least = |input, bytes| {
+            next_ipfix(lengths, &[(4, 6), (7, 9), (10, input), (2, 1), (1, bytes)]).least_length()
+        };
+        let links = [(1, 0), (2, 14), (3, 50)];
+        links.iter().for_each(|(input, header)| _ = least(*input, 40 + header));
+        assert_eq!(links.map(|(input, header)| least(input, 200 + header)), [Some(200), Some(188), Some(0)]);
     }
 
     #[test]
