@@ -16,11 +16,13 @@ use floodwall_model::routers::ExportKind;
 use floodwall_wire::dual::{Clues, Stamp};
 use foldhash::HashMap;
 
-/// Some series are remembered for longer, so that a copy is found though it is far behind. Each memory takes one series in
-/// so many, and ends a generation at so many clues or seconds. It keeps two, which in the first are 14 MiB each when full.
-const MEMORIES: [(u64, usize, u64); 3] = [(1, 220_000, 60), (4, 110_000, 3_600), (256, 110_000, 86_400)];
+use super::landmarks::Landmarks;
+use super::receivers::LONGEST_LAG_MS;
+
+/// A generation of recent clues ends at so many, or after this long. Two are kept, which are 14 MiB each when full.
+const GENERATION: (usize, Duration) = (220_000, Duration::from_secs(60));
 /// The most feeds that are remembered for one clue.
-const HOLDERS: u8 = 4;
+pub(super) const HOLDERS: u8 = 4;
 /// A proof holds until each of the two has sent this many clues that prove nothing, and a link until each has sent this
 /// many that match nothing. A feed that is silent or cut off therefore ends neither.
 const PROOF_LASTS: u16 = 40;
@@ -46,12 +48,12 @@ enum Clue {
 }
 
 #[derive(Clone, Copy)]
-struct Holder {
-    feed: Feed,
-    exporter: IpAddr,
-    stamp: Option<Stamp>,
+pub(super) struct Holder {
+    pub(super) feed: Feed,
+    pub(super) exporter: IpAddr,
+    pub(super) stamp: Option<Stamp>,
     /// The low bits of when it was sent, which tell a series that has come again from an alarm that has.
-    sent: u16,
+    pub(super) sent: u16,
 }
 
 impl Holder {
@@ -87,8 +89,8 @@ struct Memory {
 }
 
 impl Memory {
-    fn age(&mut self, most: usize, longest: Duration, now: Instant) {
-        if self.seen[0].len() >= most || now - self.newer_since >= longest {
+    fn age(&mut self, now: Instant) {
+        if self.seen[0].len() >= GENERATION.0 || now - self.newer_since >= GENERATION.1 {
             self.seen.swap(0, 1);
             self.seen[0].clear();
             self.newer_since = now;
@@ -98,7 +100,11 @@ impl Memory {
 
 #[derive(Default)]
 pub(super) struct Links {
-    memories: [Memory; MEMORIES.len()],
+    recent: Memory,
+    /// A copy of traffic at 0.75 times a limit needs a third of a second to lift it over, and meets one of these sooner.
+    near: Landmarks<160, { (LONGEST_LAG_MS / 1000) as u32 }>,
+    /// A later copy meets these often enough to keep its link.
+    far: Landmarks<8_000, 3_600>,
     /// Each in both orders.
     links: BTreeMap<(Feed, Feed), Since>,
     /// How many matches have not linked a pair, and when the last came.
@@ -116,9 +122,7 @@ impl Links {
         has_met: impl Fn(Feed) -> bool,
         now: Instant,
     ) -> bool {
-        for (memory, (_, most, seconds)) in self.memories.iter_mut().zip(MEMORIES) {
-            memory.age(most, Duration::from_secs(seconds), now);
-        }
+        self.recent.age(now);
         for ((_, other), since) in self.links.range_mut(feed.pairs()) {
             let could_match = u16::from(other.kin == feed.kin || !clues.series.is_empty());
             since.matched = since.matched.saturating_add(could_match);
@@ -132,10 +136,13 @@ impl Links {
         let plain = plain.map(|&hash| (Clue::Plain(hash), None));
         for (clue, stamp) in records.chain(numbered).chain(series).chain(plain) {
             let own = Holder { feed, exporter: clues.exporter, stamp, sent: clues.sent.to.0 as u16 };
-            let takes = |&(one_in, ..): &(u64, usize, u64)| matches!(clue, Clue::Series(hash) if hash.is_multiple_of(one_in));
-            let seen = &mut self.memories[MEMORIES.iter().rposition(takes).unwrap_or(0)].seen;
+            let seen = &mut self.recent.seen;
+            let series = if let Clue::Series(hash) = clue { Some(hash) } else { None };
             let mut has_come_again = false;
-            let others: Vec<_> = (seen.iter().flat_map(|seen| Self::holders(seen, clue)))
+            let others: Vec<_> = (seen.iter().flat_map(|seen| Self::holders(seen, clue)).copied())
+                .chain(
+                    series.into_iter().flat_map(|hash| self.near.holders(hash).chain(self.far.holders(hash))),
+                )
                 .inspect(|it| has_come_again |= it.feed == feed && it.sent != own.sent)
                 .filter(|it| it.feed != feed && (clues.numbered.is_none() || has_met(it.feed)))
                 .map(|it| (it.feed, it.agrees_with(&own)))
@@ -168,6 +175,8 @@ impl Links {
                 }
             }
         }
+        self.near.add(feed, clues, now);
+        self.far.add(feed, clues, now);
         is_news
     }
 
@@ -219,7 +228,10 @@ impl Links {
         self.links.keys().copied().filter(move |&(one, other)| is_old((one, other)) && is_old((other, one)))
     }
 
+    /// Keeps the pairs that `keep` picks, and the feeds that it picks as a pair with themselves.
     pub(super) fn retain(&mut self, keep: impl Fn(Feed, Feed) -> bool, now: Instant) {
+        self.near.retain(|feed| keep(feed, feed));
+        self.far.retain(|feed| keep(feed, feed));
         self.links.retain(|(one, other), _| keep(*one, *other));
         self.alike.retain(|(one, other), (_, at)| now - *at < ALIKE.1 && keep(*one, *other));
     }

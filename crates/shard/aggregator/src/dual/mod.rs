@@ -15,6 +15,7 @@
 //! if the preferred copy has not come by then. What falls inside the guard at such a handover is lost, and
 //! its window is marked partial.
 
+mod landmarks;
 mod likeness;
 mod links;
 mod newcomers;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_alarm::{Feed, Relation};
 use floodwall_model::routers::ExportKind;
 use floodwall_model::{Epoch, Instant, NodeName, Time};
-use floodwall_wire::dual::{Clues, Machine, Source, Stretch};
+use floodwall_wire::dual::{Clues, Machine, Source, Stamp, Stretch};
 use rangemap::RangeSet;
 
 use super::likeness::{Likeness, Prints, Votes};
@@ -29,7 +29,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1_500);
 /// How long it waits if the little evidence that there is says that it is not.
 const SECOND_THOUGHTS: Duration = Duration::from_millis(900);
 /// Feeds are compared across a lag of up to this much.
-const LONGEST_LAG_MS: i64 = 300_000;
+pub(super) const LONGEST_LAG_MS: i64 = 300_000;
 /// The same for those whose boot times differ. They are two machines, unless a clock has just stepped.
 const LONGEST_LAG_OF_STRANGERS_MS: i64 = 60_000;
 /// One machine's boot time wanders by no more.
@@ -51,6 +51,8 @@ pub(super) struct Receiver {
     pub(super) marks: Option<[Mark; 2]>,
     pub(super) exporter: Option<IpAddr>,
     pub(super) machine: Machine,
+    /// See [`Stamp::Agent`].
+    agent: Option<u32>,
     /// See [`Clues::clock_offset`].
     clock_offset: Option<u32>,
     /// Its newest header's clock less this replica's when that came, in milliseconds that wrap.
@@ -106,6 +108,16 @@ impl Receiver {
         }
     }
 
+    /// The clock that its headers share with any copy's, and how far behind that they come, in milliseconds that wrap. It is an
+    /// sFlow agent's uptime, or for `None` the time of day.
+    pub(super) fn shared_clock(&self) -> Option<(Option<u32>, u32)> {
+        Some(match self.machine {
+            Machine::Unknown => (None, self.clock_offset?),
+            Machine::Booted(boot) => (None, self.clock_offset?.wrapping_sub(boot)),
+            Machine::Agent => (Some(self.agent?), self.clock_offset?),
+        })
+    }
+
     /// How much later than another feed this one takes the same header to have been sent.
     fn offset_from(&self, other: &Self) -> i64 {
         let offsets = self.clock_offset.zip(other.clock_offset).filter(|_| self.has_met(other));
@@ -149,6 +161,7 @@ impl Receivers {
             marks: None,
             exporter: None,
             machine: Machine::Unknown,
+            agent: None,
             clock_offset: None,
             lead: None,
             is_new: false,
@@ -181,6 +194,9 @@ impl Receivers {
         let marks = [mark(clues.numbers[0], clues.sent.from), mark(clues.numbers[1], clues.sent.to)];
         receiver.marks.get_or_insert(marks)[1] = marks[1];
         (receiver.exporter, receiver.machine) = (Some(clues.exporter), clues.machine);
+        if let Some((_, Stamp::Agent(agent))) = clues.series.first() {
+            receiver.agent = Some(*agent);
+        }
         let lead = ((clues.sent.to.0 - now.0 / 1000) as u32).wrapping_sub(clues.clock_offset);
         (receiver.lead, receiver.is_new) = (Some(lead), clues.is_new);
         if let Some(run) = clues.run.filter(|_| has_kin) {

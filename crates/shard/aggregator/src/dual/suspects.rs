@@ -9,7 +9,7 @@ use floodwall_model::{Ground, Instant, Suspicion};
 use floodwall_wire::dual::Machine;
 
 use super::likeness::Likeness;
-use super::receivers::{PRESENCE, Receivers};
+use super::receivers::{LONGEST_LAG_MS, PRESENCE, Receivers};
 
 /// The most that a replica reports.
 const MOST: usize = 256;
@@ -24,7 +24,8 @@ impl Receivers {
         let peers = self.all.keys().flat_map(|feed| self.peers(*feed).map(|(other, _)| (*feed, other)));
         let doubted = peers.filter(|(one, other)| one < other).map(|pair| (pair, self.doubt_of_peers(pair)));
         let alike = self.links.alike().map(|pair| (pair, doubt_of_like(pair)));
-        for ((one, other), ground) in doubted.chain(alike) {
+        let far = self.out_of_reach(now).into_iter().map(|pair| (pair, Some(Ground::FarApart)));
+        for ((one, other), ground) in doubted.chain(alike).chain(far) {
             if let (Some(one), Some(other), Some(ground)) =
                 (self.sender(one, now), self.sender(other, now), ground)
             {
@@ -41,6 +42,35 @@ impl Receivers {
         };
         exporters(true).intersection(&exporters(false)).for_each(|it| add(*it, *it, Ground::TwoSamplers));
         all.into_iter().take(MOST).collect()
+    }
+
+    /// The undeclared feeds whose clocks are so far from another's that, if it is a copy, their landmarks may be gone. Each is the
+    /// odder of its pair, so one wrong clock makes one pair.
+    fn out_of_reach(&self, now: Instant) -> Vec<(Feed, Feed)> {
+        let sending =
+            self.all.iter().filter(|(feed, _)| !feed.is_declared() && self.sender(**feed, now).is_some());
+        let mut clocks: Vec<_> = sending.filter_map(|(feed, it)| Some((it.shared_clock()?, *feed))).collect();
+        clocks.sort_unstable();
+        let apart = |one: u32, other: u32| i64::from(one.wrapping_sub(other).cast_signed()).abs();
+        let mut pairs = Vec::new();
+        for alike in clocks.chunk_by(|(one, _), (other, _)| one.0 == other.0) {
+            let ((agent, first), _) = alike[0];
+            let oddness = |offset: u32| apart(offset, agent.map_or(0, |_| first));
+            for &((_, own), feed) in
+                alike.iter().filter(|((_, it), _)| oddness(*it) > LONGEST_LAG_MS / 2).take(MOST)
+            {
+                let mut far = alike.iter().filter(|((_, it), _)| apart(own, *it) > LONGEST_LAG_MS);
+                let may_be_copy = |((_, offset), other): &&((_, u32), Feed)| {
+                    oddness(*offset) <= oddness(own)
+                        && !feed.is_presumed_copy_of(*other)
+                        && self.all[&feed].is_one_machine_with(&self.all[other]) != Some(false)
+                };
+                if !far.clone().any(|(_, other)| self.links.are_linked(feed, *other)) {
+                    pairs.extend(far.find(may_be_copy).map(|(_, other)| (feed, *other)));
+                }
+            }
+        }
+        pairs
     }
 
     /// The exporter of a feed that is sending, and has been for long enough to be judged.

@@ -1,6 +1,7 @@
 //! One router sends a record every millisecond, numbered by its time. Collectors pack what reaches them into
 //! parcels, whose sketches list a host for each number.
 
+use std::hash::BuildHasher;
 use std::net::Ipv6Addr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -340,16 +341,80 @@ fn finds_a_copy_among_400_routers(late: u64, lasts: u64, one_in: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the first export is forgotten after 25 s")]
-fn known_issue_a_late_copy_among_400_routers_is_found_in_its_first_second() {
+fn a_late_copy_among_400_routers_is_found_in_its_first_second() {
     assert!(finds_a_copy_among_400_routers(10, 1, 1));
     assert!(finds_a_copy_among_400_routers(25, 1, 1), "the first export is forgotten after 25 s");
 }
 
-/// Only the series that are remembered for longest are played, which keeps it quick.
+/// Only a few series are played, which keeps it quick.
 #[test]
-#[should_panic(expected = "the first export is forgotten after 25 minutes")]
-fn known_issue_a_late_copy_among_400_routers_is_found_in_the_end() {
+fn a_late_copy_among_400_routers_is_found_in_the_end() {
     assert!(finds_a_copy_among_400_routers(600, 60, 256));
     assert!(finds_a_copy_among_400_routers(1_500, 60, 256), "the first export is forgotten after 25 minutes");
+}
+
+/// A tick's clues from a router, whose series are random. They are `late` by so many milliseconds.
+fn tick_of(source: u64, router: u64, (ms, late): (i64, i64)) -> Clues {
+    let hash = |nth: u8| foldhash::quality::FixedState::default().hash_one((router, ms - late, nth));
+    Clues {
+        source,
+        exporter: Ipv6Addr::from_bits(source.into()).into(),
+        sent: Stretch { from: Time(ms), to: Time(ms) },
+        is_new: false,
+        group: None,
+        clock_offset: late as u32,
+        machine: Machine::Unknown,
+        numbers: [0; 2],
+        records: Vec::new(),
+        numbered: None,
+        run: None,
+        series: [0, 1].map(|nth| (hash(nth), Stamp::Unix((ms - late) as u32))).into(),
+    }
+}
+
+/// A hundred routers fill all spare room in that time.
+#[test]
+fn copies_that_are_five_minutes_late_are_found_within_a_third_of_a_second() {
+    let mut links = links::Links::default();
+    for ms in (0..303_000).step_by(80) {
+        for router in 0..100 {
+            let copy_from = 300_000 + 80 * (router % 30) as i64;
+            let copy = (copy_from..copy_from + 320).contains(&ms).then_some((100 + router, 300_000));
+            for (source, late) in [(router, 0)].into_iter().chain(copy) {
+                links.add(
+                    Feed::new(source, 0),
+                    &tick_of(source, router, (ms, late)),
+                    |_| true,
+                    Instant(ms * 1000),
+                );
+            }
+        }
+    }
+    assert!((0..100).all(|router| links.are_linked(Feed::new(router, 0), Feed::new(100 + router, 0))));
+}
+
+#[test]
+fn an_export_that_may_be_a_copy_over_five_minutes_late_is_reported_once() {
+    // Three prompt routers and one that is late, with their machines and their agents' addresses.
+    let grounds = |late: i64, machines: [Machine; 2], agents: [u32; 4]| {
+        let mut receivers = receivers::Receivers::default();
+        for (ms, source) in (0..12).flat_map(|second| (0..4).map(move |source| (1000 * second, source))) {
+            let mut clues = tick_of(source, source, (ms, if source == 3 { late } else { 0 }));
+            clues.machine = machines[usize::from(source == 3)];
+            match clues.machine {
+                Machine::Booted(boot) => clues.clock_offset += boot,
+                Machine::Agent => clues.series[0].1 = Stamp::Agent(agents[source as usize]),
+                Machine::Unknown => {}
+            }
+            receivers.add_clues(Feed::new(source, 0), &"collector-0".into(), &clues, Instant(ms * 1000));
+        }
+        Vec::from_iter(receivers.suspicions(Instant(12_000_000)).into_iter().map(|it| it.ground))
+    };
+    let (ipfix, sflow, v9) = (Machine::Unknown, Machine::Agent, Machine::Booted(9_000_000));
+    for machines in [[ipfix; 2], [v9; 2], [ipfix, v9], [v9, ipfix], [sflow; 2]] {
+        assert_eq!(grounds(299_000, machines, [0, 1, 2, 2]), []);
+        assert_eq!(grounds(301_000, machines, [0, 1, 2, 2]), [floodwall_model::Ground::FarApart]);
+    }
+    assert_eq!(grounds(301_000, [v9, Machine::Booted(5_000_000)], [0; 4]), []);
+    assert_eq!(grounds(301_000, [sflow; 2], [0, 1, 2, 3]), []);
 }
