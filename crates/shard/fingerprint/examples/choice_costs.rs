@@ -67,7 +67,13 @@ fn main() {
             now.append(&mut draw(&WEB, 42, 40_000.0, random));
             let (began, mut follower) = (Instant::now(), Follower::new([1.0; _], Time(0)));
             follower.set_usual(Some(usual), scope);
-            std::hint::black_box(follower.handle_proof((scope, &[]), (now, 500), true, Time(0)));
+            std::hint::black_box(follower.handle_proof(
+                (scope, &[]),
+                (now, 500),
+                Default::default(),
+                true,
+                Time(0),
+            ));
             (began.elapsed().as_micros(), follower.take_work())
         });
         let mut runs = Vec::from_iter(runs);

@@ -12,7 +12,7 @@ use crate::leak::{self, Allowance};
 use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{Peaks, SUPPORT, Timed, thin, vectors};
+use crate::{Peaks, SUPPORT, Timed, Timeline, thin, vectors};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -118,6 +118,7 @@ impl Follower {
         &mut self,
         (scope, kept): (Scope<'_>, &[Selector]),
         (mut traffic, lasted_ms): (Vec<Portion>, i64),
+        timeline: Timeline<'_>,
         has_time: bool,
         now: Time,
     ) -> Answer {
@@ -126,7 +127,7 @@ impl Follower {
             !kept.is_empty() && scope.coarse().iter().all(|base| kept.iter().any(|it| base.holds(*it)));
         self.proved_at = now;
         let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
-        let wider = self.with_vectors(scope, among, (&traffic, now.plus_ms(-lasted_ms)), now);
+        let wider = self.with_vectors(scope, among, (&traffic, timeline), now.plus_ms(-lasted_ms), now);
         self.take_in(wider, kept, &traffic);
         self.is_in_sight = false;
         // Other classes count as they usually are, since one that has risen is about to be taken. But this proof takes none.
@@ -178,7 +179,8 @@ impl Follower {
         if let Some((among, began, _)) = self.rising.take_if(|(.., at)| *at <= now).filter(|_| has_time) {
             let ago = [(now.ms_since(began) as f32 / 1000.0).min(3.0), 0.0];
             let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
-            let wider = self.with_vectors(scope, among, (&traffic, began), now);
+            let wider =
+                self.with_vectors(scope, among, (&traffic, Timeline { traffic: &recent, ago }), began, now);
             if wider.classes != scope.classes {
                 self.take_in(wider, selectors, &traffic);
                 self.failures = 0;
@@ -273,12 +275,13 @@ impl Follower {
         now.ms_since(self.opened_at) <= OPEN_MS
     }
 
-    /// A scope with the other vectors that some traffic has among some classes. The flood began at the time beside it.
+    /// A scope with the other vectors that some traffic has among some classes.
     fn with_vectors<'a>(
         &mut self,
         scope: Scope<'a>,
         among: ClassSet,
-        (traffic, began): (&[Portion], Time),
+        traffic: (&[Portion], Timeline<'_>),
+        began: Time,
         now: Time,
     ) -> Scope<'a> {
         let vectors =

@@ -13,6 +13,7 @@ mod follower;
 mod leak;
 mod means;
 mod measure;
+pub mod pulse;
 mod search;
 mod terms;
 mod thin;
@@ -22,7 +23,7 @@ pub use choice::{Answer, Scope, is_held};
 use floodwall_model::{Blend, Portion};
 pub use follower::Follower;
 pub use thin::thin;
-pub use vectors::Peaks;
+pub use vectors::{Peaks, Timeline};
 
 /// The samples that a match, or a single value in one, needs.
 const SUPPORT: u32 = 4;

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use crate::choice::{Choice, Scope, is_hit};
 use crate::measure::Measure;
-use crate::{RISEN, surprise};
+use crate::{RISEN, Timed, pulse, surprise};
 
 /// A vector adds at least this load, with so many samples.
 const LEAST: (f32, usize) = (0.1, 6);
@@ -31,11 +31,34 @@ pub(crate) struct Vectors {
     pub(crate) work: usize,
 }
 
+/// A target's traffic with its times, and a flood's span as [`Timed::ago`] gives it.
+#[derive(Clone, Copy, Default)]
+pub struct Timeline<'a> {
+    pub traffic: &'a [Timed],
+    pub ago: [f32; 2],
+}
+
+impl Timeline<'_> {
+    /// Whether the traffic that `is_in` picks is mostly one pulse.
+    fn is_pulse(self, measure: Measure, is_in: impl Fn(&Portion) -> bool) -> bool {
+        let step = |ago: f32| ((self.ago[0] - ago) * 1000.0 / f32::from(pulse::STEP_MS)).round() as i32;
+        let (mut steps, mut samples) = (vec![0.0; step(self.ago[1]).max(0) as usize], 0.0);
+        for it in self.traffic.iter().filter(|it| is_in(&it.portion)) {
+            let [start, end] = it.ago.map(step);
+            for place in start.max(0)..end.min(steps.len() as i32) {
+                steps[place as usize] += measure.load(&it.portion) / (end - start) as f32;
+                samples += 1.0 / (end - start) as f32;
+            }
+        }
+        pulse::find(&steps, samples).is_some()
+    }
+}
+
 /// Looks for them among some classes. The traffic is in amounts a second.
 pub(crate) fn find(
     scope: Scope<'_>,
     among: ClassSet,
-    now: &[Portion],
+    (now, timeline): (&[Portion], Timeline<'_>),
     (usual, peaks): (&[Portion], &Peaks),
 ) -> Vectors {
     let (mut vectors, open) = (Vectors::default(), among.without(scope.classes));
@@ -73,6 +96,7 @@ pub(crate) fn find(
         if flood.len() >= LEAST.1
             && evidence(&flood, &harmed) >= EVIDENCE[1]
             && packets(&harmed) <= CHEAP * packets(usual)
+            && !timeline.is_pulse(measure, |it| is_hit(it, &matches))
         {
             let may_hide = flood.iter().any(|it| it.shape.headers().fragment == Fragment::Unknown);
             let fragments = (may_hide && class.source_port().is_some()).then_some(Class::Fragment);

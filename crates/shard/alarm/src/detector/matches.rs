@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use floodwall_fingerprint::{Answer, Follower, Scope, is_held};
+use floodwall_fingerprint::{Answer, Follower, Scope, Timeline, is_held};
 use floodwall_model::{
     Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
@@ -16,6 +16,7 @@ use floodwall_wire::alarm::{Description, SLICE_MS};
 use ipnet::IpNet;
 use itertools::Itertools;
 
+use super::proof::seconds;
 use super::series::Slice;
 use super::track::{Case, Test};
 use super::tree::wider;
@@ -409,10 +410,12 @@ impl Detector {
         has_time: bool,
     ) -> Answer {
         let (now, view) = (self.now, self.own_specimens(target));
-        let traffic = view
-            .iter()
-            .flat_map(|it| it.during(&(span.start.max(span.end - LONGEST_SPAN)..span.end)))
-            .collect_vec();
+        let judged = span.start.max(span.end - LONGEST_SPAN)..span.end;
+        let traffic = view.iter().flat_map(|it| it.during(&judged)).collect_vec();
+        let timeline = Timeline {
+            traffic: &view.as_ref().map(|it| it.timed()).unwrap_or_default(),
+            ago: [judged.start, judged.end].map(|slice| seconds(self.slice(now) + 1 - slice) as f32),
+        };
         let wants_usual = std::mem::take(&mut fitting.has_more_usual) || fitting.follower.is_none();
         let onset = fitting.first.0.start;
         let usual = wants_usual.then(|| view.as_ref().and_then(|it| it.before(onset)));
@@ -420,8 +423,13 @@ impl Detector {
         let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
         usual.into_iter().for_each(|usual| follower.set_usual(usual, scope));
-        let answer =
-            follower.handle_proof((scope, kept), (traffic, span.len() as i64 * SLICE_MS), has_time, now);
+        let answer = follower.handle_proof(
+            (scope, kept),
+            (traffic, span.len() as i64 * SLICE_MS),
+            timeline,
+            has_time,
+            now,
+        );
         self.reviews.debt.0 += (work + follower.take_work()) as f32;
         answer
     }

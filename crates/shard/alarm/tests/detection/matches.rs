@@ -416,9 +416,45 @@ fn a_pulse_of_the_hosts_own_tcp_is_no_vector_though_each_comes_from_new_clients(
 }
 
 #[test]
-#[should_panic(expected = "tcp")]
-fn known_issue_a_pulse_that_comes_every_five_seconds_is_no_vector() {
-    assert_spares_pulses(&[(5000, 0)]);
+fn a_pulse_is_no_vector_however_long_ago_the_last_one_was() {
+    for period in [4500, 5000, 7500, 60_000] {
+        assert_spares_pulses(&Vec::from_iter((0..20).map(|nth| (period, 20 * nth))));
+    }
+}
+
+/// The rule for a UDP flood at a rate, beside steady TCP and some more from new clients. Times are from the flood's onset.
+fn beside_tcp(flood: f64, steady: f64, (rate, ms): (f64, std::ops::Range<i64>)) -> Shard {
+    let (mut shard, usual) = (shard().seeded(ms.end as u64), tcp(1.0, 443, 0x18, 100..=100));
+    let new = Kind { sources: 0xf100_0000..=0xf100_00ff, ..usual.clone() };
+    shard.carry(&victim(), &[usual], steady, 0..END);
+    shard.carry(&victim(), &[new], rate, ONSET + ms.start..ONSET + ms.end);
+    shard.carry(&victim(), &one_length(100), flood, ONSET..END);
+    shard.play();
+    shard
+}
+
+#[test]
+fn a_lone_pulse_is_spared_whatever_its_size_and_the_floods() {
+    let pulses = [(1500.0, 10), (200.0, 50), (1200.0, 50), (300.0, 100), (400.0, 150)];
+    let all = itertools::iproduct!([200.0, 400.0, 3000.0], [2.0, 20.0], pulses, [-100, 0, 70, 150, 300, 450]);
+    for case @ (flood, steady, (rate, ms), start) in all {
+        let shard = beside_tcp(flood, steady, (rate, start..start + ms));
+        assert_eq!(
+            shard.rules[&host()],
+            ClassSet::from(Class::Udp).as_matched(),
+            "{case:?}{}",
+            shard.story()
+        );
+    }
+}
+
+#[test]
+fn a_vector_that_begins_like_a_pulse_is_taken_once_it_has_lasted() {
+    for start in [0, 70, 150, 220, 300] {
+        let shard = beside_tcp(400.0, 20.0, (150.0, start..END - ONSET));
+        let vector = [Kind { sources: 0xf100_0000..=0xf100_00ff, ..tcp(1.0, 443, 0x18, 100..=100) }];
+        assert!(shard.dropped(host(), &vector, ONSET + start + 500) >= 0.9, "{}", shard.story());
+    }
 }
 
 /// Each has the milliseconds between pulses, and from the flood's onset to one of them.

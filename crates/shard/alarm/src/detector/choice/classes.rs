@@ -14,6 +14,7 @@ use floodwall_model::{ClassLimit, ClassSet};
 use itertools::Itertools;
 
 use super::history::{History, Known};
+use super::pulses::Pulses;
 use super::rise::{LEAST_RISE, Suspect, suspects};
 use crate::detector::proof::seconds;
 use crate::detector::series::{Amount, Slice, units};
@@ -54,7 +55,36 @@ impl Taken {
 
 /// Adds to `taken` until what it leaves of the traffic in a span is no flood. `is_proved` says that what it leaves now has
 /// passed the test of a target, so that something must be added.
+///
+/// No class is taken for a pulse, but it stays under suspicion. If nothing else explains a proof, or that has yet to outlast
+/// the pulse, the choice is a guess.
 pub(super) fn take(
+    (traffic, history): (&[Known], &History),
+    flood: &Range<Slice>,
+    limit: &ClassLimit,
+    taken: Taken,
+    is_proved: bool,
+) -> Taken {
+    let by_all = take_by_odds((traffic, history), flood, limit, taken, is_proved);
+    let new = by_all.classes.without(taken.classes);
+    let Some(Pulses { pulsing, lasting, is_outlasted }) = Pulses::find(traffic, new, flood, limit) else {
+        return by_all;
+    };
+    let sure = Taken {
+        classes: taken.classes | new.without(pulsing.as_matched()),
+        rising: by_all.rising | new,
+        ..by_all
+    };
+    let by_lasting = take_by_odds((&lasting, history), flood, limit, sure, false);
+    let classes = by_all.classes.without(new.without(by_lasting.classes));
+    if is_proved && (classes == taken.classes || !is_outlasted) {
+        return Taken { has_guess: true, ..by_all };
+    }
+    Taken { classes, rising: sure.rising.without(classes), ..by_all }
+}
+
+/// The same, for traffic of which all counts.
+fn take_by_odds(
     (traffic, history): (&[Known], &History),
     flood: &Range<Slice>,
     limit: &ClassLimit,

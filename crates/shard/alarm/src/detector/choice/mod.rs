@@ -8,6 +8,7 @@
 
 mod classes;
 mod history;
+mod pulses;
 mod rise;
 mod sight;
 mod width;
