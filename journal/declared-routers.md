@@ -85,3 +85,20 @@ entries, are therefore added up only after its first round.
 A replica remembered 220,000 clues, which by calculation is under 6 s of 400 busy routers. One series in 4 and one in 256 now go to memories of their own, which last 11 s and 12 minutes
 at that size, at no further lookup and 28 MiB at most. One memory for one series in 16 was tried first, and blocked a copy from another address that was 315 s late. The wrong guess was that 16 is too sparse. In fact a new IPFIX stream's first second is
 released in one tick, which had two clues. Its first clues now have 32 series.
+
+## Memory by time
+
+Those memories were counted in clues, so their reach fell as routers were added, and no alert said so. They also kept 25 series a second of a busy router, which is more than a copy needs. At 0.75 times a limit
+it takes a third of a second to lift its target over, so one series in that time is enough.
+
+| option | outcome |
+| --- | --- |
+| Larger memories | The reach still depends on the number of routers. Not built. |
+| Count no new export that is far behind until it can be compared | It would hide floods for as long as a new router's clock is wrong. Not built. |
+| Keep each feed's least series of every 160 ms for five minutes, and of every 8 s for an hour (kept) | The least of a period is also among the least of the copy's tick, so the copy reports it. The longest wait is two periods, where a choice by the hash's remainder has no bound. |
+
+Five minutes is the lag across which feeds are compared at all. By calculation a busy feed takes about 150 KB at each replica, which is 60 MB for 400 and 300 MB for 2,000, in place of 28 MiB.
+Each series costs two more lookups. Neither was measured.
+
+No memory serves every delay, so five minutes is a stated limit, with an alert. A copy that is so late has headers so far behind its original's. Flow exports are compared by the time of day, and sFlow agents with one address by their uptimes.
+A router whose clock is just wrong gets the alert too, until it is set or declared.

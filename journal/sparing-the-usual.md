@@ -10,7 +10,34 @@ and the pulse came from new clients, so a match on it looked free.
 
 A follower now notes how far each class rose over its mean in the twenty fifths of a second before the flood, and expects that much. It does so only if those vary
 twice as much as sampling explains. Taking the busiest fifth always would raise steady traffic's bar too, and hide real vectors, so that was not built.
-The script now takes TCP in none of 50. Pulses that are over four seconds apart are still not seen as usual.
+The script now takes TCP in none of 50.
+
+### Pulses with no past
+
+Pulses 5 s apart were still taken at every phase, since the past that is compared is four seconds long.
+
+| option | why, or why not |
+| --- | --- |
+| A longer past. | It only moves the border, and every watch pays for the backfill. Not built. |
+| Give a class back when it has stopped. | Edges may hide what they drop, so a vector seems to stop too. Not built. |
+| **Ask that a vector lasts.** | Chosen. It needs no past, so the time between pulses does not matter. |
+
+A class has a pulse if most of it lies within 200 ms, which is the shortest flood, and is less than the limit allows in a second. The class is then judged without that stretch, and looked at again.
+A vector that has just begun soon outgrows one of the two bounds. The choice of classes and the search for further vectors use the same test.
+
+A grid of 180 lone pulses (10 to 150 ms, floods at 2 to 30 times the limit, six phases) guided the design, so it is no independent measure.
+
+| form | pulses taken, of 180 |
+| --- | --- |
+| Choose again without the pulses. A young flood is a pulse too, and then the host's TCP was all that was left to take. | 20 |
+| Only take classes away, and count none as a pulse if it came together with the others. | 13 |
+| Wait while the flood is no older than 200 ms, and compare with the time before it. | 4 |
+| Wait until the other classes have a third of their samples outside the pulse. | 0 |
+
+The price is that a large flood of several classes, of which one has less than a second's limit so far, gets its rule 200 to 300 ms after its start. One at 30 times its limit had taken 60 ms.
+The benchmark was not run.
+
+A pulse of 300 ms that meets a flood's start is still taken, and is listed. Until it ends it has a vector's samples. Telling them apart would make every mixed flood wait until each class has had a second's limit, or for a second.
 
 ## A past that all collectors have lost
 
@@ -44,8 +71,13 @@ A third of one flood lifted its service's UDP from 0.32 to about 0.95 times the 
 
 Beside a service at 0.7 times its limit, the longest leak in ten seeds is 1.08 s as before, for a goal of 1.2 s.
 
-Seed 5034000041 then showed another way to be late, which is open. The samples of a flood at six times its limit showed 2.5 times in its first second, probably because one of its two routers was late.
+Seed 5034000041 then showed another way to be late. The samples of a flood at six times its limit showed 2.5 times in its first second, probably because one of its two routers was late.
 Matches that seemed to leave 0.7 left more than the limit, and the flood was stopped 1.1 s after its deadline.
+
+A trace confirmed the guess. Half of the flood came 0.7 s late, and the median lag was the prompt router's. Every review chose on a span of which the late router had reported only the start, so the flood
+seemed to be 2.4 to 3.3 times its limit for 1.4 s. A review now takes each sample's rate over the part of the span from which one as late could have arrived.
+Such weights had been [dropped from the choice of classes](choosing-a-rule.md#the-faults-that-remained), since traffic that moves to a prompt router would count twice. So the sum is never raised over that of the part which all have reported,
+and no leak is found by weights. The seed is now stopped in time.
 
 ## What cannot be told apart
 

@@ -61,4 +61,7 @@ no flow has several records of more than one packet within a second, which no ac
 
 A match by length reached 26 bytes below what a router reported, and missed the flood behind deeper stacks. The first fix gave a match no least length until its router had shown
 a packet shorter than any frame. That failed the simulator's pairs, where routers with few bare acknowledgements dropped over 90% of a service. Now the least length is given up only while a stream's shortest
-packet leaves room for more than 26 bytes. That bounds only the interface with the shortest headers, so one stream that mixes plain Ethernet with deeper stacks can still miss.
+packet leaves room for more than 26 bytes. That bounds only the interface with the shortest headers, so one stream that mixed plain Ethernet with deeper stacks could still miss.
+
+Headers belong to a link, so the bound is now kept for each input interface. Letting one packet with no header clear the whole stream would be cheaper, but a tunnel has none where the same router's Ethernet has.
+The price is a lookup for each flow record, which was not measured, and a match with no least length on an interface that has had no short packet. Two depths on one interface send the same records as one depth and longer packets.

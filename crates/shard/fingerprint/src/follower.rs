@@ -12,7 +12,7 @@ use crate::leak::{self, Allowance};
 use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
 use crate::search::{Need, UNKNOWN_USUAL};
-use crate::{Peaks, SUPPORT, Timed, Timeline, thin, vectors};
+use crate::{Peaks, SUPPORT, Timed, Timeline, late, thin, vectors};
 
 /// For this long after a proof or an urgent leak, lesser leaks are mended too. Later ones may be the service changing.
 const OPEN_MS: i64 = 10_000;
@@ -208,7 +208,7 @@ impl Follower {
             Some(leak) => leak.ago,
             None => refinement.filter(|_| has_time).map(|_| [age.max(0.2), (age - REFINED_ON).max(0.0)])?,
         };
-        let traffic = recent.iter().filter_map(|it| it.rate_in(ago)).collect_vec();
+        let traffic = late::rates(&recent, ago);
         self.take_in(scope, selectors, &traffic);
         let hit = |all: &mut dyn Iterator<Item = Portion>| {
             all.filter(|it| !is_left(it)).map(|it| it.amounts[0]).sum::<f32>()

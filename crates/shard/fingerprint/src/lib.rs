@@ -10,6 +10,7 @@
 mod cells;
 mod choice;
 mod follower;
+mod late;
 mod leak;
 mod means;
 mod measure;
@@ -50,6 +51,8 @@ pub struct Timed {
     pub portion: Portion,
     /// How many seconds ago it began, and ended.
     pub ago: [f32; 2],
+    /// How many seconds after its end it arrived.
+    pub lag: f32,
     /// It has only just arrived, however long ago it passed.
     pub is_new: bool,
 }

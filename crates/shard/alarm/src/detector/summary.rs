@@ -49,7 +49,12 @@ impl Specimen {
     fn timed(&self, present: Slice, new_from: Slice) -> Timed {
         let end = present - (self.arrived - Slice::from(self.lag)).min(present);
         let ago = [end + 1 + Slice::from(self.length), end].map(|slices| seconds(slices) as f32);
-        Timed { portion: self.portion, ago, is_new: self.arrived >= new_from }
+        Timed {
+            portion: self.portion,
+            ago,
+            lag: seconds(self.lag.into()) as f32,
+            is_new: self.arrived >= new_from,
+        }
     }
 }
 

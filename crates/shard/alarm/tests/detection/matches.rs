@@ -422,7 +422,7 @@ fn a_pulse_is_no_vector_however_long_ago_the_last_one_was() {
     }
 }
 
-/// The rule for a UDP flood at a rate, beside steady TCP and some more from new clients. Times are from the flood's onset.
+/// Plays a UDP flood at a rate, beside steady TCP and some more from new clients. Times are from the flood's onset.
 fn beside_tcp(flood: f64, steady: f64, (rate, ms): (f64, std::ops::Range<i64>)) -> Shard {
     let (mut shard, usual) = (shard().seeded(ms.end as u64), tcp(1.0, 443, 0x18, 100..=100));
     let new = Kind { sources: 0xf100_0000..=0xf100_00ff, ..usual.clone() };
@@ -446,6 +446,13 @@ fn a_lone_pulse_is_spared_whatever_its_size_and_the_floods() {
             shard.story()
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "tcp")]
+fn known_issue_a_long_pulse_that_meets_a_floods_start_is_no_vector() {
+    let shard = beside_tcp(400.0, 20.0, (150.0, 0..300));
+    assert_eq!(shard.rules[&host()], ClassSet::from(Class::Udp).as_matched(), "{}", shard.story());
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! Allows for what late routers have yet to report of a span. Matches that are chosen without it leave more than they seem to.
+
+use floodwall_model::Portion;
+use itertools::Itertools;
+
+use crate::Timed;
+
+/// No rate is taken over fewer seconds.
+const SHORTEST: f32 = 0.2;
+
+/// The traffic of a span, in amounts a second. Each sample's rate is taken over the part of the span from which one as late
+/// could have arrived. But the sum is never raised over that of the part which all have reported, so traffic that has moved from a
+/// late router to a prompt one counts once.
+pub(crate) fn rates(traffic: &[Timed], ago @ [start, end]: [f32; 2]) -> Vec<Portion> {
+    let reported_to = |it: &Timed| it.lag.min(start - SHORTEST).max(end);
+    let inside = traffic.iter().filter_map(|it| Some((it.rate_in(ago)?, reported_to(it)))).collect_vec();
+    let missing = |to: f32| (to - end) / (start - to);
+    let by_all = [start, inside.iter().map(|(_, to)| *to).fold(end, f32::max)];
+    let packets = |ago| traffic.iter().filter_map(|it| it.rate_in(ago)).map(|it| it.amounts[0]).sum::<f32>();
+    let most: f32 = inside.iter().map(|(it, to)| it.amounts[0] * missing(*to)).sum();
+    let part = if most > 0.0 { ((packets(by_all) - packets(ago)) / most).clamp(0.0, 1.0) } else { 0.0 };
+    inside.into_iter().map(|(it, to)| it.times(1.0 + part * missing(to))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use floodwall_model::{Class, Shape};
+
+    use super::*;
+
+    /// The last second's rate. Each router has its lag, and a packet in each of some hundredths of a second ago.
+    fn rate(routers: [(f32, Range<u8>); 2]) -> f32 {
+        let portion = Portion { shape: Shape::UNKNOWN, class: Class::Udp, samples: 1, amounts: [1.0, 100.0] };
+        let traffic = routers.into_iter().flat_map(|(lag, times)| {
+            times.map(move |it| Timed {
+                portion,
+                ago: [it + 1, it].map(|it| f32::from(it) / 100.0),
+                lag,
+                is_new: true,
+            })
+        });
+        rates(&traffic.collect_vec(), [1.0, 0.0]).iter().map(|it| it.amounts[0]).sum::<f32>().round()
+    }
+
+    #[test]
+    fn a_late_routers_share_counts_in_full() {
+        assert_eq!(rate([(0.0, 0..100), (0.7, 70..100)]), 200.0);
+    }
+
+    #[test]
+    fn traffic_that_moves_from_a_late_router_to_a_prompt_one_counts_once() {
+        assert_eq!(rate([(0.0, 0..60), (0.5, 60..100)]), 100.0);
+    }
+}
