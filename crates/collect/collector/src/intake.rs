@@ -68,6 +68,7 @@ impl Sink {
         }
         self.printer.add(flows, |print| self.apart.note(print));
         let untrusted = if flows.is_evidence { Treatment::Evidence } else { Treatment::Doubted };
+        self.lengths.learn(flows.records);
         let first = self.samples.all.len();
         // Written in place: a sample that is made elsewhere and then moved stalls the processor.
         self.samples.all.extend(flows.records.iter().map(

@@ -42,18 +42,22 @@ impl Lengths {
         self.stream = *self.numbers.entry(*stream).or_insert(next);
     }
 
-    /// What a record of the datagram in hand may count.
+    /// Takes the bounds that some records of the datagram in hand show.
     #[inline(always)]
-    pub(crate) fn link(&mut self, record: &Record) -> Link {
-        if !record.given.has(Given::IP_BYTES) {
-            return Link::Any;
+    pub(crate) fn learn(&mut self, records: &[Record]) {
+        for record in records {
+            let own = room_for_link(record);
+            if own != Link::Any {
+                let known = self.bounded.entry((self.stream, record.input)).or_default();
+                *known = own.min(*known);
+            }
         }
-        let (interface, own) = ((self.stream, record.input), room_for_link(record));
-        let known = self.bounded.get(&interface).copied().unwrap_or_default();
-        if own < known {
-            self.bounded.insert(interface, own);
-        }
-        own.min(known)
+    }
+
+    /// What one of those records may count.
+    #[inline(always)]
+    pub(crate) fn link(&self, record: &Record) -> Link {
+        self.bounded.get(&(self.stream, record.input)).copied().unwrap_or_default()
     }
 }
 
@@ -67,7 +71,7 @@ fn room_for_link(record: &Record) -> Link {
     let least = transport + if record.dst.is_ipv4() { 20 } else { 40 };
     let [least, framed, tagged] = [least, least + 14, least + u64::from(LINK_BYTES)]
         .map(|length| record.packets.saturating_mul(length));
-    match (least.max(1)..=tagged).contains(&record.bytes) {
+    match record.given.has(Given::IP_BYTES) && (least.max(1)..=tagged).contains(&record.bytes) {
         true if record.bytes < framed => Link::None,
         true => Link::Ethernet,
         false => Link::Any,
@@ -127,6 +131,7 @@ mod tests {
         Decoder::default().decode(([192, 0, 2, 1], 4000).into(), payload, &mut datagram).unwrap();
         let record = datagram.records[0];
         lengths.begin(&datagram.header.stream);
+        lengths.learn(&[record]);
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
