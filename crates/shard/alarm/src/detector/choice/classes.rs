@@ -71,7 +71,7 @@ pub(super) fn take(
         return by_all;
     };
     let sure = Taken {
-        classes: taken.classes | new.without(pulsing.as_matched()),
+        classes: taken.classes | new.without(pulsing.as_matched()).as_matched(),
         rising: by_all.rising | new,
         ..by_all
     };
