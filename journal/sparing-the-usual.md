@@ -35,7 +35,7 @@ A grid of 180 lone pulses (10 to 150 ms, floods at 2 to 30 times the limit, six 
 | Wait until the other classes have a third of their samples outside the pulse. | 0 |
 
 The price is that a large flood of several classes, of which one has less than a second's limit so far, gets its rule 200 to 300 ms after its start. One at 30 times its limit had taken 60 ms.
-The benchmark was not run.
+That wait follows from the rule, and was not timed. The benchmark was not run.
 
 A pulse of 300 ms that meets a flood's start is still taken, and is listed. Until it ends it has a vector's samples. Telling them apart would make every mixed flood wait until each class has had a second's limit, or for a second.
 
