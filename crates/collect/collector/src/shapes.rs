@@ -1,18 +1,18 @@
 //! Reads a record's shape. Protocols and formats come in no order, so little here branches.
 
-use std::collections::HashMap;
 use std::hint::select_unpredictable;
 
 use floodwall_flow::{Given, Record, StreamId};
 use floodwall_model::{Blend, Class, Fragment, Headers, LINK_BYTES, Shape};
+use foldhash::HashMap;
 
 /// A datagram's fragments are on average at least half of its path's largest packet, which is 1,280 bytes or more.
 const FRAGMENTED_LENGTH: u16 = 640;
 
-/// Past so many streams, all are learned again.
-const MOST_STREAMS: usize = 1 << 16;
+/// Past so many streams or interfaces, all are learned again.
+const MOST: usize = 1 << 17;
 
-/// How much of link headers a stream's byte counts may hold.
+/// How much of link headers an interface's byte counts may hold.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Link {
     None,
@@ -21,33 +21,43 @@ pub(crate) enum Link {
     Any,
 }
 
-/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. A stream's
-/// shortest packets bound what it adds. TCP's bare acknowledgements are shorter than any frame, and show that it adds nothing.
+/// Flow records should count IP packets' bytes, but some routers count their frames', and nothing in the export says so. Headers
+/// belong to a link, so an input interface's shortest packets bound what is added there, and nowhere else. TCP's bare
+/// acknowledgements are shorter than any frame, and show that nothing is.
 #[derive(Default)]
 pub(crate) struct Lengths {
-    bounded: HashMap<StreamId, Link>,
-    /// That of the datagram in hand.
-    link: Link,
+    numbers: HashMap<StreamId, u32>,
+    /// By a stream's number and an interface.
+    bounded: HashMap<(u32, u32), Link>,
+    /// The number of the datagram in hand's stream.
+    stream: u32,
 }
 
 impl Lengths {
     pub(crate) fn begin(&mut self, stream: &StreamId) {
-        self.link = self.bounded.get(stream).copied().unwrap_or_default();
+        if self.numbers.len().max(self.bounded.len()) >= MOST {
+            *self = Self::default();
+        }
+        let next = self.numbers.len() as u32;
+        self.stream = *self.numbers.entry(*stream).or_insert(next);
     }
 
-    /// What some records of the datagram in hand may count.
+    /// Takes the bounds that some records of the datagram in hand show.
     #[inline(always)]
-    pub(crate) fn link(&mut self, stream: &StreamId, records: &[Record]) -> Link {
-        if self.link != Link::None
-            && let Some(link) = records.iter().map(room_for_link).min().filter(|link| *link < self.link)
-        {
-            if self.bounded.len() >= MOST_STREAMS {
-                self.bounded.clear();
+    pub(crate) fn learn(&mut self, records: &[Record]) {
+        for record in records {
+            let own = room_for_link(record);
+            if own != Link::Any {
+                let known = self.bounded.entry((self.stream, record.input)).or_default();
+                *known = own.min(*known);
             }
-            self.bounded.insert(*stream, link);
-            self.link = link;
         }
-        self.link
+    }
+
+    /// What one of those records may count.
+    #[inline(always)]
+    pub(crate) fn link(&self, record: &Record) -> Link {
+        self.bounded.get(&(self.stream, record.input)).copied().unwrap_or_default()
     }
 }
 
@@ -121,10 +131,11 @@ mod tests {
         Decoder::default().decode(([192, 0, 2, 1], 4000).into(), payload, &mut datagram).unwrap();
         let record = datagram.records[0];
         lengths.begin(&datagram.header.stream);
+        lengths.learn(&[record]);
         shape_of(
             &record,
             Class::of(record.protocol, record.src_port, record.tcp_flags, record.later_fragment),
-            lengths.link(&datagram.header.stream, &[record]),
+            lengths.link(&record),
         )
         .headers()
     }
@@ -184,14 +195,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a packet of 200 bytes is taken to have at least 204")]
-    fn known_issue_mixed_link_headers_in_one_stream_leave_a_packets_length_in_its_match() {
+    fn mixed_link_headers_in_one_stream_leave_a_packets_length_in_its_match() {
         let lengths = &mut Lengths::default();
         // A bare acknowledgement over plain Ethernet, and then UDP behind four more labels on another interface.
         next_ipfix(lengths, &[(4, 6), (7, 9), (10, 1), (2, 1), (1, 52 + 14)]);
         let flood = next_ipfix(lengths, &[(4, 17), (7, 9), (10, 2), (2, 1), (1, 200 + 30)]);
         let least = flood.least_length().unwrap();
         assert!(least <= 200, "a packet of 200 bytes is taken to have at least {least}");
+    }
+
+    #[test]
+    fn each_interface_keeps_the_bound_that_its_own_packets_have_shown() {
+        let lengths = &mut Lengths::default();
+        let mut least = |input, bytes| {
+            next_ipfix(lengths, &[(4, 6), (7, 9), (10, input), (2, 1), (1, bytes)]).least_length()
+        };
+        let links = [(1, 0), (2, 14), (3, 50)];
+        links.iter().for_each(|(input, header)| _ = least(*input, 40 + header));
+        assert_eq!(links.map(|(input, header)| least(input, 200 + header)), [Some(200), Some(188), Some(0)]);
     }
 
     #[test]

@@ -10,9 +10,11 @@
 mod cells;
 mod choice;
 mod follower;
+mod late;
 mod leak;
 mod means;
 mod measure;
+pub mod pulse;
 mod search;
 mod terms;
 mod thin;
@@ -22,7 +24,7 @@ pub use choice::{Answer, Scope, is_held};
 use floodwall_model::{Blend, Portion};
 pub use follower::Follower;
 pub use thin::thin;
-pub use vectors::Peaks;
+pub use vectors::{Peaks, Timeline};
 
 /// The samples that a match, or a single value in one, needs.
 const SUPPORT: u32 = 4;
@@ -49,6 +51,8 @@ pub struct Timed {
     pub portion: Portion,
     /// How many seconds ago it began, and ended.
     pub ago: [f32; 2],
+    /// How many seconds after its end it arrived.
+    pub lag: f32,
     /// It has only just arrived, however long ago it passed.
     pub is_new: bool,
 }
