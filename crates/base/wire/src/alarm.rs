@@ -231,6 +231,8 @@ pub struct Run {
     pub delay: u16,
     /// By how many slices its packets may have passed before the places that the sums give them, and after.
     pub slack: [u16; 2],
+    /// The part of that which the test of chance leaves out.
+    pub caution: [u8; 2],
     /// It was kept from before its hosts were watched.
     pub is_backfill: bool,
     pub sums: Families<Sum<Ipv4Addr>, Sum<Ipv6Addr>>,

@@ -18,7 +18,7 @@ const OLDEST: Ms = 86_400 * SECOND;
 /// So much doubt is no slack, since the detector itself rounds every time to a slice of this length.
 pub(crate) const GRAIN: Ms = SLICE_MS;
 /// A time in whole seconds stands for the middle of its second.
-const WHOLE_SECONDS: Slack = Slack { early_ms: 500, late_ms: 500 - GRAIN as u16 };
+const WHOLE_SECONDS: Slack = Slack { early_ms: 500, late_ms: 500 - GRAIN as u16, ..Slack::NONE };
 
 /// Which of a router's clocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,6 +155,12 @@ impl Placer {
         self.other.map_or(self.main.doubt, |other| other.doubt.max(self.main.doubt))
     }
 
+    /// See [`Scale::suspected`].
+    #[inline]
+    pub(crate) fn suspected(&self) -> Option<Ms> {
+        self.other.and_then(|other| other.suspected).max(self.main.suspected)
+    }
+
     /// Whether the header was written before a step back, and has been overtaken.
     fn is_astray(&self) -> bool {
         self.main.header > self.arrived + BELIEVABLE.to
@@ -218,7 +224,7 @@ impl Placer {
 
     #[inline(always)]
     fn ending_now(&self, length: Ms, is_untimed: bool, is_astray: bool) -> Placed {
-        let (to, Taken { surely, likely }) = (self.datagram_time(), self.taken);
+        let (to, Taken { surely, likely, caution }) = (self.datagram_time(), self.taken);
         let [early, late] =
             [to - surely.from - GRAIN, surely.to - to].map(|ms| u16::try_from(ms.max(0)).ok());
         Placed {
@@ -226,7 +232,9 @@ impl Placer {
             fence: self.main.fence,
             is_untimed,
             is_astray,
-            slack: early.zip(late).map(|(early_ms, late_ms)| Slack { early_ms, late_ms }),
+            slack: early
+                .zip(late)
+                .map(|(early_ms, late_ms)| Slack { early_ms, late_ms, ..Slack::NONE }.with_caution(caution)),
             sooner: (to - likely).min(early.map_or(Ms::MAX, Ms::from)),
             proved: 1.0,
         }

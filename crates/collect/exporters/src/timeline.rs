@@ -315,7 +315,7 @@ impl Timeline {
             sent,
             arrived,
             reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
-            taken: Taken { surely: sent, likely: sent.to },
+            taken: Taken::within(sent),
             fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }
     }

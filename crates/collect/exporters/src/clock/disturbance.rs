@@ -6,8 +6,15 @@
 //!
 //! A record that was stamped after a step back passed later than it seems, by the step's length. With that much slack, no
 //! span surely holds more than passed in it, whatever other traffic does. The slack can be [`SPARE`] shorter.
+//!
+//! Near a fault that shows, a second one can cancel every sign of a step but the disorder that it leaves. So three quarters
+//! of that disorder become caution, with no further question. A step at most doubles the traffic of its own length, so a
+//! span that holds all of that has under 1.15 times its share.
 
-use super::front::{Front, LUCK, WIDEST};
+use floodwall_model::Slack;
+
+use super::estimate::Bounds;
+use super::front::{Front, LUCK};
 use super::scale::Offset;
 use super::{HARMLESS, STEADY};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
@@ -18,41 +25,34 @@ const SPARE: Ms = 250;
 const FREE: Ms = 275;
 /// A backlog drains, and leaves what the front and the rear have learned, within this time.
 const TROUBLE_MEMORY: Ms = 8 * SECOND;
+/// A poor crystal drifts by less than this in twice that time.
+const DRIFT: Ms = 5;
 
 /// How much later than its stamps a record may have passed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Doubt {
-    /// The slack of every record, and of one that does not fit under the [`ceiling`](super::ceiling).
+    /// Its slack without caution, and with it.
     pub(crate) least: Ms,
     pub(crate) most: Ms,
-    /// The longest stretch of stamps that a step back may have crowded.
-    pub(crate) stretch: Ms,
+    /// It holds even for so few records that a step could not make them beat chance.
+    pub(crate) is_likely: bool,
 }
 
 impl Doubt {
-    /// Steps may add up to `step`, but a delay explains the stream as well. Long ones would have `shown` among the flows.
-    pub(super) fn new(stretch: Ms, step: Ms, has_shown: bool) -> Self {
-        if stretch <= HARMLESS || step <= SPARE {
-            return Self::default();
-        }
-        // What a stretch has over a second may be the work of two steps.
-        let (least, is_long) = (FREE, has_shown && step.min(stretch) > FREE + SPARE);
-        Self {
-            least,
-            most: if is_long { Self::likely(step.min(2 * stretch.min(WIDEST) - SECOND)).most } else { least },
-            stretch,
-        }
+    /// That of a cache's flows from before a tick which was late for no plain reason.
+    pub(super) const SUSPECTED: Self = Self { least: FREE, most: SECOND + SPARE, is_likely: true };
+
+    /// A step of up to `seen` explains the stream as well as a delay does. With a second fault, one of up to `possible` may.
+    pub(super) fn new(stretch: Ms, seen: Ms, possible: Ms) -> Self {
+        let least = if stretch > HARMLESS && seen > SPARE { FREE } else { 0 };
+        let most = if possible > SPARE { possible * 3 / 4 } else { 0 };
+        Self { least, most: most.clamp(least, Slack::MOST_CAUTIOUS_MS), is_likely: false }
     }
 
     /// The clock has most likely stepped, so no short flood is promised a block. Whole seconds can hide a second step.
     pub(super) fn likely(step: Ms) -> Self {
         let slack = (step - SPARE).max(SECOND);
-        Self { least: slack, most: slack, stretch: 0 }
-    }
-
-    /// Whether it can cost a weak flood its block, though there may have been no step.
-    pub(super) fn is_open(self) -> bool {
-        self.least < self.most
+        Self { least: slack, most: slack, is_likely: true }
     }
 }
 
@@ -68,8 +68,10 @@ pub(super) struct Disturbance {
     /// How far the front usually is behind the arrivals.
     usual_lag: Ms,
     troubled_at: Ms,
-    /// When the front last came early.
-    gained_at: Ms,
+    /// When its datagrams were last unlike those of any steady router.
+    unsteady_at: Ms,
+    /// The offsets that all its datagrams allow, in this round and the last, and when this one began.
+    allowed: Option<([Bounds; 2], Ms)>,
 }
 
 impl Disturbance {
@@ -80,7 +82,8 @@ impl Disturbance {
         stepped_until: LONG_AGO,
         usual_lag: 0,
         troubled_at: LONG_AGO,
-        gained_at: LONG_AGO,
+        unsteady_at: LONG_AGO,
+        allowed: None,
     };
 
     pub(super) fn is_on(&self) -> bool {
@@ -96,6 +99,29 @@ impl Disturbance {
         now - self.troubled_at < TROUBLE_MEMORY
     }
 
+    /// Takes what a datagram says of the offset. A steady router's all allow one and the same.
+    #[inline]
+    pub(super) fn observe_bounds(&mut self, bounds: Bounds, now: Ms) {
+        let ([present, last], began) = self.allowed.get_or_insert(([bounds; 2], now));
+        *present = Bounds { low: present.low.max(bounds.low), high: present.high.min(bounds.high) };
+        if present.low.max(last.low) - present.high.min(last.high) > STEADY + DRIFT {
+            (self.unsteady_at, self.allowed) = (now, Some(([bounds; 2], now)));
+        } else if now - *began >= TROUBLE_MEMORY {
+            (*last, *present, *began) = (*present, bounds, now);
+        }
+    }
+
+    /// No steady router sends such datagrams, even by luck.
+    pub(super) fn note_unsteady(&mut self, now: Ms) {
+        self.unsteady_at = self.unsteady_at.max(now);
+    }
+
+    /// Whether records that arrive then may have been stamped during a fault that showed. They leave within `lag`.
+    pub(super) fn is_near_a_fault(&self, arrived: Ms, lag: Ms) -> bool {
+        arrived - self.unsteady_at < SECOND + lag.min(3 * SECOND)
+            || (self.is_on() && self.is_troubled(arrived))
+    }
+
     /// Begins or lengthens it.
     pub(super) fn extend(&mut self, at_least: Ms, at_most: Ms) {
         let ends = self.ends.unwrap_or(Span::at(LONG_AGO));
@@ -105,6 +131,7 @@ impl Disturbance {
     /// The offset has jumped, and flows that were stamped before that may come for as long as `lag`.
     pub(super) fn shake(&mut self, now: Ms, lag: Ms, unfenced: Ms) {
         self.note_trouble(now);
+        self.note_unsteady(now);
         self.unfenced = unfenced + if now <= self.shaken_until { self.unfenced } else { 0 };
         self.shaken_until = now + lag.min(2 * SECOND) + SECOND;
         self.extend(self.shaken_until + SECOND, self.shaken_until + 2 * SECOND);
@@ -130,8 +157,7 @@ impl Disturbance {
         is_late: bool,
         waits: bool,
     ) {
-        let is_on_time = !is_late
-            && front.is_none_or(|front| self.lateness(front, offset) <= STEADY && !front.pile.is_sure(now));
+        let is_on_time = !is_late && front.is_none_or(|front| self.lateness(front, offset) <= STEADY);
         self.ends.take_if(|ends| !waits && now > if is_on_time { ends.from } else { ends.to });
         let Some(front) = front else { return };
         if self.ends.is_none() || now < self.shaken_until {
@@ -153,20 +179,13 @@ impl Disturbance {
         if is_late || is_early {
             self.extend(now + 2 * SECOND + HARMLESS, now + 4 * SECOND);
         }
-        if is_early {
-            if is_calm {
-                self.usual_lag = front.earlier_distance() - offset;
-            }
-            self.gained_at = now;
+        if is_early && is_calm {
+            self.usual_lag = front.earlier_distance() - offset;
         }
         if front.is_hurried() || (is_early && offset - front.distance() > STEADY) {
             self.note_trouble(now);
+            self.note_unsteady(now);
         }
-    }
-
-    /// Whether the front may lately have been brought forward.
-    pub(super) fn has_gained(&self, arrived: Ms) -> bool {
-        arrived <= self.gained_at + 3 * SECOND
     }
 
     /// By how much the front is later than before the disturbance.

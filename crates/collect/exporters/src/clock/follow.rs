@@ -29,6 +29,7 @@ impl Clock {
         let (now, before, was_late) = (arrival.at, self.estimate.offset, self.estimate.late_since);
         let is_calm = !(self.disturbance.is_on() && self.steps.has_paused(now));
         self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), is_calm, now);
+        self.disturbance.observe_bounds(bounds, now);
         let fall = before - self.estimate.offset;
         match (self.estimate.late_since, was_late) {
             (Some(since), _) => self.observe_late(bounds.low - self.estimate.offset, since, beat, now),
@@ -48,10 +49,11 @@ impl Clock {
         let moved = late.max(risen).max(fall - self.coarseness());
         if self.is_cache() && risen > HARMLESS {
             // The flows whose stamps repeat may still be in the cache.
-            self.placement.raise(now, risen);
+            self.suspected = Some(now);
         }
         if moved > STEADY {
             self.disturbance.note_trouble(now);
+            self.disturbance.note_unsteady(now);
             self.disturbance.extend(now + 2 * SECOND, now + MEMORY);
         }
         let is_due = beat.pause <= self.usual_pause + if self.has_samples() { 0 } else { STEADY };
@@ -80,9 +82,9 @@ impl Clock {
         self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
         // A tick that is late with no pause is most likely a step. A cache's repeated stamps come later, and in no order.
         if self.dial.whole_seconds && self.is_cache() && late > HARMLESS && !self.steps.is_explained(late) {
-            self.placement.raise(since, 0);
+            self.suspected = Some(since);
         }
-        // A header that stood still has all but proved a step. Samples have no ends that the ceiling could go by.
+        // A header that stood still has all but proved a step. Samples have no ends that could show its length.
         if stood > if self.has_samples() { HARMLESS } else { 2 * HARMLESS } {
             let header = self.placement.offset.moment_of(self.dial.newest);
             self.placement.raise(self.placement.filled.max(header + stood), stood);
@@ -171,9 +173,6 @@ impl Clock {
             }
             // A step leaves flows as far behind the front as it makes the front late.
             let has_receded = wait.late <= front.reach() + HARMLESS;
-            if 2 * self.steps.stood.get() > wait.late && has_receded && surprise >= LUCK {
-                front.pile.suspect(now);
-            }
             // Flows from before a jump make the front stand still too, and a tick that is seen closely says more.
             let is_sure = surprise > SURE && wait.late * wait.records > SURE * SECOND && has_receded;
             let is_needed =

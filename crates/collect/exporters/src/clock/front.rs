@@ -6,7 +6,6 @@
 //! None of this holds for a cache, whose flows keep no [`Order`].
 
 use super::order::Order;
-use super::pile::Pile;
 use super::scale::{Offset, Stamp};
 use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
@@ -114,6 +113,8 @@ pub(super) struct Front {
     soon_at: Ms,
     /// By how much the last datagram left it later than usual.
     pub(super) deviation: Ms,
+    /// By how much that datagram's oldest flow was older than usual.
+    aged: Ms,
     /// When it last left a long stretch of stamps unused, as a step ahead makes it do.
     leapt_at: Ms,
     /// How far behind it the last datagram's oldest flow ended.
@@ -127,7 +128,6 @@ pub(super) struct Front {
     /// For how long records have come without moving it.
     pub(super) standing: Ms,
     usual_standing: Usual,
-    pub(super) pile: Pile,
     /// How far behind it flows have lately ended, and how far apart.
     disorder: RecentMax,
     gap: Usual,
@@ -136,6 +136,8 @@ pub(super) struct Front {
     usual_disorder: Option<RecentMax>,
     pub(super) receded: Recession,
     fallen: Option<Fallen>,
+    /// When one last fell so far that a step could do harm.
+    pub(super) fell_at: Ms,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
     pub(super) order: Order,
@@ -151,6 +153,7 @@ impl Front {
             arrived,
             moved_at: arrived,
             deviation: 0,
+            aged: 0,
             soon_at: LONG_AGO,
             usual_sooner: Usual::new(arrived),
             leapt_at: LONG_AGO,
@@ -160,13 +163,13 @@ impl Front {
             patience: HARMLESS,
             usual_pause: SECOND,
             standing: 0,
-            pile: Pile::NONE,
             usual_standing: Usual::new(arrived),
             disorder: RecentMax::new(MEMORY, arrived),
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
             fallen: None,
+            fell_at: LONG_AGO,
             receded: Recession { at: LONG_AGO, by: 0 },
             nearest: [Offset::between(stamp, arrived); 2],
             order: Order::new(Offset::between(stamp, arrived), arrived),
@@ -200,10 +203,6 @@ impl Front {
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
         self.usual_pause = usual_pause;
         self.records += records;
-        self.pile.observe(records, advance, arrived);
-        if behind > self.most_disorder() {
-            self.pile.suspect(arrived);
-        }
         (self.stamp, self.arrived) = (before + advance, arrived);
         self.spread = self.stamp - earliest;
         if leap > SECOND / 2 && leap.min(SECOND) * self.rate() > SURE * SECOND {
@@ -220,6 +219,7 @@ impl Front {
         let distance = self.distance();
         self.nearest[0] = self.nearest[0].min(distance);
         let aged = self.order.aged(Offset::between(earliest, arrived));
+        self.aged = aged;
         if let Some(suspicion) = &mut self.suspicion {
             suspicion.aged = suspicion.aged.max(aged);
             if arrived - suspicion.since > PATIENCE - SECOND {
@@ -234,8 +234,7 @@ impl Front {
 
     /// A backlog that comes in no order may show a step back only among the flows of one of its datagrams.
     pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
-        self.disorder.observe(ends.behind.min(SECOND), arrived);
-        self.pile.suspect(arrived);
+        self.disorder.observe(ends.behind.min(WIDEST), arrived);
     }
 
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
@@ -254,6 +253,11 @@ impl Front {
         self.leapt_at >= since && self.spread.min(self.reach()) <= SECOND / 2
     }
 
+    /// Whether flows in order have become older than a steady router or chance allows.
+    pub(super) fn has_aged(&self) -> bool {
+        self.aged > 2 * HARMLESS && self.is_ordered() && self.odds(self.aged) > LUCK
+    }
+
     /// Whether the last burst beat its timer.
     pub(super) fn is_hurried(&self) -> bool {
         self.arrived - self.soon_at <= EXACT
@@ -264,8 +268,13 @@ impl Front {
         let gain = (self.nearest[1] - self.distance()).min(MEMORY);
         // It would have had to be that late after each of that round's bursts.
         let tries = (ROUND / self.usual_pause.max(gain).max(1)).max(1);
-        let odds = self.surprise(gain - STEADY, self.rate()).min(self.rate() * (gain - STEADY) / SECOND);
-        gain > HARMLESS + CREDIT && tries * odds > 2 * LUCK
+        gain > HARMLESS + CREDIT && tries * self.odds(gain) > 2 * LUCK
+    }
+
+    /// The [`Self::surprise`] of a move of the front or the rear, beyond what a steady router's may be.
+    fn odds(&self, moved: Ms) -> Ms {
+        let beyond = moved.min(MEMORY) - STEADY;
+        self.surprise(beyond, self.rate()).min(self.rate() * beyond / SECOND)
     }
 
     /// What a burst shows is known only once all of it has come.
@@ -317,6 +326,7 @@ impl Front {
         let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
         if behind > most {
             self.fallen = self.fallen.max(Some(Fallen { behind, most, is_on_time }));
+            self.fell_at = if behind > 2 * HARMLESS { now } else { self.fell_at };
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {

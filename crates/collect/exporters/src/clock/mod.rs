@@ -11,14 +11,14 @@
 //! - **Stamps are used twice**, because the clock stepped back. A step that a header proves raises the same fence. Any
 //!   other makes the header or the flows' [`front`] late, as a delay does, and that begins a [`disturbance`]. Its records
 //!   get as much slack as a weak flood can bear, which covers a step of half a second. They get enough for any step if
-//!   flows recede, or if they [`pile`] up behind the front and the stream's total is over its [`ceiling`].
+//!   flows recede. Otherwise their [`slacks`] have the rest as caution, which bears only on the crossing, and so costs no flood
+//!   of two seconds its block.
 //!
 //! Neither rule needs to tell a step from a delay. That guess, in [`follow`], decides only when the offset rises, and so
 //! which windows [`steps`] makes partial.
 //!
 //! The front is asked only while flows leave in [`order`]. A cache's steps are those that its headers show.
 
-mod ceiling;
 mod dial;
 mod disturbance;
 mod estimate;
@@ -27,12 +27,11 @@ mod follow;
 mod front;
 mod order;
 mod pending;
-mod pile;
 mod scale;
+mod slacks;
 mod slews;
 mod steps;
 
-pub(crate) use self::ceiling::Ceiling;
 use self::dial::Dial;
 use self::disturbance::Disturbance;
 pub(crate) use self::disturbance::Doubt;
@@ -43,6 +42,7 @@ use self::front::{Ends, Front, MEMORY, SURE, WIDEST};
 pub(crate) use self::pending::HEAVY;
 use self::pending::Pending;
 pub(crate) use self::scale::{Offset, Stamp};
+pub(crate) use self::slacks::Slacks;
 pub(crate) use self::slews::Slews;
 use self::steps::{AFTERMATH, Steps};
 use crate::sequence::Order;
@@ -66,6 +66,8 @@ const FIRST_WAIT: Ms = 910;
 /// The datagrams of a burst follow one another within the first time, as a steady router's may. They all come within the
 /// second, or within the pause between two bursts if that is longer.
 const BURST: (Ms, Ms) = (STEADY, 2 * STEADY);
+/// A flood that must be detected within a second can wait this long for a fault to show.
+const SIGN: Ms = 300;
 /// Without a usable sequence, a header up to this much behind the newest is taken for reordering.
 const LONGEST_REORDERING: Ms = 5 * SECOND;
 /// Unbelievable ends that recur within this time are a habit, and not the work of a step that was taken back.
@@ -96,6 +98,8 @@ pub(crate) struct Scale {
     pub(crate) lateness: Ms,
     pub(crate) fence: Fence,
     pub(crate) doubt: Doubt,
+    /// The clock may have stepped back just before then, and the flows that it stamped twice may still be in its cache.
+    pub(crate) suspected: Option<Ms>,
     /// A flow with an unbelievable end may have been stamped before a step.
     pub(crate) has_stepped: bool,
     /// It has lately stamped flows believably.
@@ -105,7 +109,15 @@ pub(crate) struct Scale {
 impl Scale {
     /// A clock that is read at `header`, and of which nothing is known but its fence.
     pub(crate) fn fenced(header: Ms, fence: Fence) -> Self {
-        Self { header, lateness: 0, fence, doubt: Doubt::default(), has_stepped: true, stamps_well: false }
+        Self {
+            header,
+            lateness: 0,
+            fence,
+            doubt: Doubt::default(),
+            suspected: None,
+            has_stepped: true,
+            stamps_well: false,
+        }
     }
 }
 
@@ -121,10 +133,14 @@ pub(crate) struct Clock {
     /// A new whole-second clock's flows wait for its first tick, until then at most.
     starting_until: Option<Ms>,
     pending: Option<Pending>,
+    /// See [`Self::await_sign`].
+    odd_since: Option<Ms>,
     /// See [`Self::is_in_mid_burst`].
     awaits_rest: bool,
     /// When the front stood still, and how late it has stayed. The next datagram follows that step.
     front_stepped: Option<(Ms, Ms)>,
+    /// See [`Scale::suspected`].
+    suspected: Option<Ms>,
     /// When flows with unbelievable ends began to come, and when they last did.
     unbelievable: Span,
 }
@@ -144,8 +160,10 @@ impl Clock {
             first_heard: arrived,
             starting_until: (header.0 % SECOND == 0).then_some(arrived + FIRST_WAIT),
             pending: None,
+            odd_since: None,
             awaits_rest: false,
             front_stepped: None,
+            suspected: None,
             unbelievable: Span::at(LONG_AGO),
         }
     }
@@ -206,9 +224,9 @@ impl Clock {
         self.starting_until.is_some()
     }
 
-    /// From which arrival on records must wait for a sign that no step has shortened one of them.
+    /// From which arrival on records must wait for a sign that no step has shortened or crowded them.
     pub(crate) fn pending_since(&self) -> Option<Ms> {
-        self.pending.as_ref().map(|pending| pending.since)
+        self.pending.as_ref().map(|pending| pending.since).into_iter().chain(self.odd_since).min()
     }
 
     /// Takes the ends of a datagram's [`HEAVY`] flows. Many flows in order show a step by themselves, and a tick that is
@@ -218,14 +236,6 @@ impl Clock {
         let is_blind = |front: &&Front| !front.is_ordered() || front.is_thin() || front.reach() > SECOND / 2;
         let needs_tick =
             self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && arrival.order != Order::Late;
-        let mut ends = ends.peekable();
-        if let Some(front) = self
-            .front
-            .as_mut()
-            .filter(|front| self.disturbance.is_on() && front.pile.is_too_thin() && ends.peek().is_some())
-        {
-            front.pile.suspect(arrival.at);
-        }
         let Some(front) = self.front.as_ref().filter(|front| needs_tick && is_blind(front)) else { return };
         let offsets = (self.estimate.offset, front.usual_distance());
         if let Some(pending) = Pending::of(header, ends, offsets, arrival.at) {
@@ -237,19 +247,16 @@ impl Clock {
         }
     }
 
-    /// A punctual tick that is seen closely spares records most of their slack, so they wait for it.
-    fn await_tick(&mut self) {
-        let may_settle =
-            self.dial.whole_seconds && self.coarseness() <= SECOND / 2 && self.estimate.late_since.is_none();
-        if may_settle && self.doubt(self.dial.newest_arrived).is_open() {
-            let pending = Pending::for_tick(self.dial.newest, self.dial.ticked_at, self.estimate.offset);
-            self.pending = Some(pending.after(self.pending.as_ref()));
-        }
+    /// The flows can show a fault a little before whole seconds do, so records wait while those look odd.
+    fn await_sign(&mut self, now: Ms) {
+        let is_odd = |front: &Front| self.disturbance.is_on() || now - front.fell_at < SIGN;
+        let waits = self.dial.whole_seconds && self.front.as_ref().is_some_and(is_odd);
+        self.odd_since = (waits && !self.disturbance.is_near_a_fault(now, 0)).then_some(now - SIGN);
     }
 
     /// The clock has most likely stepped, so the records that waited for its tick are no evidence.
     fn refuse_pending(&mut self, now: Ms) {
-        if self.pending.take().is_some_and(|pending| pending.is_heavy) {
+        if self.pending.take().is_some() {
             self.placement.raise(now, 0);
             self.steps.spoil(Span { from: now - 2 * SECOND, to: now });
         }
@@ -311,9 +318,11 @@ impl Clock {
             self.disturbance.note_step(now + SECOND);
         }
         if order == Order::Late || (header < self.dial.newest && !runs_back) {
-            if let Some(front) =
-                self.front.as_mut().filter(|front| self.disturbance.is_on() || front.has_gained())
-            {
+            if order == Order::Next {
+                self.disturbance.note_unsteady(now);
+            }
+            let is_disturbed = self.disturbance.is_on() || self.disturbance.is_near_a_fault(now, lag);
+            if let Some(front) = self.front.as_mut().filter(|front| is_disturbed || front.has_gained()) {
                 front.observe_overtaken(Ends::read(header, ends, BELIEVABLE, Some(front)), now);
             }
             return;
@@ -341,7 +350,7 @@ impl Clock {
         } else {
             self.estimate = Estimate::new(bounds, now);
         }
-        self.await_tick();
+        self.await_sign(now);
     }
 
     fn observe_pause(&mut self, pause: Ms, Arrival { at: now, pause: usual, .. }: Arrival) {
@@ -355,6 +364,9 @@ impl Clock {
         if unusual > HARMLESS && (were_due || self.disturbance.is_troubled(now)) {
             if were_due {
                 self.disturbance.note_trouble(now);
+            }
+            if self.front.as_ref().is_none_or(|front| unusual * front.rate() > SURE * SECOND) {
+                self.disturbance.note_unsteady(now);
             }
             // A backlog that takes longer than this to drain is too slow to hide anything.
             self.disturbance.extend(now, now + 2 * SECOND + 4 * unusual.min(MEMORY));
@@ -383,6 +395,9 @@ impl Clock {
             (!is_shaken).then_some(proved_late),
             self.disturbance.is_troubled(now),
         );
+        if self.dial.whole_seconds && front.has_aged() {
+            self.disturbance.note_unsteady(now);
+        }
         // Only the end of a timer's burst shows where the front has got to, and its records wait for that.
         if self.coarseness() <= STEADY {
             self.judge_recession();
@@ -433,7 +448,7 @@ impl Clock {
         let (is_late, waits) = (self.estimate.late_since.is_some(), self.is_waiting());
         self.disturbance.handle_time(now, self.front.as_ref(), self.estimate.offset, is_late, waits);
         self.watch_front(now);
-        self.await_tick();
+        self.await_sign(now);
         self.pending.take_if(|pending| now >= pending.until + self.usual_pause.min(SECOND / 2));
     }
 
@@ -451,8 +466,9 @@ impl Clock {
 
     /// The slack of the records that arrived then.
     #[inline]
-    fn doubt(&self, arrived: Ms) -> Doubt {
-        let Some(front) = self.front.as_ref().filter(|_| self.disturbance.is_on()) else {
+    fn doubt(&self, arrived: Ms, lag: Ms) -> Doubt {
+        let is_near_a_fault = self.disturbance.is_near_a_fault(arrived, lag);
+        let Some(front) = self.front.as_ref().filter(|_| is_near_a_fault || self.disturbance.is_on()) else {
             return Doubt::default();
         };
         let by_headers = self.longest_step(arrived);
@@ -460,24 +476,34 @@ impl Clock {
             return Doubt::likely(by_headers.max(front.reach()).min(WIDEST));
         }
         let late = self.disturbance.lateness(front, self.estimate.offset);
-        if !front.is_ordered() {
+        let mut stretch = front.reach();
+        let seen = if !front.is_ordered() {
             // With no other trouble, it has only just been taken for a cache, and that may be wrong if its flows are close.
             let late = if front.reach() > WIDEST { 0 } else { late };
             let step = if self.disturbance.is_troubled(arrived) { by_headers } else { late.min(by_headers) };
-            return Doubt::new(step.min(front.reach().max(SECOND)), step, true);
-        }
-        if arrived <= self.disturbance.shaken_until {
-            let stretch = front.reach() + self.disturbance.unfenced;
-            return Doubt::new(stretch, stretch, true);
-        }
-        // A step back makes the header and the front late, unless a delay ends or a step ahead follows.
-        let (has_receded, has_stood) = (arrived - front.receded.at <= SECOND, front.pile.is_sure(arrived));
-        let may_have_gained = has_stood || self.disturbance.has_gained(arrived);
-        let is_front_blind = has_receded || (may_have_gained && self.disturbance.is_troubled(arrived));
-        let by_front = if is_front_blind { late.max(front.reach()) } else { late.max(front.deviation) };
-        let is_header_blind = has_receded || (is_front_blind && self.steps.was_late(arrived));
-        let step = if is_header_blind { by_front } else { by_front.min(by_headers) };
-        Doubt::new(front.reach(), step, front.pile.is_possible(arrived) || front.rate() == 0)
+            stretch = step.min(stretch.max(SECOND));
+            step
+        } else if arrived <= self.disturbance.shaken_until {
+            stretch += self.disturbance.unfenced;
+            stretch
+        } else if arrived - front.receded.at <= SECOND {
+            late.max(stretch)
+        } else {
+            late.max(front.deviation).min(by_headers)
+        };
+        let seen = if self.disturbance.is_on() { seen } else { 0 };
+        let hidden = if is_near_a_fault { self.longest_hidden_step(front, arrived) } else { 0 };
+        Doubt::new(stretch, seen, hidden.max(seen.min(2 * stretch)))
+    }
+
+    /// The longest step back that the flows leave room for, if another fault has cancelled the lateness that it makes.
+    fn longest_hidden_step(&self, front: &Front, arrived: Ms) -> Ms {
+        // A scan that sorts its flows shows no disorder among its own, but the step has put it off.
+        let Span { from, to } = self.steps.pause;
+        let put_off =
+            if arrived - to <= self.coarseness() / 2 { (to - from).min(self.coarseness()) } else { 0 };
+        let by_flows = front.reach().max((front.reach() + put_off).min(SECOND));
+        by_flows.min(self.longest_step(arrived).max(self.grain() + self.usual_pause))
     }
 
     /// Prepares to place a datagram's records.
@@ -498,7 +524,8 @@ impl Clock {
             header: offset.moment_of(header),
             lateness: *offset - target,
             fence: *fence,
-            doubt: self.doubt(arrived),
+            doubt: self.doubt(arrived, lag),
+            suspected: self.suspected.take(),
             stamps_well: front.is_some_and(|front| arrived - front.arrived < HABIT),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),
         }

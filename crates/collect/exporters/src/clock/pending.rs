@@ -4,8 +4,6 @@
 //! same record. Whole-second headers tell the two apart only at their next tick, and a cache's flows keep no order that
 //! could. So the record waits for that tick, or for a later flow that has only just ended. A flood that goes on has
 //! fresh ends, and never waits.
-//!
-//! In a disturbance, records that are in doubt wait likewise, since a punctual tick spares them their slack.
 
 use super::HARMLESS;
 use super::scale::{Offset, Stamp};
@@ -17,11 +15,9 @@ pub(crate) const HEAVY: u64 = 20;
 pub(super) struct Pending {
     /// When the first such record arrived.
     pub(super) since: Ms,
-    /// Such a heavy record is among those that wait.
-    pub(super) is_heavy: bool,
     header: Stamp,
     /// No flow that was stamped before such a step has so late an end.
-    fresh: Option<Stamp>,
+    fresh: Stamp,
     /// By then a tick that has not come has raised the fence.
     pub(super) until: Ms,
 }
@@ -38,37 +34,19 @@ impl Pending {
         let may_be_shortened = |end: Ms| end > -SECOND && fresh - (header + end) > HARMLESS;
         (now - ticked_at > HARMLESS && ends.any(may_be_shortened)).then_some(Self {
             since: now,
-            is_heavy: true,
             header,
-            fresh: Some(fresh),
+            fresh,
             until: ticked_at + SECOND + 2 * HARMLESS,
         })
     }
 
-    /// All that has come `since` this header first did waits for the next.
-    pub(super) fn for_tick(header: Stamp, since: Ms, offset: Offset) -> Self {
-        Self {
-            since,
-            is_heavy: false,
-            header,
-            fresh: None,
-            until: offset.moment_of(header) + SECOND + 2 * HARMLESS,
-        }
-    }
-
     /// Goes on waiting for an earlier record too.
     pub(super) fn after(self, earlier: Option<&Self>) -> Self {
-        Self {
-            since: earlier.map_or(self.since, |earlier| earlier.since),
-            fresh: self.fresh.filter(|_| earlier.is_none_or(|earlier| earlier.fresh.is_some())),
-            is_heavy: self.is_heavy || earlier.is_some_and(|earlier| earlier.is_heavy),
-            ..self
-        }
+        Self { since: earlier.map_or(self.since, |earlier| earlier.since), ..self }
     }
 
     /// Whether a later datagram shows that the clock has kept its time. Its latest flow comes with its lateness.
     pub(super) fn is_settled(&self, header: Stamp, latest: Option<(Stamp, Ms)>) -> bool {
-        header > self.header
-            || latest.zip(self.fresh).is_some_and(|((end, late), fresh)| end > fresh && late <= HARMLESS)
+        header > self.header || latest.is_some_and(|(end, late)| end > self.fresh && late <= HARMLESS)
     }
 }

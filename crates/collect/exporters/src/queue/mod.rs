@@ -9,11 +9,14 @@
 //! - An agent that is behind gains a quarter of the time that passes. If it gains less, three quarters of a limit
 //!   stay under the limit however they are judged.
 //!
-//! A [`Stall`] may show sooner that nothing is left. [`Unseen`] adds the time that the agent's own clock did not show.
+//! A [`Stall`] may show sooner that nothing is left, and its [`Aftermath`] guards against its being wrong.
+//! [`Unseen`] adds the time that the agent's own clock did not show.
 
+mod aftermath;
 mod stall;
 mod unseen;
 
+use self::aftermath::Aftermath;
 use self::stall::Stall;
 use self::unseen::Unseen;
 use crate::clock::{EXACT, STEADY};
@@ -49,6 +52,8 @@ const RECURRING: u32 = 3;
 const LONGEST_LEAP: Ms = 5 * SECOND;
 /// A shorter leap may hide one, if a delay ended meanwhile. But a step may cost only five seconds.
 const STEP_DOUBT: Ms = 4_500;
+/// An agent that runs sends no counters ahead of samples that have waited for longer than this.
+const LONGEST_STARVATION: Ms = 5 * SECOND;
 /// A busy stream sends this many samples a millisecond, and never pauses for this long.
 const BUSY: (f32, Ms) = (0.03, 300);
 /// How long a busy stream that is silent when the collector starts is taken to have been so already.
@@ -77,6 +82,14 @@ pub(crate) struct Taken {
     pub(crate) surely: Span,
     /// Where they count.
     pub(crate) likely: Ms,
+    /// How much earlier and later a second fault would put them.
+    pub(crate) caution: [Ms; 2],
+}
+
+impl Taken {
+    pub(crate) fn within(surely: Span) -> Self {
+        Self { surely, likely: surely.to, caution: [0; 2] }
+    }
 }
 
 /// Datagrams that left together. Its times are the agent's own.
@@ -130,6 +143,7 @@ pub(crate) struct Queue {
     /// What is left of the silences that were longer than it may hold a sample.
     overdue: f32,
     stall: Option<Stall>,
+    aftermath: Aftermath,
     unseen: Option<Unseen>,
     /// When the datagrams of its last stall were sent.
     stalled: Span,
@@ -157,6 +171,7 @@ impl Queue {
             faltered_at: LONG_AGO,
             overdue: 0.0,
             stall: None,
+            aftermath: Aftermath::default(),
             unseen: None,
             stalled: Span::at(LONG_AGO),
             expected_since: None,
@@ -195,7 +210,7 @@ impl Queue {
         match self.last {
             Some(last) if heard.sequence.wrapping_sub(last.sequence).cast_signed() < 0 => {
                 if sent <= last.sent || heard.arrived - last.arrived < STEADY {
-                    return self.overtaken(sent);
+                    return self.overtaken(sent, last.sent - sent);
                 }
                 self.wait(&last, &heard);
             }
@@ -208,6 +223,9 @@ impl Queue {
             Some(turn) => self.next(&turn, sent),
             None => Turn { began: self.now, idle: HOLD, ..Turn::default() },
         };
+        if turn.samples == 0.0 && samples > 0.0 && self.sampled_at > LONG_AGO && !self.has_leapt {
+            self.resume(self.now - self.sampled_at);
+        }
         turn.add(samples, self.now);
         self.turn = Some(turn);
 
@@ -217,15 +235,26 @@ impl Queue {
         } else {
             HOLD
         }));
-        let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely: sent };
+        let mut taken = Taken::within(Span { from: sent - lag, to: sent });
+        taken.caution[0] = (self.aftermath.backlog(self.now) - (lag - turn.gap).max(0)).max(0);
         if let Some(stall) = &mut self.stall {
             taken.likely = stall.place(samples, sent, lag).max(sent - lag);
             self.stalled = Span { from: stall.began.min(sent - lag), to: sent };
         }
         if let Some(unseen) = &mut self.unseen {
-            taken.surely = unseen.widen(taken.surely, &heard);
+            unseen.widen(&mut taken, &heard, turn.lag > self.usual_gap + QUICK);
         }
         taken
+    }
+
+    /// Samples have come, after none for so long.
+    fn resume(&mut self, idle: Ms) {
+        let pace = self.stall.as_ref().map_or(self.pace().max(self.lasting_pace), |stall| stall.pace);
+        let was_silent = idle > (self.usual_gap + QUICK).min(self.hold() + STEADY);
+        let may_be_starved = idle < LONGEST_STARVATION.max(self.overdue as Ms + HOLD);
+        if was_silent && may_be_starved && pace * (idle - self.usual_gap) as f32 > MISSED {
+            self.aftermath.note_silence(idle, [pace, self.lasting_pace], self.now);
+        }
     }
 
     /// The last datagram's uptime lagged by this time. pmacct's does so while it is starved, and is right again before its
@@ -237,10 +266,12 @@ impl Queue {
         (turn.lag, self.overdue) = (turn.lag.max(lag), self.overdue.max(lag as f32));
     }
 
-    fn overtaken(&mut self, sent: Ms) -> Taken {
+    /// The datagrams around one that was overtaken `by` so long have shown no gaps, so any of them may hold a backlog.
+    fn overtaken(&mut self, sent: Ms, by: Ms) -> Taken {
         self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
-        Taken { surely: Span { from: since - self.usual_gap, to: sent }, likely: sent }
+        let caution = [if by > QUICK { by } else { self.aftermath.backlog(self.now) }, 0];
+        Taken { caution, ..Taken::within(Span { from: since - self.usual_gap, to: sent }) }
     }
 
     /// A stream that was busy, and is not heard at once after a restart, has stalled.
@@ -287,7 +318,9 @@ impl Queue {
         // Across a step only the arrivals tell the time, and they may have gained as much as they were delayed.
         let has_stepped = !(0..waited + LONGEST_LEAP).contains(&stamped);
         let passed = if has_stepped { waited + self.late } else { stamped };
-        self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
+        self.unseen.take_if(|unseen| {
+            unseen.is_over(heard, passed, self.turn.is_some_and(|turn| turn.lag > self.usual_gap + QUICK))
+        });
         if heard.is_still_late && waited - passed > LULL && self.misses(waited - passed) {
             let length = waited - passed + self.unseen.as_ref().map_or(0, |earlier| earlier.length);
             self.unseen = Some(Unseen::new(length, heard, passed, self.usual_gap, self.pace()));
@@ -338,6 +371,7 @@ impl Queue {
     /// Ends a turn, and begins the next.
     fn next(&mut self, ended: &Turn, sent: Ms) -> Turn {
         let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
+        self.aftermath.observe(ended, self.usual_gap, self.stall.is_none());
         let is_late = self.is_late(gap, HOLD) && self.misses(gap - self.usual_gap);
         let has_paused = std::mem::take(&mut self.has_paused);
         if has_paused || is_late {

@@ -19,7 +19,7 @@ const THIN: f32 = 0.75;
 /// A drain is faster than usual if this part of its samples is.
 const SLOW_DRAIN: f32 = 0.85;
 /// The longest for which an agent must keep its pace. Its windows wait meanwhile.
-const LONGEST_CALM: Ms = 3 * SECOND;
+pub(super) const LONGEST_CALM: Ms = 3 * SECOND;
 /// So many samples beyond the usual pace are a backlog. Chance seldom gives them.
 const SURPLUS: f32 = 15.0;
 /// About the samples of a full datagram.
@@ -75,6 +75,8 @@ pub(super) struct Stall {
     calm_since: Ms,
     /// The last turns, none of which filled a datagram.
     idle: Tally,
+    /// For how long those must last, which is as long as it was stopped.
+    least_idle: Ms,
     /// The part of the last silence that no backlog has been counted in.
     room: Span,
     /// How many of its last turns have each followed a silence.
@@ -118,6 +120,7 @@ impl Stall {
             calm_pace: pace,
             calm_since: began,
             idle: Tally::default(),
+            least_idle: HOLD,
             room: Span::at(began),
             silences: 0,
             silent: 0,
@@ -135,7 +138,9 @@ impl Stall {
 
     /// A silence `is_total` if not even counters came, for longer than a sample may be held.
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
-        self.idle = if is_total { Tally::default() } else { self.idle };
+        if is_total {
+            (self.idle, self.least_idle) = (Tally::default(), (silence.to - silence.from).min(LONGEST_CALM));
+        }
         self.was_stopped |= is_total;
         self.silences += 1;
         self.unhurried = if silence.to - silence.from > QUICK { 0 } else { self.unhurried };
@@ -252,7 +257,7 @@ impl Stall {
         is_sure && (has_kept_pace || self.has_slowed(was_silent))
     }
 
-    /// Whether it has sent so seldom for a second that it cannot have had more to send.
+    /// Whether it has sent so seldom for a second that it cannot have had more to send, and no more than usual.
     fn is_idle(&mut self, turn: &Turn) -> bool {
         let is_first = self.idle.turns == 0;
         self.idle.add(turn.samples, if is_first { 0 } else { turn.gap });
@@ -260,7 +265,8 @@ impl Stall {
         if turn.samples > DATAGRAM {
             self.idle = Tally::default();
         }
-        let is_idle = self.idle.time >= HOLD.max(Ms::from(self.idle.turns) * STEADY);
+        let is_idle = self.idle.time >= self.least_idle.max(Ms::from(self.idle.turns) * STEADY)
+            && self.idle.fewest() <= USUAL.0 * self.idle.at(self.pace);
         self.calm = if is_idle { self.idle } else { self.calm };
         is_idle
     }

@@ -4,7 +4,7 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
-use super::{HABIT, Heard, LULL, SLOWEST};
+use super::{HABIT, Heard, LULL, SLOWEST, Taken};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
@@ -42,9 +42,10 @@ impl Unseen {
     }
 
     /// Takes the next datagram, and the time that has `passed` for the agent since the last.
-    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms) -> bool {
+    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms, has_stalled: bool) -> bool {
         // A turn that is still arriving has yet to show its size.
         let is_calm = passed > 2
+            && !has_stalled
             && self.passed >= SECOND
             && self.samples as f32 <= USUAL * self.pace * self.passed as f32;
         self.passed += passed;
@@ -57,12 +58,16 @@ impl Unseen {
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.
-    pub(super) fn widen(&mut self, surely: Span, heard: &Heard) -> Span {
+    /// While a queue drains it is most likely the whole cause, and the other reading is only caution, unless the agent
+    /// `has_stalled` by its own clock too.
+    pub(super) fn widen(&mut self, taken: &mut Taken, heard: &Heard, has_stalled: bool) {
         self.samples += heard.samples;
-        if self.passed - self.drained_at < HABIT {
-            return surely;
-        }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
-        Span { from: surely.from - (self.length - late), to: surely.to + late }
+        if self.passed - self.drained_at < HABIT && !has_stalled {
+            taken.caution = [taken.caution[0] + self.length - late, late];
+        } else {
+            taken.surely =
+                Span { from: taken.surely.from - (self.length - late), to: taken.surely.to + late };
+        }
     }
 }

@@ -7,7 +7,7 @@ use floodwall_flow::{Datagram, Record};
 use floodwall_model::{Slack, Time};
 
 use super::Context;
-use crate::clock::{Ceiling, Doubt, STEADY, Slews};
+use crate::clock::{Doubt, STEADY, Slacks, Slews};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::Change;
 use crate::lengths::LARGE;
@@ -25,7 +25,7 @@ pub(super) struct Batch<'a> {
     pub(super) lag: Ms,
     pub(super) marks: &'a mut Marks,
     pub(super) steps: &'a mut Marks,
-    pub(super) ceiling: &'a mut Ceiling,
+    pub(super) slacks: &'a mut Slacks,
 }
 
 /// Where the records of a datagram went.
@@ -150,12 +150,17 @@ impl Batch<'_> {
     #[inline(always)]
     fn add_doubt(&mut self, flows: &mut Flows<'_>, stamped: Span, packets: f32, doubt: Doubt) {
         if flows.is_evidence {
-            let (own, more) = (Ms::from(flows.slack.late_ms), self.ceiling.slack(stamped, packets, doubt));
+            let (own, [more, most]) =
+                (Ms::from(flows.slack.late_ms), self.slacks.slack(stamped, packets, doubt));
             // The slack of whole seconds leaves room for a step of a third of the span that holds the flow.
-            let has_room = own > 0 && more.max(SECOND) <= (stamped.to - stamped.from + SECOND) / 3 + GRAIN;
-            let late = own + if has_room { 0 } else { more };
+            let has_room =
+                |more: Ms| own > 0 && more.max(SECOND) <= (stamped.to - stamped.from + SECOND) / 3 + GRAIN;
+            let late = own + if has_room(more) { 0 } else { more };
             (flows.slack.late_ms, flows.is_evidence) =
                 u16::try_from(late).map_or((0, false), |late| (late, true));
+            if most > more && !has_room(most) {
+                flows.slack = flows.slack.with_caution([0, own + most - late]);
+            }
         }
     }
 
@@ -193,9 +198,12 @@ impl Batch<'_> {
         }
         let sooner = placed.sooner.min(stamped.from - placed.fence.through - 1).max(0);
         placed.span = Span { from: stamped.from - sooner, to: stamped.to - sooner };
-        if let Some(Slack { early_ms, late_ms }) = placed.slack {
-            flows.slack =
-                Slack { early_ms: early_ms - sooner as u16, late_ms: late_ms.saturating_add(sooner as u16) };
+        if let Some(Slack { early_ms, late_ms, caution_ms }) = placed.slack {
+            flows.slack = Slack {
+                early_ms: early_ms - sooner as u16,
+                late_ms: late_ms.saturating_add(sooner as u16),
+                caution_ms,
+            };
         }
         if let Some(lowest) = record
             .sampling_rate

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::outflow::Waiting;
 use self::tenure::Tenure;
 use crate::Flows;
-use crate::clock::{Arrival, Ceiling, STEADY};
+use crate::clock::{Arrival, STEADY, Slacks};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::HeaderRate;
 use crate::lags::{LONGEST_LAG, Lags};
@@ -70,7 +70,7 @@ pub(crate) struct Stream {
     stepped_at: Ms,
     /// The time whose traffic steps may have misplaced.
     steps: Marks,
-    ceiling: Ceiling,
+    slacks: Slacks,
     header_rate: HeaderRate,
     pub(crate) queue: Queue,
     /// The widest interval that a record has had in the last few seconds.
@@ -111,7 +111,7 @@ impl Stream {
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
             steps: Marks::default(),
-            ceiling: Ceiling::default(),
+            slacks: Slacks::default(),
             header_rate: HeaderRate::default(),
             queue: Queue::new(arrived),
             unbounded_at: LONG_AGO,

@@ -59,7 +59,7 @@ impl Stream {
         let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
         self.reordering_until.is_some()
             || self.timeline.is_starting()
-            || (self.timeline.is_waiting() && !self.ceiling.has_room(held.map(|held| packets(&held.records))))
+            || (self.timeline.is_waiting() && !self.slacks.has_room(held.map(|held| packets(&held.records))))
     }
 
     pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
@@ -88,7 +88,7 @@ impl Stream {
     fn taken(&mut self, datagram: &Datagram, placer: &Placer, shift: Ms) -> Taken {
         let (sent, arrived) = (placer.datagram_time(), placer.arrived);
         if self.timeline.has_stamps() {
-            return Taken { surely: Span { from: sent - self.pace.usual_pause(), to: sent }, likely: sent };
+            return Taken::within(Span { from: sent - self.pace.usual_pause(), to: sent });
         }
         let is_still_late = self.timeline.is_late();
         let mut taken = self.queue.hear(Heard {
@@ -133,6 +133,7 @@ impl Stream {
         self.note_step(arrived, cx.counters);
         let sent = placer.sent;
         placer.taken = self.taken(datagram, &placer, shift);
+        placer.suspected().into_iter().for_each(|at| self.slacks.suspect(at));
         if datagram.records.is_empty() {
             return;
         }
@@ -142,7 +143,7 @@ impl Stream {
             earliest: Time(sent.from + shift - self.timeline.clock_precision()),
             latest: Time(sent.to + shift),
         };
-        let (marks, steps, ceiling) = (&mut self.marks, &mut self.steps, &mut self.ceiling);
+        let (marks, steps, slacks) = (&mut self.marks, &mut self.steps, &mut self.slacks);
         let slews = self.timeline.slews();
         let batch = Batch {
             datagram,
@@ -156,7 +157,7 @@ impl Stream {
             lag,
             marks,
             steps,
-            ceiling,
+            slacks,
         };
         let Extent { oldest, latest_end, late, blurred, any_unbounded } = batch.emit(cx);
         if any_unbounded {

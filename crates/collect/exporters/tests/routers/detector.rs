@@ -35,35 +35,38 @@ pub(crate) fn evidence(rig: &Rig) -> Vec<Evidence> {
 
 /// When a limit that is worth so many samples a second is first crossed.
 pub(crate) fn crossed_at(evidence: Vec<Evidence>, worth: f64) -> Option<i64> {
-    first_proof(evidence, |spans, end| spans.is_crossed(end, worth))
+    first_proof(evidence, |spans, _, end| spans.is_crossed(end, worth))
 }
 
-/// The same, with more samples than chance gives in a span that ends with the crossing.
+/// The same, with more samples than chance gives in a span that ends with the crossing, or sooner by its caution.
 pub(crate) fn blocked_at(evidence: Vec<Evidence>, worth: f64) -> Option<i64> {
-    first_proof(evidence, |spans, end| {
-        let beats_chance = |&length: &i64| {
-            Samples::of_packets(spans.inside(end, length), 1.0).beat_chance(worth, seconds(length))
+    let caution = evidence.iter().map(|it| it.slack.caution_ms[1].div_ceil(SLICE as u16)).max().unwrap_or(0);
+    first_proof(evidence, |spans, bold, end| {
+        let beats_chance = |end: i64| {
+            let samples = |length| Samples::of_packets(bold.inside(end, length), 1.0);
+            bold.lengths.iter().any(|&length| samples(length).beat_chance(worth, seconds(length)))
         };
-        spans.is_crossed(end, worth) && spans.lengths.iter().any(beats_chance)
+        spans.is_crossed(end, worth) && (end - i64::from(caution)..=end).any(beats_chance)
     })
 }
 
 /// The most samples a second that a span of a second or more holds, and when it ends.
 pub(crate) fn fullest(evidence: Vec<Evidence>) -> (f64, i64) {
     let mut spans = Spans::new(&evidence);
-    let (first, last) = spans.add(&evidence);
+    let (first, last) = spans.add(&evidence, Slack::cautious);
     let each = (first..=last + SLICES).map(|end| (spans.fullest(end), end * SLICE - ROOM));
     each.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default()
 }
 
-/// `is_proof` is given each slice before which a span that holds new evidence may end.
-fn first_proof(mut evidence: Vec<Evidence>, is_proof: impl Fn(&Spans, i64) -> bool) -> Option<i64> {
+/// `is_proof` is given the spans with caution and without, and each slice before which a span that holds new evidence may end.
+fn first_proof(mut evidence: Vec<Evidence>, is_proof: impl Fn(&Spans, &Spans, i64) -> bool) -> Option<i64> {
     evidence.sort_by_key(|sample| sample.at);
-    let (mut spans, mut newest) = (Spans::new(&evidence), 0);
+    let (mut spans, mut bold, mut newest) = (Spans::new(&evidence), Spans::new(&evidence), 0);
     let proof = evidence.chunk_by(|a, b| (a.at + 19) / 20 == (b.at + 19) / 20).find(|samples| {
-        let (first, last) = spans.add(samples);
+        let (first, last) = spans.add(samples, Slack::cautious);
+        bold.add(samples, |slack| slack);
         newest = newest.max(last + 1);
-        (first + 1..=newest.min(last + SLICES)).any(|end| is_proof(&spans, end))
+        (first + 1..=newest.min(last + SLICES)).any(|end| is_proof(&spans, &bold, end))
     });
     proof.map(|samples| samples[samples.len() - 1].at)
 }
@@ -122,13 +125,14 @@ impl Spans {
     }
 
     /// Returns the first and the last slice in which their packets' intervals end.
-    fn add(&mut self, samples: &[Evidence]) -> (i64, i64) {
+    fn add(&mut self, samples: &[Evidence], read: fn(Slack) -> Slack) -> (i64, i64) {
         let (mut first, mut last) = (i64::MAX, 0);
         for sample in samples {
-            let grade = ((sample.slack.ms() + SLICE - 1) / SLICE * 2 + 1).ilog2();
+            let slack = read(sample.slack);
+            let grade = ((slack.ms() + SLICE - 1) / SLICE * 2 + 1).ilog2();
             let [opened, closed] = self.grades.entry(grade).or_default();
-            opened.add(sample, -i64::from(sample.slack.early_ms));
-            let (from, to) = closed.add(sample, sample.slack.late_ms.into());
+            opened.add(sample, -i64::from(slack.early_ms));
+            let (from, to) = closed.add(sample, slack.late_ms.into());
             (first, last) = (first.min(from), last.max(to));
         }
         self.grades.values_mut().flatten().for_each(Sums::settle);

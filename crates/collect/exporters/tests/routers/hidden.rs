@@ -76,7 +76,7 @@ impl Looks {
             truth.iter().filter(|it| it.is_victims && it.sent < END && self.is_steady[it.sent as usize]);
         let read = |it: &Truth| {
             let last = self.turns[self.turns.partition_point(|at| *at < it.sent).max(1) - 1];
-            let slack = Slack { early_ms: (it.sent - last - 25).max(0) as u16, late_ms: 0 };
+            let slack = Slack { early_ms: (it.sent - last - 25).max(0) as u16, ..Slack::NONE };
             Evidence { slack, ..Evidence::exact(it.sent, it.sent, it.arrived, 1) }
         };
         sent.map(read).collect()

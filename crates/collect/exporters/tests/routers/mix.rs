@@ -212,6 +212,7 @@ impl Mix {
                 caught_up.extend(throttle.take_if(|_| sent < most).map(|_| next));
             }
         }
+        rig.router().sent.iter_mut().for_each(|it| it.arrived = self.arrival(it.arrived));
         let lasts = |&(at, fault): &(i64, Fault)| {
             let drained = |delay: i64, speed: i64| delay * speed / (speed - 100);
             let end = match fault {

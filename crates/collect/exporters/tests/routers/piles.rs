@@ -197,8 +197,10 @@ fn a_first_turn_may_have_been_a_long_one() {
 #[test]
 fn a_turn_in_a_collectors_first_second_is_not_added_to_those_of_its_former_process() {
     let mut samples = evidence(&replay(1_000, [(700, 303, 303), (880, 67, 67), (1_700, 303, 303)]));
-    samples
-        .push(Evidence { slack: Slack { early_ms: 975, late_ms: 0 }, ..Evidence::exact(-120, -120, 0, 370) });
+    samples.push(Evidence {
+        slack: Slack { early_ms: 975, ..Slack::NONE },
+        ..Evidence::exact(-120, -120, 0, 370)
+    });
     assert_eq!(crossed_at(samples, 370.0 / 0.75), None);
 }
 

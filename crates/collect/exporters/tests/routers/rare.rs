@@ -24,7 +24,7 @@ macro_rules! replay {
 }
 
 replay! {
-    known_issue_three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685) => "blocked at";
+    three_quarters_is_not_blocked_9008685: check_three_quarters(9_008_685);
     three_quarters_is_not_blocked_11008075: check_three_quarters(11_008_075);
     three_quarters_is_not_blocked_12002328: check_three_quarters(12_002_328, Sflow);
     three_quarters_is_not_blocked_14002753: check_three_quarters(14_002_753, Sflow);
@@ -44,7 +44,7 @@ replay! {
     known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
     a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644);
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
-    known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
+    a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992);
     a_lasting_flood_is_blocked_in_time_11004715: check_lasting_when_disturbed(11_004_715);
     known_issue_a_flood_is_detected_in_time_10002760: check_prompt_detection(10_002_760) => "due at";
     known_issue_complete_windows_are_right_12016398: check_disturbed_windows(12_016_398) => "was placed at";
@@ -62,10 +62,10 @@ replay! {
     the_end_of_a_slow_drain_is_in_no_complete_window_26003582: check_disturbed_windows(26_003_582);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27001295: check_cache_that_steps(27_001_295);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody_27000248: check_cache_that_steps(27_000_248);
-    known_issue_three_quarters_is_not_blocked_32001425: check_three_quarters(32_001_425, Sflow) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_35002701: check_three_quarters(35_002_701, Sflow) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_35003038: check_three_quarters(35_003_038, Sflow) => "blocked at";
-    known_issue_three_quarters_is_not_blocked_35003340: check_three_quarters(35_003_340, Sflow) => "blocked at";
+    three_quarters_is_not_blocked_32001425: check_three_quarters(32_001_425, Sflow);
+    three_quarters_is_not_blocked_35002701: check_three_quarters(35_002_701, Sflow);
+    three_quarters_is_not_blocked_35003038: check_three_quarters(35_003_038, Sflow);
+    three_quarters_is_not_blocked_35003340: check_three_quarters(35_003_340, Sflow);
     a_step_ahead_in_a_stall_does_not_prolong_it: check_lasting_when_disturbed(27_011_119);
     a_short_stall_does_not_prolong_a_step_ahead: check_lasting_when_disturbed(32_000_865, Sflow);
     a_fault_does_not_get_ordered_flows_taken_for_a_cache_23001466: check_three_quarters(23_001_466);
@@ -89,9 +89,11 @@ replay! {
     a_front_that_is_early_by_luck_hides_no_burst: check_one_second(31_001_957, Ipfix);
     a_front_that_is_early_by_luck_on_a_slow_timer_hides_no_burst: check_one_second(42_003_303, Ipfix);
     a_new_streams_growing_disorder_hides_no_burst: check_one_second(42_002_026, Ipfix);
-    known_issue_two_seconds_are_blocked_42009006: check_two_seconds(42_009_006, Ipfix) => "blocked at None";
+    two_seconds_are_blocked_42009006: check_two_seconds(42_009_006, Ipfix);
     known_issue_a_steady_caches_windows_are_complete: check_steady_records(44_000_436) => "window 43";
-    known_issue_three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix) => "blocked at";
+    three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix);
+    known_issue_two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix) => "blocked at None";
+    known_issue_a_lasting_flood_is_blocked_in_time_53002470: check_lasting_when_disturbed(53_002_470, Ipfix) => "due at";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }

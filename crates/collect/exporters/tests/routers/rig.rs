@@ -12,6 +12,7 @@ use floodwall_model::{ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Gap;
 
 use crate::detector::{Evidence, fullest};
+use crate::twin::Sent;
 use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
@@ -56,6 +57,8 @@ pub(crate) struct Router {
     pub(crate) renumber: Box<dyn FnMut(u32, u32) -> u32>,
     /// The number of each record that it has sent, and when.
     pub(crate) exported: Vec<(u32, i64)>,
+    /// Its IPFIX datagrams, each with the time at which it left until the caller knows better.
+    pub(crate) sent: Vec<Sent>,
     cache: Vec<(i64, Item)>,
     /// What its flows' clock read at each millisecond, less that millisecond, from each change on.
     stamps: Vec<(i64, i64)>,
@@ -91,6 +94,7 @@ impl Router {
             egress: false,
             renumber: Box::new(|sequence, _| sequence),
             exported: Vec::new(),
+            sent: Vec::new(),
             cache: Vec::new(),
             stamps: Vec::new(),
             due: 0,
@@ -166,10 +170,19 @@ impl Router {
         for batch in batches {
             let records = batch.len() as u32;
             let head = Head { sequence: (self.renumber)(self.head.sequence, records), ..self.head };
-            datagrams.push(encode(self.format, &head, batch));
+            datagrams.push(self.write(head, batch, now));
             self.count_sent(records);
         }
         datagrams
+    }
+
+    pub(crate) fn write(&mut self, head: Head, items: &[Item], now: i64) -> Vec<u8> {
+        self.sent.extend((self.format == Format::Ipfix).then(|| Sent {
+            arrived: now,
+            head,
+            items: items.to_vec(),
+        }));
+        encode(self.format, &head, items)
     }
 
     /// Moves its numbers past a datagram with this many records.

@@ -365,8 +365,7 @@ fn blocked_by(sent: Vec<(i64, Vec<u8>)>) -> Option<i64> {
 }
 
 #[test]
-#[should_panic(expected = "blocked")]
-fn known_issue_three_quarters_is_not_blocked_if_a_step_back_puts_off_a_scan_that_sorts_its_flows() {
+fn three_quarters_is_not_blocked_if_a_step_back_puts_off_a_scan_that_sorts_its_flows() {
     let sent = each_second(|now| now + if now < 13_000 { 1_000 } else { 0 }, |_| 0, |_| 1);
-    assert_eq!(blocked_by(sent), None, "blocked");
+    assert_eq!(blocked_by(sent), None);
 }

@@ -9,7 +9,7 @@ use floodwall_flow::Format;
 
 use crate::mix::{Dice, END};
 use crate::rig::{Rig, Router};
-use crate::wire::{Head, Item, encode};
+use crate::wire::{Head, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
@@ -243,12 +243,12 @@ impl World {
                 let head = Head { unix_ms, uptime_ms: (uptime - uptime % self.grain) as u32, ..router.head };
                 rig.inject(
                     router.source,
-                    encode(router.format, &head, &batch.iter().map(item).collect::<Vec<_>>()),
+                    router.write(head, &batch.iter().map(item).collect::<Vec<_>>(), arrived),
                 );
                 router.count_sent(batch.len() as u32);
             }
         }
-        rig.run_to(END);
+        rig.run_to(END).routers.push(router);
         (rig, truth)
     }
 }

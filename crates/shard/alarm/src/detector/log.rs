@@ -24,7 +24,7 @@ const FINE: Slice = 20 * SECOND;
 const FOLDS_PER_COARSENING: u8 = 4;
 
 /// Traffic by what it went to, its first slice, the one after its last, its slack and margin, and its kind.
-type Folded = Combiner<(IpNet, Slice, Slice, [u16; 2], (Tag, Grade)), Amount>;
+type Folded = Combiner<(IpNet, Slice, Slice, ([u16; 2], [u8; 2]), (Tag, Grade)), Amount>;
 
 thread_local! {
     /// Kept from one folding to the next for its memory.
@@ -143,16 +143,21 @@ impl Log {
                 0 => (tenth(share.first()), tenth(share.last) + TENTH),
                 _ => (share.first(), share.last + 1),
             };
-            *sums.entry((part_of(&piece), start, end, [share.slack, share.margin], share.kind())) +=
-                share.amount();
+            let blur = ([share.slack, share.margin], share.caution);
+            *sums.entry((part_of(&piece), start, end, blur, share.kind())) += share.amount();
         }
-        for ((to, start, end, [slack, margin], kind), amount) in sums.entries().iter().copied() {
+        for ((to, start, end, ([slack, margin], caution), kind), amount) in sums.entries().iter().copied() {
             let place = self.past.binary_search_by_key(&to, |past| past.to).unwrap_or_else(|place| {
                 self.past.reserve_exact(1);
                 self.past.insert(place, Past { to, shares: Vec::new(), end });
                 place
             });
-            self.past[place].push(Share { slack, margin, ..Share::new(start..end, kind, Age::Past, amount) });
+            self.past[place].push(Share {
+                slack,
+                margin,
+                caution,
+                ..Share::new(start..end, kind, Age::Past, amount)
+            });
         }
         sums.clear();
     }

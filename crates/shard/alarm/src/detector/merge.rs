@@ -145,6 +145,7 @@ impl Detector {
             let (later, length) = likely_place(share.length, slack);
             (share.slack, share.margin) = (slack[0] + slack[1], share.length.min(slack[0] + slack[1]));
             (share.last, share.length) = (last + later, length);
+            share.caution = [0, 1].map(|side| slack[side].min(run.caution[side].into()) as u8);
             let lag = lag.saturating_sub(later as i16);
             let piece = Piece { share, host: host.into(), collector, source, lag, delay };
             pieces.push(Arrival::new(piece, piece.host.into(), is_backfill));

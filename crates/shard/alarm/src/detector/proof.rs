@@ -2,7 +2,7 @@
 //!
 //! Both count only the samples that surely lie inside a span. Where samples have slack, no one second may hold enough of
 //! them. A second is then over the limit if it is so with every sample in its likely place, and lies in a longer span that
-//! surely holds more than the limit allows in that time.
+//! surely holds more than the limit allows in that time. The part of their slack that is only caution has no bearing on chance.
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
@@ -137,18 +137,30 @@ fn stronger(best: Strength, next: Strength) -> Strength {
 /// Samples that are tested together.
 struct Pool {
     series: Sure,
+    /// The same without caution, if any of them has some.
+    bold: Option<Sure>,
     units: [f64; 2],
     usual: [f64; 2],
     worth: f64,
 }
 
 impl Pool {
-    fn new<'a>(range: Range<Slice>, shares: impl Iterator<Item = &'a Share>, units: [f64; 2]) -> Self {
-        let (series, length) = (Sure::new(range.clone(), shares), range.len() as Slice);
+    fn new<'a>(
+        range: Range<Slice>,
+        shares: impl Iterator<Item = &'a Share> + Clone,
+        units: [f64; 2],
+    ) -> Self {
+        let (series, length) = (Sure::new(range.clone(), shares.clone()), range.len() as Slice);
+        let bold = (series.slack() > 0 && shares.clone().any(|share| share.caution != [0; 2]))
+            .then(|| Sure::new(range.clone(), shares.map(Share::without_caution).collect_vec().iter()));
         let whole = series.span(range.end, length);
         let usual = [0, 1].map(|unit| whole.0[unit].usual_worth(units[unit], seconds(length)));
         let worth = [0, 1].map(|unit| whole.0[unit].worth(units[unit])).into_iter().fold(f64::MAX, f64::min);
-        Self { series, units, usual, worth }
+        Self { series, bold, units, usual, worth }
+    }
+
+    fn for_chance(&self) -> &Sure {
+        self.bold.as_ref().unwrap_or(&self.series)
     }
 
     /// The lengths to test of the spans that end at `end`, up to the first that holds all before it.
@@ -161,7 +173,8 @@ impl Pool {
     fn strongest(&self, end: Slice) -> Strength {
         let mut best = (0.0, end - SECOND..end);
         for length in self.lengths(end) {
-            let evidence = evidence(self.series.span(end, length), self.usual, self.units, seconds(length));
+            let evidence =
+                evidence(self.for_chance().span(end, length), self.usual, self.units, seconds(length));
             best = stronger(best, (evidence, end - length..end));
         }
         best
@@ -246,7 +259,8 @@ impl<'a> Trial<'a> {
     /// The ends after `end` of the spans that hold more of the samples which are likely to lie before it.
     fn closings_after(&self, end: Slice) -> impl Iterator<Item = Slice> {
         let last = (end + self.all.series.slack()).min(self.likely().range.end);
-        (end + 1..=last).filter(|end| self.all.series.closes_at(*end))
+        (end + 1..=last)
+            .filter(|end| self.all.series.closes_at(*end) || self.all.for_chance().closes_at(*end))
     }
 
     fn by_load(&self, one: Slice, other: Slice) -> Ordering {

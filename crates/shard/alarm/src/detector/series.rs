@@ -114,6 +114,8 @@ pub(super) struct Share {
     pub(super) slack: u16,
     /// How many slices its interval has beside `first()..=last`, half of them on each side.
     pub(super) margin: u16,
+    /// The slices of slack, at the start of the interval and at its end, that the test of chance leaves out.
+    pub(super) caution: [u8; 2],
     pub(super) tag: Tag,
     pub(super) grade: Grade,
     pub(super) age: Age,
@@ -133,6 +135,7 @@ impl Share {
             length: (slices.end - 1 - slices.start) as u16,
             slack: 0,
             margin: 0,
+            caution: [0; 2],
             tag,
             grade,
             age,
@@ -160,7 +163,14 @@ impl Share {
     /// The same traffic, in another amount.
     pub(super) fn with(&self, amount: Amount) -> Self {
         let plain = Self::new(self.first()..self.last + 1, self.kind(), self.age, amount);
-        Self { slack: self.slack, margin: self.margin, ..plain }
+        Self { slack: self.slack, margin: self.margin, caution: self.caution, ..plain }
+    }
+
+    /// The same traffic as the test of chance takes it.
+    pub(super) fn without_caution(&self) -> Self {
+        let ([early, late], Range { start, end }) = (self.caution.map(u16::from), self.interval());
+        let slices = start + Slice::from(early)..end - Slice::from(late);
+        Self { slack: self.slack - early - late, ..Self::new(slices, self.kind(), self.age, self.amount()) }
     }
 
     /// All the slices in which any of it may have passed.
@@ -208,6 +218,7 @@ impl<K: Hash + Eq> Condensed<K> {
         let kind = u32::from(share.length) << 16 | u32::from(share.tag.0) << 8 | share.age as u32;
         let kind = u64::from(share.last.cast_unsigned()) << 32 | u64::from(kind);
         let rest = u64::from(share.slack) << 32 | u64::from(share.margin) << 16 | u64::from(share.grade.0);
+        let rest = u64::from(u16::from_le_bytes(share.caution)) << 48 | rest;
         self.sums.entry((kind, rest, key)).or_insert((*share, Amount::default())).1 += share.amount();
         self.count += 1;
     }

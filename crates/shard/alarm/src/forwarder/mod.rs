@@ -190,10 +190,13 @@ impl Forwarder {
         }
         let (start, end) = (sample.start.0.min(sample.end.0), sample.end.0);
         let (first, last) = slices(start, end);
-        let slack =
-            if sample.slack == Slack::NONE { [0; 2] } else { slack_in_slices(start, end, sample.slack) };
-        if sample.rate != self.origin.rate || slack != self.origin.slack {
-            let origin = DatagramOrigin { rate: sample.rate, slack, ..self.origin };
+        let (slack, caution) = if sample.slack == Slack::NONE {
+            Default::default()
+        } else {
+            slack_in_slices(start, end, sample.slack)
+        };
+        if sample.rate != self.origin.rate || (slack, caution) != (self.origin.slack, self.origin.caution) {
+            let origin = DatagramOrigin { rate: sample.rate, slack, caution, ..self.origin };
             let Ok(number) = self.out.run(origin, false).try_into() else { return };
             (self.origin, self.origin_number) = (origin, number);
         }
@@ -328,11 +331,14 @@ fn slices(start_ms: i64, end_ms: i64) -> (i64, i64) {
     (slice_of(start_ms), slice_of(end_ms.saturating_sub(1)).max(slice_of(start_ms)))
 }
 
-/// By how many slices a flow can lie before its own, and after them.
-fn slack_in_slices(start_ms: i64, end_ms: i64, slack: Slack) -> [u16; 2] {
+/// By how many slices a flow can lie before its own and after them, and how many of those are only caution.
+fn slack_in_slices(start_ms: i64, end_ms: i64, slack: Slack) -> ([u16; 2], [u8; 2]) {
     let (first, last) = slices(start_ms, end_ms);
-    [-i64::from(slack.early_ms), slack.late_ms.into()].map(|ms| {
-        let moved = slices(start_ms.saturating_add(ms), end_ms.saturating_add(ms));
-        first.abs_diff(moved.0).max(last.abs_diff(moved.1)) as u16
-    })
+    let [all, sure] = [slack.cautious(), slack].map(|slack| {
+        [-i64::from(slack.early_ms), slack.late_ms.into()].map(|ms| {
+            let moved = slices(start_ms.saturating_add(ms), end_ms.saturating_add(ms));
+            first.abs_diff(moved.0).max(last.abs_diff(moved.1)) as u16
+        })
+    });
+    (all, [0, 1].map(|side| (all[side] - sure[side]).try_into().unwrap_or(u8::MAX)))
 }

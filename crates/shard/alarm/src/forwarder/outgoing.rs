@@ -160,9 +160,18 @@ impl Outgoing {
             places.resize(self.runs.len(), None);
         }
         let place = *places[run as usize].get_or_insert_with(|| {
-            let (DatagramOrigin { source, rate, sieve, delay, slack, .. }, is_backfill) =
+            let (DatagramOrigin { source, rate, sieve, delay, slack, caution, .. }, is_backfill) =
                 self.runs[run as usize];
-            runs.push(Run { source, rate, sieve, delay, slack, is_backfill, sums: Default::default() });
+            runs.push(Run {
+                source,
+                rate,
+                sieve,
+                delay,
+                slack,
+                caution,
+                is_backfill,
+                sums: Default::default(),
+            });
             runs.len() as u32 - 1
         });
         A::sums(&mut runs[place as usize].sums).push(sum);

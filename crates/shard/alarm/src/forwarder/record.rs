@@ -18,6 +18,8 @@ pub(super) struct DatagramOrigin {
     pub(super) delay: u16,
     /// By how many slices their packets may have passed before the places that they are given, and after.
     pub(super) slack: [u16; 2],
+    /// The part of that which the test of chance leaves out.
+    pub(super) caution: [u8; 2],
 }
 
 /// A sample, less its [`DatagramOrigin`].

@@ -1,6 +1,7 @@
 //! Samples that say only in which interval they passed.
 
 use floodwall_model::Class::Udp;
+use floodwall_model::Slack;
 use floodwall_model::chance::{self, Samples};
 use itertools::iproduct;
 use rand::prelude::*;
@@ -28,6 +29,35 @@ fn every_flood_that_is_owed_a_block_under_slack_gets_it_in_time() {
             let arrival = shard.samples[0].0.ms_since(START);
             assert_eq!(shard.play_until(arrival + 2700).len(), 1, "{load} times: {case:?}");
         }
+    }
+}
+
+/// Gives every sample as much caution as any gets, before its time or after it.
+fn add_caution(shard: &mut Shard, side: usize) {
+    for (_, sample) in &mut shard.samples {
+        sample.slack.caution_ms[side] = (Slack::MOST_CAUTIOUS_MS - sample.slack.ms()) as u16;
+    }
+}
+
+#[test]
+fn caution_costs_no_flood_of_two_seconds_its_block() {
+    let owed = [(20, 0), (20, 300), (30, 300), (100, 1300), (146, 1300), (1000, 0)];
+    for case @ ((worth, slack_ms), side, onset) in iproduct!(owed, 0..2, (2000..3000).step_by(59)) {
+        let mut shard = behind_one_router(worth);
+        shard.send(&victim(), Udp, 2 * worth as i64, onset..onset + 2000);
+        shard.doubt_times(slack_ms);
+        add_caution(&mut shard, side);
+        assert_eq!(targets(&shard.play_until(onset + 2700)), ["10.1.2.3/32"], "{case:?}");
+    }
+}
+
+#[test]
+fn caution_keeps_doubled_traffic_from_crossing() {
+    for case @ (worth, side) in iproduct!([100, 1000], [None, Some(0), Some(1)]) {
+        let mut shard = behind_one_router(worth);
+        shard.send(&victim(), Udp, worth as i64 * 3 / 2, 3000..6000);
+        side.into_iter().for_each(|side| add_caution(&mut shard, side));
+        assert_eq!(shard.play().is_empty(), side.is_some(), "{case:?}");
     }
 }
 

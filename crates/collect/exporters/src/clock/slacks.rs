@@ -1,49 +1,64 @@
 //! Gives a stream's flows their slack while a step back may be hiding.
 //!
-//! A step back crowds a stretch of stamps, and leaves those before it as they were. So while each second has at most
-//! [`PACE`] times the packets of the second before the longest possible stretch, the least slack of a [`Doubt`] is enough.
-//! That assumes that a router's other traffic does not fall just as its clock steps.
-//!
 //! Slack that ended at once would let a span hold the crowded stamps and all that follow them. It fades instead.
 
 use super::Doubt;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
-/// Leaves room under 1.33 for an offset's slew, and for seconds that begin inside a bin.
-const PACE: f32 = 1.2;
-/// This many packets in a second, on top of innocent traffic and with the least slack, do not beat chance.
-const FEW: f32 = 60.0;
-/// Nor do this many in all, with no slack, if a step has doubled them.
+/// This many packets in a second do not beat chance, even if a step has doubled them.
 const FEW_DOUBLED: f32 = 90.0;
 const BIN: Ms = 50;
 const BINS_IN_A_SECOND: i64 = SECOND / BIN;
 const BINS: i64 = 512;
-/// The end of a longer flow says little of when its packets passed.
+/// The end of a longer flow says little of when its packets passed, and its own length spreads most of a step.
 const LONGEST_FLOW: Ms = 2_200;
-/// A step that is spread over a longer stretch than this crowds no second of it by a third.
-const LONGEST_STRETCH: Ms = 4 * SECOND;
+/// A slack that faded this long ago no longer adds to a new one.
+const MEMORY: Ms = 4 * SECOND;
 /// Slack falls by a millisecond in this many, which gives a span a quarter more than its time.
 const FADE: Ms = 4;
 
 /// One stream's packets, by when their flows ended.
-pub(crate) struct Ceiling {
+pub(crate) struct Slacks {
     bins: Box<[f32; BINS as usize]>,
     latest: i64,
-    /// The greatest slack that has yet to fade, and the moment by which it has.
-    peak: Ms,
-    faded_at: Ms,
+    /// The slack without caution, and with it.
+    slacks: [Fading; 2],
 }
 
-impl Default for Ceiling {
-    fn default() -> Self {
-        Self { bins: Box::new([0.0; BINS as usize]), latest: LONG_AGO, peak: 0, faded_at: LONG_AGO }
+/// The greatest slack that has yet to fade, and the moment by which it has.
+#[derive(Clone, Copy)]
+struct Fading {
+    peak: Ms,
+    until: Ms,
+}
+
+impl Fading {
+    fn raise(&mut self, slack: Ms, end: Ms) {
+        if slack > 0 {
+            let earlier = if end > self.until + MEMORY { 0 } else { self.peak };
+            *self = Self { peak: earlier.max(slack), until: self.until.max(end + FADE * slack) };
+        }
+    }
+
+    fn at(self, end: Ms) -> Ms {
+        ((self.until - end) / FADE).clamp(0, self.peak)
     }
 }
 
-impl Ceiling {
-    /// Notes a flow's packets, and returns their slack.
+impl Default for Slacks {
+    fn default() -> Self {
+        Self {
+            bins: Box::new([0.0; BINS as usize]),
+            latest: LONG_AGO,
+            slacks: [Fading { peak: 0, until: LONG_AGO }; 2],
+        }
+    }
+}
+
+impl Slacks {
+    /// Notes a flow's packets, and returns their slack without caution and with it.
     #[inline(always)]
-    pub(crate) fn slack(&mut self, flow: Span, packets: f32, doubt: Doubt) -> Ms {
+    pub(crate) fn slack(&mut self, flow: Span, packets: f32, doubt: Doubt) -> [Ms; 2] {
         let bin = flow.to.div_euclid(BIN);
         if bin > self.latest {
             self.advance(bin);
@@ -55,24 +70,23 @@ impl Ceiling {
         if doubt.most > 0 {
             self.raise(flow.to, is_noted, doubt);
         }
-        if flow.to < self.faded_at { self.peak.min((self.faded_at - flow.to) / FADE) } else { 0 }
+        if flow.to < self.slacks[1].until { self.slacks.map(|slack| slack.at(flow.to)) } else { [0; 2] }
     }
 
     #[inline(never)]
-    fn raise(&mut self, end: Ms, is_noted: bool, Doubt { least, most, stretch }: Doubt) {
-        let is_few = |packets: f32| 2.0 * packets <= FEW_DOUBLED;
-        if stretch > 0
-            && is_noted
-            && self.seconds_through(end.div_euclid(BIN)).take(BINS_IN_A_SECOND as usize).all(is_few)
-        {
-            return;
+    fn raise(&mut self, end: Ms, is_noted: bool, Doubt { least, most, is_likely }: Doubt) {
+        let seconds = || self.seconds_through(end.div_euclid(BIN)).take(BINS_IN_A_SECOND as usize);
+        let is_harmless = !is_likely && is_noted && seconds().all(|packets| 2.0 * packets <= FEW_DOUBLED);
+        if !is_harmless {
+            self.slacks[0].raise(least, end);
+            self.slacks[1].raise(if is_noted { most } else { least.max(most * 2 / 3) }, end);
         }
-        let slack = if least < most && is_noted && self.is_crowded(end.div_euclid(BIN), stretch) {
-            most
-        } else {
-            least
-        };
-        (self.peak, self.faded_at) = (self.peak.max(slack), self.faded_at.max(end + FADE * slack));
+    }
+
+    /// Gives slack to the flows from before a moment, whenever they come.
+    pub(crate) fn suspect(&mut self, at: Ms) {
+        self.slacks[0].raise(Doubt::SUSPECTED.least, at);
+        self.slacks[1].raise(Doubt::SUSPECTED.most, at);
     }
 
     /// Whether more packets are too few to beat chance if a step has doubled them, so that they need not wait.
@@ -88,15 +102,6 @@ impl Ceiling {
             self.bins[bin.rem_euclid(BINS) as usize] = 0.0;
         }
         self.latest = to;
-        if to * BIN > self.faded_at + LONGEST_STRETCH {
-            self.peak = 0;
-        }
-    }
-
-    fn is_crowded(&self, bin: i64, stretch: Ms) -> bool {
-        let earlier = self.seconds_through(bin - 1 - stretch.min(LONGEST_STRETCH) / BIN);
-        let mut seconds = self.seconds_through(bin).zip(earlier).take(BINS_IN_A_SECOND as usize);
-        seconds.any(|(second, earlier)| second > (PACE * earlier).max(0.8 * earlier + FEW))
     }
 
     /// The packets of the second that ends with a bin, and of each second that ends a bin later.

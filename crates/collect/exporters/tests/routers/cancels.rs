@@ -1,0 +1,85 @@
+//! Steps back beside another fault, which may cancel their signs. Only a block that a [`twin`] is owed is excused.
+
+use floodwall_flow::Format;
+
+use crate::detector::{crossed_at, evidence};
+use crate::mix::{Dice, Fault, Mix};
+use crate::mixes::for_each_seed;
+use crate::rig::Rig;
+use crate::twin;
+
+const WORTH: f64 = 200.0 / 0.75;
+
+/// An IPFIX router with several faults, whose short steps back could lift three quarters of a limit over it.
+fn draw(dice: &mut Dice) -> Mix {
+    dice.format = Some(Format::Ipfix);
+    loop {
+        let mut mix = Mix::draw_disturbed(dice);
+        let back =
+            |(_, fault): &(i64, Fault)| if let Fault::Step { by: by @ -3_000..0 } = fault { -by } else { 0 };
+        let back: i64 = mix.faults.iter().map(back).sum();
+        // Long steps and frequent headers hide little, so they are drawn less often.
+        if mix.faults.len() > 1
+            && back > 330
+            && (back < 1_800 || dice.roll(0..4) == 0)
+            && (mix.pauses.end > 60 || dice.roll(0..4) == 0)
+        {
+            mix.others_flood =
+                (dice.roll(0..16) == 0).then(|| (mix.faults[0].0 + dice.roll(-1_000..3_000), 10));
+            return mix;
+        }
+    }
+}
+
+/// Returns whether three quarters of a limit have crossed it, as their twin's flood must.
+fn play(dice: &mut Dice) -> Result<bool, String> {
+    let mix = draw(dice);
+    let rig = mix.run(dice, |_| 200).rig;
+    let Some(at) = crossed_at(evidence(&rig), WORTH) else { return Ok(false) };
+    let is_owed = twin::is_owed(&rig.routers[0].sent, mix.pauses.end, at, |flows| crossed_at(flows, WORTH));
+    if is_owed { Ok(true) } else { Err(format!("blocked at {at}: {mix:?}")) }
+}
+
+#[test]
+fn a_step_back_beside_another_fault_blocks_nobody_whom_a_steady_router_would_not() {
+    for_each_seed(0..100, |dice| play(dice).map(|_| ()));
+}
+
+#[test]
+fn a_step_back_blocks_nobody_near_a_fault_that_shows() {
+    let seeds = [
+        50_000_966, 50_001_682, 50_003_151, 50_008_437, 52_003_004, 52_003_116, 52_007_082, 52_009_996,
+        52_017_576,
+    ];
+    for seed in seeds {
+        assert_eq!(play(&mut Dice::new(seed)), Ok(false), "seed {seed}");
+    }
+}
+
+#[test]
+fn faults_that_cancel_in_every_header_send_a_steady_routers_flood_which_is_blocked() {
+    for seed in [52_008_402, 52_016_102] {
+        assert_eq!(play(&mut Dice::new(seed)), Ok(true), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_steady_router_sends_a_step_back_that_a_header_shows() {
+    for (period, at) in [20, 100, 340].into_iter().flat_map(|period| [(period, 15_100), (period, 15_900)]) {
+        let mut rig = Rig::with(Format::Ipfix, |router| router.period = period);
+        rig.run_to(at).router().wall -= 800;
+        let sent = &rig.run_to(25_000).routers[0].sent;
+        for at in (15_000..20_000).step_by(500) {
+            assert!(
+                !twin::is_owed(sent, period, at, |flows| crossed_at(flows, WORTH)),
+                "{period} ms, at {at}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_three_quarters_is_not_blocked_just_before_a_fault_shows() {
+    for_each_seed([52_000_521, 52_016_308].into_iter(), |dice| play(dice).map(|_| ()));
+}
