@@ -6,6 +6,7 @@
 
 use super::stall::LONGEST_CALM;
 use super::{HOLD, QUICK, SLOWEST, Turn};
+use crate::clock::STEADY;
 use crate::span::{Ms, SECOND};
 
 /// Behind slower turns, no flood is promised a block that caution could cost.
@@ -49,18 +50,26 @@ impl Aftermath {
         }
         self.missing += turn.idle as f32 - turn.samples / self.paces[0];
         self.second = (self.second.0 + turn.samples, self.second.1 + turn.idle);
-        if self.second.1 >= SECOND {
+        if self.second.1 + STEADY >= SECOND {
             let (samples, time) = std::mem::take(&mut self.second);
-            let is_kept = |pace: &f32| (samples / time as f32 - pace).abs() <= LEEWAY * pace;
+            let is_kept = |pace: &f32| {
+                (samples - pace * time as f32).abs()
+                    <= (LEEWAY * pace * time as f32).max(2.0 * samples.sqrt())
+            };
             self.kept = if self.paces.iter().any(is_kept) { self.kept + SECOND } else { 0 };
         }
-        let needed = (self.missing.max(0.0) as Ms - SECOND / 4).clamp(SECOND, LONGEST_CALM);
         self.believed = if is_believed { self.believed + turn.idle.min(PROMISED) } else { 0 };
-        let is_steady = self.kept >= needed
+        let is_steady = self.has_kept_pace(turn.ended)
             || self.believed >= if self.missing < QUICK as f32 { SECOND } else { LONGEST };
         if is_steady && is_believed && usual_gap <= PROMISED {
             self.until = turn.ended;
         }
+    }
+
+    /// Whether it has kept its old pace for about as long as the missing samples would fill, or any backlog is gone.
+    pub(super) fn has_kept_pace(&self, now: Ms) -> bool {
+        self.until <= now
+            || self.kept >= (self.missing.max(0.0) as Ms - SECOND / 4).clamp(SECOND, LONGEST_CALM)
     }
 
     pub(super) fn backlog(&self, now: Ms) -> Ms {

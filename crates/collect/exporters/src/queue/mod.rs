@@ -370,8 +370,8 @@ impl Queue {
 
     /// Ends a turn, and begins the next.
     fn next(&mut self, ended: &Turn, sent: Ms) -> Turn {
-        let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
         self.aftermath.observe(ended, self.usual_gap, self.stall.is_none());
+        let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
         let is_late = self.is_late(gap, HOLD) && self.misses(gap - self.usual_gap);
         let has_paused = std::mem::take(&mut self.has_paused);
         if has_paused || is_late {
@@ -454,6 +454,7 @@ impl Queue {
         // A backlog says nothing of the usual pace, but a stream that stays thin does.
         let watched = if stall.silences < RECURRING { ran } else { gap };
         self.samples.observe(turn.samples.min(stall.pace * watched as f32), watched);
+        stall.may_have_paused = self.aftermath.has_kept_pace(turn.ended);
         let is_caught_up = stall.observe(turn, next_gap, ended_at, self.overdue > 0.0);
         let behind = if is_caught_up { 0 } else { behind.max(stall.owed()) };
         if behind == 0 {

@@ -92,6 +92,8 @@ pub(super) struct Stall {
     late_until: Ms,
     /// It has been silent for longer than an agent that runs may be.
     pub(super) was_stopped: bool,
+    /// Its [`Aftermath`](super::Aftermath) has seen the old pace kept too.
+    pub(super) may_have_paused: bool,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
     /// For how long it has since its last silence sent promptly and no faster than usual, with no backlog showing.
@@ -130,6 +132,7 @@ impl Stall {
             fastest: 0.0,
             late_until: LONG_AGO,
             was_stopped: false,
+            may_have_paused: false,
             has_wavered: false,
             unhurried: 0,
             ends_by: Ms::MAX,
@@ -348,7 +351,8 @@ impl Stall {
         let was_paused =
             (is_prompt || time + STEADY >= LONGEST_CALM) && is_as_before && !self.has_wavered && !has_drained;
         let least = if self.backlog_at.is_some() { 2 * SECOND } else { 0 };
-        (!was_silent || was_paused) && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
+        (!was_silent || (was_paused && self.may_have_paused))
+            && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
     }
 
     fn unsettle(&mut self, sent: Ms) {

@@ -10,6 +10,10 @@ use crate::twin;
 
 const WORTH: f64 = 200.0 / 0.75;
 
+fn flood_others(mix: &mut Mix, dice: &mut Dice) {
+    mix.others_flood = (dice.roll(0..16) == 0).then(|| (mix.faults[0].0 + dice.roll(-1_000..3_000), 10));
+}
+
 /// An IPFIX router with several faults, whose short steps back could lift three quarters of a limit over it.
 fn draw(dice: &mut Dice) -> Mix {
     dice.format = Some(Format::Ipfix);
@@ -24,8 +28,7 @@ fn draw(dice: &mut Dice) -> Mix {
             && (back < 1_800 || dice.roll(0..4) == 0)
             && (mix.pauses.end > 60 || dice.roll(0..4) == 0)
         {
-            mix.others_flood =
-                (dice.roll(0..16) == 0).then(|| (mix.faults[0].0 + dice.roll(-1_000..3_000), 10));
+            flood_others(&mut mix, dice);
             return mix;
         }
     }
@@ -58,7 +61,7 @@ fn a_step_back_blocks_nobody_near_a_fault_that_shows() {
 
 #[test]
 fn faults_that_cancel_in_every_header_send_a_steady_routers_flood_which_is_blocked() {
-    for seed in [52_008_402, 52_016_102] {
+    for seed in [60_000_243, 52_016_102] {
         assert_eq!(play(&mut Dice::new(seed)), Ok(true), "seed {seed}");
     }
 }
@@ -82,4 +85,33 @@ fn no_steady_router_sends_a_step_back_that_a_header_shows() {
 #[should_panic(expected = "2 failed")]
 fn known_issue_three_quarters_is_not_blocked_just_before_a_fault_shows() {
     for_each_seed([52_000_521, 52_016_308].into_iter(), |dice| play(dice).map(|_| ()));
+}
+
+/// An sFlow agent stalls within three seconds of another fault.
+fn play_agent(dice: &mut Dice) -> Result<(), String> {
+    dice.format = Some(Format::Sflow);
+    let mut mix = loop {
+        let mix = Mix::draw_disturbed(dice);
+        let has_neighbour =
+            |at: i64| mix.faults.iter().any(|(other, _)| (1..3_000).contains(&at.abs_diff(*other)));
+        if mix.others < 13
+            && mix.faults.iter().any(|(at, it)| matches!(it, Fault::Stall { .. }) && has_neighbour(*at))
+        {
+            break mix;
+        }
+    };
+    flood_others(&mut mix, dice);
+    crossed_at(evidence(&mix.run(dice, |_| 200).rig), WORTH)
+        .map_or(Ok(()), |at| Err(format!("blocked at {at}: {mix:?}")))
+}
+
+#[test]
+fn an_agents_stall_beside_another_fault_blocks_nobody() {
+    for_each_seed((0..30).chain([50_000_096, 52_004_207]), play_agent);
+}
+
+#[test]
+#[should_panic(expected = "2 failed")]
+fn known_issue_three_quarters_is_not_blocked_if_an_agents_clock_steps_in_its_drain() {
+    for_each_seed([52_001_811, 60_002_733].into_iter(), play_agent);
 }

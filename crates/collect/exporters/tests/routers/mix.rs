@@ -68,7 +68,7 @@ pub(crate) struct Mix {
     pub(crate) stamps_at_export: bool,
     pub(crate) jitter: i64,
     /// Samples for other destinations every 5 ms, and for how long in each second they pause.
-    others: usize,
+    pub(crate) others: usize,
     others_pause: i64,
     /// From then on, a flood on the other destinations adds this many.
     pub(crate) others_flood: Option<(i64, usize)>,

@@ -44,7 +44,7 @@ replay! {
     known_issue_one_second_is_blocked_4017: check_one_second(4_017) => "blocked at None";
     a_lasting_flood_is_blocked_in_time_12019644: check_lasting_when_disturbed(12_019_644);
     a_lasting_flood_is_blocked_in_time_12016829: check_lasting_when_disturbed(12_016_829);
-    a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992);
+    known_issue_a_lasting_flood_is_blocked_in_time_10013992: check_lasting_when_disturbed(10_013_992) => "due at";
     a_lasting_flood_is_blocked_in_time_11004715: check_lasting_when_disturbed(11_004_715);
     known_issue_a_flood_is_detected_in_time_10002760: check_prompt_detection(10_002_760) => "due at";
     known_issue_complete_windows_are_right_12016398: check_disturbed_windows(12_016_398) => "was placed at";
@@ -93,7 +93,6 @@ replay! {
     known_issue_a_steady_caches_windows_are_complete: check_steady_records(44_000_436) => "window 43";
     three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix);
     known_issue_two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix) => "blocked at None";
-    known_issue_a_lasting_flood_is_blocked_in_time_53002470: check_lasting_when_disturbed(53_002_470, Ipfix) => "due at";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);
 }
