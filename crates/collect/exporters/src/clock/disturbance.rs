@@ -9,7 +9,7 @@
 //!
 //! Near a fault that shows, a second one can cancel every sign of a step but the disorder that it leaves. So three quarters
 //! of that disorder become caution, with no further question. A step at most doubles the traffic of its own length, so a
-//! span that holds all of that has under 1.15 times its share.
+//! span that holds all of that has about 1.15 times its share.
 
 use floodwall_model::Slack;
 

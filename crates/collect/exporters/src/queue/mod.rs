@@ -82,13 +82,13 @@ pub(crate) struct Taken {
     pub(crate) surely: Span,
     /// Where they count.
     pub(crate) likely: Ms,
-    /// How much earlier and later a second fault would put them.
-    pub(crate) caution: [Ms; 2],
+    /// How much earlier still a backlog that has not shown would put them.
+    pub(crate) caution: Ms,
 }
 
 impl Taken {
     pub(crate) fn within(surely: Span) -> Self {
-        Self { surely, likely: surely.to, caution: [0; 2] }
+        Self { surely, likely: surely.to, caution: 0 }
     }
 }
 
@@ -236,13 +236,13 @@ impl Queue {
             HOLD
         }));
         let mut taken = Taken::within(Span { from: sent - lag, to: sent });
-        taken.caution[0] = (self.aftermath.backlog(self.now) - (lag - turn.gap).max(0)).max(0);
+        taken.caution = (self.aftermath.backlog(self.now) - (lag - turn.gap).max(0)).max(0);
         if let Some(stall) = &mut self.stall {
             taken.likely = stall.place(samples, sent, lag).max(sent - lag);
             self.stalled = Span { from: stall.began.min(sent - lag), to: sent };
         }
         if let Some(unseen) = &mut self.unseen {
-            unseen.widen(&mut taken, &heard, turn.lag > self.usual_gap + QUICK);
+            taken.surely = unseen.widen(taken.surely, &heard, turn.lag > self.usual_gap + QUICK);
         }
         taken
     }
@@ -270,7 +270,7 @@ impl Queue {
     fn overtaken(&mut self, sent: Ms, by: Ms) -> Taken {
         self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
-        let caution = [if by > QUICK { by } else { self.aftermath.backlog(self.now) }, 0];
+        let caution = if by > QUICK { by } else { self.aftermath.backlog(self.now) };
         Taken { caution, ..Taken::within(Span { from: since - self.usual_gap, to: sent }) }
     }
 

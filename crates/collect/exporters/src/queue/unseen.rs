@@ -4,7 +4,7 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
-use super::{HABIT, Heard, LULL, SLOWEST, Taken};
+use super::{HABIT, Heard, LULL, SLOWEST};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
@@ -58,16 +58,13 @@ impl Unseen {
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.
-    /// While a queue drains it is most likely the whole cause, and the other reading is only caution, unless the agent
-    /// `has_stalled` by its own clock too.
-    pub(super) fn widen(&mut self, taken: &mut Taken, heard: &Heard, has_stalled: bool) {
+    /// A queue that drains is taken for the whole cause, unless the agent `has_stalled` by its own clock too.
+    pub(super) fn widen(&mut self, surely: Span, heard: &Heard, has_stalled: bool) -> Span {
         self.samples += heard.samples;
-        let late = (heard.arrived - heard.sent).clamp(0, self.length);
         if self.passed - self.drained_at < HABIT && !has_stalled {
-            taken.caution = [taken.caution[0] + self.length - late, late];
-        } else {
-            taken.surely =
-                Span { from: taken.surely.from - (self.length - late), to: taken.surely.to + late };
+            return surely;
         }
+        let late = (heard.arrived - heard.sent).clamp(0, self.length);
+        Span { from: surely.from - (self.length - late), to: surely.to + late }
     }
 }
