@@ -1,5 +1,7 @@
 # Slack where a step back may hide
 
+[Caution](caution.md) has since replaced the pile and the ceiling, and has the present figures.
+
 ## The problem
 
 [The ceiling](ceiling.md) refused the records that did not fit under a stream's earlier total. In long runs it still let
