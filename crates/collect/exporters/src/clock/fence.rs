@@ -56,8 +56,6 @@ pub(super) struct Placement {
     closed_at: Ms,
     /// How far it had left to go at the start of this second and of the last, and when this one began.
     left: ([Ms; 2], Ms),
-    /// When it last had further to go than a steady router moves, and had had so for a second.
-    pub(super) unsteady_at: Ms,
     /// The estimate before its last rise, the size of that, and when it began.
     rise: (Offset, Ms, Ms),
     /// A rise that no record has been placed by. The first estimate after a step may be far too high.
@@ -74,7 +72,6 @@ impl Placement {
             slewed_at: now,
             closed_at: LONG_AGO,
             left: ([0; 2], now),
-            unsteady_at: LONG_AGO,
             rise: (offset, 0, now),
             unused: 0,
         }
@@ -97,13 +94,16 @@ impl Placement {
         let fall = self.offset - target;
         // No flow reaches back to what a stream filled before it fell idle.
         let is_idle = now - self.filled > lag + 5 * SECOND;
-        let is_jump = is_idle || !(-STEADY..=tolerated).contains(&fall);
+        let is_far = !(-STEADY..=tolerated).contains(&fall);
+        let is_jump = is_idle || is_far;
         // A burst that is stretched may no longer beat chance, so a rise is never quick.
         let slew = if fall < 0 { SLEW } else { slew };
         let most = if is_jump { fall.abs() } else { (now - self.slewed_at).max(0) / slew };
         self.offset = self.offset + -fall.clamp(-most, most);
-        if is_jump {
+        if is_far {
             self.slews = Slews::NONE;
+        } else if is_idle {
+            self.slews = self.slews.only_gap();
         } else if fall.min(most) > 0 && slew == COARSE_SLEW {
             self.slews.note(fall.min(most), now);
         } else if fall.min(most) > 0 && slew == QUICK_SLEW {
@@ -112,9 +112,6 @@ impl Placement {
         self.slewed_at =
             if most >= fall.abs() { self.slewed_at.max(now) } else { self.slewed_at + most * slew };
         let ([last, left], began) = self.left;
-        if left > STEADY {
-            self.unsteady_at = now;
-        }
         if is_jump || now - began >= SECOND {
             self.left = ([self.offset - target, if is_jump { 0 } else { last }], now);
         }

@@ -4,12 +4,17 @@
 //! told from a delay. A delay begins with a pause or grows by degrees, and leaves flows in their order. A wrong guess
 //! here misplaces records or keeps windows partial, and cannot cause a block.
 
+use super::band::{Band, Move};
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
 use super::front::{Front, LUCK, MEMORY, SURE, Suspicion};
 use super::steps::FOLLOWED_IN;
 use super::{Arrival, Beat, Clock, EXACT, HARMLESS, Offset, PATH, STEADY};
+use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
+
+/// The estimate follows a small rise after about this long.
+const RISEN_IN: Ms = 3 * SECOND;
 
 impl Clock {
     /// Begins afresh after a header has run back.
@@ -17,10 +22,12 @@ impl Clock {
     pub(super) fn follow_header_back(&mut self, bounds: Bounds, Arrival { at: now, lag, .. }: Arrival) {
         let before = std::mem::replace(&mut self.estimate, Estimate::new(bounds, now)).offset;
         self.placement.restart(self.estimate.offset - before, lag, now);
-        self.front_stepped = None;
+        (self.band, self.fell_at, self.front_stepped) = (Band::new(bounds.low, bounds.high, now), None, None);
         self.disturbance.shake(now, lag, 0);
         self.disturbance.note_step(self.disturbance.shaken_until);
         self.spoil_around_jump(self.around_step(0, now), now, lag);
+        // A pause may have hidden a step ahead as well.
+        self.placement.fence.aged += self.steps.doubted_since(now).map_or(0, |since| now - since);
     }
 
     /// Takes what a datagram says of the offset.
@@ -30,9 +37,10 @@ impl Clock {
         let is_calm = !(self.disturbance.is_on() && self.steps.has_paused(now));
         self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), is_calm, now);
         let fall = before - self.estimate.offset;
+        self.observe_move(bounds.low, -fall, beat, arrival);
         match (self.estimate.late_since, was_late) {
             (Some(since), _) => self.observe_late(bounds.low - self.estimate.offset, since, beat, now),
-            (None, Some(since)) if now - since > SECOND / 4 => {
+            (None, Some(since)) if (now - since).max(self.steps.latest) > SECOND / 4 => {
                 self.observe_end_of_lateness(since, beat, arrival)
             }
             _ => {}
@@ -67,6 +75,36 @@ impl Clock {
         }
     }
 
+    /// A move that the [`Band`] proves spoils windows, though the estimate may take it for drift. That has just `risen`.
+    #[inline]
+    fn observe_move(&mut self, low: Offset, risen: Ms, beat: Beat, Arrival { at: now, lag, .. }: Arrival) {
+        match self.band.observe(low, self.estimate.offset, now) {
+            // A coarse clock may find a fall when its windows have long closed. They were as exact as its health said.
+            Some(Move::Fall(at)) if self.blur() == 0 || now - at <= 2 * SECOND => {
+                let hidden = if self.blur() == 0 { (self.grain() - STEADY).max(0) } else { 0 };
+                let from = (at.max(now - SECOND / 2) - hidden).max(self.level_front.1);
+                self.fell_at = self.fell_at.or(Some(from));
+            }
+            Some(Move::Rise) if risen > TOLERANCE && self.front.is_some() => {
+                self.placement.rise_to(self.target(), lag);
+                self.steps.spoil_doubted(Span { from: now - RISEN_IN, to: now }, lag, now);
+            }
+            _ => {}
+        }
+        if let Some(front) = self.front.as_ref().filter(|_| self.dial.whole_seconds) {
+            if beat.advance > 0 {
+                self.level_front = (front.distance(), LONG_AGO);
+            } else if front.reach().max((front.distance() - self.level_front.0).abs()) <= TOLERANCE {
+                self.level_front.1 = front.arrived;
+            }
+        }
+    }
+
+    /// Its coarseness, unless its ticks are seen closely.
+    fn blur(&self) -> Ms {
+        Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0)
+    }
+
     /// Whether it has placed records that have no times of their own.
     fn has_samples(&self) -> bool {
         self.front.is_none() && self.placement.filled > LONG_AGO
@@ -75,6 +113,7 @@ impl Clock {
     #[cold]
     fn observe_late(&mut self, late: Ms, since: Ms, beat: Beat, now: Ms) {
         self.disturbance.extend(now, now + MEMORY);
+        self.steps.note_growth(late, STEADY + self.coarseness(), now);
         self.steps.note_late(late, since - self.grain() - STEADY, now);
         let stood = if self.dial.whole_seconds { 0 } else { beat.pause.min(self.usual_pause) - beat.advance };
         self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
@@ -116,7 +155,7 @@ impl Clock {
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
         self.steps.spoil_doubted(
-            Span { from: now, to: now.max(since - self.grain() + FOLLOWED_IN) },
+            Span { from: now, to: now.max(since.max(self.steps.grown.1) - self.grain() + FOLLOWED_IN) },
             lag,
             now,
         );
@@ -189,10 +228,9 @@ impl Clock {
     /// slewed, and the rest is fenced.
     #[inline]
     pub(super) fn follow_estimate(&mut self, target: Offset, risen: Ms, now: Ms, lag: Ms) {
-        let blur = Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0);
-        let is_quick = now < self.disturbance.shaken_until + 2 * SECOND
-            || now - self.first_heard < FOLLOWED_IN
-            || (blur == 0 && now - self.placement.unsteady_at < FOLLOWED_IN);
+        let blur = self.blur();
+        let is_quick =
+            now < self.disturbance.shaken_until + 2 * SECOND || now - self.first_heard < FOLLOWED_IN;
         let slew = match (is_quick, blur) {
             (true, _) => QUICK_SLEW,
             (false, 0) => SLEW,
@@ -213,6 +251,23 @@ impl Clock {
             }
             _ => STEADY + blur,
         };
+        let placed_until = self.placement.filled.max(now);
+        // What has proved to be a disturbance spoils windows, however small. A clock that is seen closely takes it at once.
+        let is_small = self.placement.offset - target <= tolerated;
+        let fell_at = self.fell_at.take().filter(|_| is_small);
+        if let Some(from) = fell_at {
+            self.steps.spoil_doubted(Span { from, to: placed_until }, lag, now);
+        }
+        // A jump is not over until the rest of its fall has been made up.
+        let is_shaken = now <= self.disturbance.shaken_until;
+        if blur == 0
+            && is_small
+            && is_shaken
+            && self.placement.offset - target > EXACT - self.coarseness().clamp(PATH / 2, PATH)
+        {
+            self.steps.spoil(Span { from: now - self.grain(), to: placed_until });
+        }
+        let tolerated = if fell_at.is_some() && blur == 0 && !is_shaken { 0 } else { tolerated };
         let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
         // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
         let is_undoing = (1..=SECOND + STEADY).contains(&risen);
@@ -226,16 +281,19 @@ impl Clock {
         if !is_undoing {
             self.disturbance.note_step(self.disturbance.shaken_until);
         }
+        if is_small {
+            return;
+        }
         if fall.sudden > blur.max(EXACT) {
-            let sent = if is_undoing {
-                Span { from: now - self.grain() - SECOND, to: now }
+            let sent = if risen > 0 {
+                Span { from: now - self.grain() - SECOND, to: placed_until }
             } else {
                 self.around_step(self.grain() - fall.size, now)
             };
             self.spoil_around_jump(sent, now, lag);
         } else if is_doubted {
             // A coarse clock finds such a fall late. Its records were as exact as its health said, unless a delay hid it.
-            self.steps.spoil_doubted(Span::at(now), lag, now);
+            self.steps.spoil_doubted(Span { from: now, to: placed_until }, lag, now);
             self.steps.doubt(now, now, 3 * SECOND);
         }
     }
@@ -248,7 +306,9 @@ impl Clock {
     }
 
     fn spoil_around_jump(&mut self, sent: Span, now: Ms, lag: Ms) {
-        self.placement.fence.earliest = self.steps.spoil_doubted(sent, lag, now);
+        // A backlog that has only begun to drain is older than any lag so far.
+        let from = sent.from.min(self.steps.sent_through.max(now - MEMORY) + lag);
+        self.placement.fence.earliest = self.steps.spoil_doubted(Span { from, ..sent }, lag, now);
         self.steps.absorb(now);
     }
 }

@@ -103,6 +103,8 @@ struct Fallen {
     behind: Ms,
     most: Ms,
     is_on_time: bool,
+    /// Two rounds had shown what is usual. A new cache is still filling in its first.
+    is_unusual: bool,
 }
 
 pub(super) struct Front {
@@ -316,7 +318,8 @@ impl Front {
         self.disorder.observe(behind, now);
         let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
         if behind > most {
-            self.fallen = self.fallen.max(Some(Fallen { behind, most, is_on_time }));
+            self.fallen =
+                self.fallen.max(Some(Fallen { behind, most, is_on_time, is_unusual: self.rate() > 0 }));
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
@@ -329,7 +332,8 @@ impl Front {
 
     /// Judges the flows that have fallen far behind. If a step back is all but sure, returns its least length.
     pub(super) fn take_recession(&mut self, is_disturbed: bool) -> Option<Ms> {
-        let Fallen { behind, most, is_on_time } = self.fallen.take().filter(|_| self.is_ordered())?;
+        let Fallen { behind, most, is_on_time, is_unusual } =
+            self.fallen.take().filter(|_| self.is_ordered())?;
         // Few flows show less disorder than there is.
         let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
         let on_time = if is_sure { CREDIT } else { HARMLESS + CREDIT };
@@ -337,7 +341,7 @@ impl Front {
         if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= on_time {
             return None;
         }
-        if self.rate() > 0 {
+        if is_unusual {
             self.receded = Recession { at: self.arrived, by: self.disorder.get() };
         }
         is_sure.then_some(behind - most)

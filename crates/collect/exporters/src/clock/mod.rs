@@ -14,10 +14,11 @@
 //!   flows recede, or if they [`pile`] up behind the front and the stream's total is over its [`ceiling`].
 //!
 //! Neither rule needs to tell a step from a delay. That guess, in [`follow`], decides only when the offset rises, and so
-//! which windows [`steps`] makes partial.
+//! which windows [`steps`] makes partial. Any move that the [`band`] proves does that too, however it is followed.
 //!
 //! The front is asked only while flows leave in [`order`]. A cache's steps are those that its headers show.
 
+mod band;
 mod ceiling;
 mod dial;
 mod disturbance;
@@ -32,6 +33,7 @@ mod scale;
 mod slews;
 mod steps;
 
+use self::band::Band;
 pub(crate) use self::ceiling::Ceiling;
 use self::dial::Dial;
 use self::disturbance::Disturbance;
@@ -112,6 +114,11 @@ impl Scale {
 pub(crate) struct Clock {
     dial: Dial,
     estimate: Estimate,
+    band: Band,
+    /// When a fall began that the band has proved, until records are next placed.
+    fell_at: Option<Ms>,
+    /// The front's distance at the last tick, and until when flows that follow one another closely have kept it.
+    level_front: (Offset, Ms),
     placement: Placement,
     front: Option<Front>,
     disturbance: Disturbance,
@@ -135,6 +142,9 @@ impl Clock {
         let estimate = Estimate::new(dial.bounds(None), arrived);
         Self {
             placement: Placement::new(estimate.offset, arrived),
+            band: Band::new(dial.bounds(None).low, estimate.offset, arrived),
+            fell_at: None,
+            level_front: (estimate.offset, LONG_AGO),
             dial,
             estimate,
             front: None,
@@ -344,11 +354,18 @@ impl Clock {
         self.await_tick();
     }
 
-    fn observe_pause(&mut self, pause: Ms, Arrival { at: now, pause: usual, .. }: Arrival) {
+    fn observe_pause(&mut self, pause: Ms, Arrival { at: now, pause: usual, lag, .. }: Arrival) {
         // The pauses that a delay makes are not usual.
         self.usual_pause =
             if self.estimate.late_since.is_some() { usual.min(self.usual_pause) } else { usual };
         let unusual = pause - self.usual_pause;
+        self.steps.note_sent(now - pause, lag);
+        if 4 * pause > self.usual_pause {
+            let behind =
+                |front: &Front| front.arrived - (front.distance() - self.estimate.offset) - front.reach();
+            self.steps.sent_through =
+                self.front.as_ref().filter(|front| front.is_ordered()).map_or(now, behind);
+        }
         self.steps.note_pause(unusual, now);
         // A thin stream often has nothing to send.
         let were_due = self.front.as_ref().is_none_or(|front| pause * front.rate() > SURE * SECOND);
@@ -480,6 +497,23 @@ impl Clock {
         Doubt::new(front.reach(), step, front.pile.is_possible(arrived) || front.rate() == 0)
     }
 
+    /// A step back that is likely, and has yet to be followed, stamps flows in a time that the router had finished sending.
+    /// They count where the doubt began instead, and leave the windows before it right.
+    #[inline]
+    fn fence_at(&self, arrived: Ms) -> Fence {
+        let fence = self.placement.fence;
+        if arrived > self.disturbance.stepped_until || self.estimate.late_since.is_none() {
+            return fence;
+        }
+        let earliest = self.steps.unsent_from;
+        Fence {
+            through: fence.through.max(earliest),
+            aged: fence.aged + self.longest_step(arrived),
+            earliest,
+            ..fence
+        }
+    }
+
     /// Prepares to place a datagram's records.
     #[inline]
     pub(crate) fn place(&mut self, header: Stamp, arrived: Ms, lag: Ms) -> Scale {
@@ -497,7 +531,7 @@ impl Clock {
         Scale {
             header: offset.moment_of(header),
             lateness: *offset - target,
-            fence: *fence,
+            fence: self.fence_at(arrived),
             doubt: self.doubt(arrived),
             stamps_well: front.is_some_and(|front| arrived - front.arrived < HABIT),
             has_stepped: fence.stands() || (front.is_some() && arrived - self.unbelievable.from < 2 * SECOND),

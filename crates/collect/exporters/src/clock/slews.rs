@@ -55,6 +55,11 @@ impl Slews {
         self.gap = (among, gap);
     }
 
+    /// Forgets the slews of an idle stream. Its first flows may still be from before a gap.
+    pub(super) fn only_gap(&self) -> Self {
+        Self { gap: self.gap, ..Self::NONE }
+    }
+
     /// Moves a flow that the present offset has placed.
     #[inline(always)]
     pub(crate) fn undo(&self, span: Span) -> Span {

@@ -18,12 +18,18 @@ const ABSORBED: Ms = 8_500;
 pub(super) struct Steps {
     /// The traffic sent from its start on is in doubt. The doubt is over at its end.
     doubt: Span,
+    /// The oldest traffic that can have been unsent when the last doubt began.
+    pub(super) unsent_from: Ms,
+    /// The flows that end up to here had been sent before the latest burst.
+    pub(super) sent_through: Ms,
     /// The last unusual pause in arrivals, and the length of all those since the stream was last on time.
     pub(super) pause: Span,
     paused: Ms,
     /// When a datagram last came late, and the most that one has been late since they began to be.
     late_at: Ms,
     pub(super) latest: Ms,
+    /// The lateness when it last grew, and when that was. A delay that adds to a step is a disturbance of its own.
+    pub(super) grown: (Ms, Ms),
     /// The longest that stamps have lately stood still while datagrams kept their pace.
     pub(super) stood: RecentMax,
     /// The time whose traffic steps may have misplaced, until the stream takes note.
@@ -33,7 +39,18 @@ pub(super) struct Steps {
 impl Steps {
     pub(super) fn new(now: Ms) -> Self {
         let (never, stood) = (Span::at(LONG_AGO), RecentMax::new(MEMORY, now));
-        Self { doubt: never, pause: never, paused: 0, late_at: LONG_AGO, latest: 0, stood, spoiled: None }
+        Self {
+            doubt: never,
+            unsent_from: LONG_AGO,
+            sent_through: now,
+            pause: never,
+            paused: 0,
+            late_at: LONG_AGO,
+            latest: 0,
+            grown: (0, LONG_AGO),
+            stood,
+            spoiled: None,
+        }
     }
 
     pub(super) fn doubted_since(&self, now: Ms) -> Option<Ms> {
@@ -44,6 +61,14 @@ impl Steps {
     pub(super) fn doubt(&mut self, from: Ms, now: Ms, length: Ms) {
         let span = Span { from, to: now + length };
         self.doubt = if self.doubt.to >= now { self.doubt.cover(span) } else { span };
+    }
+
+    /// A datagram `arrived`, and the traffic that is yet to come is at most `lag` older.
+    #[inline]
+    pub(super) fn note_sent(&mut self, arrived: Ms, lag: Ms) {
+        if self.doubt.to < arrived {
+            self.unsent_from = arrived - lag;
+        }
     }
 
     /// Takes how much longer than usual the pause before a datagram was.
@@ -69,7 +94,13 @@ impl Steps {
     /// A datagram has come on time, so no earlier pause explains a later lateness.
     #[inline]
     pub(super) fn note_on_time(&mut self) {
-        (self.paused, self.latest) = (0, 0);
+        (self.paused, self.latest, self.grown.0) = (0, 0, 0);
+    }
+
+    pub(super) fn note_growth(&mut self, late: Ms, tolerated: Ms, now: Ms) {
+        if late > self.grown.0 + tolerated {
+            self.grown = (late, now);
+        }
     }
 
     /// A datagram is `late`, and a step back since `from` could be the cause.

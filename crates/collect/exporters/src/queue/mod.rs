@@ -11,9 +11,11 @@
 //!
 //! A [`Stall`] may show sooner that nothing is left. [`Unseen`] adds the time that the agent's own clock did not show.
 
+mod opening;
 mod stall;
 mod unseen;
 
+pub(crate) use self::opening::Opening;
 use self::stall::Stall;
 use self::unseen::Unseen;
 use crate::clock::{EXACT, STEADY};
@@ -63,6 +65,8 @@ pub(crate) struct Heard {
     pub(crate) arrived: Ms,
     /// No datagram since has come on time.
     pub(crate) is_still_late: bool,
+    /// Its clock shows no disturbance.
+    pub(crate) is_calm: bool,
     pub(crate) sequence: u32,
     /// The sequence numbers that it uses.
     pub(crate) numbers: u32,
@@ -125,6 +129,8 @@ pub(crate) struct Queue {
     has_paused: bool,
     /// Its clock has leapt ahead since then, with no pause in the arrivals.
     has_leapt: bool,
+    /// The last datagram came when it was due, from a steady agent. A gap that is a little longer is then its clock's doing.
+    is_punctual: bool,
     /// When a turn last came a little late.
     faltered_at: Ms,
     /// What is left of the silences that were longer than it may hold a sample.
@@ -154,6 +160,7 @@ impl Queue {
             sparsest: RecentMax::new(30 * SECOND, now),
             has_paused: false,
             has_leapt: false,
+            is_punctual: false,
             faltered_at: LONG_AGO,
             overdue: 0.0,
             stall: None,
@@ -237,6 +244,11 @@ impl Queue {
         (turn.lag, self.overdue) = (turn.lag.max(lag), self.overdue.max(lag as f32));
     }
 
+    /// Its first datagrams have proved to be no turn. See [`Opening`].
+    pub(crate) fn note_prompt(&mut self) {
+        self.turn.iter_mut().for_each(|turn| turn.idle = turn.gap);
+    }
+
     fn overtaken(&mut self, sent: Ms) -> Taken {
         self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
@@ -300,6 +312,7 @@ impl Queue {
         self.has_paused |= were_due && self.is_late(pause, self.usual_pause.get());
         self.has_leapt =
             passed > waited + LULL && !self.is_late(waited, self.usual_pause.get()) && self.late <= STEADY;
+        self.is_punctual = heard.is_calm && (waited - self.usual_gap).abs() < GRAIN;
         // A header from before a step ahead seems late by the whole step.
         self.late = (heard.arrived - heard.sent).clamp(0, self.late + waited + STEADY);
         self.overdue =
@@ -362,7 +375,7 @@ impl Queue {
         // An agent that had next to nothing to send was idle.
         let was_idle = self.stall.is_none() && self.samples.is_known() && !self.misses(gap);
         let lag = behind + if was_idle { gap.min(HOLD) } else { gap };
-        if gap >= FALTER.max(self.usual_gap + GRAIN) {
+        if gap >= if self.is_punctual { self.usual_gap + LULL } else { FALTER.max(self.usual_gap + GRAIN) } {
             self.faltered_at = self.now;
         }
         let (rhythm, mut forgiven) = (gap.max(self.usual_gap), 0);

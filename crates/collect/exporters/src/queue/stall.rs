@@ -84,6 +84,8 @@ pub(super) struct Stall {
     /// What it has lately sent beyond its pace, and when. If that was never much, the traffic may only have paused.
     surplus: (f32, Ms),
     backlog_at: Option<Ms>,
+    /// When a turn was last fuller than usual while it may have been behind. Only windows go by so little.
+    hurried_at: Option<Ms>,
     /// The pace at which it has lately sent, and the highest so far.
     speed: Rate,
     fastest: f32,
@@ -123,6 +125,7 @@ impl Stall {
             silent: 0,
             surplus: (0.0, began),
             backlog_at: None,
+            hurried_at: None,
             speed,
             fastest: 0.0,
             late_until: LONG_AGO,
@@ -163,7 +166,7 @@ impl Stall {
     pub(super) fn misplaced(&self) -> Option<(Span, bool)> {
         let is_far = self.silent > 0 || self.usual_gap > LONG;
         let from = self.began + if is_far { 0 } else { self.usual_gap + TOLERATED };
-        let Some(backlog_at) = self.backlog_at else {
+        let Some(backlog_at) = self.backlog_at.or(self.hurried_at) else {
             let is_lost = self.was_stopped && self.has_wavered && from < self.room.to;
             return is_lost.then_some((Span { from, to: self.room.to }, true));
         };
@@ -236,6 +239,15 @@ impl Stall {
         // The first turn after a silence took as long to send as the next one.
         let ran =
             if self.resumed.turns > 0 { turn.gap } else { turn.gap.min(turn.ended - turn.began + next_gap) };
+        let is_full = turn.samples > USUAL.0 * due
+            && self.resumed.samples > DATAGRAM.max(THIN * self.resumed.at(self.pace));
+        if self.is_behind(turn) && self.ends_by == Ms::MAX && is_full {
+            self.hurried_at = Some(sent);
+        }
+        // Slow turns that still pay off its debt are a drain, however little they gain.
+        if turn.gap > STEADY && turn.samples > due.max(DATAGRAM) && self.owed() > QUICK {
+            self.calm_since = self.calm_since.max(sent);
+        }
         self.speed.observe(turn.samples, turn.gap);
         self.fastest = self.fastest.max(self.speed.get());
         for tally in [&mut self.resumed, &mut self.calm, &mut self.latest] {
@@ -276,11 +288,14 @@ impl Stall {
             self.pace.max(if has_shown_speed { SLOWED * samples / time.max(1) as f32 } else { 0.0 });
         // A slow drain is never much at a time, but it adds up.
         let repays = self.resumed.fewest().min(SLOW_DRAIN * samples) > self.resumed.at(self.pace);
-        let is_behind = turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32;
-        if repays && is_behind {
+        if repays && self.is_behind(turn) {
             self.backlog_at = self.backlog_at.max(Some(sent));
         }
         self.unsettle(sent);
+    }
+
+    fn is_behind(&self, turn: &Turn) -> bool {
+        turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32
     }
 
     fn is_made_up(&self) -> bool {

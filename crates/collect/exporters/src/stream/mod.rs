@@ -22,7 +22,7 @@ use crate::lengths::FlowEnds;
 use crate::numbering::Numbers;
 use crate::pace::{Pace, RecentMax};
 use crate::ports::Ports;
-use crate::queue::Queue;
+use crate::queue::{Opening, Queue};
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
@@ -73,6 +73,7 @@ pub(crate) struct Stream {
     ceiling: Ceiling,
     header_rate: HeaderRate,
     pub(crate) queue: Queue,
+    opening: Option<Opening>,
     /// The widest interval that a record has had in the last few seconds.
     pub(crate) slack: RecentMax,
     /// When it last sent a record of several packets whose length nothing bounds.
@@ -114,6 +115,7 @@ impl Stream {
             ceiling: Ceiling::default(),
             header_rate: HeaderRate::default(),
             queue: Queue::new(arrived),
+            opening: Some(Opening::new(arrived)),
             unbounded_at: LONG_AGO,
             slack: RecentMax::new(WARM_UP, arrived),
             waiting: VecDeque::new(),
@@ -183,6 +185,9 @@ impl Stream {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
         self.timeline.observe(datagram, arrival);
+        if let Some(opening) = self.opening.as_mut().filter(|_| !self.timeline.has_stamps()) {
+            opening.observe(datagram.records.len(), arrived);
+        }
         if datagram.times_count_back {
             self.timeline.observe_rounding(arrived, cx.outlet.windows.shift());
         }

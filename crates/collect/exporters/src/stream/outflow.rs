@@ -58,6 +58,7 @@ impl Stream {
     fn is_unsure(&self, next: Option<&Datagram>) -> bool {
         let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
         self.reordering_until.is_some()
+            || self.opening.as_ref().is_some_and(|opening| opening.is_unsure)
             || self.timeline.is_starting()
             || (self.timeline.is_waiting() && !self.ceiling.has_room(held.map(|held| packets(&held.records))))
     }
@@ -65,6 +66,9 @@ impl Stream {
     pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         self.timeline.handle_time(now);
         self.reordering_until.take_if(|until| now >= *until);
+        if self.opening.take_if(|opening| opening.is_over(now)).is_some_and(|opening| opening.is_prompt()) {
+            self.queue.note_prompt();
+        }
         self.note_step(now, cx.counters);
         let pending = self.timeline.pending_since().map_or(Ms::MAX, |since| since - 1);
         self.release_until(if self.is_unsure(None) { now - LONGEST_HOLD } else { pending }, cx);
@@ -88,7 +92,9 @@ impl Stream {
     fn taken(&mut self, datagram: &Datagram, placer: &Placer, shift: Ms) -> Taken {
         let (sent, arrived) = (placer.datagram_time(), placer.arrived);
         if self.timeline.has_stamps() {
-            return Taken { surely: Span { from: sent - self.pace.usual_pause(), to: sent }, likely: sent };
+            // A delayed datagram's records count when it was sent, where their windows are marked.
+            let likely = if placer.reading.is_none() { placer.sent.to } else { sent };
+            return Taken { surely: Span { from: likely - self.pace.usual_pause(), to: sent }, likely };
         }
         let is_still_late = self.timeline.is_late();
         let mut taken = self.queue.hear(Heard {
@@ -96,6 +102,7 @@ impl Stream {
             reading: placer.reading.map_or(arrived, |reading| reading.0),
             arrived,
             is_still_late,
+            is_calm: self.timeline.is_calm(),
             sequence: datagram.header.sequence,
             numbers: datagram.sequence_step().unwrap_or(0),
             samples: datagram.records.len(),

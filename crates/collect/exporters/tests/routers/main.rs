@@ -31,6 +31,8 @@ mod starts;
 mod starved;
 mod steps;
 mod swings;
+mod twins;
+mod unshown;
 mod wire;
 mod world;
 mod worlds;

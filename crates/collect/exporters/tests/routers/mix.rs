@@ -7,6 +7,7 @@ use floodwall_model::chance::Samples;
 
 use crate::detector::Evidence;
 use crate::rig::{FORMATS, Rig, noise};
+use crate::unshown::{Sent, unshown_steps};
 
 /// Faults begin in here, and every one is over by `END`.
 pub(crate) const FAULTS: Range<i64> = 8_000..20_000;
@@ -175,11 +176,9 @@ impl Mix {
         // While it catches up: its speed, how often it sends, and the hundred thousandths of a record that it may.
         let (mut throttle, mut allowance, mut caught_up) = (None, 0, Vec::new());
         let (mut next, mut last, mut sends) = (rig.now, rig.now, Vec::new());
-        let mut precisions = Vec::new();
         for now in rig.now..END {
             if now % 250 == 0 {
-                precisions
-                    .extend(rig.exporters.health().first().map(|health| (now, health.clock_precision_ms)));
+                rig.ask_precision();
             }
             let router = rig.router();
             router.per_second = Some(rate(now));
@@ -207,7 +206,7 @@ impl Mix {
             let (is_sending, most, before) = (router.sending, router.most_at_once, router.exported.len());
             let sent = rig.run_to(now + 1).router().exported.len() - before;
             if is_sending {
-                sends.push(now);
+                sends.push(self.describe(&rig, now, before, &sends));
                 (next, last, allowance) = (now + dice.roll(self.pauses.clone()), now, allowance % 100_000);
                 caught_up.extend(throttle.take_if(|_| sent < most).map(|_| next));
             }
@@ -226,13 +225,30 @@ impl Mix {
             };
             at..self.arrival(end)
         };
-        Run {
-            disturbances: self.faults.iter().map(lasts).collect(),
-            sends,
-            precisions,
-            rig,
-            mix: self.clone(),
+        Run { disturbances: self.faults.iter().map(lasts).collect(), sends, rig, mix: self.clone() }
+    }
+
+    fn steps(&self) -> impl Iterator<Item = (i64, i64)> {
+        self.faults
+            .iter()
+            .filter_map(|&(at, fault)| if let Fault::Step { by } = fault { Some((at, by)) } else { None })
+    }
+
+    /// What it has sent `now`, when it had exported so many records `before`.
+    fn describe(&self, rig: &Rig, now: i64, before: usize, earlier: &[Sent]) -> Sent {
+        let router = &rig.routers[0];
+        let ends = || router.exported[before..].iter().map(|(number, _)| rig.truth[*number as usize]);
+        let mut sent = Sent {
+            at: now,
+            delay: self.arrival(now) - now,
+            stepped: self.steps().filter(|(at, _)| *at <= now).map(|(_, by)| by).sum(),
+            unsaid: (0, 0),
+            oldest: ends().min().unwrap_or(now) - self.flow_ms,
+        };
+        if self.format == Format::Ipfix {
+            sent.round_down(router.clocks(now).0, ends().max().map(|end| now - end), earlier);
         }
+        sent
     }
 
     /// How long a record may be on its way from its first packet to a datagram.
@@ -287,10 +303,7 @@ pub(crate) struct Run {
     pub(crate) rig: Rig,
     /// For each fault: from its start until its backlog has arrived, or until five seconds after a step.
     pub(crate) disturbances: Vec<Range<i64>>,
-    /// When it sent datagrams.
-    sends: Vec<i64>,
-    /// The precision that its health stated, and when.
-    precisions: Vec<(i64, i64)>,
+    sends: Vec<Sent>,
 }
 
 impl Run {
@@ -318,21 +331,43 @@ impl Run {
         own.start..end.fold(own.end, i64::max)
     }
 
-    /// How far off an IPFIX router that sends seldom may be around a moment, by its health. That is believed up to two of
-    /// its pauses, and a steady move each way.
+    /// The longest pause between its datagrams while it runs.
+    fn longest_pause(&self) -> i64 {
+        let every =
+            |(_, fault): &(i64, Fault)| if let Fault::Stall { every, .. } = fault { *every } else { 0 };
+        self.mix.faults.iter().map(every).fold(self.mix.pauses.end, i64::max)
+    }
+
+    /// See [`unshown_steps`]. A router that sends often has made them up 15 s after its last disturbance.
+    pub(crate) fn unshown_steps(&self) -> Vec<(Range<i64>, i64)> {
+        let ticks = if self.mix.format == Format::Ipfix { 2 * self.longest_pause() } else { 0 };
+        let calm = self.disturbances.iter().map(|span| span.end).max().unwrap_or(0);
+        let made_up = if self.mix.is_coarse() { END } else { calm + 3 * FOLLOWED_IN };
+        let steps =
+            unshown_steps(&self.sends, &Vec::from_iter(self.mix.steps()), STEADY + self.mix.jitter + ticks)
+                .into_iter();
+        steps
+            .filter(|_| !self.mix.is_steady)
+            .map(|(time, size)| (time.start..time.end.min(made_up), size))
+            .collect()
+    }
+
+    /// While an sFlow agent drains a stall, it may be behind by so much without that showing. It then sends the same as one
+    /// that has caught up and takes slower turns, or whose other traffic has paused at another time.
+    pub(crate) fn unshown_backlogs(&self) -> Vec<(Range<i64>, i64)> {
+        let turns = Some(self.longest_pause()).filter(|pause| *pause > self.mix.pauses.end).unwrap_or(0);
+        let hidden = |(span, (_, fault)): (&Range<i64>, &(i64, Fault))| match fault {
+            Fault::Stall { .. } if self.mix.format == Format::Sflow => {
+                Some((span.start - self.mix.pauses.end..span.end, self.mix.others_pause.max(turns)))
+            }
+            _ => None,
+        };
+        self.disturbances.iter().zip(&self.mix.faults).filter_map(hidden).collect()
+    }
+
+    /// See [`Rig::stated_precision`].
     pub(crate) fn stated_precision(&self, at: i64) -> i64 {
-        let turns = self
-            .mix
-            .faults
-            .iter()
-            .map(|(_, fault)| if let Fault::Stall { every, .. } = fault { *every } else { 0 });
-        let pause = turns.fold(self.mix.pauses.end, i64::max);
-        if self.mix.format != Format::Ipfix || pause <= 51 {
-            return 0;
-        }
-        let from = self.precisions.partition_point(|(time, _)| *time < at - 2_000);
-        let stated = self.precisions[from..].iter().take_while(|(time, _)| *time <= at + 2_000);
-        stated.map(|(_, precision)| *precision).max().unwrap_or(0).min(2 * (pause + STEADY))
+        self.rig.stated_precision(at, self.mix.format, self.longest_pause())
     }
 
     /// Whether a step back that no header shows moves flows that are stamped as they leave. They then send the same bytes
@@ -347,8 +382,8 @@ impl Run {
 
     /// The datagrams on either side of a moment.
     fn sends_around(&self, at: i64) -> (i64, i64) {
-        let next = self.sends.partition_point(|sent| *sent < at);
-        (self.sends[next - 1], self.sends.get(next).copied().unwrap_or(END))
+        let next = self.sends.partition_point(|sent| sent.at < at);
+        (self.sends[next - 1].at, self.sends.get(next).map_or(END, |sent| sent.at))
     }
 
     /// Whether a fault is a step back that sends the same bytes as a delay that stays: no header runs backwards, and
@@ -418,6 +453,22 @@ impl Run {
                 if sample.end < flood.end { (silence, end, end) } else { (stamp, stamp, stamp) };
         }
         Some(samples)
+    }
+
+    /// The victim's samples as a twin has them whose clock kept its time, and whose traffic paused in place of a steady
+    /// step ahead. Whole seconds show at most that such a step came between two ticks, and never where the traffic then was.
+    pub(crate) fn read_as_stamped(&self) -> Option<Vec<Evidence>> {
+        let is_hidden = self.mix.is_steady && self.mix.format == Format::Ipfix;
+        let (at, by) = self.mix.steps().find(|(_, by)| is_hidden && *by > 0)?;
+        let first_arrival = self.mix.arrival(self.sends_around(at).1);
+        let stamp = |sample: Evidence| {
+            let has_stepped =
+                |time| if self.mix.stamps_at_export { sample.at >= first_arrival } else { time >= at };
+            let [start, end] =
+                [sample.start, sample.end].map(|time| time + by * i64::from(has_stepped(time)));
+            Evidence { start, end, ..sample }
+        };
+        Some(self.truth().into_iter().map(stamp).collect())
     }
 
     /// The victim's samples in true time, as they arrived.

@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::panic::resume_unwind;
 
 use floodwall_flow::Format;
+use floodwall_wire::alarm::SLICE_MS;
 
-use crate::detector::{blocked_at, crossed_at, evidence};
+use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::doubts::check_all_count;
 use crate::mix::{Dice, END, FAULTS, FOLLOWED_IN, Fault, Mix, Run, STEADY};
 use crate::rig::Counted;
@@ -20,9 +21,9 @@ const EXACT: i64 = 50;
 /// A step that passes for a delay may be taken for one for this long after the faults that it meets. No length suits both.
 const TAKEN_FOR_A_DELAY: i64 = 25_000;
 /// The mixes among the first 400 whose windows are partial for longer than their disturbances.
-const PARTIAL_FOR_LONGER: [i64; 36] = [
+const PARTIAL_FOR_LONGER: [i64; 34] = [
     2, 21, 37, 39, 64, 80, 89, 123, 127, 132, 137, 138, 157, 162, 172, 184, 187, 188, 201, 207, 218, 250,
-    260, 276, 277, 280, 291, 296, 302, 303, 319, 334, 340, 367, 373, 386,
+    260, 276, 277, 291, 296, 302, 303, 319, 334, 367, 373, 386,
 ];
 /// A window waits at least this much longer than its exporter's lag.
 const SLACK: i64 = 1_000 + STEADY;
@@ -79,8 +80,16 @@ fn check_burst(mix: &Mix, dice: &mut Dice, worth: i64, eighths: i64, length: i64
     if twin.is_some_and(|samples| blocked_at(samples, worth as f64).is_none()) {
         return Ok(());
     }
+    // A steady router is believed. Its stamps must prove the flood wherever its clock's error puts them among the slices.
+    let may_be_chance = |stamped: Vec<Evidence>| {
+        let moved = |by| {
+            stamped.iter().map(|it| Evidence { start: it.start + by, end: it.end + by, ..*it }).collect()
+        };
+        (0..SLICE_MS).any(|by| blocked_at(moved(by), worth as f64).is_none())
+    };
     let of_flood = run.truth().into_iter().filter(|sample| sample.start < from + length);
     check_blocked_in(&run, worth, (from, of_flood.map(|sample| sample.at).max().unwrap() + 3_000), &what)
+        .or_else(|why| if run.read_as_stamped().is_some_and(may_be_chance) { Ok(()) } else { Err(why) })
 }
 
 #[test]
@@ -241,7 +250,7 @@ fn a_window_that_no_disturbance_overlaps_is_complete() {
 }
 
 #[test]
-#[should_panic(expected = "36 failed")]
+#[should_panic(expected = "34 failed")]
 fn known_issue_windows_around_a_disturbance_are_complete() {
     for_each_seed(PARTIAL_FOR_LONGER.into_iter(), |dice| check_complete_outside(dice, disturbed));
 }
@@ -305,7 +314,14 @@ fn check_right(run: &Run) -> Result<(), String> {
         rig.verdicts.get(&window).into_iter().flatten().find(|(_, gaps)| gaps.is_empty()).map(|(at, _)| *at)
     };
     let (was_complete, may_revise) = (|window| completed_at(window).is_some(), run.passes_for_late_records());
-    let unseen: Vec<_> = (0..mix.faults.len()).map(|fault| unseen(run, fault)).collect();
+    let unseen_of = |is_kind: fn(&Fault) -> bool| {
+        let faults = (0..mix.faults.len()).filter(|fault| is_kind(&mix.faults[*fault].1));
+        Vec::from_iter(faults.map(|fault| unseen(run, fault)))
+    };
+    let (steps, unshown) = (unseen_of(|it| matches!(it, Fault::Step { .. })), run.unshown_steps());
+    let paths = unseen_of(|it| matches!(it, Fault::DelayEnds { .. }));
+    let others = unseen_of(|it| !matches!(it, Fault::Step { .. } | Fault::DelayEnds { .. }));
+    let backlogs = run.unshown_backlogs();
     let exact = match mix.format {
         // A sample's time is its datagram's.
         Format::Sflow => 50 + mix.pauses.end,
@@ -315,9 +331,12 @@ fn check_right(run: &Run) -> Result<(), String> {
     };
     for flow in &rig.counted {
         let time = rig.truth[flow.number];
-        let near = unseen.iter().filter(|(span, _)| span.contains(&time));
-        let margin =
-            (exact + near.map(|(_, size)| size).sum::<i64>()).max(50 + run.stated_precision(flow.at));
+        let sum = |all: &[(Range<i64>, i64)]| -> i64 {
+            all.iter().filter(|(span, _)| span.contains(&time)).map(|(_, size)| size).sum()
+        };
+        let slack = sum(&backlogs).min(rig.precisions.get(&(flow.end / 1_000)).copied().unwrap_or(0));
+        let unseen = sum(&others) + sum(&steps).max(sum(&unshown)) + slack;
+        let margin = sum(&paths) + (exact + unseen).max(50 + run.stated_precision(flow.at));
         let belongs = |window: i64| {
             time - mix.flow_ms - margin < (window + 1) * 1_000 && window * 1_000 <= time + margin
         };

@@ -12,6 +12,7 @@ use floodwall_model::{ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Gap;
 
 use crate::detector::{Evidence, fullest};
+use crate::mix::STEADY;
 use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
@@ -101,7 +102,7 @@ impl Router {
         self.cache.clear();
     }
 
-    fn clocks(&self, now: i64) -> (i64, i64) {
+    pub(crate) fn clocks(&self, now: i64) -> (i64, i64) {
         let elapsed = now + now * self.drift_ppm / 1_000_000;
         (self.wall + elapsed, self.uptime + elapsed)
     }
@@ -226,6 +227,8 @@ pub(crate) struct Rig {
     pub(crate) verdicts: BTreeMap<i64, Vec<(i64, Vec<Gap>)>>,
     /// The precision in each window's latest verdict.
     pub(crate) precisions: BTreeMap<i64, i64>,
+    /// The precision that the first router's health has stated, and when.
+    stated: Vec<(i64, i64)>,
 }
 
 pub(crate) fn instant(now: i64) -> Instant {
@@ -246,6 +249,7 @@ impl Rig {
             counted: Vec::new(),
             verdicts: BTreeMap::new(),
             precisions: BTreeMap::new(),
+            stated: Vec::new(),
         }
     }
 
@@ -357,6 +361,25 @@ impl Rig {
 
     pub(crate) fn health(&self) -> ExporterHealth {
         self.exporters.health().swap_remove(0)
+    }
+
+    pub(crate) fn ask_precision(&mut self) {
+        if self.stated.last().is_some_and(|(at, _)| self.now - at < 250) {
+            return;
+        }
+        self.stated
+            .extend(self.exporters.health().first().map(|health| (self.now, health.clock_precision_ms)));
+    }
+
+    /// How far off an IPFIX router that sends seldom may be around a moment, by its health. That is believed up to two of
+    /// its pauses, and a steady move each way.
+    pub(crate) fn stated_precision(&self, at: i64, format: Format, pause: i64) -> i64 {
+        if format != Format::Ipfix || pause <= 51 {
+            return 0;
+        }
+        let from = self.stated.partition_point(|(time, _)| *time < at - 2_000);
+        let stated = self.stated[from..].iter().take_while(|(time, _)| *time <= at + 2_000);
+        stated.map(|(_, precision)| *precision).max().unwrap_or(0).min(2 * (pause + STEADY))
     }
 
     /// The reasons in a window's latest verdict.

@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
-use crate::mix::{Dice, END};
+use crate::mix::{Dice, END, STEADY};
 use crate::rig::{Rig, Router};
+use crate::unshown::{Sent, unshown_steps};
 use crate::wire::{Head, Item, encode};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +72,8 @@ pub(crate) struct Truth {
     pub(crate) sent: i64,
     pub(crate) arrived: i64,
     pub(crate) is_victims: bool,
+    /// How far steps that do not show may misplace it.
+    pub(crate) unshown: i64,
 }
 
 impl World {
@@ -121,8 +124,11 @@ impl World {
 
     /// How far its clock has come at a moment. A third are fast by 200 ppm, and a third as slow.
     fn clock(&self, time: i64, skew: i64) -> i64 {
-        let steps = self.of(&[Trouble::Step]).filter(|step| step.at <= time).map(|step| step.size);
-        skew + time + time * (skew.rem_euclid(3) - 1) / 5_000 + steps.sum::<i64>()
+        skew + time + time * (skew.rem_euclid(3) - 1) / 5_000 + self.stepped(time)
+    }
+
+    fn stepped(&self, time: i64) -> i64 {
+        self.of(&[Trouble::Step]).filter(|step| step.at <= time).map(|step| step.size).sum()
     }
 
     fn arrival(&self, sent: i64) -> i64 {
@@ -149,7 +155,13 @@ impl World {
             due += if is_random { 1_000 * i64::from(dice.roll(0..1_000) < victim(now)) } else { victim(now) };
             for nth in 0..due / 1_000 + (others + dice.roll(0..1_000)) / 1_000 {
                 moments[(now + self.lag + dice.roll(0..self.disorder + 1)) as usize].ready.push(truth.len());
-                truth.push(Truth { end: now, sent: END, arrived: END, is_victims: nth < due / 1_000 });
+                truth.push(Truth {
+                    end: now,
+                    sent: END,
+                    arrived: END,
+                    is_victims: nth < due / 1_000,
+                    unshown: 0,
+                });
             }
             due %= 1_000;
         }
@@ -227,10 +239,26 @@ impl World {
         let (mut rig, mut router, skew) =
             (Rig::new([]), Router::new(self.format()), dice.roll(-2_000..2_000));
         let zero = if router.format == Format::Ipfix { router.wall } else { router.uptime };
+        let (mut sends, is_ipfix) = (Vec::new(), router.format == Format::Ipfix);
         for (sent, numbers) in self.turns(dice, &moments, &victim) {
             let arrived = (self.arrival(sent) + 1 + dice.roll(0..self.jitter)).max(rig.now);
             rig.run_to(arrived);
             let [unix_ms, uptime] = [router.wall, router.uptime].map(|zero| zero + self.clock(sent, skew));
+            let ends = || numbers.iter().map(|number| truth[*number].end);
+            let mut seen = Sent {
+                at: sent,
+                delay: arrived - sent,
+                stepped: self.stepped(sent),
+                unsaid: (0, 0),
+                oldest: ends().min().unwrap_or(sent) - self.flow_ms,
+            };
+            if is_ipfix {
+                seen.round_down(unix_ms, ends().max().map(|end| sent - end), &sends);
+            }
+            sends.push(seen);
+            if is_ipfix {
+                rig.ask_precision();
+            }
             for batch in numbers.chunks(25).chain(numbers.is_empty().then_some(&[][..])) {
                 let item = |&number: &usize| {
                     let record = &mut truth[number];
@@ -249,12 +277,19 @@ impl World {
             }
         }
         rig.run_to(END);
+        let steps = Vec::from_iter(self.of(&[Trouble::Step]).map(|step| (step.at, step.size)));
+        for (time, size) in
+            unshown_steps(&sends, &steps, STEADY + self.jitter + if is_ipfix { 2 * self.timer } else { 0 })
+        {
+            truth.iter_mut().filter(|it| time.contains(&it.end)).for_each(|it| it.unshown += size);
+        }
         (rig, truth)
     }
 }
 
 /// The traffic begins then.
 const FIRST: i64 = 430;
+pub(crate) const FIRST_FAULT: i64 = 10_000;
 
 /// One millisecond: the other hosts' samples a second, and the records that become ready to leave.
 #[derive(Clone, Default)]
@@ -275,6 +310,6 @@ impl Fault {
             Trouble::Delay if dice.roll(0..5) == 0 => (length, 100_000),
             _ => (length, speed),
         };
-        Self { trouble, at: dice.roll(10_000..20_000), size, speed }
+        Self { trouble, at: dice.roll(FIRST_FAULT..20_000), size, speed }
     }
 }

@@ -8,9 +8,9 @@ use floodwall_flow::Format;
 
 use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::hidden::Looks;
-use crate::mix::Dice;
+use crate::mix::{Dice, STEADY};
 use crate::mixes::{for_each_seed, play_all, seeds};
-use crate::world::{Kind, Trouble, Truth, World};
+use crate::world::{FIRST_FAULT, Kind, Trouble, Truth, World};
 
 const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
 const TROUBLES: [Trouble; 7] = [
@@ -87,14 +87,25 @@ impl Trial {
         self.complete_windows = WINDOWS.filter(is_complete).count();
         let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
         let mut places =
-            rig.counted.iter().filter(|it| !it.is_rest).map(|it| (truth[it.number].end, it.end / 1_000));
-        let misplaced = places.find(|(time, window)| {
-            let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
-            [*window, time / 1_000].iter().any(|it| {
-                off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550)
-            })
+            rig.counted.iter().filter(|it| !it.is_rest).map(|it| (&truth[it.number], it.end / 1_000, it.at));
+        // A thin stream sends more seldom than its timer allows.
+        let mut sends = Vec::from_iter(truth.iter().map(|it| it.sent).filter(|sent| *sent < FIRST_FAULT));
+        sends.sort_unstable();
+        let pause = sends.windows(2).map(|pair| pair[1] - pair[0]).fold(self.world.timer, i64::max);
+        let misplaced = places.find(|&(&Truth { end: time, unshown, .. }, window, at)| {
+            let stated = rig.stated_precision(at, self.world.format(), pause);
+            let exact = (allowed - STEADY + unshown).max(50 + stated);
+            let off_from = |window: i64| (window * 1_000 - time).max(time - window * 1_000 - 999);
+            let (off, own) = (off_from(window), time / 1_000);
+            let is_wrong = |it: i64| {
+                off > allowed.max(exact)
+                    && is_complete(&it)
+                    && off > rig.precisions[&it].min(self.world.timer + 550)
+            };
+            // Its own window is right without it if it might have counted next door.
+            is_wrong(window) || (is_wrong(own) && off_from(own + (window - own).signum()) > stated)
         });
-        self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
+        self.wrongs.extend(misplaced.map(|(record, ..)| (Wrong::Window, record.end)));
 
         let worth = dice.pick(&[20, 48, 100]);
         let (rig, truth) = self.world.run(dice, true, |_| worth * 3 / 4);
