@@ -40,7 +40,7 @@ impl Clock {
         self.observe_move(bounds.low, -fall, beat, arrival);
         match (self.estimate.late_since, was_late) {
             (Some(since), _) => self.observe_late(bounds.low - self.estimate.offset, since, beat, now),
-            (None, Some(since)) if (now - since).max(self.steps.latest) > SECOND / 4 => {
+            (None, Some(since)) if now - since > SECOND / 4 || self.steps.latest > HARMLESS => {
                 self.observe_end_of_lateness(since, beat, arrival)
             }
             _ => {}
@@ -78,16 +78,17 @@ impl Clock {
     /// A move that the [`Band`] proves spoils windows, though the estimate may take it for drift. That has just `risen`.
     #[inline]
     fn observe_move(&mut self, low: Offset, risen: Ms, beat: Beat, Arrival { at: now, lag, .. }: Arrival) {
+        // A coarse clock may find the rest of a step long after it. Its windows were as exact as its health said.
+        let is_new = |at: Ms| now - at <= 2 * SECOND && now - self.disturbance.shaken_until > 2 * MEMORY;
         match self.band.observe(low, self.estimate.offset, now) {
-            // A coarse clock may find a fall when its windows have long closed. They were as exact as its health said.
-            Some(Move::Fall(at)) if self.blur() == 0 || now - at <= 2 * SECOND => {
+            Some(Move::Fall(at)) if self.blur() == 0 || is_new(at) => {
                 let hidden = if self.blur() == 0 { (self.grain() - STEADY).max(0) } else { 0 };
-                let from = (at.max(now - SECOND / 2) - hidden).max(self.level_front.1);
+                let level_at = Some(self.level_front.1).filter(|level_at| *level_at <= at);
+                let from = (at.max(now - SECOND / 2) - hidden).max(level_at.unwrap_or(LONG_AGO));
                 self.fell_at = self.fell_at.or(Some(from));
             }
-            Some(Move::Rise) if risen > TOLERANCE && self.front.is_some() => {
-                self.placement.rise_to(self.target(), lag);
-                self.steps.spoil_doubted(Span { from: now - RISEN_IN, to: now }, lag, now);
+            Some(Move::Rise) if risen > 0 && (self.blur() == 0 || self.disturbance.is_on()) => {
+                self.follow_rise(lag, now)
             }
             _ => {}
         }
@@ -97,6 +98,17 @@ impl Clock {
             } else if front.reach().max((front.distance() - self.level_front.0).abs()) <= TOLERANCE {
                 self.level_front.1 = front.arrived;
             }
+        }
+    }
+
+    /// Takes at once what has passed for drift.
+    #[cold]
+    fn follow_rise(&mut self, lag: Ms, now: Ms) {
+        let places_records = self.front.is_some() || !self.dial.whole_seconds;
+        if places_records && self.target() - self.placement.offset > TOLERANCE {
+            self.placement.rise_to(self.target(), lag);
+            let to = now.max(self.steps.grown.1 - self.grain() + FOLLOWED_IN);
+            self.steps.spoil_doubted(Span { from: now - RISEN_IN, to }, lag, now);
         }
     }
 
@@ -135,6 +147,11 @@ impl Clock {
         if self.is_step(self.steps.latest, since, now) {
             self.steps.spoil_doubted(Span::at(now - self.grain()), lag, now);
         } else if has_skipped && beat.pause - self.usual_pause <= STEADY {
+            // A queue that empties brings datagrams sooner. These kept their pace, so the step is all but sure.
+            if beat.advance - self.grain() - self.usual_pause > HARMLESS && 2 * beat.pause > self.usual_pause
+            {
+                self.steps.spoil_doubted(Span::at(now), lag, now);
+            }
             self.steps.absorb(now);
         }
     }
@@ -241,7 +258,7 @@ impl Clock {
         let steady = STEADY + self.coarseness().min(PATH);
         let tolerated = match blur {
             // A step that hid in a delay shows only as a small fall at the delay's end.
-            0 if risen > steady || (is_doubted && self.steps.was_late(now)) => EXACT,
+            0 if risen > steady || ((is_doubted || risen > 0) && self.steps.was_late(now)) => EXACT,
             0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause
@@ -257,6 +274,7 @@ impl Clock {
         let fell_at = self.fell_at.take().filter(|_| is_small);
         if let Some(from) = fell_at {
             self.steps.spoil_doubted(Span { from, to: placed_until }, lag, now);
+            self.steps.absorb(now);
         }
         // A jump is not over until the rest of its fall has been made up.
         let is_shaken = now <= self.disturbance.shaken_until;

@@ -363,8 +363,11 @@ impl Clock {
         if 4 * pause > self.usual_pause {
             let behind =
                 |front: &Front| front.arrived - (front.distance() - self.estimate.offset) - front.reach();
-            self.steps.sent_through =
-                self.front.as_ref().filter(|front| front.is_ordered()).map_or(now, behind);
+            self.steps.sent_through = self
+                .front
+                .as_ref()
+                .filter(|front| front.is_ordered() && now > self.disturbance.shaken_until)
+                .map_or(now, behind);
         }
         self.steps.note_pause(unusual, now);
         // A thin stream often has nothing to send.

@@ -98,6 +98,7 @@ impl Steps {
     }
 
     pub(super) fn note_growth(&mut self, late: Ms, tolerated: Ms, now: Ms) {
+        self.grown.0 = self.grown.0.min(late);
         if late > self.grown.0 + tolerated {
             self.grown = (late, now);
         }

@@ -7,7 +7,7 @@ use floodwall_model::chance::Samples;
 
 use crate::detector::Evidence;
 use crate::rig::{FORMATS, Rig, noise};
-use crate::unshown::{Sent, unshown_steps};
+use crate::unshown::{Allowance, DRIFT, Sent, unshown_steps};
 
 /// Faults begin in here, and every one is over by `END`.
 pub(crate) const FAULTS: Range<i64> = 8_000..20_000;
@@ -258,7 +258,7 @@ impl Mix {
 
     /// By how much the clock and the arrivals can part without that showing. Jitter blurs it, and whole seconds add a pause.
     pub(crate) fn unseen(&self) -> i64 {
-        STEADY + self.jitter + 1 + if self.format == Format::Ipfix { self.pauses.end } else { 0 }
+        STEADY + self.jitter + DRIFT + if self.format == Format::Ipfix { self.pauses.end } else { 0 }
     }
 
     /// Whether its headers have whole seconds, and come too seldom to show the tick within 50 ms.
@@ -339,7 +339,7 @@ impl Run {
     }
 
     /// See [`unshown_steps`]. A router that sends often has made them up 15 s after its last disturbance.
-    pub(crate) fn unshown_steps(&self) -> Vec<(Range<i64>, i64)> {
+    pub(crate) fn unshown_steps(&self) -> Vec<Allowance> {
         let ticks = if self.mix.format == Format::Ipfix { 2 * self.longest_pause() } else { 0 };
         let calm = self.disturbances.iter().map(|span| span.end).max().unwrap_or(0);
         let made_up = if self.mix.is_coarse() { END } else { calm + 3 * FOLLOWED_IN };
@@ -354,7 +354,7 @@ impl Run {
 
     /// While an sFlow agent drains a stall, it may be behind by so much without that showing. It then sends the same as one
     /// that has caught up and takes slower turns, or whose other traffic has paused at another time.
-    pub(crate) fn unshown_backlogs(&self) -> Vec<(Range<i64>, i64)> {
+    pub(crate) fn unshown_backlogs(&self) -> Vec<Allowance> {
         let turns = Some(self.longest_pause()).filter(|pause| *pause > self.mix.pauses.end).unwrap_or(0);
         let hidden = |(span, (_, fault)): (&Range<i64>, &(i64, Fault))| match fault {
             Fault::Stall { .. } if self.mix.format == Format::Sflow => {

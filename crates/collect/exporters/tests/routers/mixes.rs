@@ -13,6 +13,7 @@ use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::doubts::check_all_count;
 use crate::mix::{Dice, END, FAULTS, FOLLOWED_IN, Fault, Mix, Run, STEADY};
 use crate::rig::Counted;
+use crate::unshown::{Allowance, DRIFT};
 
 /// What the victim has before a flood, in eighths of its limit.
 const USUAL: [i64; 3] = [0, 2, 6];
@@ -331,7 +332,7 @@ fn check_right(run: &Run) -> Result<(), String> {
     };
     for flow in &rig.counted {
         let time = rig.truth[flow.number];
-        let sum = |all: &[(Range<i64>, i64)]| -> i64 {
+        let sum = |all: &[Allowance]| -> i64 {
             all.iter().filter(|(span, _)| span.contains(&time)).map(|(_, size)| size).sum()
         };
         let slack = sum(&backlogs).min(rig.precisions.get(&(flow.end / 1_000)).copied().unwrap_or(0));
@@ -353,7 +354,7 @@ fn check_right(run: &Run) -> Result<(), String> {
 }
 
 /// When a fault that does not show may misplace the records of complete windows, and by how much.
-fn unseen(run: &Run, fault: usize) -> (Range<i64>, i64) {
+fn unseen(run: &Run, fault: usize) -> Allowance {
     let (mix, span) = (&run.mix, run.unsettled(fault));
     let (at, kind) = mix.faults[fault];
     let size = match kind {
@@ -366,8 +367,16 @@ fn unseen(run: &Run, fault: usize) -> (Range<i64>, i64) {
         _ => 0,
     };
     // A move too small to show as a step is made up as drift is, which a coarse exporter may never allow.
-    let is_drift = size <= mix.unseen() && !matches!(kind, Fault::Stall { .. });
+    // Whole seconds leave a pause of the old distance unknown too.
+    let is_path = matches!(kind, Fault::DelayEnds { .. }) && mix.format == Format::Ipfix && !mix.is_coarse();
+    let is_drift = size <= mix.unseen() + if is_path { mix.pauses.end + DRIFT } else { 0 }
+        && !matches!(kind, Fault::Stall { .. });
     let made_up = if is_drift { if mix.is_coarse() { END } else { FOLLOWED_IN } } else { 0 };
-    let from = if matches!(kind, Fault::DelayEnds { .. }) { 0 } else { span.start - mix.reach() };
+    let from = match kind {
+        Fault::DelayEnds { .. } => 0,
+        // It also holds what an earlier one has left.
+        Fault::Stall { .. } => span.start - mix.reach() - STEADY,
+        _ => span.start - mix.reach(),
+    };
     (from..span.end + made_up.max(mix.pauses.end + mix.flow_ms), size)
 }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::mix::{FOLLOWED_IN, STEADY};
+use crate::mix::{FAULTS, FOLLOWED_IN, STEADY};
 
 /// A steady router's distance may also drift by this much while it is remembered.
 pub(crate) const DRIFT: i64 = 4;
@@ -46,57 +46,96 @@ impl Sent {
     }
 }
 
-fn oldest(sent: &[Sent]) -> i64 {
-    sent.iter().map(|it| it.oldest).min().unwrap()
+/// One or more steps between two datagrams.
+struct Step<'a> {
+    /// The datagrams since the step before, up to the next one, and up to the end.
+    before: &'a [Sent],
+    own: &'a [Sent],
+    after: &'a [Sent],
+    /// The router's longest pause before any fault.
+    pause: i64,
 }
 
-/// For each step that does not show: the traffic that it may misplace, and by how much. No more of a step can hide than
-/// `blur` and the delay of the datagrams.
-pub(crate) fn unshown_steps(sent: &[Sent], steps: &[(i64, i64)], blur: i64) -> Vec<(Range<i64>, i64)> {
-    let (mut found, mut rest) = (Vec::new(), sent);
-    for before in sent.chunk_by(|one, next| one.stepped == next.stepped) {
-        let (last, after) = (&rest[before.len() - 1..], &rest[before.len()..]);
-        let Some(first) = after.first() else { break };
-        rest = after;
-        let most = before.iter().map(|it| it.distance().1).min().unwrap();
-        let least = before.iter().map(|it| it.distance().0).max().unwrap().min(most);
+/// Some traffic, and how far it may be misplaced.
+pub(crate) type Allowance = (Range<i64>, i64);
+
+/// No more of a step can stay hidden than `blur` and the delay of the datagrams.
+pub(crate) fn unshown_steps(sent: &[Sent], steps: &[(i64, i64)], blur: i64) -> Vec<Allowance> {
+    let eras = Vec::from_iter(sent.chunk_by(|one, next| one.stepped == next.stepped));
+    let pauses =
+        sent.windows(2).take_while(|pair| pair[1].at < FAULTS.start).map(|pair| pair[1].at - pair[0].at);
+    let pause = pauses.max().unwrap_or(0);
+    let allowances = |pair: &[&[Sent]]| {
+        let after = &sent[sent.partition_point(|it| it.at < pair[1][0].at)..];
+        let step = Step { before: pair[0], own: pair[1], after, pause };
+        [step.unshown(blur), Some(step.cancelled(steps)), step.absorbed()]
+    };
+    eras.windows(2).flat_map(allowances).flatten().filter(|(_, size)| *size > 0).collect()
+}
+
+impl Step<'_> {
+    fn last(&self) -> &Sent {
+        &self.before[self.before.len() - 1]
+    }
+
+    fn size(&self) -> i64 {
+        (self.own[0].stepped - self.last().stepped).abs()
+    }
+
+    /// The bounds on the distance before it.
+    fn usual(&self) -> (i64, i64) {
+        let most = self.before.iter().map(|it| it.distance().1).min().unwrap();
+        (self.before.iter().map(|it| it.distance().0).max().unwrap().min(most), most)
+    }
+
+    /// Up to its twin's last punctual second.
+    fn unshown(&self, blur: i64) -> Option<Allowance> {
+        let (least, most) = self.usual();
+        let is_late = |it: &Sent| it.distance().0 > most + STEADY + DRIFT;
         let shows = |(earlier, it): (&Sent, &Sent)| {
             let runs_back = it.stepped < earlier.stepped && it.next_tick() < earlier.next_tick() - 1;
             // A fine header that skips a delay's length at once is more than a delay's end.
+            let (pause, step) = (it.at - earlier.at, it.stepped - earlier.stepped);
             let skips = it.unsaid == (0, 0)
-                && it.stepped > earlier.stepped
-                && (it.distance().0..earlier.distance().0).contains(&(most + STEADY));
+                && (pause..pause + step - 50).contains(&self.pause)
+                && is_late(earlier)
+                && !is_late(it);
             runs_back || skips || it.distance().1 < least - STEADY - DRIFT
         };
-        let alike = &after[..last.iter().zip(after).position(shows).unwrap_or(after.len())];
-        let is_late = |it: &Sent| it.distance().0 > most + STEADY + DRIFT;
+        let shown = [self.last()].into_iter().chain(self.after).zip(self.after).position(shows);
+        let alike = &self.after[..shown.unwrap_or(self.after.len())];
         let lasts = |run: &&[Sent]| run.last().is_some_and(|end| end.at - run[0].at >= 1_000);
-        let own = &after[..after.iter().take_while(|it| it.stepped == first.stepped).count()];
-        // The next step may come before any tick has shown this one.
-        let is_overtaken = own.len() <= alike.len() && !own.iter().any(is_late);
-        let size = (first.stepped - last[0].stepped).abs();
-        if let Some([.., end]) = alike.split(is_late).rfind(lasts).or(is_overtaken.then_some(own)) {
-            let delay = alike.iter().map(|it| it.delay).max().unwrap();
-            let untold = if end.at - first.at < 1_000 { blur.max(1_000) } else { blur };
-            found.push((oldest(alike)..end.at, size.min(untold + delay)));
-        }
-
-        // Steps that cancel between two datagrams show in no header at all.
-        let between = steps.iter().filter(|(at, _)| (last[0].at + 1..=first.at).contains(at));
-        found.push((last[0].at..first.at, (between.map(|(_, by)| by.abs()).sum::<i64>() - size) / 2));
-
-        // A delay that comes before a tick has measured the step is a part of the twin's step.
-        let mut nearest = i64::MAX;
-        let shows_a_delay = |it: &Sent| {
-            nearest = nearest.min(it.distance().1);
-            it.distance().0 > nearest + STEADY + DRIFT
+        let (end, hidden) = match alike.split(is_late).rfind(lasts) {
+            Some(punctual) => (punctual.last()?, blur),
+            // The next step has come before any tick could show this one.
+            None if self.own.len() <= alike.len() && !self.own.iter().any(is_late) => {
+                (self.own.last()?, blur.max(1_000))
+            }
+            None => return None,
         };
-        let level = &own[..own.iter().position(shows_a_delay).unwrap_or(own.len())];
-        let grown = level.iter().take_while(|it| first.unsaid != (0, 0) && it.at <= first.at + 2_000);
-        let growth = grown.map(|it| it.delay - first.delay).max().filter(|growth| *growth > STEADY);
-        let delayed =
-            level.iter().rfind(|it| it.delay - first.delay > STEADY && it.at > first.at + FOLLOWED_IN);
-        found.extend(delayed.zip(growth).map(|(end, growth)| (first.at..end.at, growth)));
+        let (oldest, delay) =
+            (alike.iter().map(|it| it.oldest).min()?, alike.iter().map(|it| it.delay).max()?);
+        Some((oldest..end.at, self.size().min(hidden + delay)))
     }
-    found
+
+    /// Steps that cancel between two datagrams show in no header at all.
+    fn cancelled(&self, steps: &[(i64, i64)]) -> Allowance {
+        let time = self.last().at + 1..self.own[0].at + 1;
+        let all: i64 = steps.iter().filter(|(at, _)| time.contains(at)).map(|(_, by)| by.abs()).sum();
+        (time, (all - self.size()) / 2)
+    }
+
+    /// Whole seconds measure a step only at their ticks. A delay that had not shown before the step, and is there at those,
+    /// is a part of the twin's step until a quicker datagram comes. It may then grow by a steady move.
+    fn absorbed(&self) -> Option<Allowance> {
+        let first = &self.own[0];
+        if first.unsaid == (0, 0) || self.last().distance().0 > self.usual().1 + STEADY + DRIFT {
+            return None;
+        }
+        let most_delay = |it: &Sent| it.delay + it.unsaid.0;
+        let hidden = self.own.iter().take_while(|it| it.at < first.at + FOLLOWED_IN).map(most_delay).min()?;
+        let unmeasured = self.own.iter().take_while(|it| most_delay(it) > STEADY.max(hidden - STEADY));
+        let end = unmeasured.filter(|it| it.delay >= hidden - STEADY && it.delay > STEADY).last()?;
+        (end.at > first.at + FOLLOWED_IN).then_some((first.at..end.at, hidden + STEADY + DRIFT))
+    }
 }
