@@ -4,17 +4,13 @@
 //! told from a delay. A delay begins with a pause or grows by degrees, and leaves flows in their order. A wrong guess
 //! here misplaces records or keeps windows partial, and cannot cause a block.
 
-use super::band::{Band, Move};
+use super::band::Band;
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
 use super::front::{Front, LUCK, MEMORY, SURE, Suspicion};
 use super::steps::FOLLOWED_IN;
 use super::{Arrival, Beat, Clock, EXACT, HARMLESS, Offset, PATH, STEADY};
-use crate::placer::TOLERANCE;
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
-
-/// The estimate follows a small rise after about this long.
-const RISEN_IN: Ms = 3 * SECOND;
 
 impl Clock {
     /// Begins afresh after a header has run back.
@@ -75,45 +71,8 @@ impl Clock {
         }
     }
 
-    /// A move that the [`Band`] proves spoils windows, though the estimate may take it for drift. That has just `risen`.
-    #[inline]
-    fn observe_move(&mut self, low: Offset, risen: Ms, beat: Beat, Arrival { at: now, lag, .. }: Arrival) {
-        // A coarse clock may find the rest of a step long after it. Its windows were as exact as its health said.
-        let is_new = |at: Ms| now - at <= 2 * SECOND && now - self.disturbance.shaken_until > 2 * MEMORY;
-        match self.band.observe(low, self.estimate.offset, now) {
-            Some(Move::Fall(at)) if self.blur() == 0 || is_new(at) => {
-                let hidden = if self.blur() == 0 { (self.grain() - STEADY).max(0) } else { 0 };
-                let level_at = Some(self.level_front.1).filter(|level_at| *level_at <= at);
-                let from = (at.max(now - SECOND / 2) - hidden).max(level_at.unwrap_or(LONG_AGO));
-                self.fell_at = self.fell_at.or(Some(from));
-            }
-            Some(Move::Rise) if risen > 0 && (self.blur() == 0 || self.disturbance.is_on()) => {
-                self.follow_rise(lag, now)
-            }
-            _ => {}
-        }
-        if let Some(front) = self.front.as_ref().filter(|_| self.dial.whole_seconds) {
-            if beat.advance > 0 {
-                self.level_front = (front.distance(), LONG_AGO);
-            } else if front.reach().max((front.distance() - self.level_front.0).abs()) <= TOLERANCE {
-                self.level_front.1 = front.arrived;
-            }
-        }
-    }
-
-    /// Takes at once what has passed for drift.
-    #[cold]
-    fn follow_rise(&mut self, lag: Ms, now: Ms) {
-        let places_records = self.front.is_some() || !self.dial.whole_seconds;
-        if places_records && self.target() - self.placement.offset > TOLERANCE {
-            self.placement.rise_to(self.target(), lag);
-            let to = now.max(self.steps.grown.1 - self.grain() + FOLLOWED_IN);
-            self.steps.spoil_doubted(Span { from: now - RISEN_IN, to }, lag, now);
-        }
-    }
-
     /// Its coarseness, unless its ticks are seen closely.
-    fn blur(&self) -> Ms {
+    pub(super) fn blur(&self) -> Ms {
         Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0)
     }
 
@@ -269,23 +228,10 @@ impl Clock {
             _ => STEADY + blur,
         };
         let placed_until = self.placement.filled.max(now);
-        // What has proved to be a disturbance spoils windows, however small. A clock that is seen closely takes it at once.
         let is_small = self.placement.offset - target <= tolerated;
-        let fell_at = self.fell_at.take().filter(|_| is_small);
-        if let Some(from) = fell_at {
-            self.steps.spoil_doubted(Span { from, to: placed_until }, lag, now);
-            self.steps.absorb(now);
-        }
-        // A jump is not over until the rest of its fall has been made up.
-        let is_shaken = now <= self.disturbance.shaken_until;
-        if blur == 0
-            && is_small
-            && is_shaken
-            && self.placement.offset - target > EXACT - self.coarseness().clamp(PATH / 2, PATH)
-        {
-            self.steps.spoil(Span { from: now - self.grain(), to: placed_until });
-        }
-        let tolerated = if fell_at.is_some() && blur == 0 && !is_shaken { 0 } else { tolerated };
+        let fell_at = self.fell_at.take();
+        let must_jump = is_small && self.spoil_small_fall(fell_at, placed_until, lag, now);
+        let tolerated = if must_jump { 0 } else { tolerated };
         let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
         // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
         let is_undoing = (1..=SECOND + STEADY).contains(&risen);

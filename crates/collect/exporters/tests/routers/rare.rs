@@ -63,6 +63,10 @@ replay! {
     a_delayed_record_with_no_time_counts_when_it_was_sent: check_disturbed_windows(30_004_078, Ipfix);
     a_short_stalls_slow_drain_is_in_no_complete_window: check_disturbed_windows(50_008_144);
     a_drain_in_slow_turns_is_in_no_complete_window: check_disturbed_windows(51_020_232);
+    steps_that_cancel_in_a_delay_spoil_its_windows: check_disturbed_windows(54_026_886);
+    known_issue_complete_windows_are_right_54018251: check_disturbed_windows(54_018_251) => "was placed at";
+    known_issue_complete_windows_are_right_54023188: check_disturbed_windows(54_023_188) => "was placed at";
+    known_issue_complete_windows_are_right_54029127: check_disturbed_windows(54_029_127) => "was placed at";
     steady_windows_are_complete_12007787: check_steady_windows(12_007_787);
     steady_windows_are_complete_12011377: check_steady_windows(12_011_377);
     a_step_that_whole_seconds_hide_in_a_cache_blocks_nobody: check_cache_that_steps(20_172);
