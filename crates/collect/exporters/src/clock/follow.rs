@@ -4,6 +4,7 @@
 //! told from a delay. A delay begins with a pause or grows by degrees, and leaves flows in their order. A wrong guess
 //! here misplaces records or keeps windows partial, and cannot cause a block.
 
+use super::band::Band;
 use super::estimate::{Bounds, Estimate};
 use super::fence::{COARSE_SLEW, QUICK_SLEW, SLEW};
 use super::front::{Front, LUCK, MEMORY, SURE, Suspicion};
@@ -17,10 +18,12 @@ impl Clock {
     pub(super) fn follow_header_back(&mut self, bounds: Bounds, Arrival { at: now, lag, .. }: Arrival) {
         let before = std::mem::replace(&mut self.estimate, Estimate::new(bounds, now)).offset;
         self.placement.restart(self.estimate.offset - before, lag, now);
-        self.front_stepped = None;
+        (self.band, self.fell_at, self.front_stepped) = (Band::new(bounds.low, bounds.high, now), None, None);
         self.disturbance.shake(now, lag, 0);
         self.disturbance.note_step(self.disturbance.shaken_until);
         self.spoil_around_jump(self.around_step(0, now), now, lag);
+        // A pause may have hidden a step ahead as well.
+        self.placement.fence.aged += self.steps.doubted_since(now).map_or(0, |since| now - since);
     }
 
     /// Takes what a datagram says of the offset.
@@ -31,9 +34,10 @@ impl Clock {
         self.estimate.observe(bounds, self.coarseness().max(STEADY - 1), is_calm, now);
         self.disturbance.observe_bounds(bounds, now);
         let fall = before - self.estimate.offset;
+        self.observe_move(bounds.low, -fall, beat, arrival);
         match (self.estimate.late_since, was_late) {
             (Some(since), _) => self.observe_late(bounds.low - self.estimate.offset, since, beat, now),
-            (None, Some(since)) if now - since > SECOND / 4 => {
+            (None, Some(since)) if now - since > SECOND / 4 || self.steps.latest > HARMLESS => {
                 self.observe_end_of_lateness(since, beat, arrival)
             }
             _ => {}
@@ -69,6 +73,11 @@ impl Clock {
         }
     }
 
+    /// Its coarseness, unless its ticks are seen closely.
+    pub(super) fn blur(&self) -> Ms {
+        Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0)
+    }
+
     /// Whether it has placed records that have no times of their own.
     fn has_samples(&self) -> bool {
         self.front.is_none() && self.placement.filled > LONG_AGO
@@ -77,6 +86,7 @@ impl Clock {
     #[cold]
     fn observe_late(&mut self, late: Ms, since: Ms, beat: Beat, now: Ms) {
         self.disturbance.extend(now, now + MEMORY);
+        self.steps.note_growth(late, STEADY + self.coarseness(), now);
         self.steps.note_late(late, since - self.grain() - STEADY, now);
         let stood = if self.dial.whole_seconds { 0 } else { beat.pause.min(self.usual_pause) - beat.advance };
         self.steps.stood.observe(stood + if stood > HARMLESS { self.steps.stood.get() } else { 0 }, now);
@@ -98,6 +108,11 @@ impl Clock {
         if self.is_step(self.steps.latest, since, now) {
             self.steps.spoil_doubted(Span::at(now - self.grain()), lag, now);
         } else if has_skipped && beat.pause - self.usual_pause <= STEADY {
+            // A queue that empties brings datagrams sooner. These kept their pace, so the step is all but sure.
+            if beat.advance - self.grain() - self.usual_pause > HARMLESS && 2 * beat.pause > self.usual_pause
+            {
+                self.steps.spoil_doubted(Span::at(now), lag, now);
+            }
             self.steps.absorb(now);
         }
     }
@@ -118,7 +133,7 @@ impl Clock {
         self.disturbance.follow(late - rise);
         self.placement.rise_to(self.estimate.offset, lag);
         self.steps.spoil_doubted(
-            Span { from: now, to: now.max(since - self.grain() + FOLLOWED_IN) },
+            Span { from: now, to: now.max(since.max(self.steps.grown.1) - self.grain() + FOLLOWED_IN) },
             lag,
             now,
         );
@@ -188,10 +203,9 @@ impl Clock {
     /// slewed, and the rest is fenced.
     #[inline]
     pub(super) fn follow_estimate(&mut self, target: Offset, risen: Ms, now: Ms, lag: Ms) {
-        let blur = Some(self.coarseness()).filter(|blur| *blur > EXACT + PATH).unwrap_or(0);
-        let is_quick = now < self.disturbance.shaken_until + 2 * SECOND
-            || now - self.first_heard < FOLLOWED_IN
-            || (blur == 0 && now - self.placement.unsteady_at < FOLLOWED_IN);
+        let blur = self.blur();
+        let is_quick =
+            now < self.disturbance.shaken_until + 2 * SECOND || now - self.first_heard < FOLLOWED_IN;
         let slew = match (is_quick, blur) {
             (true, _) => QUICK_SLEW,
             (false, 0) => SLEW,
@@ -202,7 +216,7 @@ impl Clock {
         let steady = STEADY + self.coarseness().min(PATH);
         let tolerated = match blur {
             // A step that hid in a delay shows only as a small fall at the delay's end.
-            0 if risen > steady || (is_doubted && self.steps.was_late(now)) => EXACT,
+            0 if risen > steady || ((is_doubted || risen > 0) && self.steps.was_late(now)) => EXACT,
             0 => steady,
             // A cache's front leaps whenever a flow leaves early.
             _ if 2 * lag < 3 * self.usual_pause
@@ -212,6 +226,11 @@ impl Clock {
             }
             _ => STEADY + blur,
         };
+        let placed_until = self.placement.filled.max(now);
+        let is_small = self.placement.offset - target <= tolerated;
+        let fell_at = self.fell_at.take();
+        let must_jump = is_small && self.spoil_small_fall(fell_at, placed_until, lag, now);
+        let tolerated = if must_jump { 0 } else { tolerated };
         let Some(fall) = self.placement.follow(target, tolerated, slew, lag, now) else { return };
         // A fall that undoes a rise is the end of a delay that passed for a step. A weak flood cannot spare a fence.
         let is_undoing = (1..=SECOND + STEADY).contains(&risen);
@@ -225,16 +244,19 @@ impl Clock {
         if !is_undoing {
             self.disturbance.note_step(self.disturbance.shaken_until);
         }
+        if is_small {
+            return;
+        }
         if fall.sudden > blur.max(EXACT) {
-            let sent = if is_undoing {
-                Span { from: now - self.grain() - SECOND, to: now }
+            let sent = if risen > 0 {
+                Span { from: now - self.grain() - SECOND, to: placed_until }
             } else {
                 self.around_step(self.grain() - fall.size, now)
             };
             self.spoil_around_jump(sent, now, lag);
         } else if is_doubted {
             // A coarse clock finds such a fall late. Its records were as exact as its health said, unless a delay hid it.
-            self.steps.spoil_doubted(Span::at(now), lag, now);
+            self.steps.spoil_doubted(Span { from: now, to: placed_until }, lag, now);
             self.steps.doubt(now, now, 3 * SECOND);
         }
     }
@@ -247,7 +269,9 @@ impl Clock {
     }
 
     fn spoil_around_jump(&mut self, sent: Span, now: Ms, lag: Ms) {
-        self.placement.fence.earliest = self.steps.spoil_doubted(sent, lag, now);
+        // A backlog that has only begun to drain is older than any lag so far.
+        let from = sent.from.min(self.steps.sent_through.max(now - MEMORY) + lag);
+        self.placement.fence.earliest = self.steps.spoil_doubted(Span { from, ..sent }, lag, now);
         self.steps.absorb(now);
     }
 }

@@ -33,6 +33,8 @@ mod starved;
 mod steps;
 mod swings;
 mod twin;
+mod twins;
+mod unshown;
 mod wire;
 mod world;
 mod worlds;
