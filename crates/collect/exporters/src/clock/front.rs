@@ -6,7 +6,6 @@
 //! None of this holds for a cache, whose flows keep no [`Order`].
 
 use super::order::Order;
-use super::pile::Pile;
 use super::scale::{Offset, Stamp};
 use super::{EXACT, HARMLESS, STEADY};
 use crate::pace::RecentMax;
@@ -103,6 +102,8 @@ struct Fallen {
     behind: Ms,
     most: Ms,
     is_on_time: bool,
+    /// Two rounds had shown what is usual. A new cache is still filling in its first.
+    is_unusual: bool,
 }
 
 pub(super) struct Front {
@@ -114,6 +115,8 @@ pub(super) struct Front {
     soon_at: Ms,
     /// By how much the last datagram left it later than usual.
     pub(super) deviation: Ms,
+    /// By how much that datagram's oldest flow was older than usual.
+    aged: Ms,
     /// When it last left a long stretch of stamps unused, as a step ahead makes it do.
     leapt_at: Ms,
     /// How far behind it the last datagram's oldest flow ended.
@@ -127,7 +130,6 @@ pub(super) struct Front {
     /// For how long records have come without moving it.
     pub(super) standing: Ms,
     usual_standing: Usual,
-    pub(super) pile: Pile,
     /// How far behind it flows have lately ended, and how far apart.
     disorder: RecentMax,
     gap: Usual,
@@ -136,6 +138,8 @@ pub(super) struct Front {
     usual_disorder: Option<RecentMax>,
     pub(super) receded: Recession,
     fallen: Option<Fallen>,
+    /// When one last fell so far that a step could do harm.
+    pub(super) fell_at: Ms,
     /// Its least distance from arrival in this round, and in the one before.
     nearest: [Offset; 2],
     pub(super) order: Order,
@@ -151,6 +155,7 @@ impl Front {
             arrived,
             moved_at: arrived,
             deviation: 0,
+            aged: 0,
             soon_at: LONG_AGO,
             usual_sooner: Usual::new(arrived),
             leapt_at: LONG_AGO,
@@ -160,13 +165,13 @@ impl Front {
             patience: HARMLESS,
             usual_pause: SECOND,
             standing: 0,
-            pile: Pile::NONE,
             usual_standing: Usual::new(arrived),
             disorder: RecentMax::new(MEMORY, arrived),
             gap: Usual::new(arrived),
             round: (arrived, 0),
             usual_disorder: None,
             fallen: None,
+            fell_at: LONG_AGO,
             receded: Recession { at: LONG_AGO, by: 0 },
             nearest: [Offset::between(stamp, arrived); 2],
             order: Order::new(Offset::between(stamp, arrived), arrived),
@@ -200,10 +205,6 @@ impl Front {
         self.patience = HARMLESS + if usual_pause > STEADY { CREDIT } else { 0 };
         self.usual_pause = usual_pause;
         self.records += records;
-        self.pile.observe(records, advance, arrived);
-        if behind > self.most_disorder() {
-            self.pile.suspect(arrived);
-        }
         (self.stamp, self.arrived) = (before + advance, arrived);
         self.spread = self.stamp - earliest;
         if leap > SECOND / 2 && leap.min(SECOND) * self.rate() > SURE * SECOND {
@@ -220,6 +221,7 @@ impl Front {
         let distance = self.distance();
         self.nearest[0] = self.nearest[0].min(distance);
         let aged = self.order.aged(Offset::between(earliest, arrived));
+        self.aged = aged;
         if let Some(suspicion) = &mut self.suspicion {
             suspicion.aged = suspicion.aged.max(aged);
             if arrived - suspicion.since > PATIENCE - SECOND {
@@ -234,8 +236,7 @@ impl Front {
 
     /// A backlog that comes in no order may show a step back only among the flows of one of its datagrams.
     pub(super) fn observe_overtaken(&mut self, ends: Ends, arrived: Ms) {
-        self.disorder.observe(ends.behind.min(SECOND), arrived);
-        self.pile.suspect(arrived);
+        self.disorder.observe(ends.behind.min(WIDEST), arrived);
     }
 
     /// A path that is catching up brings a timer's bursts `sooner`, and can so hide the front's standing still. A flood
@@ -254,6 +255,11 @@ impl Front {
         self.leapt_at >= since && self.spread.min(self.reach()) <= SECOND / 2
     }
 
+    /// Whether flows in order have become older than a steady router or chance allows.
+    pub(super) fn has_aged(&self) -> bool {
+        self.aged > 2 * HARMLESS && self.is_ordered() && self.odds(self.aged) > LUCK
+    }
+
     /// Whether the last burst beat its timer.
     pub(super) fn is_hurried(&self) -> bool {
         self.arrived - self.soon_at <= EXACT
@@ -264,8 +270,13 @@ impl Front {
         let gain = (self.nearest[1] - self.distance()).min(MEMORY);
         // It would have had to be that late after each of that round's bursts.
         let tries = (ROUND / self.usual_pause.max(gain).max(1)).max(1);
-        let odds = self.surprise(gain - STEADY, self.rate()).min(self.rate() * (gain - STEADY) / SECOND);
-        gain > HARMLESS + CREDIT && tries * odds > 2 * LUCK
+        gain > HARMLESS + CREDIT && tries * self.odds(gain) > 2 * LUCK
+    }
+
+    /// The [`Self::surprise`] of a move of the front or the rear, beyond what a steady router's may be.
+    fn odds(&self, moved: Ms) -> Ms {
+        let beyond = moved.min(MEMORY) - STEADY;
+        self.surprise(beyond, self.rate()).min(self.rate() * beyond / SECOND)
     }
 
     /// What a burst shows is known only once all of it has come.
@@ -316,7 +327,9 @@ impl Front {
         self.disorder.observe(behind, now);
         let most = if self.is_ordered() { self.most_disorder() } else { Ms::MAX };
         if behind > most {
-            self.fallen = self.fallen.max(Some(Fallen { behind, most, is_on_time }));
+            self.fallen =
+                self.fallen.max(Some(Fallen { behind, most, is_on_time, is_unusual: self.rate() > 0 }));
+            self.fell_at = if behind > 2 * HARMLESS { now } else { self.fell_at };
         }
         self.round.1 = self.round.1.max(behind);
         if now - self.round.0 >= ROUND {
@@ -329,7 +342,8 @@ impl Front {
 
     /// Judges the flows that have fallen far behind. If a step back is all but sure, returns its least length.
     pub(super) fn take_recession(&mut self, is_disturbed: bool) -> Option<Ms> {
-        let Fallen { behind, most, is_on_time } = self.fallen.take().filter(|_| self.is_ordered())?;
+        let Fallen { behind, most, is_on_time, is_unusual } =
+            self.fallen.take().filter(|_| self.is_ordered())?;
         // Few flows show less disorder than there is.
         let is_sure = behind > HARMLESS && behind - most > if self.rate() > THIN { CREDIT } else { SECOND };
         let on_time = if is_sure { CREDIT } else { HARMLESS + CREDIT };
@@ -337,7 +351,7 @@ impl Front {
         if is_on_time && !is_disturbed && self.distance() - self.usual_distance() <= on_time {
             return None;
         }
-        if self.rate() > 0 {
+        if is_unusual {
             self.receded = Recession { at: self.arrived, by: self.disorder.get() };
         }
         is_sure.then_some(behind - most)

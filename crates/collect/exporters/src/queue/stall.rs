@@ -19,7 +19,7 @@ const THIN: f32 = 0.75;
 /// A drain is faster than usual if this part of its samples is.
 const SLOW_DRAIN: f32 = 0.85;
 /// The longest for which an agent must keep its pace. Its windows wait meanwhile.
-const LONGEST_CALM: Ms = 3 * SECOND;
+pub(super) const LONGEST_CALM: Ms = 3 * SECOND;
 /// So many samples beyond the usual pace are a backlog. Chance seldom gives them.
 const SURPLUS: f32 = 15.0;
 /// About the samples of a full datagram.
@@ -75,6 +75,8 @@ pub(super) struct Stall {
     calm_since: Ms,
     /// The last turns, none of which filled a datagram.
     idle: Tally,
+    /// For how long those must last, which is as long as it was stopped.
+    least_idle: Ms,
     /// The part of the last silence that no backlog has been counted in.
     room: Span,
     /// How many of its last turns have each followed a silence.
@@ -84,12 +86,16 @@ pub(super) struct Stall {
     /// What it has lately sent beyond its pace, and when. If that was never much, the traffic may only have paused.
     surplus: (f32, Ms),
     backlog_at: Option<Ms>,
+    /// When a turn was last fuller than usual while it may have been behind. Only windows go by so little.
+    hurried_at: Option<Ms>,
     /// The pace at which it has lately sent, and the highest so far.
     speed: Rate,
     fastest: f32,
     late_until: Ms,
     /// It has been silent for longer than an agent that runs may be.
     pub(super) was_stopped: bool,
+    /// Its [`Aftermath`](super::Aftermath) has seen the old pace kept too.
+    pub(super) may_have_paused: bool,
     /// A whole second has been thinner or faster than usual.
     has_wavered: bool,
     /// For how long it has since its last silence sent promptly and no faster than usual, with no backlog showing.
@@ -118,15 +124,18 @@ impl Stall {
             calm_pace: pace,
             calm_since: began,
             idle: Tally::default(),
+            least_idle: HOLD,
             room: Span::at(began),
             silences: 0,
             silent: 0,
             surplus: (0.0, began),
             backlog_at: None,
+            hurried_at: None,
             speed,
             fastest: 0.0,
             late_until: LONG_AGO,
             was_stopped: false,
+            may_have_paused: false,
             has_wavered: false,
             unhurried: 0,
             ends_by: Ms::MAX,
@@ -135,7 +144,9 @@ impl Stall {
 
     /// A silence `is_total` if not even counters came, for longer than a sample may be held.
     pub(super) fn note_silence(&mut self, silence: Span, is_total: bool) {
-        self.idle = if is_total { Tally::default() } else { self.idle };
+        if is_total {
+            (self.idle, self.least_idle) = (Tally::default(), (silence.to - silence.from).min(LONGEST_CALM));
+        }
         self.was_stopped |= is_total;
         self.silences += 1;
         self.unhurried = if silence.to - silence.from > QUICK { 0 } else { self.unhurried };
@@ -163,7 +174,7 @@ impl Stall {
     pub(super) fn misplaced(&self) -> Option<(Span, bool)> {
         let is_far = self.silent > 0 || self.usual_gap > LONG;
         let from = self.began + if is_far { 0 } else { self.usual_gap + TOLERATED };
-        let Some(backlog_at) = self.backlog_at else {
+        let Some(backlog_at) = self.backlog_at.or(self.hurried_at) else {
             let is_lost = self.was_stopped && self.has_wavered && from < self.room.to;
             return is_lost.then_some((Span { from, to: self.room.to }, true));
         };
@@ -236,6 +247,15 @@ impl Stall {
         // The first turn after a silence took as long to send as the next one.
         let ran =
             if self.resumed.turns > 0 { turn.gap } else { turn.gap.min(turn.ended - turn.began + next_gap) };
+        let is_full = turn.samples > USUAL.0 * due
+            && self.resumed.samples > DATAGRAM.max(THIN * self.resumed.at(self.pace));
+        if self.is_behind(turn) && self.ends_by == Ms::MAX && is_full {
+            self.hurried_at = Some(sent);
+        }
+        // Slow turns that still pay off its debt are a drain, however little they gain.
+        if turn.gap > STEADY && turn.samples > due.max(DATAGRAM) && self.owed() > QUICK {
+            self.calm_since = self.calm_since.max(sent);
+        }
         self.speed.observe(turn.samples, turn.gap);
         self.fastest = self.fastest.max(self.speed.get());
         for tally in [&mut self.resumed, &mut self.calm, &mut self.latest] {
@@ -252,7 +272,7 @@ impl Stall {
         is_sure && (has_kept_pace || self.has_slowed(was_silent))
     }
 
-    /// Whether it has sent so seldom for a second that it cannot have had more to send.
+    /// Whether it has sent so seldom for a second that it cannot have had more to send, and no more than usual.
     fn is_idle(&mut self, turn: &Turn) -> bool {
         let is_first = self.idle.turns == 0;
         self.idle.add(turn.samples, if is_first { 0 } else { turn.gap });
@@ -260,7 +280,8 @@ impl Stall {
         if turn.samples > DATAGRAM {
             self.idle = Tally::default();
         }
-        let is_idle = self.idle.time >= HOLD.max(Ms::from(self.idle.turns) * STEADY);
+        let is_idle = self.idle.time >= self.least_idle.max(Ms::from(self.idle.turns) * STEADY)
+            && self.idle.fewest() <= USUAL.0 * self.idle.at(self.pace);
         self.calm = if is_idle { self.idle } else { self.calm };
         is_idle
     }
@@ -276,11 +297,14 @@ impl Stall {
             self.pace.max(if has_shown_speed { SLOWED * samples / time.max(1) as f32 } else { 0.0 });
         // A slow drain is never much at a time, but it adds up.
         let repays = self.resumed.fewest().min(SLOW_DRAIN * samples) > self.resumed.at(self.pace);
-        let is_behind = turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32;
-        if repays && is_behind {
+        if repays && self.is_behind(turn) {
             self.backlog_at = self.backlog_at.max(Some(sent));
         }
         self.unsettle(sent);
+    }
+
+    fn is_behind(&self, turn: &Turn) -> bool {
+        turn.lag > self.usual_gap + STEADY && self.short > self.pace * EXACT as f32
     }
 
     fn is_made_up(&self) -> bool {
@@ -342,7 +366,8 @@ impl Stall {
         let was_paused =
             (is_prompt || time + STEADY >= LONGEST_CALM) && is_as_before && !self.has_wavered && !has_drained;
         let least = if self.backlog_at.is_some() { 2 * SECOND } else { 0 };
-        (!was_silent || was_paused) && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
+        (!was_silent || (was_paused && self.may_have_paused))
+            && time + QUICK >= self.owed().min(self.silent).clamp(least, LONGEST_CALM)
     }
 
     fn unsettle(&mut self, sent: Ms) {

@@ -42,9 +42,10 @@ impl Unseen {
     }
 
     /// Takes the next datagram, and the time that has `passed` for the agent since the last.
-    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms) -> bool {
+    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms, has_stalled: bool) -> bool {
         // A turn that is still arriving has yet to show its size.
         let is_calm = passed > 2
+            && !has_stalled
             && self.passed >= SECOND
             && self.samples as f32 <= USUAL * self.pace * self.passed as f32;
         self.passed += passed;
@@ -57,9 +58,10 @@ impl Unseen {
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.
-    pub(super) fn widen(&mut self, surely: Span, heard: &Heard) -> Span {
+    /// A queue that drains is taken for the whole cause, unless the agent `has_stalled` by its own clock too.
+    pub(super) fn widen(&mut self, surely: Span, heard: &Heard, has_stalled: bool) -> Span {
         self.samples += heard.samples;
-        if self.passed - self.drained_at < HABIT {
+        if self.passed - self.drained_at < HABIT && !has_stalled {
             return surely;
         }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::outflow::Waiting;
 use self::tenure::Tenure;
 use crate::Flows;
-use crate::clock::{Arrival, Ceiling, STEADY};
+use crate::clock::{Arrival, STEADY, Slacks};
 use crate::gaps::{Marks, Reason};
 use crate::header_rate::HeaderRate;
 use crate::lags::{LONGEST_LAG, Lags};
@@ -22,7 +22,7 @@ use crate::lengths::FlowEnds;
 use crate::numbering::Numbers;
 use crate::pace::{Pace, RecentMax};
 use crate::ports::Ports;
-use crate::queue::Queue;
+use crate::queue::{Opening, Queue};
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
@@ -70,9 +70,10 @@ pub(crate) struct Stream {
     stepped_at: Ms,
     /// The time whose traffic steps may have misplaced.
     steps: Marks,
-    ceiling: Ceiling,
+    slacks: Slacks,
     header_rate: HeaderRate,
     pub(crate) queue: Queue,
+    opening: Option<Opening>,
     /// The widest interval that a record has had in the last few seconds.
     pub(crate) slack: RecentMax,
     /// When it last sent a record of several packets whose length nothing bounds.
@@ -111,9 +112,10 @@ impl Stream {
             resumed_at: LONG_AGO,
             stepped_at: LONG_AGO,
             steps: Marks::default(),
-            ceiling: Ceiling::default(),
+            slacks: Slacks::default(),
             header_rate: HeaderRate::default(),
             queue: Queue::new(arrived),
+            opening: Some(Opening::new(arrived)),
             unbounded_at: LONG_AGO,
             slack: RecentMax::new(WARM_UP, arrived),
             waiting: VecDeque::new(),
@@ -183,6 +185,9 @@ impl Stream {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
         }
         self.timeline.observe(datagram, arrival);
+        if let Some(opening) = self.opening.as_mut().filter(|_| !self.timeline.has_stamps()) {
+            opening.observe(datagram.records.len(), arrived);
+        }
         if datagram.times_count_back {
             self.timeline.observe_rounding(arrived, cx.outlet.windows.shift());
         }

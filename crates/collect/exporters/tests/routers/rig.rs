@@ -12,6 +12,8 @@ use floodwall_model::{ExporterHealth, Instant, Slack, Time};
 use floodwall_wire::gap::Gap;
 
 use crate::detector::{Evidence, fullest};
+use crate::mix::STEADY;
+use crate::twin::Sent;
 use crate::wire::{Head, Item, VICTIM, encode};
 
 pub(crate) const FORMATS: [Format; 4] = [Format::NetflowV5, Format::NetflowV9, Format::Ipfix, Format::Sflow];
@@ -56,6 +58,8 @@ pub(crate) struct Router {
     pub(crate) renumber: Box<dyn FnMut(u32, u32) -> u32>,
     /// The number of each record that it has sent, and when.
     pub(crate) exported: Vec<(u32, i64)>,
+    /// Its IPFIX datagrams, each with the time at which it left until the caller knows better.
+    pub(crate) sent: Vec<Sent>,
     cache: Vec<(i64, Item)>,
     /// What its flows' clock read at each millisecond, less that millisecond, from each change on.
     stamps: Vec<(i64, i64)>,
@@ -91,6 +95,7 @@ impl Router {
             egress: false,
             renumber: Box::new(|sequence, _| sequence),
             exported: Vec::new(),
+            sent: Vec::new(),
             cache: Vec::new(),
             stamps: Vec::new(),
             due: 0,
@@ -101,7 +106,7 @@ impl Router {
         self.cache.clear();
     }
 
-    fn clocks(&self, now: i64) -> (i64, i64) {
+    pub(crate) fn clocks(&self, now: i64) -> (i64, i64) {
         let elapsed = now + now * self.drift_ppm / 1_000_000;
         (self.wall + elapsed, self.uptime + elapsed)
     }
@@ -166,10 +171,19 @@ impl Router {
         for batch in batches {
             let records = batch.len() as u32;
             let head = Head { sequence: (self.renumber)(self.head.sequence, records), ..self.head };
-            datagrams.push(encode(self.format, &head, batch));
+            datagrams.push(self.write(head, batch, now));
             self.count_sent(records);
         }
         datagrams
+    }
+
+    pub(crate) fn write(&mut self, head: Head, items: &[Item], now: i64) -> Vec<u8> {
+        self.sent.extend((self.format == Format::Ipfix).then(|| Sent {
+            arrived: now,
+            head,
+            items: items.to_vec(),
+        }));
+        encode(self.format, &head, items)
     }
 
     /// Moves its numbers past a datagram with this many records.
@@ -226,6 +240,8 @@ pub(crate) struct Rig {
     pub(crate) verdicts: BTreeMap<i64, Vec<(i64, Vec<Gap>)>>,
     /// The precision in each window's latest verdict.
     pub(crate) precisions: BTreeMap<i64, i64>,
+    /// The precision that the first router's health has stated, and when.
+    stated: Vec<(i64, i64)>,
 }
 
 pub(crate) fn instant(now: i64) -> Instant {
@@ -246,6 +262,7 @@ impl Rig {
             counted: Vec::new(),
             verdicts: BTreeMap::new(),
             precisions: BTreeMap::new(),
+            stated: Vec::new(),
         }
     }
 
@@ -357,6 +374,25 @@ impl Rig {
 
     pub(crate) fn health(&self) -> ExporterHealth {
         self.exporters.health().swap_remove(0)
+    }
+
+    pub(crate) fn ask_precision(&mut self) {
+        if self.stated.last().is_some_and(|(at, _)| self.now - at < 250) {
+            return;
+        }
+        self.stated
+            .extend(self.exporters.health().first().map(|health| (self.now, health.clock_precision_ms)));
+    }
+
+    /// How far off an IPFIX router that sends seldom may be around a moment, by its health. That is believed up to two of
+    /// its pauses, and a steady move each way.
+    pub(crate) fn stated_precision(&self, at: i64, format: Format, pause: i64) -> i64 {
+        if format != Format::Ipfix || pause <= 51 {
+            return 0;
+        }
+        let from = self.stated.partition_point(|(time, _)| *time < at - 2_000);
+        let stated = self.stated[from..].iter().take_while(|(time, _)| *time <= at + 2_000);
+        stated.map(|(_, precision)| *precision).max().unwrap_or(0).min(2 * (pause + STEADY))
     }
 
     /// The reasons in a window's latest verdict.

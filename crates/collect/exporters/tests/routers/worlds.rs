@@ -8,9 +8,9 @@ use floodwall_flow::Format;
 
 use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
 use crate::hidden::Looks;
-use crate::mix::Dice;
+use crate::mix::{Dice, STEADY};
 use crate::mixes::{for_each_seed, play_all, seeds};
-use crate::world::{Kind, Trouble, Truth, World};
+use crate::world::{FIRST_FAULT, Kind, Trouble, Truth, World};
 
 const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
 const TROUBLES: [Trouble; 7] = [
@@ -87,14 +87,25 @@ impl Trial {
         self.complete_windows = WINDOWS.filter(is_complete).count();
         let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
         let mut places =
-            rig.counted.iter().filter(|it| !it.is_rest).map(|it| (truth[it.number].end, it.end / 1_000));
-        let misplaced = places.find(|(time, window)| {
-            let off = (window * 1_000 - time).max(time - window * 1_000 - 999);
-            [*window, time / 1_000].iter().any(|it| {
-                off > allowed && is_complete(it) && off > rig.precisions[it].min(self.world.timer + 550)
-            })
+            rig.counted.iter().filter(|it| !it.is_rest).map(|it| (&truth[it.number], it.end / 1_000, it.at));
+        // A thin stream sends more seldom than its timer allows.
+        let mut sends = Vec::from_iter(truth.iter().map(|it| it.sent).filter(|sent| *sent < FIRST_FAULT));
+        sends.sort_unstable();
+        let pause = sends.windows(2).map(|pair| pair[1] - pair[0]).fold(self.world.timer, i64::max);
+        let misplaced = places.find(|&(&Truth { end: time, unshown, .. }, window, at)| {
+            let stated = rig.stated_precision(at, self.world.format(), pause);
+            let exact = (allowed - STEADY + unshown).max(50 + stated);
+            let off_from = |window: i64| (window * 1_000 - time).max(time - window * 1_000 - 999);
+            let (off, own) = (off_from(window), time / 1_000);
+            let is_wrong = |it: i64| {
+                off > allowed.max(exact)
+                    && is_complete(&it)
+                    && off > rig.precisions[&it].min(self.world.timer + 550)
+            };
+            // Its own window is right without it if it might have counted next door.
+            is_wrong(window) || (is_wrong(own) && off_from(own + (window - own).signum()) > stated)
         });
-        self.wrongs.extend(misplaced.map(|(time, _)| (Wrong::Window, time)));
+        self.wrongs.extend(misplaced.map(|(record, ..)| (Wrong::Window, record.end)));
 
         let worth = dice.pick(&[20, 48, 100]);
         let (rig, truth) = self.world.run(dice, true, |_| worth * 3 / 4);
@@ -194,6 +205,13 @@ fn known_issue_a_starved_agents_complete_windows_are_right() {
     assert!(broken.is_empty(), "broken: {}", broken.join(", "));
 }
 
+/// Its windows have a test of their own.
+pub(crate) fn check_starved(dice: &mut Dice, kind: Kind) -> Result<(), String> {
+    let mut trial = Trial::run(dice, kind, Trouble::Starve);
+    trial.wrongs.retain(|(wrong, _)| *wrong != Wrong::Window);
+    trial.verdict()
+}
+
 #[test]
 fn a_starved_agent_sends_the_same_as_its_twin() {
     for_each_seed(0..100, |dice| {
@@ -204,10 +222,25 @@ fn a_starved_agent_sends_the_same_as_its_twin() {
 }
 
 #[test]
+fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
+    let seeds = [
+        35 << 24 | 5_355,
+        35 << 24 | 5_492,
+        50_000_147,
+        52_000_262,
+        52_000_663,
+        52_000_588,
+        52_000_876,
+        52_002_462,
+    ];
+    for_each_seed(seeds.into_iter(), |dice| check_starved(dice, Kind::Turns));
+    for_each_seed([50_000_156, 52_000_690].into_iter(), |dice| check_starved(dice, Kind::Sflow));
+}
+
+#[test]
 #[should_panic(expected = "2 failed")]
 fn known_issue_a_starved_agent_blocks_nobody_before_it_looks_steady() {
-    let seeds = [5_355, 5_492].into_iter().map(|seed| 35 << 24 | seed);
-    for_each_seed(seeds, |dice| Trial::run(dice, Kind::Turns, Trouble::Starve).verdict());
+    for_each_seed([60_000_808, 60_001_056].into_iter(), |dice| check_starved(dice, Kind::Turns));
 }
 
 /// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
