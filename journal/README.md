@@ -24,6 +24,7 @@ the sketch. The files follow the data's path.
 - [When a stopped agent is believed again](stopped-agents.md)
 - [Flow records keep their clock, and gain lengths](flow-clocks.md)
 - [Slack where a step back may hide](slack-for-steps.md)
+- [Which windows a fault spoils, and which bursts are believed](proved-moves.md)
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)

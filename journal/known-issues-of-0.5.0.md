@@ -65,7 +65,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |
 | two_seconds_are_blocked | 2 | open | Listed. |
-| one_second_is_blocked | 2 | open | Listed. |
+| one_second_is_blocked | 2 | 1 and 2 | [Four causes are fixed](proved-moves.md#bursts). A small step ahead that whole seconds hide is a pair, which has yet to be read independently. |
 | a_burst_of_one_second | 2 | 2 | Put back, since it had vanished while its test failed. The second reading accepts the safe side. |
 | routers/restart_between_turns_hides_a_flood | 2 | 1 | Agree. |
 | a_small_flood_is_evidence | 2 | 3 | Agree. Its test passes. A worth of 20 is owed only up to 300 ms of slack. |
