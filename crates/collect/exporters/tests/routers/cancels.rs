@@ -43,9 +43,13 @@ fn play(dice: &mut Dice) -> Result<bool, String> {
     if is_owed { Ok(true) } else { Err(format!("blocked at {at}: {mix:?}")) }
 }
 
+pub(crate) fn check_step_beside_a_fault(dice: &mut Dice) -> Result<(), String> {
+    play(dice).map(drop)
+}
+
 #[test]
 fn a_step_back_beside_another_fault_blocks_nobody_whom_a_steady_router_would_not() {
-    for_each_seed(0..100, |dice| play(dice).map(|_| ()));
+    for_each_seed(0..100, check_step_beside_a_fault);
 }
 
 #[test]
@@ -84,7 +88,7 @@ fn no_steady_router_sends_a_step_back_that_a_header_shows() {
 #[test]
 #[should_panic(expected = "2 failed")]
 fn known_issue_three_quarters_is_not_blocked_just_before_a_fault_shows() {
-    for_each_seed([52_000_521, 52_016_308].into_iter(), |dice| play(dice).map(|_| ()));
+    for_each_seed([52_000_521, 52_016_308].into_iter(), check_step_beside_a_fault);
 }
 
 /// An sFlow agent stalls within three seconds of another fault.

@@ -31,6 +31,7 @@ mod stamps;
 mod starts;
 mod starved;
 mod steps;
+mod survey;
 mod swings;
 mod twin;
 mod twins;

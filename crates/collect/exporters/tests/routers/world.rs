@@ -23,6 +23,16 @@ pub(crate) enum Kind {
     Turns,
 }
 
+impl Kind {
+    pub(crate) fn format(self) -> Format {
+        match self {
+            Self::V9 => Format::NetflowV9,
+            Self::Ipfix | Self::SeldomIpfix => Format::Ipfix,
+            Self::Sflow | Self::Turns => Format::Sflow,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Trouble {
     None,
@@ -111,11 +121,7 @@ impl World {
     }
 
     pub(crate) fn format(&self) -> Format {
-        match self.kind {
-            Kind::V9 => Format::NetflowV9,
-            Kind::Ipfix | Kind::SeldomIpfix => Format::Ipfix,
-            Kind::Sflow | Kind::Turns => Format::Sflow,
-        }
+        self.kind.format()
     }
 
     fn of(&self, troubles: &[Trouble]) -> impl Iterator<Item = &Fault> {

@@ -187,7 +187,9 @@ fn every_kind_of_exporter_keeps_the_promises_when_steady_and_in_stalls() {
 }
 
 pub(crate) fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
-    let (kind, trouble) = (dice.pick(&KINDS), dice.pick(&TROUBLES));
+    let kinds =
+        Vec::from_iter(KINDS.into_iter().filter(|kind| dice.format.is_none_or(|it| it == kind.format())));
+    let (kind, trouble) = (dice.pick(&kinds), dice.pick(&TROUBLES));
     Trial::run(dice, kind, trouble).verdict()
 }
 

@@ -1,0 +1,81 @@
+//! Holds many seeds of every generator to the promises about blocks and windows, and prints each that fails.
+//!
+//! ```sh
+//! MIXES=90000000..90020000 cargo test -p floodwall-exporters --profile simulation --test routers survey -- --ignored --nocapture
+//! ```
+//!
+//! `CHECKS=worlds,burst:ipfix` runs only those checks, and a format after a colon is forced on every router. `THREADS` is
+//! all cores by default.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use floodwall_flow::Format;
+
+use crate::mix::Dice;
+use crate::{caches, cancels, mixes, worlds};
+
+type Check = (&'static str, fn(&mut Dice) -> Result<(), String>);
+
+/// A failure of one of these is a false block, a missed one or a wrong count.
+const ANSWERS: &[Check] = &[
+    ("three_quarters", mixes::check_three_quarters),
+    ("nine_tenths", mixes::check_nine_tenths),
+    ("two_seconds", mixes::check_two_seconds),
+    ("burst", mixes::check_one_second),
+    ("windows", mixes::check_disturbed_windows),
+    ("worlds", worlds::check_in_any_trouble),
+];
+
+/// These run only if they are named. They draw harder faults, or hold an answer to its deadline.
+const OTHERS: &[Check] = &[
+    ("cancels", cancels::check_step_beside_a_fault),
+    ("cache_steps", caches::check_cache_that_steps),
+    ("cache_nine_tenths", caches::check_steady_cache),
+    ("cache_records", caches::check_steady_records),
+    ("prompt", mixes::check_prompt_detection),
+    ("lasting", mixes::check_lasting_when_disturbed),
+    ("steady_windows", mixes::check_steady_windows),
+    ("complete_again", mixes::check_complete_again),
+];
+
+fn format_named(name: &str) -> Format {
+    match name {
+        "v5" => Format::NetflowV5,
+        "v9" => Format::NetflowV9,
+        "ipfix" => Format::Ipfix,
+        "sflow" => Format::Sflow,
+        _ => panic!("{name} is not v5, v9, ipfix or sflow"),
+    }
+}
+
+/// Returns how many seeds fail.
+fn run(named: &str, seeds: &[i64], threads: usize) -> usize {
+    let (name, format) =
+        named.split_once(':').map_or((named, None), |(name, it)| (name, Some(format_named(it))));
+    let (_, check) = ANSWERS.iter().chain(OTHERS).find(|(own, _)| *own == name).expect("CHECKS names checks");
+    let (next, failed) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let work = || {
+        while let Some(seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let mut dice = Dice::new(*seed);
+            dice.format = format;
+            if let Err(why) = check(&mut dice) {
+                println!("{named} {seed}: {why}");
+                failed.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let failed = failed.into_inner();
+    println!("{named}: {failed} of {} failed", seeds.len());
+    failed
+}
+
+#[test]
+#[ignore = "takes hours of processor time"]
+fn survey() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = std::env::var("THREADS").map_or(cores, |count| count.parse().expect("THREADS is a number"));
+    let usual = Vec::from_iter(ANSWERS.iter().map(|(name, _)| *name)).join(",");
+    let (checks, seeds) = (std::env::var("CHECKS").unwrap_or(usual), mixes::seeds(0..20_000));
+    assert_eq!(checks.split(',').map(|named| run(named, &seeds, threads)).sum::<usize>(), 0, "seeds failed");
+}
