@@ -87,16 +87,18 @@ The price is updates. A router that installs 250 routes a second takes 130 ms ov
 | Announce it whole, and add or withdraw 32 routes of cuts whenever the routers should be idle. | Built second. No extra update came before any of the 80 blocks, but even a lone drop relied on the sparing route for a second, and the last of 80 for 80 s. When they ended, a block was behind 2,640 withdrawals. |
 | A fixed number of extra updates a second, whatever else is sent. | Beside a steady storm, the router's queue would grow by most of that number each second. Reasoned, not built. |
 | Pace an ended cut for as long as it takes. | 80 would go on dropping for 13 s even on a fast router, where a rule may end 5 s late. Not built. |
+| Pace it until the first round after two seconds. | Built, and taken out. It kept the next block in time after 27 ends in place of 15. But the edge dropped for up to 3 s what it no longer listed, after an operator's withdrawal too, and the controllers had already used 2 to 4 s of an end's five. |
 | **Reckon the routers' queue at 4 ms an update, and let cuts fill it up to 200.** | Chosen. Six drops a second are cut from the start. The last of 80 blocks is behind under 200 extra updates, and all are cut in 14 s. |
 
 The price is that a block can wait 0.8 s on such a router, where it waited for no cut before. The size is a choice: 200 holds one IPv6 drop's 129 routes, and leaves time for 150 blocks in the two seconds that detection leaves.
-Blocks use the allowance up first. New drops' cuts come next, then ended ones, and the cuts of drops that came whole wait for an idle router.
+Blocks use the allowance up first. New drops' cuts come next, and the cuts of drops that came whole wait for an idle router.
 Such a whole drop goes a step after its last part has come, since updates that are sent together can pass each other, and returns before its first part goes. It keeps its place in the budget meanwhile.
 A cut that has lost its room stays in free places until its turn. Once a storm has filled those, each new route costs one withdrawal, which the budget makes unavoidable.
 Progress is read from GoBGP's table, so an enforcer that restarts undoes nothing. It announces every route again, and counts those as queued.
 
-An ended cut waits until the first round after two seconds, and the rule is not listed meanwhile. When 18 end together, no block is behind more than the allowance, and with 27 each is still in time.
-A route goes at once if its place is needed, if the plan has come to spare its source or destination, or if the enforcer has restarted.
+That wait is in the router alone. Time to block runs until an enforcer has sent the filter, and the enforcer holds no block back.
+
+An ended cut is withdrawn in the round in which it ends, after that round's announcements. A slow router's next block waits behind those withdrawals, which is a known issue.
 
 The first version cut nothing for a rule set that might be stale, since such a set may withdraw nothing, and cuts would have kept later floods out. But an enforcer has only such sets until a majority of the controllers has spoken.
 So a cut may now always give way to its whole drop, which lets nothing through.
@@ -124,7 +126,6 @@ in each line apart.
 | --- | --- | --- | --- |
 | 1,000 hosts are flooded, one source is trusted, and every router gets each sparing route before its block. All are owed blocks, and 2,000 routes hold them. | The same, but a session returns and gets some blocks first. The trusted source is owed its passage. | Drops that have no room to be cut rely on the sparing route, which is sent first and withdrawn last. | `with_no_room_a_trusted_source_costs_a_rule_one_route_which_is_announced_before_its_block_and_withdrawn_after` |
 | More drops begin at once than the allowance can cut, and a session then returns. The trusted source is owed its passage. | The same, but no session is reset, the router installs 250 routes a second, and 150 floods follow. Their blocks are owed in 3 s. The cuts of 80 alone would take 10 s. | The drops past the allowance come whole, each after its sparing route. | `a_burst_whose_cuts_would_miss_the_deadline` |
-| 80 cut drops end at a fast router, and no flood follows. Their traffic is owed its passage within 5 s, so 2,640 withdrawals must have been sent by then. | The same, but the router installs 250 routes a second, and a flood follows the last withdrawal. At any pace that ends in 5 s, its block is behind 1,390 of them. | The ends are kept, since a drop that no rule covers is a false block. | `more_cuts_than_a_slow_router_can_remove` |
 | A rule limits a flood from all over the Internet, and no session is reset. Only one route for all sources holds it to its rate. | The same, but a session returns and gets that route before the one that spares a trusted source. | The rate limit stays one route, and the sparing route is sent first. | `a_rate_limit_keeps_one_route` |
 | A large flood needs the budget's last route, and no other flood changes. It is owed its block. | The same, but another flood then moves past its route. A free place would have let the wider route come first. | The place is given. The route that leaks goes one update before its successor comes. | `with_no_place_free_a_flood_that_gets_past_its_route` |
 | An upgrade finds a wide block with a hole at a full edge, and no session is ever reset. Keeping those two routes would stop the whole flood. | The same, but a session returns and gets the block first. Keeping them would drop a never-block address. | The widest pieces that fit replace them, and the rule is `pending`. | `a_wide_block_with_a_sparing_route_gives_way_to_the_widest_pieces_that_fit_and_never_hits_its_hole` |

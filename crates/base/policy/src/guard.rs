@@ -54,31 +54,22 @@ impl Guard {
     /// The filter as the plan allows it, if that differs: sparing all that the plan spares, at a step that its row accepts.
     pub fn correct(&self, filter: &Filter) -> Result<Option<Filter>, Forbidden> {
         let target = filter.target.trunc();
-        let (row, spared) = self.spared(target)?;
-        let except = outermost(spared.into_iter().chain(filter.except.iter().copied()));
-        let is_forced = filter.manual.as_ref().is_some_and(|manual| manual.step == filter.mitigation);
-        let is_accepted = (is_forced
-            || self.terms[row.terms as usize].escalation.threshold(filter.mitigation) != Threshold::Never)
-            && !(filter.mitigation == Mitigation::Divert && self.diverted(target, &except).is_empty());
-        let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
-        let is_changed = except != filter.except || mitigation != filter.mitigation;
-        Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
-    }
-
-    /// Whether a filter may take all of a prefix.
-    pub fn may_block(&self, prefix: IpNet) -> bool {
-        self.spared(prefix).is_ok_and(|(_, spared)| spared.is_empty())
-    }
-
-    /// A target's row, and the ranges inside it that its filter must leave alone.
-    fn spared(&self, target: IpNet) -> Result<(&Row, Vec<IpNet>), Forbidden> {
         let (row, inside) = self.rows_at(target);
         let row = row.ok_or(Forbidden::OutsideCustomers)?;
         let terms = |row: &Row| self.terms[row.terms as usize];
         let others = inside
             .filter(|inner| inner.customer != row.customer || terms(inner).accepts_less_than(terms(row)))
             .map(|inner| inner.prefix);
-        Ok((row, spared_ranges(&self.policy, target, others)?))
+        let except = outermost(
+            spared_ranges(&self.policy, target, others)?.into_iter().chain(filter.except.iter().copied()),
+        );
+        let is_forced = filter.manual.as_ref().is_some_and(|manual| manual.step == filter.mitigation);
+        let is_accepted = (is_forced
+            || terms(row).escalation.threshold(filter.mitigation) != Threshold::Never)
+            && !(filter.mitigation == Mitigation::Divert && self.diverted(target, &except).is_empty());
+        let mitigation = if is_accepted { filter.mitigation } else { Mitigation::Filter };
+        let is_changed = except != filter.except || mitigation != filter.mitigation;
+        Ok(is_changed.then(|| Filter { except, mitigation, ..filter.clone() }))
     }
 
     /// The pieces of a target that a diversion takes. The rows inside that have not opted in are only filtered.

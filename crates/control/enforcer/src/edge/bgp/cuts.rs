@@ -67,12 +67,12 @@ impl<'a> Cuts<'a> {
         self.with(self.all_held().take(self.room).collect(), |it| !self.is_whole(it))
     }
 
-    /// The same, but with the new drops cut as far as so many `updates` go. `ended` places are held by cuts that have ended.
-    pub(super) fn begun(&self, updates: usize, ended: usize) -> Routes {
+    /// The same, but with the new drops cut as far as so many `updates` go.
+    pub(super) fn begun(&self, updates: usize) -> Routes {
         let mut parts = self.held_parts(true).collect_vec();
         let surplus = self.held_parts(false).collect_vec();
         // Past the free places, each part also costs a withdrawal.
-        let free = self.room.saturating_sub(parts.len() + surplus.len() + ended);
+        let free = self.room.saturating_sub(parts.len() + surplus.len());
         let mut left = updates.min((updates + free) / 2);
         for new in self.drops.iter().filter(|it| it.has_room && !self.is_whole(it)) {
             let is_lacking = |key: &&Key| !self.held.contains_key(key) && !self.plain.contains_key(key);

@@ -72,10 +72,6 @@ impl Key {
         }
     }
 
-    pub(super) fn source(&self) -> Option<IpNet> {
-        read_prefix(component::SOURCE, self.afi, &mut self.after_destination()?)
-    }
-
     /// The selectors from which [`matching`] makes this route, if it does. All traffic is the six protocols.
     pub(super) fn selectors(&self, single_protocols: bool) -> Option<Vec<Selector>> {
         use component::{DESTINATION_PORT, FRAGMENT, LENGTH, PROTOCOL, SOURCE, SOURCE_PORT, TCP_FLAGS};

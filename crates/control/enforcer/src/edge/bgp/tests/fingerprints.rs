@@ -224,7 +224,7 @@ fn a_route_is_read_as_the_selector_that_it_was_made_from() {
         for destination in v6.into_iter().chain([host(1)]) {
             let key = &nlri::matching(selector.src, destination, &[selector], false)[0];
             assert_eq!(key.selectors(false), Some(vec![selector]));
-            assert_eq!((key.source(), key.destination()), (selector.src, Some(destination)));
+            assert_eq!(key.destination(), Some(destination));
             let short = Key { nlri: key.nlri[..key.nlri.len() - 1].to_vec(), ..*key };
             assert_eq!(short.selectors(false), None);
         }
