@@ -65,7 +65,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 | a_busy_collector | 4 | 4 | Agree. The test gained an always-late router, for which it is fixed. The first input is still missed, but is a disturbance, and raises the alert. |
 | routers/whole_second_flood_after_a_slipped_scan | 2 | 1 | Agree. |
 | two_seconds_are_blocked | 2 | open | Listed. |
-| one_second_is_blocked | 2 | 1 and 2 | [Four causes are fixed](proved-moves.md#bursts). A small step ahead that whole seconds hide is a pair, which has yet to be read independently. |
+| one_second_is_blocked | 2 | open | [Four causes are fixed](proved-moves.md#bursts). A small step ahead that whole seconds hide was [put back](known-issues-since-0.5.0.md#the-stretched-burst). |
 | a_burst_of_one_second | 2 | 2 | Put back, since it had vanished while its test failed. The second reading accepts the safe side. |
 | routers/restart_between_turns_hides_a_flood | 2 | 1 | Agree. |
 | a_small_flood_is_evidence | 2 | 3 | Agree. Its test passes. A worth of 20 is owed only up to 300 ms of slack. |
@@ -183,7 +183,7 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 | row | part | way | verdict |
 | --- | --- | --- | --- |
-| no_route_by_itself | 1 | open | Listed, narrowed to the time before a drop is cut. |
+| no_route_by_itself | 1 | 2 | Agree, weakly, by [the third reading](known-issues-since-0.5.0.md#a-third-reading). |
 | a_rule_with_a_hole | 1 | 2 | Agree. At a full edge the budget and the never-block list do conflict. |
 | a_rate_limit_that_widens | 1 | 1 | Agree. |
 | a_delta_is_kept | 1 | 1 | Agree. |
@@ -193,12 +193,10 @@ several ways is counted under its weakest. The reading put eight rows back in th
 
 ## What would settle the rows that were put back
 
-Five of the eight have ended since. These are left:
+Seven of the eight have ended since. This is left:
 
 | row | what it needs |
 | --- | --- |
-| copies | Remember enough for the tier-1's 2,000 routers, and raise an alert beyond that. |
-| a trusted source at a FlowSpec edge | Cut a lone drop in its first announcement, and show that a burst cannot have both that and its deadline. |
 | a starved replica | Show a run that is normal 10 s later. |
 
 ## Tests that are less strict than before

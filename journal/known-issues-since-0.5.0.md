@@ -98,12 +98,40 @@ Clocks that run ahead for seconds can now cost the rest of the minute that they 
 - The API's schemas were compared with 0.5.0's by their fields. Only `may_change_action` is gone. It had no upgrade step, and nor did the lists of sources, which became estimates. Both now have one.
 - Cutting drops around trusted sources would have put 80 blocks off by 10 s on a slow router. It was [paced](safe-routes.md#the-pace-of-cuts) after this reading.
 
-## Rows that ended after this reading
+## A third reading
 
-No independent reader has judged these yet. [Safe routes](safe-routes.md#what-cannot-be-had-together) gives the two situations for each that is way 2.
+Another independent, model-run reading judged the rows and tests that changed between 2c9930cd and 918d83d2. It ran one new test, of ended cuts.
 
-| row | way | how |
+| row | way | verdict |
 | --- | --- | --- |
-| a restart at a full edge | 1 | The wider matches are [read from GoBGP](matches.md#an-edge-that-is-short-of-routes). |
-| a trusted source until a new drop is cut | 2 | It is fixed within an allowance of 200 updates. |
-| a block behind the withdrawals of cuts | 2 | It is fixed for up to 27 drops that end together. |
+| a restart at a full edge | 1 | Agree. The wider matches are [read from GoBGP](matches.md#an-edge-that-is-short-of-routes), and the test has eight cases for its one. |
+| a trusted source until a new drop is cut | 2 | Agree, weakly. It is fixed within 200 updates. That border is a choice, but [the pair](safe-routes.md#what-cannot-be-had-together) exists at any border, and the sparing route still goes first. |
+| a block behind the withdrawals of cuts | open | **Put back.** Its fix traded a late answer for a wrong one: when 18 drops were narrowed, their old routes stayed for up to 3 s and were not listed. Ends took the same path. The reader took that pacing out. |
+| pulsing TCP | open | Listed, narrowed. Pulses under 200 ms are fixed. |
+| a late copy | 4 | Agree. Up to five minutes, a copy is found in 320 ms, and a new feed waits 500 ms. The alert beyond that is tested for each kind of clock. |
+| mixed link headers | 2 | Agree, weakly. Two interfaces are fixed. Two depths on one send the records of a router that counts IP bytes, as INTERFACE.md has it, and that side is held. The reader added the test and the manual's line, which were lacking. |
+| the understated mimic | 1 | Agree. Its test is unchanged. |
+| a burst of one second | open | **[Put back in part.](#the-stretched-burst)** Four causes are fixed. |
+
+### The stretched burst
+
+The two promises contradict each other only for a step near 99 ms, at a worth of 150 to 180, behind a router that stamps its flows as they leave. Elsewhere one answer meets both.
+
+- Under a worth of 150, only 0.75 times a limit is protected from chance. [The ramps that were measured](proved-moves.md#bursts) differ only where sampling rates are mixed, which the samples show.
+- A step of up to 70 ms gives a count that chance gives less than once a year. That the budget for chance is spent is a choice of the design.
+- Where stamps are true, the step leaves a hole that random sampling at that count does not.
+
+### Its changed tests
+
+| change | verdict |
+| --- | --- |
+| A burst's blocks may be behind 200 updates of cuts, where they were behind none | Less strict, and justified. A lone drop cannot be told from a burst's first, and the enforcer sends every block at once. |
+| Four other tests of cuts follow the new pace | As strict. Their steps are larger, and they settle sooner. |
+| Five tests of pulses, copies, link headers and the mimic are no longer expected to fail | As strict. |
+| `check_burst` excuses a burst whose stamps fail the test of chance | **Not justified,** as above. It also covered the flood of two seconds, which nothing excuses. |
+| Windows allow for steps that do not show, and for an agent's backlog up to the stated precision | Justified by INTERFACE.md. Twins are built for a step, a level delay and a backlog. Seeds 5017398 and 6009527 pass only by the new check. |
+| Drift of 4 ms for 1, a coarse router's stated precision in worlds, and a delay from the start | Justified. |
+| A delay's end is blurred by a second pause, and every stall's allowance begins 100 ms sooner | **Not justified.** Neither has a twin, and the second is argued only where another stall came before. |
+| The model detector gives caution to crossings alone | As strict, since the real one does. |
+| `check_starved` leaves windows out | As strict on blocks. Its windows have an open row, and must be judged again when that ends. |
+| `cancels.rs` excuses a block that a steady twin is owed | Justified, weakly. The twin may add a flow 50 ms after its header's time, which INTERFACE.md does not foresee. |

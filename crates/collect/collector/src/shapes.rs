@@ -204,6 +204,18 @@ mod tests {
         assert!(least <= 200, "a packet of 200 bytes is taken to have at least {least}");
     }
 
+    /// The second router counts IP bytes, as flow records should, and its victim is owed a match that spares shorter packets.
+    #[test]
+    fn two_depths_of_link_headers_on_one_interface_send_longer_packets_records_which_are_believed() {
+        let [deep, plain] =
+            [[(52, 14), (200, 30)], [(66, 0), (230, 0)]].map(|[(ack, one), (flood, other)]| {
+                let lengths = &mut Lengths::default();
+                next_ipfix(lengths, &[(4, 6), (7, 9), (10, 1), (2, 1), (1, ack + one)]);
+                next_ipfix(lengths, &[(4, 17), (7, 9), (10, 1), (2, 1), (1, flood + other)]).least_length()
+            });
+        assert_eq!([deep, plain], [Some(204); 2]);
+    }
+
     #[test]
     fn each_interface_keeps_the_bound_that_its_own_packets_have_shown() {
         let lengths = &mut Lengths::default();
