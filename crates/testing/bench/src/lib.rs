@@ -22,6 +22,7 @@ mod run;
 mod sizes;
 mod usage;
 mod windows;
+mod wrong;
 
 pub use api::{Api, Node};
 pub use edges::{Sighting, Traffic};

@@ -9,8 +9,9 @@ use ipnet::IpNet;
 use serde::Serialize;
 
 use crate::lanes::Lanes;
+use crate::wrong::Wrong;
 
-const EXAMPLES_MAX: usize = 2;
+const EXAMPLES_MAX: usize = 3;
 const EXAMPLE_CHARACTERS_MAX: usize = 120;
 
 /// Percentiles by nearest rank.
@@ -222,13 +223,13 @@ pub struct Report {
     pub(crate) filters: FilterScore,
     pub(crate) counts: CountScore,
     pub(crate) floods: Vec<FloodOutcome>,
-    /// Every wrong answer.
-    pub(crate) wrong: Vec<String>,
+    #[serde(flatten)]
+    pub(crate) wrong: Wrong,
 }
 
 impl Report {
     pub fn passed(&self) -> bool {
-        self.wrong.is_empty()
+        self.wrong.all.is_empty()
     }
 
     fn write_load(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -359,10 +360,11 @@ impl Display for Report {
         self.write_load(f)?;
         self.write_answers(f)?;
         self.write_cost(f)?;
-        self.wrong.iter().take(EXAMPLES_MAX).try_for_each(|wrong| write_example(f, wrong))?;
-        match self.wrong.len() {
+        self.wrong.examples().take(EXAMPLES_MAX).try_for_each(|wrong| write_example(f, wrong))?;
+        let kinds = Vec::from_iter(self.wrong.counts.iter().map(|(kind, count)| format!("{count} {kind:?}")));
+        match self.wrong.all.len() {
             0 => write!(f, "PASS"),
-            wrong => write!(f, "FAIL: {wrong} wrong answers"),
+            wrong => write!(f, "FAIL: {wrong} wrong answers: {}", kinds.join(", ")),
         }
     }
 }

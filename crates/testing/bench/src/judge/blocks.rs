@@ -15,6 +15,7 @@ use ipnet::IpNet;
 
 use crate::recording::{Observations, Rule};
 use crate::report::{BlockScore, FloodKind, FloodOutcome};
+use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Sighting};
 
 const BLOCK_WITHIN_MS: i64 = 3000;
@@ -29,7 +30,7 @@ pub(super) fn judge(
     truth: &Truth,
     seen: &Observations,
     outages: &[Outage],
-    wrong: &mut Vec<String>,
+    wrong: &mut Wrong,
 ) -> (Vec<FloodOutcome>, BlockScore) {
     let sightings = seen.sightings.iter().map(|sighting| (&*sighting.rule_id, sighting)).collect();
     let end = start.plus_ms(i64::from(world.scenario().seconds) * 1000);
@@ -76,7 +77,7 @@ pub(super) fn judge(
     }
     for (target, rules) in &rules {
         if floods.get(target).is_some_and(|floods| rules.len() > floods.len()) {
-            judge.wrong.push(format!("{target} had {} rules", rules.len()));
+            judge.wrong.add(Kind::SecondRule, format!("{target} had {} rules", rules.len()));
         }
     }
     for sighting in seen.sightings.iter().filter(|sighting| !is_storms(sighting.target)) {
@@ -124,17 +125,18 @@ struct Judge<'a> {
     /// When the routers stopped.
     end: Time,
     score: BlockScore,
-    wrong: &'a mut Vec<String>,
+    wrong: &'a mut Wrong,
 }
 
 impl Judge<'_> {
     fn stray(&mut self, target: IpNet, covers_a_flood: bool) {
         if covers_a_flood {
             self.score.over_wide += 1;
-            self.wrong.push(format!("the block of {target} is wider than the flood inside it"));
+            self.wrong
+                .add(Kind::OverWide, format!("the block of {target} is wider than the flood inside it"));
         } else {
             self.score.false_blocks += 1;
-            self.wrong.push(format!("{target} was blocked, and is no flood's target"));
+            self.wrong.add(Kind::FalseBlock, format!("{target} was blocked, and is no flood's target"));
         }
     }
 
@@ -143,23 +145,30 @@ impl Judge<'_> {
         let Sighting { rule_id, target, matched, installed_at, appeared, removed_at } = sighting;
         let error_ms = appeared.start.ms_since(*installed_at).max(installed_at.ms_since(appeared.end));
         if error_ms > CLOCK_TOLERANCE_MS {
-            self.wrong
-                .push(format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"));
+            self.wrong.add(
+                Kind::InstallTime,
+                format!("the installed_at of {target} is {error_ms} ms from when polling saw it come"),
+            );
         }
         let carries = |protocol| floods.iter().any(|flood| flood.carries(protocol));
         let mut protocols = matched.iter().flat_map(|(_, matches)| matches.iter().map(|it| it.protocol));
         if let Some(idle) = protocols.find(|protocol| !floods.is_empty() && !carries(*protocol)) {
             self.score.over_wide += 1;
-            self.wrong.push(format!("the block of {target} matches {idle}, which carries none of its flood"));
+            self.wrong.add(
+                Kind::OverWide,
+                format!("the block of {target} matches {idle}, which carries none of its flood"),
+            );
         }
         if matched.iter().any(|(_, matches)| matches.len() > Fingerprint::MOST_SELECTORS) {
-            self.wrong.push(format!("the block of {target} has too many matches"));
+            self.wrong.add(Kind::ManyMatches, format!("the block of {target} has too many matches"));
         }
         let Some(removed_at) = removed_at else { return };
         // A filter that is not acknowledged in time is meant to go, but its flood then gets through.
         let acknowledged_at = self.seen.rules.get(rule_id).and_then(|rule| rule.acknowledged_at);
         if acknowledged_at.is_none_or(|since| since >= *removed_at) {
-            return self.wrong.push(format!("the block of {target} lapsed before it was acknowledged"));
+            return self
+                .wrong
+                .add(Kind::Lapsed, format!("the block of {target} lapsed before it was acknowledged"));
         }
         self.score.withdrawn += 1;
         // A flood keeps its rule only while it is over the limit, which a faint or brief one need not be.
@@ -169,8 +178,10 @@ impl Judge<'_> {
             flood.times_limit >= 1.25 && self.start.plus_ms(flood.start_ms + 2000) < *removed_at
         });
         if let Some(due) = begun.map(|flood| holds_until(&flood)).max().filter(|due| removed_at < due) {
-            self.wrong
-                .push(format!("the block of {target} was withdrawn {} ms early", due.ms_since(*removed_at)));
+            self.wrong.add(
+                Kind::EndedEarly,
+                format!("the block of {target} was withdrawn {} ms early", due.ms_since(*removed_at)),
+            );
         }
     }
 
@@ -191,10 +202,13 @@ impl Judge<'_> {
         self.score.storm_ms.extend(took_ms);
         match took_ms {
             Some(..=BLOCK_WITHIN_MS) => {}
-            Some(ms) => self.wrong.push(format!("the storm's flood on {target} was blocked after {ms} ms")),
-            None => self
+            Some(ms) => self
                 .wrong
-                .push(format!("the storm's flood on {target} was not stopped by one rule at every edge")),
+                .add(Kind::StormLate, format!("the storm's flood on {target} was blocked after {ms} ms")),
+            None => self.wrong.add(
+                Kind::StormMissed,
+                format!("the storm's flood on {target} was not stopped by one rule at every edge"),
+            ),
         }
     }
 
@@ -234,14 +248,20 @@ impl Judge<'_> {
         for Leak { from_ms, to_ms, is_relapse } in score.leaks.iter().filter(|leak| leak.from_ms > 0) {
             let is_excused = || self.outages.iter().any(|outage| outage.touches(began.plus_ms(*to_ms)));
             if *is_relapse {
-                self.wrong
-                    .push(format!("a new filter let the flood on {name} through for {} ms", to_ms - from_ms));
+                self.wrong.add(
+                    Kind::Relapse,
+                    format!("a new filter let the flood on {name} through for {} ms", to_ms - from_ms),
+                );
             } else if is_owed && to_ms - from_ms > BLOCK_WITHIN_MS && !is_excused() {
-                self.wrong
-                    .push(format!("the flood on {name} changed, and got through for {} ms", to_ms - from_ms));
+                self.wrong.add(
+                    Kind::LongLeak,
+                    format!("the flood on {name} changed, and got through for {} ms", to_ms - from_ms),
+                );
             }
         }
-        self.wrong.extend(flood.misses(&score).iter().map(|miss| format!("the filter for {name} {miss}")));
+        for miss in flood.misses(&score) {
+            self.wrong.add(Kind::MissedGoal, format!("the filter for {name} {miss}"));
+        }
         Some(score)
     }
 
@@ -271,11 +291,15 @@ impl Judge<'_> {
         match (rule, blocked_at, owed_from) {
             (Some(rule), ..) if flood.is_innocent() || is_early(rule) => {
                 self.score.false_blocks += 1;
-                self.wrong.push(format!("{target} was blocked while under 0.9 times its limit"));
+                self.wrong
+                    .add(Kind::FalseBlock, format!("{target} was blocked while under 0.9 times its limit"));
             }
             (_, None, _) if installed_at.is_some() => {
                 self.score.missed += 1;
-                self.wrong.push(format!("the rule for {target} never stopped its flood at every edge"));
+                self.wrong.add(
+                    Kind::NotStopped,
+                    format!("the rule for {target} never stopped its flood at every edge"),
+                );
             }
             (Some(rule), None, _) => {
                 self.score.missed += 1;
@@ -283,15 +307,21 @@ impl Judge<'_> {
                     rule.installed_at.len(),
                     if rule.acknowledged_at.is_some() { "listed" } else { "never listed" },
                 );
-                self.wrong.push(format!("the rule for {target} was {listed}, and reached {edges} edges"));
+                self.wrong.add(
+                    Kind::NotEverywhere,
+                    format!("the rule for {target} was {listed}, and reached {edges} edges"),
+                );
             }
             (None, _, Some(_)) => {
                 self.score.missed += 1;
-                self.wrong.push(format!("the flood on {target} was not blocked"));
+                self.wrong.add(Kind::Missed, format!("the flood on {target} was not blocked"));
             }
             (_, Some(at), Some(from)) if at.ms_since(from) > BLOCK_WITHIN_MS => {
                 self.score.late += 1;
-                self.wrong.push(format!("the flood on {target} was blocked after {} ms", at.ms_since(from)));
+                self.wrong.add(
+                    Kind::Late,
+                    format!("the flood on {target} was blocked after {} ms", at.ms_since(from)),
+                );
             }
             (_, Some(_), _) => self.score.blocked += 1,
             (None, None, None) => self.score.spared += 1,

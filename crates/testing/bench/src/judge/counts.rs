@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::thread;
 
-use floodwall_model::{Count, Epoch, subnet_of};
+use floodwall_model::{Count, Epoch, Protocol, subnet_of};
 use floodwall_traffic::{Bounds, Truth, WindowTruth, World};
 use ipnet::IpNet;
 
@@ -18,10 +18,13 @@ use crate::deadline::joined;
 use crate::recording::Observations;
 use crate::report::CountScore;
 use crate::windows::{Answer, Question, Status, Window, steady_windows};
+use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Recording};
 
-/// Windows replayed at once. Each holds a table of all its addresses.
-const REPLAYS_AT_ONCE: usize = 8;
+/// Audits that run at once. Each holds a table of all its window's addresses.
+const AUDITS_AT_ONCE: usize = 16;
+/// The windows next door that an audit replays at once.
+const NEIGHBOURS_AT_ONCE: usize = 2;
 /// A record that is sent later than this may count in the next window.
 const STALL_MS: u64 = 50;
 /// By which a window says that an exporter has stalled.
@@ -71,7 +74,7 @@ pub(super) fn judge(
     totals: &BTreeMap<Epoch, Bounds>,
     seen: &Observations,
     outages: &[Outage],
-    wrong: &mut Vec<String>,
+    wrong: &mut Wrong,
 ) -> CountScore {
     let steady = steady_windows(*start, world.scenario());
     let has_stalled = pace.worst_delay_ms > STALL_MS || !world.scenario().stalls.is_empty();
@@ -119,98 +122,119 @@ pub(super) fn judge(
     let stretches = if has_stalled { findings.check_stretches(totals, seen) } else { Vec::new() };
     score.windows = steady.count() as u64;
 
-    let audits: Vec<_> = audits.into_iter().filter(|(_, answers)| answers.len() > 1).collect();
-    for batch in audits.chunks(REPLAYS_AT_ONCE) {
-        thread::scope(|scope| {
-            let replays: Vec<_> = batch
-                .iter()
-                .map(|(epoch, answers)| {
-                    let may_borrow = answers.iter().any(|answer| is_disturbed(&answer.window));
-                    let stretch = stretches.iter().find(|stretch| may_borrow && stretch.contains(epoch));
-                    scope.spawn(move || {
-                        audit(world, truth, *epoch, stretch.map_or(&[], Vec::as_slice), answers)
-                    })
-                })
-                .collect();
-            for replay in replays {
-                let more = joined(replay);
-                findings.checked += more.checked;
-                findings.violations.extend(more.violations);
-            }
-        });
+    let mut jobs = BTreeMap::<_, Vec<&Answer>>::new();
+    for (epoch, answers) in audits.into_iter().filter(|(_, answers)| answers.len() > 1) {
+        let may_borrow = answers.iter().any(|answer| is_disturbed(&answer.window));
+        let stretch = stretches.iter().find(|stretch| may_borrow && stretch.contains(&epoch));
+        for answer in answers {
+            let protocol = if let Question::Counts(protocol) = answer.question { protocol } else { None };
+            jobs.entry((epoch, protocol, stretch.map_or(&[][..], Vec::as_slice))).or_default().push(answer);
+        }
+    }
+    for batch in Vec::from_iter(jobs).chunks(AUDITS_AT_ONCE) {
+        for more in side_by_side(batch, |(job, answers)| audit(world, truth, *job, answers)) {
+            findings.checked += more.checked;
+            findings.violations.extend(more.violations);
+        }
     }
     // Silence keeps every bound, so it must not pass.
     if score.windows > 0 && score.complete_windows == 0 && world.scenario().routers.loss_share == 0.0 {
-        wrong.push("no window was complete".to_owned());
+        wrong.add(Kind::NoWindow, "no window was complete".to_owned());
     }
     if score.windows == 0 && world.scenario().longest_flow() > 0 {
-        wrong.push("the run is too short for any window to outlast its longest flow".to_owned());
+        wrong.add(
+            Kind::NoWindow,
+            "the run is too short for any window to outlast its longest flow".to_owned(),
+        );
     }
     if seen.faults.is_empty() {
         let unexcused = seen
             .unanswered
             .iter()
             .filter(|(at, _)| !outages.iter().any(|outage| outage.stops_answers && outage.touches(*at)));
-        wrong.extend(unexcused.map(|(_, error)| error.clone()));
+        unexcused.for_each(|(_, error)| wrong.add(Kind::Unanswered, error.clone()));
     }
     (score.checked, score.violations) = (findings.checked, findings.violations.len() as u64);
-    wrong.append(&mut findings.violations);
+    findings.violations.into_iter().for_each(|violation| wrong.add(Kind::Count, violation));
     score
 }
 
-/// The window may hold the records of any other in its `stretch`.
-fn audit(world: &World, truth: &Truth, epoch: Epoch, stretch: &[Epoch], answers: &[&Answer]) -> Findings {
-    let mut findings = Findings::default();
-    let tally = |protocol| {
-        let mut all = truth.tally(world, epoch, protocol);
-        for other in stretch.iter().filter(|other| **other != epoch) {
-            let other = truth.tally(world, *other, protocol);
-            other.hosts.into_iter().for_each(|(key, it)| all.hosts.entry(key).or_default().high += it.high);
-            other
-                .protocols
-                .into_iter()
-                .for_each(|(key, it)| all.protocols.entry(key).or_default().high += it.high);
-        }
-        all
+fn side_by_side<T: Sync, R: Send>(jobs: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(jobs.iter().map(|job| scope.spawn(|| work(job))));
+        threads.into_iter().map(joined).collect()
+    })
+}
+
+/// Checks the answers about one window, for one protocol or all. It may hold the records of any other in its stretch.
+fn audit(
+    world: &World,
+    truth: &Truth,
+    (epoch, protocol, stretch): (Epoch, Option<Protocol>, &[Epoch]),
+    answers: &[&Answer],
+) -> Findings {
+    let truth_in = |epoch: &Epoch| {
+        let tally = truth.tally(world, *epoch, protocol);
+        Vec::from_iter(answers.iter().map(|answer| expected(world, &tally, answer)))
     };
-    let all = tally(None);
-    for Answer { question, window, .. } in answers {
-        let slack = window.total.map(|total| total / 1000);
-        let mut expected = match question {
-            Question::Counts(None) => of_targets(&all, window),
-            Question::Counts(protocol) => of_targets(&tally(*protocol), window),
-            Question::Protocols | Question::Again => {
-                all.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect()
-            }
-            Question::Customers => {
-                grouped(&all, |host| Some(&world.customers().row(world.customers().owner(host)?).customer))
-            }
-            Question::Prefixes => {
-                grouped(&all, |host| Some(world.customers().row(world.customers().owner(host)?).prefix))
-            }
-            Question::Subnets => grouped(&all, |host| Some(subnet_of(host))),
-            Question::HeavyHitters => {
-                let mut expected = of_targets(&all, window);
-                let heavy = all.hosts.iter().filter(|(_, truth)| truth.low.packets > slack.packets);
-                expected.extend(heavy.map(|(host, truth)| (host.to_string(), *truth)));
-                expected
-            }
-        };
-        for row in &window.rows {
-            findings.check(
-                window,
-                &row.key,
-                row.count(),
-                expected.get(&row.key).copied().unwrap_or_default(),
-                slack,
-            );
+    let slack_of = |window: &Window| window.total.map(|total| total / 1000);
+    let of_key = |rows: &Rows, key: &str| rows.get(key).copied().unwrap_or_default();
+    let is_high = |(Answer { window, .. }, truth): (&Answer, &Rows)| {
+        window.rows.iter().any(|row| !row.count().within(of_key(truth, &row.key).high + slack_of(window)))
+    };
+    let mut truths = truth_in(&epoch);
+    // Each further window only raises the upper bounds, so none is replayed once all rows keep them.
+    let mut others = Vec::from_iter(stretch.iter().copied().filter(|other| *other != epoch));
+    others.sort_by_key(|other| other.abs_diff(epoch));
+    for nearest in others.chunks(NEIGHBOURS_AT_ONCE) {
+        if !answers.iter().copied().zip(&truths).any(is_high) {
+            break;
         }
-        window.rows.iter().for_each(|row| _ = expected.remove(&row.key));
-        for (key, truth) in expected {
+        for neighbour in side_by_side(nearest, truth_in) {
+            for ((answer, own), mut theirs) in answers.iter().zip(&mut truths).zip(neighbour) {
+                for row in &answer.window.rows {
+                    own.entry(row.key.clone()).or_default().high +=
+                        theirs.remove(&row.key).unwrap_or_default().high;
+                }
+            }
+        }
+    }
+    let mut findings = Findings::default();
+    for (Answer { window, .. }, mut truth) in answers.iter().zip(truths) {
+        let slack = slack_of(window);
+        for row in &window.rows {
+            findings.check(window, &row.key, row.count(), of_key(&truth, &row.key), slack);
+        }
+        window.rows.iter().for_each(|row| _ = truth.remove(&row.key));
+        for (key, truth) in truth {
             findings.check(window, &format!("{key}, which it does not list,"), Count::ZERO, truth, slack);
         }
     }
     findings
+}
+
+/// The truth by the keys of an answer's rows.
+type Rows = BTreeMap<String, Bounds>;
+
+/// The rows that an answer has, or should have.
+fn expected(world: &World, tally: &WindowTruth, Answer { question, window, .. }: &Answer) -> Rows {
+    let row_of = |host| Some(world.customers().row(world.customers().owner(host)?));
+    match question {
+        Question::Counts(_) => of_targets(tally, window),
+        Question::Protocols | Question::Again => {
+            tally.protocols.iter().map(|(protocol, truth)| (protocol.to_string(), *truth)).collect()
+        }
+        Question::Customers => grouped(tally, |host| Some(&row_of(host)?.customer)),
+        Question::Prefixes => grouped(tally, |host| Some(row_of(host)?.prefix)),
+        Question::Subnets => grouped(tally, |host| Some(subnet_of(host))),
+        Question::HeavyHitters => {
+            let mut expected = of_targets(tally, window);
+            let heavy =
+                tally.hosts.iter().filter(|(_, truth)| truth.low.packets > window.total.packets / 1000);
+            expected.extend(heavy.map(|(host, truth)| (host.to_string(), *truth)));
+            expected
+        }
+    }
 }
 
 fn grouped<K: ToString + Eq + std::hash::Hash>(

@@ -16,13 +16,14 @@ use crate::recording::Observations;
 use crate::report::{Cost, FilterScore, FloodKind, Report, RoleCost, Spread};
 use crate::usage::Usage;
 use crate::windows::Question;
+use crate::wrong::{Kind, Wrong};
 use crate::{Outage, Recording};
 
 /// `world` is that of the recording's scenario.
 pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result<Report> {
     let Recording { scenario, start, truth, pace, observations } = recording;
     let seen = observations.as_ref().context("none of the recordings is from `floodwall bench`")?;
-    let mut wrong = Vec::new();
+    let mut wrong = Wrong::default();
     let (floods, blocks) = blocks::judge(world, *start, truth, seen, outages, &mut wrong);
     let totals = truth.totals(world);
     let counts = counts::judge(world, recording, &totals, seen, outages, &mut wrong);
@@ -50,7 +51,7 @@ pub fn judge(world: &World, recording: &Recording, outages: &[Outage]) -> Result
         controllers.map(|it| it.largest_node_mib).zip(scenario.cluster.controller_mib_most)
         && used > most.into()
     {
-        wrong.push(format!("a controller took {used:.0} MiB, and may take {most}"));
+        wrong.add(Kind::Memory, format!("a controller took {used:.0} MiB, and may take {most}"));
     }
     Ok(Report {
         scenario: scenario.clone(),

@@ -96,7 +96,7 @@ fn judged_at(pace: Pace, outages: &[Outage], spoil: impl FnOnce(&mut Observation
 #[track_caller]
 fn assert_caught(complaint: &str, spoil: impl FnOnce(&mut Observations, &World)) {
     let report = judged(spoil);
-    assert!(report.wrong.iter().any(|wrong| wrong.contains(complaint)), "{:?}", report.wrong);
+    assert!(report.wrong.all.iter().any(|wrong| wrong.contains(complaint)), "{:?}", report.wrong);
     assert!(report.to_string().len() < 2000 && report.to_string().contains("\nFAIL"));
 }
 
@@ -184,7 +184,8 @@ fn a_filter_that_lapses_unacknowledged_is_a_missed_flood_and_no_withdrawal() {
         first_rule(seen).acknowledged_at = None;
         seen.sightings[0].removed_at = Some(START.plus_ms(17_000));
     });
-    assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.len()), (1, 0, 2));
+    assert_eq!((report.blocks.missed, report.blocks.withdrawn, report.wrong.all.len()), (1, 0, 2));
+    assert!(report.to_string().ends_with("FAIL: 2 wrong answers: 1 NotEverywhere, 1 Lapsed"), "{report}");
 }
 
 #[test]
