@@ -1,6 +1,6 @@
 //! The customer file, and the checker's own longest match over it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
 use std::net::IpAddr;
 
@@ -44,6 +44,8 @@ pub(crate) struct Row {
     pub alert_only: bool,
     /// Empty for `drop`.
     pub action: &'static str,
+    /// Cells of further columns, by their headings.
+    pub more: BTreeMap<&'static str, &'static str>,
 }
 
 #[derive(Default)]
@@ -66,6 +68,7 @@ impl Customers {
             blackhole: false,
             alert_only: false,
             action: "",
+            more: BTreeMap::new(),
         });
         self.rows.last_mut().expect("just added")
     }
@@ -78,16 +81,19 @@ impl Customers {
     pub(crate) fn csv(&self) -> String {
         let (column, filter) = if self.by_protocol { (",filter", ",protocol") } else { ("", "") };
         let limits = "host_pps,host_bps,subnet_pps,subnet_bps,prefix_pps,prefix_bps";
-        let mut text = format!("customer,prefix,{limits},blackhole,alert_only,action{column}\n");
+        let more: BTreeSet<_> = self.rows.iter().flat_map(|row| row.more.keys()).collect();
+        let headings: String = more.iter().flat_map(|heading| [",", heading]).collect();
+        let mut text = format!("customer,prefix,{limits},blackhole,alert_only,action{column}{headings}\n");
         for row in &self.rows {
             // 10,000 bits a packet, as in the defaults.
             let cells = |limit: f64| format!("{0}k,{0}0M", limit.ceil());
             let limits = row.limits.map_or(",,,,,".into(), |limits| limits.map(cells).join(","));
             let [blackhole, alert_only] =
                 [row.blackhole, row.alert_only].map(|set| if set { "yes" } else { "" });
+            let more: String = more.iter().flat_map(|it| [",", row.more.get(*it).unwrap_or(&"")]).collect();
             writeln!(
                 text,
-                "{},{},{limits},{blackhole},{alert_only},{}{filter}",
+                "{},{},{limits},{blackhole},{alert_only},{}{filter}{more}",
                 row.customer, row.prefix, row.action
             )
             .expect("strings grow");

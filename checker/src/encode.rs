@@ -233,6 +233,12 @@ pub(crate) fn source(sample: &Sample) -> IpAddr {
     match (sample.to, sample.look) {
         (IpAddr::V4(_), Look::Trusted) => TRUSTED_V4.into(),
         (IpAddr::V6(_), Look::Trusted) => TRUSTED_V6.into(),
+        (IpAddr::V4(_), Look::Header { sender, .. }) => {
+            Ipv4Addr::new(198, 18, (sender >> 8) as u8, sender as u8).into()
+        }
+        (IpAddr::V6(_), Look::Header { sender, .. }) => {
+            Ipv6Addr::new(0x3fff, 0, sender >> 8, 0, 0, 0, 0, sender).into()
+        }
         (IpAddr::V4(_), _) => SOURCE_V4.into(),
         (IpAddr::V6(_), _) => SOURCE_V6.into(),
     }
@@ -249,15 +255,20 @@ fn addresses(out: &mut Vec<u8>, sample: &Sample) {
 
 /// The source port, and then the destination's.
 pub(crate) fn ports(sample: &Sample) -> u32 {
-    let from = match sample.look {
+    let (from, to) = match sample.look {
         _ if !matches!(sample.protocol, TCP | UDP) => return 0,
         Look::Fragment => return 0,
-        Look::FromPort(port) => port,
-        _ => 40_000 + sample.size,
+        Look::FromPort(port) => (port, 8443),
+        Look::Header { src_port, dst_port, .. } => (src_port, dst_port),
+        _ => (40_000 + sample.size, 8443),
     };
-    (u32::from(from) << 16) | 8443
+    (u32::from(from) << 16) | u32::from(to)
 }
 
 pub(crate) fn tcp_flags(sample: &Sample) -> u8 {
-    if sample.look == Look::Syn { 0x02 } else { 0x10 }
+    match sample.look {
+        Look::Header { flags, .. } => flags,
+        Look::Syn => 0x02,
+        _ => 0x10,
+    }
 }

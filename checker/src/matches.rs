@@ -3,8 +3,8 @@
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::encode::{FRAMING, ports, source, tcp_flags};
-use crate::plan::{Format, Look, Sample, protocol_name};
+use crate::packet::Packet;
+use crate::plan::protocol_name;
 
 const FLAGS: [&str; 6] = ["fin", "syn", "rst", "psh", "ack", "urg"];
 
@@ -29,25 +29,37 @@ pub(crate) struct Flags {
     clear: Vec<String>,
 }
 
+impl Flags {
+    /// Those of `mask`, as they are in `flags`.
+    pub(crate) fn of(flags: u8, mask: u8) -> Self {
+        let names =
+            |bits: u8| (0..6).filter(|bit| bits >> bit & 1 == 1).map(|bit| FLAGS[bit].into()).collect();
+        Self { set: names(flags & mask), clear: names(!flags & mask) }
+    }
+}
+
 impl Match {
-    /// Whether it hits the packet that a router of this format reports as `sample`.
-    pub(crate) fn hits(&self, sample: &Sample, format: Format) -> bool {
+    fn hits(&self, packet: &Packet) -> bool {
         let within = |range: Option<[u16; 2]>, value| {
             range.is_none_or(|[least, most]| (least..=most).contains(&value))
         };
         let is_set = |name: &String| {
-            FLAGS.iter().position(|it| it == name).is_some_and(|bit| tcp_flags(sample) >> bit & 1 == 1)
+            FLAGS.iter().position(|it| it == name).is_some_and(|bit| packet.flags >> bit & 1 == 1)
         };
         let needs_header = self.src_port.is_some() || self.dst_port.is_some() || self.tcp_flags.is_some();
-        self.protocol == protocol_name(sample.protocol)
-            && if sample.look == Look::Fragment { !needs_header } else { !self.fragment }
-            && self.src.is_none_or(|src| src.contains(&source(sample)))
-            && within(self.src_port, (ports(sample) >> 16) as u16)
-            && within(self.dst_port, ports(sample) as u16)
-            && within(self.length, sample.size - if format == Format::Sflow { FRAMING } else { 0 })
+        self.protocol == protocol_name(packet.protocol)
+            && if packet.fragment { !needs_header } else { !self.fragment }
+            && self.src.is_none_or(|src| src.contains(&packet.src))
+            && within(self.src_port, packet.src_port)
+            && within(self.dst_port, packet.dst_port)
+            && within(self.length, packet.length)
             && self
                 .tcp_flags
                 .as_ref()
                 .is_none_or(|it| it.set.iter().all(is_set) && !it.clear.iter().any(is_set))
     }
+}
+
+pub(crate) fn hit(matches: &[Match], packet: &Packet) -> bool {
+    matches.iter().any(|it| it.hits(packet))
 }

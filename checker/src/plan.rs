@@ -141,6 +141,13 @@ pub(crate) enum Look {
     FromPort(u16),
     /// It comes from `TRUSTED_V4` or `TRUSTED_V6`.
     Trusted,
+    /// It has these fields. Each 256 senders share a /24 or a /48.
+    Header {
+        sender: u16,
+        src_port: u16,
+        dst_port: u16,
+        flags: u8,
+    },
 }
 
 #[derive(Clone)]
@@ -223,6 +230,12 @@ pub(crate) struct Block {
     pub enough: Option<usize>,
     /// Whether chance decides when its seconds are quiet, so that no time is set for its end.
     pub lingers: bool,
+    /// How much later than `during` its last second that is not quiet may be.
+    pub leeway: f64,
+    /// The quiet seconds that its row asks for beyond sixty.
+    pub longer_hold: f64,
+    /// The streams of usual traffic that its matches can spare.
+    pub service: Range<usize>,
     /// Whether it passes no router of the site that a run on several machines spares.
     pub avoids_site: bool,
     /// When an operator ends it.
@@ -258,6 +271,8 @@ pub(crate) struct Plan {
     pub warm: i64,
     /// Whether some exporter is over a second late, which lets windows stay open or be revised.
     pub slow_exporters: bool,
+    /// The greatest slack that a router has throughout.
+    pub slack_ms: u64,
     victims: usize,
 }
 
@@ -299,6 +314,7 @@ impl Plan {
             margin: 5,
             warm: 6,
             slow_exporters: false,
+            slack_ms: 0,
             victims: 0,
         }
     }
@@ -408,6 +424,9 @@ impl Plan {
             except,
             enough: None,
             lingers: false,
+            leeway: 0.0,
+            longer_hold: 0.0,
+            service: 0..0,
             avoids_site: false,
             ended: None,
         });

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::dealings::Dealings;
 use crate::matches::Match;
 
 /// Seconds from the start of the run, on this machine's clock, which is true time.
@@ -127,6 +128,7 @@ pub(crate) struct Breakdown {
     pub missing: Vec<Missing>,
     pub stale: bool,
     pub age_ms: i64,
+    pub precision_ms: Option<u64>,
     #[serde(default)]
     pub revised: bool,
     #[serde(default)]
@@ -211,6 +213,7 @@ pub(crate) struct Rule {
     /// Only controllers give these.
     pub acknowledged_at: Option<f64>,
     pub state: Option<String>,
+    pub collateral: Option<f64>,
 }
 
 /// An unbroken run of listings that held a rule unchanged.
@@ -250,6 +253,14 @@ impl Listings {
         Self { node: node.into(), ..Self::default() }
     }
 
+    pub(crate) fn by_target(&self) -> BTreeMap<IpNet, Vec<&Sighting>> {
+        let mut targets = BTreeMap::<_, Vec<_>>::new();
+        for sighting in &self.sightings {
+            targets.entry(sighting.rule.target).or_default().push(sighting);
+        }
+        targets
+    }
+
     pub(crate) fn apply(&mut self, change: Change) {
         let poll = self.polls.len();
         self.polls.push(change.during);
@@ -280,6 +291,7 @@ pub(crate) struct Record {
     pub answers: Vec<Answer>,
     pub rules: Vec<Listings>,
     pub filters: Vec<Listings>,
+    pub dealings: Option<Dealings>,
 }
 
 pub(crate) fn overlap(a: &Range<f64>, b: &Range<f64>) -> bool {

@@ -375,7 +375,12 @@ impl Run {
     }
 
     /// The same, with each prompt flood's time to block.
-    pub(crate) fn finish_timed(mut self) -> Result<(Report, Vec<Blocked>)> {
+    pub(crate) fn finish_timed(self) -> Result<(Report, Vec<Blocked>)> {
+        self.finish_amended(|_| ())
+    }
+
+    /// The same, for a plan whose truth depends on what the cluster answered. `amend` may not change what was sent.
+    pub(crate) fn finish_amended(mut self, amend: impl FnOnce(&mut Plan)) -> Result<(Report, Vec<Blocked>)> {
         let seconds = self.plan.seconds;
         self.at(seconds - 1.0);
         if let Some(name) = self.cluster.names("controller").into_iter().find(|name| self.serves(name)) {
@@ -400,6 +405,7 @@ impl Run {
         }
         self.record.answers.sort_by(|a, b| a.during.start.total_cmp(&b.during.start));
         serde_json::to_writer(BufWriter::new(File::create(self.folder.join("record.json"))?), &self.record)?;
+        amend(Arc::get_mut(&mut self.plan).expect("the routers have ended"));
         let blocked = check::all(&self.plan, &self.record, &mut self.report);
         Ok((self.report, blocked))
     }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use super::rules::RECONCILING;
 use super::{Kind, Report};
 use crate::customers::{HOST_LIMIT, PREFIX_LIMIT, SUBNET_LIMIT};
-use crate::matches::Match;
+use crate::matches::{Match, hit};
+use crate::packet::Packet;
 use crate::plan::{Block, Look, Plan, SCALE, Sample, Stream, protocol_name};
-use crate::record::{Listings, Rule, Sighting};
+use crate::record::{Listings, Record, Rule, Sighting};
 
 /// A filter has so long to follow traffic that begins after its flood did.
 const FOLLOWING: f64 = 3.0;
@@ -16,6 +18,7 @@ const SAMPLES: usize = 256;
 /// Checks each node's sightings of one block's target.
 pub(super) fn check<'a>(
     plan: &Plan,
+    record: &Record,
     block: &Block,
     seen: impl Iterator<Item = (&'a Listings, &'a Sighting)>,
     report: &mut Report,
@@ -37,7 +40,7 @@ pub(super) fn check<'a>(
             report.add(Kind::Wrong, "protocols lists exactly the matches' protocols", evidence());
         }
         let at = of.polls[polls.end - 1].start.min(block.during.end - 0.01);
-        let begun = (at - FOLLOWING).max(block.during.start);
+        let begun = (in_reach_until(record, &of.node, at) - FOLLOWING).max(block.during.start);
         let is_owed = |it: &&Stream| it.during.start <= begun && at < it.during.end;
         let owed: Vec<_> = streams.iter().copied().map(|it| is_owed(&it)).collect();
         if judged.contains(&(matches, owed.clone())) {
@@ -53,6 +56,12 @@ pub(super) fn check<'a>(
     }
 }
 
+/// The last time up to `at` by which a node must have heard of a change. Only an edge can be behind and still answer.
+fn in_reach_until(record: &Record, node: &str, at: f64) -> f64 {
+    let faults = record.faults.iter().rev().filter(|it| it.node == node && node.starts_with("enforcer"));
+    faults.fold(at, |at, it| if at < it.during.end + RECONCILING { at.min(it.during.start) } else { at })
+}
+
 /// The packets a second of a stream that are in a rule's protocols and slip past its matches.
 fn passing(
     plan: &Plan,
@@ -65,13 +74,13 @@ fn passing(
     let passed = samples.filter(|(sample, router)| {
         counts(sample)
             && rule.protocols.iter().any(|name| name == protocol_name(sample.protocol))
-            && !matches.iter().any(|it| it.hits(sample, plan.routers[**router].format))
+            && !hit(matches, &Packet::of(sample, plan.routers[**router].format))
     });
     stream.rate * stream.packets() as f64 * passed.count() as f64 / SAMPLES as f64
 }
 
 /// In packets a second.
-fn limit(plan: &Plan, Block { target, .. }: &Block) -> f64 {
+pub(super) fn limit(plan: &Plan, Block { target, .. }: &Block) -> f64 {
     let row = plan.customers.owner(target.addr()).map(|row| &plan.customers.rows[row]);
     let [host, subnet, prefix] =
         row.and_then(|row| row.limits).unwrap_or([HOST_LIMIT, SUBNET_LIMIT, PREFIX_LIMIT]);

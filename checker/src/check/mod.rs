@@ -1,6 +1,7 @@
 //! Holds a run's record against the promises.
 
 mod counts;
+mod dealings;
 mod matches;
 mod periods;
 mod rules;
@@ -76,6 +77,7 @@ pub(crate) fn all(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bloc
     counts::check(plan, record, report);
     periods::check(plan, record, report);
     let blocked = rules::check(plan, record, report);
+    dealings::check(plan, record, report);
     let worst = record.sent.lateness.iter().copied().fold(0.0, f64::max);
     let behind = record.sent.longest_behind;
     if behind > STARVED {

@@ -141,7 +141,14 @@ fn window(plan: &Plan, record: &Record, start: f64, answers: &[&Answer], report:
             |after: f64| find(&|answer, body| answer.during.start > after && body.status != Status::Complete);
         say(Kind::Wrong, "complete is final", undone(first.during.end + 1.0));
         say(Kind::Wrong, "complete is final, on every controller at once", undone(first.during.end));
+        let total = first.body.as_ref().ok().map(|body| body.total);
+        let other =
+            find(&|_, body| body.status == Status::Complete && !body.revised && Some(body.total) != total);
+        say(Kind::Wrong, "a complete window has one total, unless it says that it was revised", other);
     }
+    let too_precise = |body: &Breakdown| body.precision_ms.unwrap_or(0) < plan.slack_ms * 9 / 10;
+    let boast = find(&|_, body| body.status == Status::Complete && too_precise(body));
+    say(Kind::Wrong, "a window gives its exporters' greatest slack", boast);
     if !plan.slow_exporters {
         let open = find(&|answer, body| body.status == Status::Open && answer.during.start > end + SETTLING);
         say(Kind::Late, "a window settles within 4 s", open);

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 
 use super::periods::troubled;
 use super::{Kind, Report, lateness};
+use crate::dealings::Dealings;
 use crate::plan::{Block, PROTOCOLS, Plan};
 use crate::record::{Clock, Harm, Listings, Record, Sighting, overlap};
 
@@ -17,7 +18,7 @@ use crate::record::{Clock, Harm, Listings, Record, Sighting, overlap};
 const EARLIEST_WITHDRAWAL: f64 = 59.0;
 /// Sixty-five, from the end of the second in which the flood ended.
 const LATEST_WITHDRAWAL: f64 = 66.0;
-const RECONCILING: f64 = 10.0;
+pub(super) const RECONCILING: f64 = 10.0;
 /// How far a node's idea of true time may be from the checker's.
 const CLOCK_DOUBT: f64 = 0.05;
 /// How far `acknowledged_at` may be from the commit.
@@ -88,9 +89,15 @@ fn an_edge_is_recovering(record: &Record, poll: &Range<f64>) -> bool {
     faults.any(|fault| overlap(&fault.during, &(poll.start - RECONCILING..poll.end)))
 }
 
+/// The targets that a flood or an operator gives a rule.
+pub(super) fn wanted(plan: &Plan, record: &Record) -> BTreeSet<IpNet> {
+    let ordered = record.dealings.iter().flat_map(|it| &it.orders).map(|it| it.order.target);
+    plan.blocks.iter().map(|block| block.target).chain(ordered).collect()
+}
+
 /// What holds of every listing, whatever the floods.
 fn check_listings(plan: &Plan, record: &Record, report: &mut Report) {
-    let wanted: BTreeSet<IpNet> = plan.blocks.iter().map(|block| block.target).collect();
+    let wanted = wanted(plan, record);
     let mut targets = BTreeMap::new();
     for listings in record.rules.iter().chain(&record.filters) {
         for text in &listings.malformed {
@@ -152,7 +159,8 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
     check_listings(plan, record, report);
     record.filters.iter().for_each(|edge| check_budget(plan, edge, report));
     let nodes = record.rules.iter().map(|of| (of, false)).chain(record.filters.iter().map(|of| (of, true)));
-    let nodes: Vec<_> = nodes.map(|(of, is_edge)| (of, is_edge, by_target(of))).collect();
+    let nodes: Vec<_> = nodes.map(|(of, is_edge)| (of, is_edge, of.by_target())).collect();
+    let carriers = record.dealings.iter().flat_map(Dealings::drops).map(|it| (it.edge, it.target)).collect();
     let (mut times, mut holds) = (Vec::new(), Vec::new());
     for block in &plan.blocks {
         let mut views = Vec::new();
@@ -162,8 +170,8 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
             views.push(View { of, is_edge: *is_edge, sightings, withdrawing });
         }
         let seen = views.iter().flat_map(|view| view.sightings.iter().map(|sighting| (view.of, *sighting)));
-        super::matches::check(plan, block, seen, report);
-        let mut judge = Judge { plan, record, block, views: &views, report };
+        super::matches::check(plan, record, block, seen, report);
+        let mut judge = Judge { plan, record, block, views: &views, carriers: &carriers, report };
         times.extend(judge.installed().filter(|_| block.prompt));
         judge.matches();
         judge.kept();
@@ -188,19 +196,13 @@ pub(super) fn check(plan: &Plan, record: &Record, report: &mut Report) -> Vec<Bl
     times
 }
 
-fn by_target(listings: &Listings) -> BTreeMap<IpNet, Vec<&Sighting>> {
-    let mut targets = BTreeMap::<_, Vec<_>>::new();
-    for sighting in &listings.sightings {
-        targets.entry(sighting.rule.target).or_default().push(sighting);
-    }
-    targets
-}
-
 struct Judge<'a> {
     plan: &'a Plan,
     record: &'a Record,
     block: &'a Block,
     views: &'a [View<'a>],
+    /// Each edge, with the targets of which it dropped something.
+    carriers: &'a BTreeSet<(&'a str, IpNet)>,
     report: &'a mut Report,
 }
 
@@ -218,7 +220,7 @@ impl Judge<'_> {
 
     /// The earliest moment at which the rule may go.
     fn needed_until(&self) -> f64 {
-        self.block.ended.unwrap_or(self.block.during.end + EARLIEST_WITHDRAWAL)
+        self.block.ended.unwrap_or(self.block.during.end + EARLIEST_WITHDRAWAL + self.block.longer_hold)
     }
 
     /// When an edge says that it installed the filter, or a controller that it acknowledged the rule. The listings
@@ -329,13 +331,24 @@ impl Judge<'_> {
     /// and so may a failure that hides the flood's traffic.
     fn quiet_from(&self) -> f64 {
         let hiding = self.plan.collectors < MANY_COLLECTORS;
-        let restarts = |node: &str| node.starts_with("controller") || hiding && node.starts_with("collector");
+        let restarts = |node: &str| {
+            node.starts_with("controller")
+                || hiding && node.starts_with("collector")
+                || self.carriers.contains(&(node, self.block.target))
+        };
         let faults = self.record.faults.iter().filter(|fault| restarts(&fault.node));
         let mut times: Vec<_> = faults.map(|fault| &fault.during).chain(&self.record.outages).collect();
         times.sort_by(|a, b| a.start.total_cmp(&b.start));
-        times.into_iter().filter(|time| time.end.is_finite()).fold(self.block.during.end, |from, time| {
-            if time.start < from + LATEST_WITHDRAWAL { from.max(time.end + RECONCILING) } else { from }
-        })
+        times.into_iter().filter(|time| time.end.is_finite()).fold(
+            self.block.during.end + self.block.leeway,
+            |from, time| {
+                if time.start < from + LATEST_WITHDRAWAL + self.block.longer_hold {
+                    from.max(time.end + RECONCILING)
+                } else {
+                    from
+                }
+            },
+        )
     }
 
     /// How long after its flood a controller last listed a rule that has gone, whether or not a fault excuses that.
@@ -350,7 +363,10 @@ impl Judge<'_> {
 
     fn withdrawn(&mut self) {
         let (record, quiet_from) = (self.record, self.quiet_from());
-        let due = self.block.ended.map_or(quiet_from + LATEST_WITHDRAWAL, |ended| ended + 3.0);
+        let due = self
+            .block
+            .ended
+            .map_or(quiet_from + LATEST_WITHDRAWAL + self.block.longer_hold, |ended| ended + 3.0);
         let acknowledged = self.acknowledged();
         for view in self.views {
             let listed = view.sightings.iter().chain(&view.withdrawing);

@@ -16,6 +16,7 @@ use crate::watch::SUMMARY;
 fn plan() -> Plan {
     let mut plan = Plan::silent(1, 90.0, 4, 1);
     plan.background(100.0, 2);
+    plan.slack_ms = 250;
     let victim = plan.victim();
     plan.flood(victim, 400.0, 2.0..4.0);
     plan
@@ -38,6 +39,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
         missing,
         stale: false,
         age_ms: 0,
+        precision_ms: Some(plan.slack_ms),
         revised: false,
         saved: true,
         superseded: false,
@@ -58,7 +60,7 @@ fn answer(plan: &Plan, period: Period, seconds: Range<i64>) -> Answer {
 }
 
 /// A listing each second, with the flood's rule in those of `polls`.
-fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
+pub(super) fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
     let (target, protocols) = (plan.blocks[0].target, vec!["udp".into()]);
     let rule = Rule {
         id: "r".into(),
@@ -70,6 +72,7 @@ fn listings(plan: &Plan, polls: Range<usize>) -> Vec<Listings> {
         installed_at: None,
         acknowledged_at: None,
         state: None,
+        collateral: None,
     };
     let sightings = vec![Sighting { rule, polls }];
     let polls = (0..90).map(|second| f64::from(second)..f64::from(second)).collect();
@@ -148,6 +151,22 @@ fn a_complete_row_that_is_one_byte_low_is_caught() {
         broken_by(|_, record| first(record).rows[0].count.bytes -= 1),
         ["P2: no complete count is low"]
     );
+}
+
+#[test]
+fn a_complete_window_whose_total_changes_within_its_bounds_is_caught() {
+    let broken = broken_by(|plan, record| {
+        let [before, mut after] = [(); 2].map(|()| answer(plan, Period::Window(3), 3..4));
+        after.body.as_mut().unwrap().total.records += 1;
+        record.answers.extend([before, after]);
+    });
+    assert_eq!(broken, ["a complete window has one total, unless it says that it was revised"]);
+}
+
+#[test]
+fn a_window_that_hides_its_slack_is_caught() {
+    let broken = broken_by(|_, record| first(record).precision_ms = Some(50));
+    assert_eq!(broken, ["a window gives its exporters' greatest slack"]);
 }
 
 #[test]

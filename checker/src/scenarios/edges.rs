@@ -140,16 +140,28 @@ impl Speaker {
         Ok(Self { process: command.stdout(File::create(path.with_extension("log"))?).spawn()?, api_port })
     }
 
-    fn ask(&self, words: &str) -> String {
+    /// A daemon for an enforcer, and the router that it speaks to.
+    pub(super) fn pair(folder: &Path) -> Result<(Self, Self)> {
+        ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
+            .into_iter()
+            .try_for_each(ip)?;
+        Ok((Self::start(folder, 1, 2)?, Self::start(folder, 2, 1)?))
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.ask("neighbor").is_ok_and(|text| text.contains("Establ"))
+    }
+
+    pub(super) fn ask(&self, words: &str) -> Result<String> {
         let mut command = Command::new("gobgp");
         output(command.args(["-u", "127.0.0.1", "-p", &self.api_port.to_string()]).args(words.split(' ')))
-            .unwrap_or_default()
     }
 
     /// Its routes of a family, each with the text of its paths.
     pub(super) fn routes(&self, family: &str) -> Vec<(String, String)> {
         let table: Value =
-            serde_json::from_str(&self.ask(&format!("global rib -a {family} -j"))).unwrap_or_default();
+            serde_json::from_str(&self.ask(&format!("global rib -a {family} -j")).unwrap_or_default())
+                .unwrap_or_default();
         table.as_object().into_iter().flatten().map(|(key, paths)| (key.clone(), paths.to_string())).collect()
     }
 
@@ -168,10 +180,7 @@ impl Drop for Speaker {
 /// Starts a run whose first edge speaks BGP. Returns its daemon and the router too.
 pub(super) fn start_with_bgp(setting: &Setting, mut plan: Plan) -> Result<(Run, Speaker, Speaker)> {
     plan.settings.insert(0, BGP);
-    ["link set lo up", "address add 198.51.100.1 dev lo", "address add 198.51.100.2 dev lo"]
-        .into_iter()
-        .try_for_each(ip)?;
-    let (daemon, router) = (Speaker::start(&setting.folder, 1, 2)?, Speaker::start(&setting.folder, 2, 1)?);
+    let (daemon, router) = Speaker::pair(&setting.folder)?;
     Ok((Run::start(setting, plan)?, daemon, router))
 }
 
@@ -214,7 +223,7 @@ pub(super) fn bgp(setting: &Setting) -> Result<Report> {
     drop(daemon);
     run.expect_within(3.0, "an edge that fails says so", |run| !run.serves(EDGE));
     let daemon = Speaker::start(&setting.folder, 1, 2)?;
-    run.wait(40.0, |_| daemon.ask("neighbor").contains("Establ").then_some(()));
+    run.wait(40.0, |_| daemon.is_connected().then_some(()));
     run.expect_within(2.0, "routes are announced again after GoBGP restarts", has_all);
     run.record.faults.push(Fault { node: EDGE.into(), harm: Harm::Down, during: stopped..run.clock.now() });
     run.at(COUNTING - 1.0).expect_within(0.0, "an edge that cannot count is not taken for quiet", has_all);

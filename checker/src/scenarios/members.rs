@@ -4,6 +4,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::Result;
 
+use super::routers::dual;
 use crate::api::Api;
 use crate::check::Report;
 use crate::cluster::{Disk, output};
@@ -111,5 +112,37 @@ pub(super) fn replace(setting: &Setting) -> Result<Report> {
     );
     old.kill()?;
     old.wait()?;
+    run.finish()
+}
+
+/// A drained leader hands over, and drained nodes stop with no problem. No drain may take a majority or a router's
+/// last collector. Floods are blocked throughout.
+pub(super) fn drains(setting: &Setting) -> Result<Report> {
+    let mut plan = dual(setting.seed, 44.0, 1);
+    for second in 8..36 {
+        plan.host_flood(second.into(), 44.0);
+    }
+    let mut run = Run::start(setting, plan)?;
+    let [leader, follower, _] = run.at(10.0).controllers::<3>()?;
+    let drained = [&leader, "aggregator-0-0", "collector-0"];
+    for (first, second) in drained.into_iter().zip([&follower, "aggregator-0-1", "collector-1"]) {
+        run.expect_within(3.0, "a drain that leaves enough is taken", |run| {
+            run.operate(&format!("drain {first} --for 1h")).is_ok()
+        });
+        let is_refused = run.operate(&format!("drain {second} --for 1h")).is_err();
+        run.expect(is_refused, "a drain leaves every majority, and a collector for each router", second);
+    }
+    run.expect_within(5.0, "a drained leader hands over", |run| {
+        run.controllers::<3>().is_ok_and(|[now, ..]| now != leader)
+    });
+    drained.iter().try_for_each(|name| run.at(20.0).kill(name))?;
+    run.at(32.0)
+        .expect_within(0.0, "a drained node that is down is no problem", |run| run.operate("status").is_ok());
+    let (_, listing) = run.get(&follower, "/api/v1/drains");
+    run.expect(listing["drains"].as_array().map(Vec::len) == Some(3), "a drain outlives its leader", listing);
+    run.operate("drain aggregator-0-0 --end")?;
+    run.expect_within(3.0, "a node that is down is a problem once its drain ends", |run| {
+        run.operate("status").is_err()
+    });
     run.finish()
 }

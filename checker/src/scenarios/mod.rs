@@ -13,6 +13,7 @@ mod history;
 mod hooks;
 mod interface;
 mod lifecycle;
+mod limits;
 mod matching;
 mod members;
 mod overload;
@@ -67,6 +68,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("rate-limits", matching::rate_limits),
     ("trusted-sources", matching::trusted_sources),
     ("damaged-disks", shards::damaged_disks),
+    ("totals", limits::totals),
     ("retire", members::retire),
     ("long-flows", detection::long_flows),
     ("dual-old-shard", routers::dual_old_shard),
@@ -107,6 +109,8 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("bursty-exporters", routers::bursty_exporters),
     ("moving-edges", edges::moving),
     ("replace", members::replace),
+    ("drains", members::drains),
+    ("declared-routers", routers::declared),
     ("hooks", hooks::hooks),
     ("new-rates", sampling::new_rates),
     ("late-rates", sampling::late_rates),
@@ -129,6 +133,7 @@ pub(crate) const SCRIPTED: &[(&str, Scenario)] = &[
     ("services", matching::services),
     ("signatures", matching::signatures),
     ("class-limits", policy::class_limits),
+    ("outbound-and-unlisted", limits::outbound_and_unlisted),
     ("alerts", policy::alerts),
     ("corrections", policy::corrections),
     ("budget", lifecycle::budget),

@@ -6,7 +6,7 @@ use rand::Rng;
 use crate::check::Report;
 use crate::cluster::Disk;
 use crate::customers::{DISTURBED, HOST_LIMIT};
-use crate::plan::{Format, Plan, TICKS, UDP};
+use crate::plan::{Format, Plan, Router, TICKS, UDP};
 use crate::record::Status;
 use crate::run::{Run, Setting};
 
@@ -191,5 +191,40 @@ pub(super) fn dual_export(setting: &Setting) -> Result<Report> {
     run.at(35.0).heal("collector-1")?;
     run.at(44.5).pause("collector-0")?;
     run.at(47.5).resume("collector-0")?;
+    run.finish()
+}
+
+/// One router sends copies from two addresses, which its one sender cannot show, and another sends halves to two
+/// collectors. Both are declared, so 0.85 times is spared, twice is blocked, and the counts are exact.
+pub(super) fn declared(setting: &Setting) -> Result<Report> {
+    let mut plan = Plan::usual(setting.seed, 40.0);
+    for (chassis, collector, sequence) in [(8, 0, 100), (9, 1, 900_000), (10, 2, 100), (10, 3, 900_000)] {
+        plan.routers.push(Router {
+            chassis,
+            sequence,
+            collectors: vec![collector],
+            ..plan.routers[0].clone()
+        });
+    }
+    plan.settings.push((
+        "allowed = [\"127.0.0.0/8\"]",
+        "allowed = ['127.0.0.0/8']\nrouter = [
+            { address = '127.1.0.9', other_addresses = ['127.1.0.10'], exports = 'copies' },
+            { address = '127.1.0.11', exports = 'parts' },
+        ]",
+    ));
+    for (load, from) in [(0.85, 0.0), (2.05, 10.0), (2.05, 21.0)] {
+        let [copied, halved] = [(); 2].map(|()| plan.victim());
+        plan.traffic(copied, UDP, HOST_LIMIT * load, from..40.0).routers = vec![8];
+        let copy = plan.traffic(copied, UDP, HOST_LIMIT * load, from..40.0);
+        (copy.routers, copy.table[0].row) = (vec![9], None);
+        plan.traffic(halved, UDP, HOST_LIMIT * load, from..40.0).routers = vec![10, 11];
+        for target in [copied, halved].into_iter().filter(|_| load > 1.0) {
+            plan.block(target, from..40.0).prompt = true;
+        }
+    }
+    let mut run = Run::start(setting, plan)?;
+    run.at(20.5).kill("collector-0")?;
+    run.at(25.0).restart("collector-0", Disk::Empty)?;
     run.finish()
 }

@@ -1,5 +1,3 @@
-//! Random floods and random faults, for as long and at as high a load as is asked.
-//!
 //! Faults come in rounds. A round harms at most one controller, one replica of each shard, one collector and
 //! one enforcer, so every majority stands and every deadline holds throughout.
 
@@ -7,51 +5,9 @@ use anyhow::Result;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
 
-use crate::check::Report;
 use crate::cluster::Disk;
-use crate::customers::HOST_LIMIT;
-use crate::plan::{Plan, UDP};
 use crate::run::{Run, Setting};
-
-/// The last part of the run, which has no faults, so that the rules can be seen to go.
-pub(crate) const CALM: f64 = 85.0;
-
-#[derive(Clone, Copy, clap::Args)]
-#[group(id = "soak")]
-#[command(next_help_heading = "Soak")]
-pub(crate) struct Options {
-    #[command(flatten)]
-    pub load: Load,
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..))]
-    collectors: u16,
-    #[arg(long, default_value_t = 3)]
-    enforcers: u16,
-}
-
-#[derive(Clone, Copy, clap::Args, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// How long floods and faults go on. 85 calm seconds follow.
-    #[arg(long, default_value_t = 120)]
-    pub seconds: u32,
-    /// Everyday records a second.
-    #[arg(long, default_value_t = 50_000)]
-    pub rate: u32,
-    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(8..))]
-    pub routers: u16,
-    #[arg(long, default_value_t = 2)]
-    pub shards: u16,
-    /// Customers of 400 addresses each.
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..=32_768))]
-    pub customers: u16,
-    /// New floods a minute.
-    #[arg(long, default_value_t = 60)]
-    pub floods: u32,
-    /// On several machines, the second from which one victim has 40% of the records, for a minute.
-    #[arg(long)]
-    pub hot_victim: Option<u32>,
-}
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub(crate) enum Trouble {
@@ -61,9 +17,7 @@ pub(crate) enum Trouble {
     ClockStep(i64),
 }
 
-pub(super) fn soak(setting: &Setting) -> Result<Report> {
-    let end = 10.0 + f64::from(setting.soak.load.seconds);
-    let mut run = Run::start(setting, plan(setting, end))?;
+pub(super) fn harm(run: &mut Run, setting: &Setting, end: f64) -> Result<()> {
     let mut random = StdRng::seed_from_u64(!setting.seed);
     let shards = (0..setting.soak.load.shards).map(|shard| format!("aggregator-{shard}-"));
     let roles = ["controller", "collector", "enforcer"].map(String::from);
@@ -91,29 +45,7 @@ pub(super) fn soak(setting: &Setting) -> Result<Report> {
         round.iter().for_each(|(name, _)| run.comes_back(name));
         time = run.clock.now().max(time) + random.random_range(4.0..12.0);
     }
-    run.report.figure(format!("{} faults", run.record.faults.len()));
-    run.finish()
-}
-
-fn plan(setting: &Setting, end: f64) -> Plan {
-    let (options, load) = (setting.soak, setting.soak.load);
-    let mut plan = Plan::silent(setting.seed, end + CALM, load.routers.into(), options.collectors.into());
-    (plan.shards, plan.enforcers) = (load.shards.into(), options.enforcers.into());
-    plan.background(load.rate.into(), load.customers.into());
-    for router in &mut plan.routers {
-        router.clock_error_ms = plan.random.random_range(-2000..2000);
-        router.duplicate = 0.01;
-    }
-    for index in 0..load.floods * load.seconds / 60 {
-        let from = plan.random.random_range(8..end as u32 - 3).into();
-        let until = end.min(from + f64::from(plan.random.random_range(4..60)));
-        plan.host_flood(from, until);
-        if index % 10 == 0 {
-            let innocent = plan.victim();
-            plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, from..until);
-        }
-    }
-    plan
+    Ok(())
 }
 
 pub(crate) fn trouble(random: &mut StdRng) -> Trouble {
