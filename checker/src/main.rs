@@ -90,7 +90,9 @@ fn main() -> Result<ExitCode> {
 fn one(options: &Options, name: &str) -> Result<bool> {
     let (binary, folder) = (options.binary()?, options.folder(name)?);
     let (seed, soak, previous) = (options.seed, options.soak, options.previous.clone());
-    let report = scenarios::find(name)?(&Setting { binary, previous, folder, seed, soak })?;
+    let setting = Setting { binary, previous, folder, seed, soak };
+    let report = scenarios::find(name)?(&setting)?;
+    fs::write(setting.folder.join("findings.txt"), report.text(usize::MAX))?;
     eprintln!("{}", report.text(SHOWN));
     Ok(report.passes(!options.no_deadlines))
 }

@@ -49,7 +49,11 @@ pub(super) fn check<'a>(
         let left = streams.iter().copied().filter(is_owed).map(|it| passing(plan, it, rule, matches, counts));
         let load = left.sum::<f64>() / limit(plan, block);
         if load >= 1.0 {
-            let evidence = format!("{load:.2} times the limit passed at {at:.2}: {}", evidence());
+            let evidence = format!(
+                "{load:.2} times the limit passed at {at:.2}, {:.2} s into the flood: {}",
+                at - block.during.start,
+                evidence()
+            );
             report.add(Kind::Wrong, "a filter's matches leave less than the limit", evidence);
         }
         judged.push((matches, owed));

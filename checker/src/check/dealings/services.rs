@@ -20,12 +20,14 @@ pub(super) fn check(soak: &Soak, report: &mut Report) {
     for block in &soak.plan.blocks {
         let orders = soak.dealings.orders.iter().filter(|it| it.order.target == block.target);
         let most = MOST_MATCHES + orders.map(|it| it.order.matches.len()).sum::<usize>();
+        let mut streams = soak.plan.streams.iter().filter(|it| block.target.contains(&it.table[0].to));
+        let was_idle = streams.all(|it| it.during.start > block.during.start - 1.0) && block.prompt;
         for sighting in soak.nodes.values().flat_map(|node| node.sightings(block.target)) {
             let rule = &sighting.rule;
             if matches_of(sighting).len() > most {
                 report.add(Kind::Wrong, "a rule has at most eight automatic matches", format!("{rule:?}"));
             }
-            if let Some(stated) = rule.collateral.filter(|_| !block.service.is_empty()) {
+            if let Some(stated) = rule.collateral.filter(|_| was_idle || !block.service.is_empty()) {
                 let truth = collateral(soak.plan, block, sighting);
                 if (stated - truth).abs() > ESTIMATING {
                     report.add(
@@ -64,7 +66,7 @@ fn collateral(plan: &Plan, block: &Block, sighting: &Sighting) -> f64 {
             / stream.table.len() as f64;
         all += stream.rate;
     }
-    hits / all
+    if all > 0.0 { hits / all } else { 0.0 }
 }
 
 /// The share of a service's packets that was dropped during its flood, if it came through all edges alike.

@@ -75,6 +75,7 @@ impl Workload {
             Self { plan, orders: Vec::new(), changes: Vec::new(), dropping: Vec::new(), end, subnets: 0 };
         let acknowledging = this.plan.victim();
         this.shaped(acknowledging, &BARE_ACKS, HOST_LIMIT / 2.0, 0.0..end + CALM);
+        this.innocents_through_two_collectors();
         let floods = (load.floods * load.seconds / 60) as usize;
         (0..floods).for_each(|nth| this.plain_flood(nth));
         (0..floods / 3).for_each(|nth| this.flood_on_a_service(nth));
@@ -172,6 +173,15 @@ impl Workload {
     fn carpet(&mut self, six: bool) {
         let (target, during) = (self.row(six), self.time(6..30, 0.0));
         self.plan.flood(target, SUBNET_LIMIT * 2.05, during).prompt = true;
+    }
+
+    /// Each passes one router, so it is over its limit as soon as both copies count.
+    fn innocents_through_two_collectors(&mut self) {
+        let plan = &mut self.plan;
+        for router in (0..plan.routers.len()).step_by(3).flat_map(|router| [router; 2]) {
+            let innocent = plan.victim();
+            plan.traffic(innocent, UDP, HOST_LIMIT * 0.85, 0.0..plan.seconds).routers = vec![router];
+        }
     }
 
     /// It passes one router, so only that router's other copy shows it while a collector is away.
