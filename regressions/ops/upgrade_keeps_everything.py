@@ -18,21 +18,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import load_rig
-from ops_rig import Cluster, NotJudged, judge, read, until, write
+from ops_rig import Cluster, NotJudged, judge, losses, read, until, write
 
 CUSTOMERS = "customer,prefix,host_pps,alert_only\nacme,198.18.0.0/16,100k,\nbolt,198.19.0.0/16,100k,true\n"
 FLOODED, ALERTED = "198.18.0.7", "198.19.0.7"
-# These say how things stand now, or have no order.
-LIVE = {"age_ms", "stale", "live", "now", "folder_tokens"}
-
-
-def losses(old, new, path):
-    """Whatever `old` says and `new` does not."""
-    if isinstance(old, dict) and isinstance(new, dict):
-        return [loss for key in old.keys() - LIVE for loss in losses(old[key], new.get(key), f"{path}.{key}")]
-    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
-        return [loss for at, pair in enumerate(zip(old, new)) for loss in losses(*pair, f"{path}[{at}]")]
-    return [] if old == new else [f"{path} was {old!s:.100} and is {new!s:.100}"]
 
 
 def upgrade(release):
