@@ -21,7 +21,15 @@ Their rules in force are left out of the ledger's incidents, so that each page w
 ## What would swallow a page
 
 While an incident is open, its customer's new floods page nobody. The first design put every rule in an incident, and one operator's block with no end would then have silenced a customer for good.
-So such a rule is in none, and one that an operator takes over holds its incident only while it has matches for a flood. An alert that never ends still does.
+So such a rule is in none, and one that an operator takes over holds its incident only while it has matches for a flood.
+
+An alert that never ended had the same effect, and a customer who is always over a built-in limit has such an alert.
+
+| option | why, or why not |
+| --- | --- |
+| Send the incident's page again for a later block. | PagerDuty takes a repeated key for an update, and wakes nobody. Not built. |
+| Close an incident that has had only alerts for five minutes. | That resolves the page of a flood which is still not blocked. Not built. |
+| **Leave it paged, and begin another.** | Chosen. A rule joins an incident that has a rule, had one within five minutes, or is no older than that. An alert also joins within five minutes of another's start or end, so one that keeps coming back is still one page. |
 
 ## What people are told
 

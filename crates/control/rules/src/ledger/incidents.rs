@@ -1,5 +1,8 @@
 //! Incidents: a customer's attacks that overlap, or follow within five minutes.
 //!
+//! Alerts can go on for months, as for a customer who is always over a built-in limit. So they alone keep no incident open to
+//! later floods, which would then page nobody.
+//!
 //! An incident closes by the time of a command, and never by one controller's clock. So every controller agrees on which
 //! attacks it has, and no pager is told of its end while an attack could still join it.
 
@@ -43,6 +46,12 @@ pub struct Incident {
     pub is_paged: bool,
     /// While none of its attacks goes on: when the last ended, and when it is next looked at.
     lull: Option<(Time, Time)>,
+    /// How many of the attacks that go on have rules.
+    rules: u64,
+    /// When it began, or one of those last ended.
+    ruled_at: Time,
+    /// When one of its alerts last began or ended.
+    alerted_at: Time,
 }
 
 impl Incident {
@@ -52,6 +61,12 @@ impl Incident {
     /// Roughly when the incident with this id began.
     pub fn time_in(id: &str) -> Option<Time> {
         id.strip_prefix('i')?.parse().ok().map(Time)
+    }
+
+    /// Whether a new rule or alert is more of what this incident has paged for.
+    fn takes(&self, is_alert: bool, at: Time) -> bool {
+        let is_recent = |since: Time| at.ms_since(since) < GAP_MS;
+        self.rules > 0 || is_recent(self.ruled_at) || (is_alert && is_recent(self.alerted_at))
     }
 }
 
@@ -77,7 +92,7 @@ fn holder(attack: &Attack) -> Option<Holder> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Incidents {
     by_id: BTreeMap<RuleId, Incident>,
-    /// By customer.
+    /// Each customer's newest, until it closes. An older one goes on for as long as its alerts do.
     open: BTreeMap<String, RuleId>,
     /// No set is empty.
     holders: BTreeMap<RuleId, BTreeSet<Holder>>,
@@ -90,9 +105,9 @@ pub(super) struct Incidents {
 }
 
 impl Incidents {
-    /// A customer's open incident, which may be new.
-    fn open_for(&mut self, customer: &str, first_target: IpNet, began_at: Time) -> RuleId {
-        if let Some(id) = self.open.get(customer) {
+    /// The incident for a customer's next attack, which may be new.
+    fn open_for(&mut self, customer: &str, first_target: IpNet, is_alert: bool, began_at: Time) -> RuleId {
+        if let Some(id) = self.open.get(customer).filter(|id| self.by_id[*id].takes(is_alert, began_at)) {
             return id.clone();
         }
         if !(0..CROWD_MS).contains(&Time(self.last_number).ms_since(began_at)) {
@@ -107,8 +122,18 @@ impl Incidents {
         };
         let (customer, worst) = (customer.to_owned(), Gravity::Filtered);
         self.open.insert(customer.clone(), id.clone());
-        let incident =
-            Incident { customer, first_target, began_at, attacks: 0, worst, is_paged: false, lull: None };
+        let incident = Incident {
+            customer,
+            first_target,
+            began_at,
+            attacks: 0,
+            worst,
+            is_paged: false,
+            lull: None,
+            rules: 0,
+            ruled_at: began_at,
+            alerted_at: began_at,
+        };
         self.by_id.insert(id.clone(), incident);
         id
     }
@@ -117,26 +142,37 @@ impl Incidents {
     pub(super) fn follow(&mut self, before: Option<&Attack>, attack: &mut Attack) {
         let Some(former) = attack.incident.clone() else { return };
         if let Some((holders, held)) = self.holders.get_mut(&former).zip(before.and_then(holder)) {
-            holders.remove(&held);
+            let since = attack.ended_at.or(attack.only_ordered_since).unwrap_or(attack.began_at);
+            if let Some(incident) = self.by_id.get_mut(&former).filter(|_| holders.remove(&held)) {
+                let last = if attack.is_alert { &mut incident.alerted_at } else { &mut incident.ruled_at };
+                *last = since.max(*last);
+                incident.rules -= u64::from(!attack.is_alert);
+            }
             if holders.is_empty() {
                 self.holders.remove(&former);
-                let since = attack.ended_at.or(attack.only_ordered_since).unwrap_or(attack.began_at);
                 self.set_lull(&former, Some((since, since.plus_ms(GAP_MS))));
             }
         }
         let mut id = former.clone();
         if before.is_none_or(|before| before.customer != attack.customer) {
-            id = self.open_for(&attack.customer, attack.target, attack.began_at);
+            id = self.open_for(&attack.customer, attack.target, attack.is_alert, attack.began_at);
             self.by_id.entry(id.clone()).and_modify(|it| it.attacks += 1);
             self.by_id.entry(former.clone()).and_modify(|it| it.attacks -= u64::from(before.is_some()));
             self.moved.extend((id != former).then_some(attack.target));
             attack.incident = Some(id.clone());
         }
-        if let Some(held) = holder(attack).filter(|_| self.open.get(&attack.customer) == Some(&id)) {
+        let goes_on = self.open.get(&attack.customer) == Some(&id)
+            || self.holders.contains_key(&id)
+            || self.by_id.get(&id).is_some_and(|it| it.lull.is_some());
+        if let Some(held) = holder(attack).filter(|_| goes_on) {
             self.set_lull(&id, None);
-            self.by_id
-                .entry(id.clone())
-                .and_modify(|it| (it.is_paged, it.worst) = (true, it.worst.max(held.0.0)));
+            self.by_id.entry(id.clone()).and_modify(|it| {
+                (it.is_paged, it.worst) = (true, it.worst.max(held.0.0));
+                match attack.is_alert {
+                    true => it.alerted_at = it.alerted_at.max(attack.began_at),
+                    false => it.rules += 1,
+                }
+            });
             self.holders.entry(id).or_default().insert(held);
         }
     }
@@ -170,7 +206,9 @@ impl Incidents {
                     self.set_lull(&id, Some((since, since.plus_ms(GAP_MS))))
                 }
                 _ => {
-                    self.open.remove(&incident.customer);
+                    if self.open.get(&incident.customer) == Some(&id) {
+                        self.open.remove(&incident.customer);
+                    }
                     self.closed.push_back(id);
                 }
             }
@@ -187,7 +225,7 @@ impl Ledger {
         self.attacks.incidents.by_id.get(id)
     }
 
-    /// Whether a new attack of its customer's would join it.
+    /// Whether a new attack of its customer's can still join it.
     pub fn is_incident_open(&self, id: &str) -> bool {
         self.incident(id)
             .and_then(|it| self.attacks.incidents.open.get(&it.customer))
@@ -203,8 +241,12 @@ impl Ledger {
     /// Names a new rule's or alert's incident, so that its first event has that.
     pub(super) fn enrol(&mut self, rule: &mut Rule) {
         if rule.evidence.is_some() {
-            rule.incident =
-                Some(self.attacks.incidents.open_for(&rule.customer, rule.target(), rule.detected_at));
+            rule.incident = Some(self.attacks.incidents.open_for(
+                &rule.customer,
+                rule.target(),
+                rule.is_alert(),
+                rule.detected_at,
+            ));
         }
     }
 

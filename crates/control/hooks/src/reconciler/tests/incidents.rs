@@ -11,7 +11,13 @@ fn pager_and_chat() -> [Rig; 2] {
 
 impl Rig {
     fn fall_quiet(&mut self) {
-        let named = self.ledger.all_standing().map(|it| (it.target(), it.id().clone(), it.version));
+        self.fall_quiet_on("0.0.0.0/0");
+    }
+
+    fn fall_quiet_on(&mut self, targets: &str) {
+        let targets: ipnet::IpNet = targets.parse().unwrap();
+        let inside = self.ledger.all_standing().filter(|it| targets.contains(&it.target()));
+        let named = inside.map(|it| (it.target(), it.id().clone(), it.version));
         self.apply(Command::Quiet(named.collect()));
     }
 
@@ -125,4 +131,49 @@ fn a_chat_hears_each_event_of_an_operators_rule_beside_an_incident() {
     rig.flood("198.18.1.1/32", &[]);
     rig.withdraw(SUBNET);
     rig.expect(&[("Start", SUBNET), ("End", SUBNET), ("trigger", FIRST)]);
+}
+
+#[test]
+fn an_alert_that_never_ends_holds_back_no_later_page_and_keeps_its_own() {
+    for is_blocked in [true, false] {
+        for mut rig in pager_and_chat() {
+            rig.alert("198.18.1.1/32");
+            rig.expect(&[("trigger", FIRST)]);
+            for _ in 0..2 {
+                rig.pass(300);
+                let next = format!("i{}", rig.now.0);
+                if is_blocked {
+                    rig.flood(HOST, &[])
+                } else {
+                    rig.alert(HOST)
+                }
+                rig.expect(&[("trigger", &next)]);
+                rig.fail_over();
+                rig.fall_quiet_on(HOST);
+                rig.pass(300);
+                rig.expect(&[("resolve", &next)]);
+            }
+            rig.fall_quiet();
+            rig.pass(300);
+            rig.expect(&[("resolve", FIRST)]);
+        }
+    }
+}
+
+#[test]
+fn an_alert_that_keeps_coming_back_is_one_page_and_a_later_block_is_another() {
+    for mut rig in pager_and_chat() {
+        rig.alert("198.18.1.1/32");
+        rig.expect(&[("trigger", FIRST)]);
+        for _ in 0..5 {
+            rig.pass(70);
+            rig.fall_quiet();
+            rig.pass(100);
+            rig.alert("198.18.1.1/32");
+            rig.expect(&[]);
+        }
+        let next = format!("i{}", rig.now.0);
+        rig.flood(HOST, &[]);
+        rig.expect(&[("trigger", &next)]);
+    }
 }
