@@ -160,79 +160,86 @@ pub fn render(record: &Record, now: Time) -> String {
     let is_attack = rule.measured.is_some() || totals.flood_from.is_some() || rule.origin == Source::Alert;
     let attack = if rule.direction == Direction::Outbound { "Flood sent by" } else { "Attack on" };
     let heading = format!("{} {}", if is_attack { attack } else { "Block of" }, rule.target);
+    let body = html! {
+        body {
+            h1 { (heading) }
+            p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
+            dl {
+                @if rule.level == Some(Level::Customer) {
+                    dt { "Cause" } dd { "The customer's total was over its limit, and this target was picked to bring it under." }
+                }
+                dt { "Peak" } dd {
+                    (known(totals.peak, totals.has_all() && totals.peak_at_most.is_none(), rates))
+                    @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
+                }
+                dt { "Volume" } dd {
+                    (known(totals.volume, totals.has_all() && totals.volume_at_most.is_none(), amounts))
+                    @if let Some(most) = totals.volume_at_most {
+                        br; "at most " (amounts(most))
+                    }
+                }
+                dt { "Duration" }
+                dd {
+                    @match totals.flood_from.zip(totals.lasted("at least ")) {
+                        Some((from, lasted)) => { (lasted) ", from " (moment(Time::start_of(from))) }
+                        None => "no second was measured over the limit",
+                    }
+                    @if totals.flood_seconds_at_most.is_some() {
+                        br; "The edges' counters do not show exactly which seconds were over a limit."
+                    }
+                }
+                dt { "Response" }
+                dd {
+                    (response(record))
+                    @for step in record.timeline.iter().filter(|step| step.mitigation.is_some() || step.changes_filter) {
+                        br; (moment(step.at)) ": " (step.what)
+                    }
+                    @if rule.origin == Source::Alert || record.attack.answers.len() > 1 {
+                        @for answer in &record.attack.answers { br; (period(answer)) }
+                    }
+                }
+                @if rule.origin != Source::Alert {
+                    dt { "Dropped" @if rule.simulated == Some(Simulated::All) { " (simulated)" } } dd { (known(totals.dropped, totals.dropped_complete, amounts)) }
+                }
+                @if let Some(at) = rule.installed_at {
+                    dt { "In place" }
+                    dd { (moment(at)) @if rule.measured.is_some() { ", " (at.ms_since(rule.detected_at)) " ms after detection" } }
+                }
+                dt { "Ended" } dd { (rule.ended_at.map_or("not yet".into(), moment)) }
+            }
+            (plot(record, "Bits a second", "bit/s", bits, limit.and_then(|limit| limit.bps)))
+            (plot(record, "Packets a second", "pps", packets, limit.and_then(|limit| limit.pps)))
+            p.keys {
+                i.seen {} "seen by the routers"
+                @if rule.origin != Source::Alert { i.dropped {} "dropped at the edge" }
+                i.incomplete {} "incomplete or not measured"
+            }
+            .tables {
+                (table("Vector", "Peak, at least", shares(&record.vectors)))
+                (table("Sender", "Peak, at least", shares(&rule.top_sources)))
+                (table("Edge", if record.edges_complete { "Dropped" } else { "Dropped, at least" }, edges))
+            }
+            (makeup(&record.makeup))
+            p.muted {
+                "Traffic seen is estimated from the routers' samples, and may leave out what they dropped. "
+                "Source addresses may be forged. Reference " (rule.id) ", written " (moment(now)) "."
+            }
+        }
+    };
+    page(&format!("{heading}, {}", utc(rule.detected_at, "%Y-%m-%d")), body)
+}
+
+fn page(title: &str, body: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (heading) ", " (utc(rule.detected_at, "%Y-%m-%d")) }
+                title { (title) }
                 style { (PreEscaped(STYLE)) }
             }
-            body {
-                h1 { (heading) }
-                p.muted { (rule.customer) " · " (moment(rule.detected_at)) }
-                dl {
-                    @if rule.level == Some(Level::Customer) {
-                        dt { "Cause" } dd { "The customer's total was over its limit, and this target was picked to bring it under." }
-                    }
-                    dt { "Peak" } dd {
-                        (known(totals.peak, totals.has_all() && totals.peak_at_most.is_none(), rates))
-                        @if let Some(most) = totals.peak_at_most { br; "at most " (rates(most)) }
-                    }
-                    dt { "Volume" } dd {
-                        (known(totals.volume, totals.has_all() && totals.volume_at_most.is_none(), amounts))
-                        @if let Some(most) = totals.volume_at_most {
-                            br; "at most " (amounts(most))
-                        }
-                    }
-                    dt { "Duration" }
-                    dd {
-                        @match totals.flood_from.zip(totals.lasted("at least ")) {
-                            Some((from, lasted)) => { (lasted) ", from " (moment(Time::start_of(from))) }
-                            None => "no second was measured over the limit",
-                        }
-                        @if totals.flood_seconds_at_most.is_some() {
-                            br; "The edges' counters do not show exactly which seconds were over a limit."
-                        }
-                    }
-                    dt { "Response" }
-                    dd {
-                        (response(record))
-                        @for step in record.timeline.iter().filter(|step| step.mitigation.is_some() || step.changes_filter) {
-                            br; (moment(step.at)) ": " (step.what)
-                        }
-                        @if rule.origin == Source::Alert || record.attack.answers.len() > 1 {
-                            @for answer in &record.attack.answers { br; (period(answer)) }
-                        }
-                    }
-                    @if rule.origin != Source::Alert {
-                        dt { "Dropped" @if rule.simulated == Some(Simulated::All) { " (simulated)" } } dd { (known(totals.dropped, totals.dropped_complete, amounts)) }
-                    }
-                    @if let Some(at) = rule.installed_at {
-                        dt { "In place" }
-                        dd { (moment(at)) @if rule.measured.is_some() { ", " (at.ms_since(rule.detected_at)) " ms after detection" } }
-                    }
-                    dt { "Ended" } dd { (rule.ended_at.map_or("not yet".into(), moment)) }
-                }
-                (plot(record, "Bits a second", "bit/s", bits, limit.and_then(|limit| limit.bps)))
-                (plot(record, "Packets a second", "pps", packets, limit.and_then(|limit| limit.pps)))
-                p.keys {
-                    i.seen {} "seen by the routers"
-                    @if rule.origin != Source::Alert { i.dropped {} "dropped at the edge" }
-                    i.incomplete {} "incomplete or not measured"
-                }
-                .tables {
-                    (table("Vector", "Peak, at least", shares(&record.vectors)))
-                    (table("Sender", "Peak, at least", shares(&rule.top_sources)))
-                    (table("Edge", if record.edges_complete { "Dropped" } else { "Dropped, at least" }, edges))
-                }
-                (makeup(&record.makeup))
-                p.muted {
-                    "Traffic seen is estimated from the routers' samples, and may leave out what they dropped. "
-                    "Source addresses may be forged. Reference " (rule.id) ", written " (moment(now)) "."
-                }
-            }
+            (body)
         }
     };
     page.into_string()

@@ -1,9 +1,9 @@
 //! An incident or a period in words and tables, which the command line prints and a report lays out.
 
 use floodwall_model::{NodeName, Time, Volume};
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, html};
 
-use super::{STYLE, amounts, bits, makeup, moment, plot, rates, utc};
+use super::{amounts, bits, makeup, moment, page, plot, rates, utc};
 use crate::routes::attacks::Record;
 use crate::routes::incidents::WholeIncident;
 use crate::routes::period::PeriodSummary;
@@ -174,37 +174,28 @@ impl Sheet {
     }
 
     fn render(&self, more: Markup, now: Time) -> String {
-        let page = html! {
-            (DOCTYPE)
-            html lang="en" {
-                head {
-                    meta charset="utf-8";
-                    meta name="viewport" content="width=device-width, initial-scale=1";
-                    title { (self.title) }
-                    style { (PreEscaped(STYLE)) }
-                }
-                body.sheet {
-                    h1 { (self.title) }
-                    dl { @for (name, value) in &self.facts { dt { (name) } dd { (value) } } }
-                    @for warning in &self.warnings { p.incomplete { (warning) } }
-                    .tables {
-                        @for Table { headings, rows } in &self.tables {
-                            table.wide[headings.len() > 2] {
-                                tr { @for heading in headings { th { (heading) } } }
-                                @for row in rows { tr { @for cell in row { td { (cell) } } } }
-                            }
+        let body = html! {
+            body.sheet {
+                h1 { (self.title) }
+                dl { @for (name, value) in &self.facts { dt { (name) } dd { (value) } } }
+                @for warning in &self.warnings { p.incomplete { (warning) } }
+                .tables {
+                    @for Table { headings, rows } in &self.tables {
+                        table.wide[headings.len() > 2] {
+                            tr { @for heading in headings { th { (heading) } } }
+                            @for row in rows { tr { @for cell in row { td { (cell) } } } }
                         }
                     }
-                    (more)
-                    p.muted {
-                        "Traffic is estimated from the routers' samples. A figure with ≥ is a lower bound. "
-                        "A time to block is at least that from the flood's detection, and at most that from the last second "
-                        "under its limit. Written " (moment(now)) "."
-                    }
+                }
+                (more)
+                p.muted {
+                    "Traffic is estimated from the routers' samples. A figure with ≥ is a lower bound. "
+                    "A time to block is at least that from the flood's detection, and at most that from the last second "
+                    "under its limit. Written " (moment(now)) "."
                 }
             }
         };
-        page.into_string()
+        page(&self.title, body)
     }
 }
 
