@@ -34,7 +34,7 @@ These were development builds on a busy machine, so no deadline under 3 s was ju
 | A customer's token was refused its incidents, and its reports named routers. | Mended. |
 | With such a token, the Incidents page threw an error and four commands could not read their answers. | Mended by the checker, and run again. |
 | Outbound and unlisted alerts name no routers, and an unlisted one names only its subnet. | The manual now says so. |
-| While a collector is stopped, a total's new rules record `≥ 1 s` and one second's volume for a flood of about 12 s. | Open. The figures are marked as lower bounds. |
+| While a collector is stopped, a total's new rules record `≥ 1 s` and one second's volume for a flood of about 12 s. | [Mended](customer-totals.md#when-they-end). |
 | An incident of 108 Gbit/s over a total shows a highest peak of 8 Gbit/s, which is that of one blocked target. | Open. |
 | `customer_bps=0` beside `500k` is refused with an error about a comma. | Open. |
 | `sync` takes `0.0.0.0/0` from a list with no warning. | Mended. Such a list is refused. |

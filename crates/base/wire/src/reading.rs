@@ -18,7 +18,7 @@ pub struct Readings {
     pub readings: Vec<Reading>,
     /// By wide rule, the traffic to this shard's rows inside it that its filter hits. A counter for the whole target has that too.
     pub inner_rows: Vec<(IpNet, ByClass)>,
-    /// The customers whose totals have rules, and of whom the shard has heard everything.
+    /// The customers whose totals have rules. These are only lower bounds unless `is_all_heard`.
     pub customers: Vec<(String, CustomerExport)>,
 }
 

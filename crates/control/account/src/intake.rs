@@ -36,7 +36,7 @@ impl Account {
         if !self.is_kept(epoch) {
             return Vec::new();
         }
-        self.customers.read(epoch, customers);
+        self.customers.read(epoch, customers, is_all_heard);
         for (target, traffic) in inner_rows {
             let entries = &mut self.revise(target, epoch).entries;
             entries.open(epoch).read_inner_rows(shard, traffic);

@@ -15,17 +15,19 @@ use crate::{Account, Terms, Verdict, mark};
 
 #[derive(Debug, Default)]
 pub(crate) struct Customers {
-    seconds: BTreeMap<Epoch, BTreeMap<String, CustomerExport>>,
+    /// Each with whether a replica has heard everything. Nobody knows who carries a total, so only then can it be quiet.
+    seconds: BTreeMap<Epoch, BTreeMap<String, (CustomerExport, bool)>>,
     changed: BTreeMap<String, BTreeSet<Epoch>>,
 }
 
 impl Customers {
-    pub(crate) fn read(&mut self, epoch: Epoch, readings: Vec<(String, CustomerExport)>) {
+    pub(crate) fn read(&mut self, epoch: Epoch, readings: Vec<(String, CustomerExport)>, is_whole: bool) {
         for (name, new) in readings {
             let second = self.seconds.entry(epoch).or_default();
-            let old = second.get(&name).unwrap_or(&new);
+            let (old, was_whole) = second.get(&name).copied().unwrap_or_default();
             let both =
                 CustomerExport { left: old.left.larger(new.left), judged: old.judged.larger(new.judged) };
+            let both = (both, was_whole || is_whole);
             if second.insert(name.clone(), both) != Some(both) {
                 self.changed.entry(name).or_default().insert(epoch);
             }
@@ -60,7 +62,7 @@ impl Account {
         rules: &[(IpNet, &Terms)],
     ) -> Verdict {
         let export = self.customers.seconds.get(&epoch).and_then(|second| second.get(customer)).copied();
-        let CustomerExport { left, judged } = export.unwrap_or_default();
+        let (CustomerExport { left, judged }, is_whole) = export.unwrap_or_default();
         let (mut least, mut most, mut hidden, mut doubt) = (left, left, Volume::ZERO, None);
         for (target, terms) in rules {
             let second = self.second(*target, epoch);
@@ -87,7 +89,7 @@ impl Account {
         }
         match doubt {
             _ if reaches(least, limit) => Verdict::Flood,
-            _ if export.is_none() => Verdict::Missing,
+            _ if !is_whole => Verdict::Missing,
             Some(doubt) => doubt,
             None if reaches(most, limit) => Verdict::Together(None),
             None => Verdict::Quiet,

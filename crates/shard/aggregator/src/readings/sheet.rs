@@ -61,12 +61,10 @@ impl<'a> Sheet<'a> {
         }
     }
 
-    /// Reads the totals that this shard judges. Nobody knows who carries those, so everything must have been heard.
+    /// Reads the totals that this shard judges.
     pub(super) fn add_customers(&mut self) {
-        if !self.absences.iter().any(Absence::is_whole) {
-            self.customers = self.sources.detector.customer_readings(self.epoch);
-            self.customers.retain(|(name, _)| self.plan.home_of(name) == self.sources.shard);
-        }
+        self.customers = self.sources.detector.customer_readings(self.epoch);
+        self.customers.retain(|(name, _)| self.plan.home_of(name) == self.sources.shard);
     }
 
     /// Reads some targets side by side, each with its flood taken out of the others.

@@ -254,3 +254,30 @@ fn check_end(rule: &Rule, flooded_until: Time, siege: &Siege, outcome: &mut Outc
         about,
     );
 }
+
+/// No rule's own traffic shows that the total is over its limit, since the rules leave nearly that much.
+#[test]
+fn a_totals_records_have_its_whole_flood_while_a_collector_is_stopped() {
+    use rand::SeedableRng;
+
+    use super::script::collector_of;
+
+    let (mut script, raid) = draw(&mut StdRng::seed_from_u64(1));
+    let scale = (1.3 - USUAL) / raid.loads.iter().sum::<f64>();
+    let is_carpet =
+        |it: &Stream| it.class == Class::Udp && matches!(it.hosts[0].octets(), [198, 18, ..ROWS, _]);
+    for stream in script.streams.iter_mut().filter(|it| is_carpet(it)) {
+        stream.pps *= scale;
+        stream.routers.retain(|router| collector_of(*router) != collector_of(0));
+    }
+    script.end = raid.flood.end.plus_ms(15_000);
+    script.troubles = vec![(at(10.0)..script.end, Trouble::Down(collector_of(0)))];
+    let siege = crate::runtime(1).block_on(super::play(script, 1));
+    let mut rules = siege.rules.values().filter(|it| it.is_for_total()).peekable();
+    assert!(rules.peek().is_some());
+    for rule in rules {
+        let totals = &siege.records.iter().find(|it| it.head.id == *rule.id()).unwrap().head.totals;
+        let lasted = raid.flood.end.epoch().abs_diff(rule.detected_at.epoch());
+        assert!(totals.flood_seconds().is_some_and(|it| it.abs_diff(lasted) <= 1), "{lasted} s: {totals:?}");
+    }
+}
