@@ -33,6 +33,10 @@ pub(crate) fn any_in(script: &Script, record: &Record, span: Span) -> bool {
     all(script, record).iter().any(|disturbance| disturbance.overlaps(span.widened(0, lag_ms)))
 }
 
+pub(crate) fn is_wrong_time(error_ms: i64) -> bool {
+    error_ms.abs() > MARGIN_MS
+}
+
 /// Whether a collector's true time was off by more than the margin, around the window that starts at `start`.
 pub(crate) fn had_wrong_time(record: &Record, start: Time) -> bool {
     let span = Span::at(start).widened(1000, 2000);
@@ -43,6 +47,6 @@ pub(crate) fn had_wrong_time(record: &Record, start: Time) -> bool {
         errors
             .filter(|(at, ..)| *at >= span.from)
             .chain(before)
-            .any(|(.., error_ms)| error_ms.abs() > MARGIN_MS)
+            .any(|(.., error_ms)| is_wrong_time(*error_ms))
     })
 }
