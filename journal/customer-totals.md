@@ -36,13 +36,34 @@ An even carpet on 16 rows at twice the total needs 8 rules to reach the limit, a
 | 100 | 660 to 1,020 | 7 to 9 | 9 to 10 | none |
 | 20 | 1,840 to 2,420 | 5 to 8 | 7 to 9 | none |
 
-So with few samples in each row, too few are picked at first. The likely cause is that the rows that look heaviest are the lucky ones, which makes the rest look lighter than it is. That is a known issue. At 0.89 times a total worth 100, 5 of 20 runs got a rule, and 4 of 20 did under a row's own limit of about that worth.
+So with few samples in each row, too few were picked at first. At 0.89 times a total worth 100, 5 of 20 runs got a rule, and 4 of 20 did under a row's own limit of about that worth.
+
+### The lucky rows
+
+The rows that look heaviest are in part the lucky ones, which makes the rest look lighter than it is. The ignored test `customers::table` plays the same carpet on 300 new seeds. Each cell counts the runs with one to seven rules after 2.7 s, and then those with over ten after 12 s. In 7 runs at a worth of 20, nothing was proved by 2.7 s.
+
+| form | worth 20 | worth 100 |
+| --- | --- | --- |
+| As above. | 210, 0 | 73, 0 |
+| Once there is no time to wait, draw each risen row's load towards their mean, by the part of their spread that sampling explains. | 34, 3 | 60, 0 |
+| In place of that, judge the rest also by its samples since the first picks, which had no part in picking. | 203, 1 | not run to its end |
+| Both. | 34, 13 | 21, 1 |
+| **Both, the second from 100 samples on.** | 34, 3 | 21, 1 |
+| The same, and draw the loads together at every pick. | 34, 3 | 27, 1 |
+| Both, and aim one deviation under the limit. | 4, 112 | 3, 7 |
+
+The bias is gone: at a worth of 20 the first rules are 8.6 on average, where they were 6.9. What is left is the chance in the total itself, which 75 samples give to 12%. A flood at twice the limit
+whose samples show 1.7 times has the samples of one at 1.7 times, for which seven rules are the fewest. The last row shows what it costs to be surer, so doubt is left to cost time.
+
+### Whole classes
 
 The rules take whole classes. Finer matches are chosen at a target's own shard against its own limit, which such a target has not crossed. A crossing could carry the share of the total that the target may keep, but that is not built.
 
 ## When they end
 
 Each target is under its own limits, so by itself it is always quiet, and its rule would end each minute only to be made again. A total's rules are therefore judged together. Each second the controllers name their targets to the home, so a new leader or a restarted replica needs no state. The home reports what no rule matches. [The account](account.md) adds what the total's rules match, with their drops and doubts.
+
+At first the home sent no reading of a second in which any collector or router was silent. That held the rules, but their records then gave a flood of 12 s as at least 1 s. It now sends what it has heard as a lower bound, which can show a flood and never quiet.
 
 A reading comes too late for a flood that returns in a rule's last second, so the home also sends a crossing that holds the rules at once. It does not say which routers carried the flood, so any silent router holds them.
 

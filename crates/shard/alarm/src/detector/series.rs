@@ -28,6 +28,11 @@ pub(super) fn units(limit: Limit) -> [f64; 2] {
 }
 
 impl Amount {
+    /// How many equal samples would be as exact. It is never zero.
+    pub(super) fn samples(self) -> f64 {
+        (self.0[0].sum.powi(2) / self.0[0].squares.max(1.0)).max(1e-9)
+    }
+
     /// As a multiple of one second's limit, in whichever unit is nearer to it.
     #[inline]
     pub(super) fn load(self, [packets, bytes]: [f64; 2]) -> f64 {

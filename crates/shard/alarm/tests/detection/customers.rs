@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use floodwall_model::*;
 use ipnet::IpNet;
+use itertools::Itertools;
 
 use crate::network::*;
 use crate::rig::{RATE, row};
@@ -121,8 +122,9 @@ fn a_customer_of_fifty_thousand_scattered_rows_is_judged_in_time() {
     assert!(outcome.targets().iter().all(|target| hosts[..200].contains(&target.addr())), "{outcome:?}");
 }
 
-/// Each packet is sampled by a draw of its own.
-fn send_at_random(network: &mut Network, nth: u32, kpps: f64, during: std::ops::Range<i64>, seed: u64) {
+/// The times and hosts of a row's samples. Each packet is sampled by a draw of its own.
+fn at_random(nth: u32, kpps: f64, during: std::ops::Range<i64>, seed: u64) -> Vec<(i64, IpAddr)> {
+    let mut samples = Vec::new();
     let (hosts, mut at, mut state) = (hosts_of(nth), during.start as f64, seed * 16 + u64::from(nth));
     let mut draw = || {
         state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
@@ -132,17 +134,18 @@ fn send_at_random(network: &mut Network, nth: u32, kpps: f64, during: std::ops::
     loop {
         at -= (1.0 - draw()).ln() * f64::from(RATE) / kpps;
         if at >= during.end as f64 {
-            return;
+            return samples;
         }
-        let host = hosts[(draw() * 200.0) as usize];
-        network.send(PROMPT, &[host], Class::Udp, f64::from(RATE), at as i64..at as i64 + 1);
+        samples.push((at as i64, hosts[(draw() * 200.0) as usize]));
     }
 }
 
 /// The same load on all sixteen rows from the third second, as a multiple of the total.
 fn random_carpet(total: u64, load: f64, seed: u64) -> Outcome {
     let mut network = customer(total);
-    (0..16).for_each(|nth| send_at_random(&mut network, nth, load * total as f64 / 16.0, 2000..14_000, seed));
+    for (at, host) in (0..16).flat_map(|nth| at_random(nth, load * total as f64 / 16.0, 2000..14_000, seed)) {
+        network.send(PROMPT, &[host], Class::Udp, f64::from(RATE), at..at + 1);
+    }
     network.play(14_000)
 }
 
@@ -155,11 +158,39 @@ fn under_random_sampling_twice_a_total_gets_rules_in_time_and_three_quarters_get
     }
 }
 
+/// Sixteen rows at twice the limit need eight rules. Where the samples show a smaller flood, nothing tells the two apart.
+/// The detector has only an estimate of the onset, which is worth two samples of the rest.
 #[test]
-#[should_panic = "left over the limit"]
-fn known_issue_a_totals_first_rules_bring_it_under_however_few_its_samples() {
-    for seed in 0..20 {
-        let rules = random_carpet(20, 2.0, seed).rules_at(2000 + DEADLINE_MS);
-        assert!(rules.len() >= 8, "seed {seed} is left over the limit by {rules:?}");
+fn a_totals_first_rules_are_enough_for_the_flood_that_its_samples_show_however_few_they_are() {
+    let mut all = 0;
+    for seed in 0..40 {
+        let outcome = random_carpet(20, 2.0, seed);
+        let (first_ms, times) =
+            (outcome.blocks[0].0, (0..16).flat_map(|nth| at_random(nth, 2.5, 2000..14_000, seed)));
+        let load =
+            times.filter(|(at, _)| *at < first_ms).count() as f64 / 20.0 * 1000.0 / (first_ms - 2000) as f64;
+        let rules = outcome.rules_at(first_ms).len();
+        assert!(
+            load * (16 - rules) as f64 / 16.0 < 1.05,
+            "seed {seed}: {rules} rules for {load} times the limit"
+        );
+        all += rules;
+    }
+    assert!(all >= 8 * 40, "{all}");
+}
+
+/// `journal/customer-totals.md` has its figures.
+#[test]
+#[ignore = "a measurement"]
+fn table() {
+    for total in [20, 100] {
+        let outcomes = (1000..1300).map(|seed| random_carpet(total, 2.0, seed)).collect_vec();
+        for ms in [DEADLINE_MS, 12_000] {
+            let rules = outcomes.iter().map(|it| it.rules_at(2000 + ms).len()).sorted().dedup_with_count();
+            println!(
+                "worth {total}, {ms} ms: {}",
+                rules.map(|(runs, rules)| format!("{rules} in {runs}")).join(", ")
+            );
+        }
     }
 }

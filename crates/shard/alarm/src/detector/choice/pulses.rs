@@ -39,15 +39,15 @@ impl Pulses {
         for classes in shares.clone().map(|it| it.tag.needs()).sorted_unstable().dedup() {
             let own = Series::new(span.clone(), shares.clone().filter(|it| it.tag.needs() == classes));
             let steps = own.ends().map(|end| own.span(end, 1).load(units(limit.limit)) as f32);
-            let Some(found) = pulse::find(&steps.collect_vec(), samples(sum(&own, &span)) as f32) else {
+            let Some(found) = pulse::find(&steps.collect_vec(), sum(&own, &span).samples() as f32) else {
                 continue;
             };
             let pulse = span.start + found.start as Slice..span.start + found.end as Slice;
             let both = flood.start.min(pulse.start)..flood.end;
             let [own, all] = [&own, &all].map(|it| [sum(it, &pulse), sum(it, &both) - sum(it, &pulse)]);
-            let others = [all[0] - own[0], all[1] - own[1]].map(samples);
+            let others = [all[0] - own[0], all[1] - own[1]].map(Amount::samples);
             let go_on = 2.0 * others[1] >= others[0];
-            if !go_on || !go_together([own.map(samples), others]) {
+            if !go_on || !go_together([own.map(Amount::samples), others]) {
                 is_outlasted &= go_on;
                 // Its ends may lie in the slices beside it.
                 pulses.push((classes, pulse.start - 1..pulse.end + 1));
@@ -64,10 +64,6 @@ impl Pulses {
 
 fn sum(series: &Series, span: &Range<Slice>) -> Amount {
     series.span(span.end, span.len() as Slice)
-}
-
-fn samples(Amount([packets, _]): Amount) -> f64 {
-    (packets.sum.powi(2) / packets.squares.max(1.0)).max(1e-9)
 }
 
 /// Whether a class and some others, which are more than a trickle beside it, differ only by chance in how their samples lie inside

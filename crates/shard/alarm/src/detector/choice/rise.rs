@@ -158,7 +158,6 @@ pub(super) fn suspects(
     let has_past = has_past(traffic, flood.start);
     let (units, seconds) = (units(limit.limit), seconds(flood.len() as Slice));
     let load = |amount: Amount| amount.load(units) / seconds;
-    let samples = |amount: Amount| (amount.0[0].sum.powi(2) / amount.0[0].squares.max(1.0)).max(1e-9);
     let present = courses.into_iter().filter(|(_, course)| load(course.sharp.all) > 0.0);
     let each = present.map(|(classes, course)| {
         let (usual, during) = (course.usual(flood, units), load(course.sharp.during));
@@ -173,8 +172,8 @@ pub(super) fn suspects(
             }
         };
         // As usual traffic it has one rate throughout. As a flood's it has one now, and another before.
-        let (now, known) = (samples(it.all), course.known / course.sharp.all.0[0].sum.max(1.0));
-        let before = samples(if has_past { it.both - it.during } else { Amount::default() });
+        let (now, known) = (it.all.samples(), course.known / course.sharp.all.0[0].sum.max(1.0));
+        let before = if has_past { it.both - it.during } else { Amount::default() }.samples();
         let chance = |samples: f64, over: f64| {
             how_usual(classes, it.all.load(units) * samples / now / over.max(1e-3)) * (TAU / samples).sqrt()
         };

@@ -87,6 +87,16 @@ fn targets_around(to: IpNet, row: &Row, plan: &Plan) -> impl Iterator<Item = IpN
     targets.filter(move |target| target.contains(&to) && target.prefix_len() >= widest)
 }
 
+/// The loads that look heaviest are in part the lucky ones, and rules on them would leave more than they seem to. So each is drawn
+/// towards the mean, by the part of their spread that sampling explains.
+fn discount_luck(loads: Vec<&mut Load>) {
+    let mean = loads.iter().map(|it| it.during).sum::<f64>() / loads.len() as f64;
+    let spread = loads.iter().map(|it| (it.during - mean).powi(2)).sum::<f64>();
+    // A little is left, which keeps their order.
+    let luck = (loads.iter().map(|it| it.variance).sum::<f64>() / spread).min(0.99);
+    loads.into_iter().for_each(|it| it.during -= luck * (it.during - mean));
+}
+
 /// A rule is never taken back. So a second target is picked only if what is left is too much by so many `deviations`.
 pub(super) fn pick(
     traffic: &Traffic<'_>,
@@ -118,11 +128,16 @@ pub(super) fn pick(
         }
     }
 
-    let each = offers.iter().map(|(widest, offer)| (offer.narrowest_with_the_flood(*widest), offer));
-    let ranked =
-        each.filter(|((_, load), _)| load.during > 0.0).sorted_by(|((_, one), _), ((_, other), _)| {
+    let mut each =
+        Vec::from_iter(offers.iter().map(|(widest, it)| (it.narrowest_with_the_flood(*widest), it)));
+    if deviations == 0.0 {
+        discount_luck(each.iter_mut().map(|((_, load), _)| load).filter(|it| it.has_risen()).collect());
+    }
+    let ranked = each.into_iter().filter(|((_, load), _)| load.during > 0.0).sorted_by(
+        |((_, one), _), ((_, other), _)| {
             other.has_risen().cmp(&one.has_risen()).then(other.during.total_cmp(&one.during))
-        });
+        },
+    );
     let (mut left, mut taken) = (all.0[unit].sum / allowed, Vec::new());
     let mut variance = all.0[unit].squares / (allowed * allowed);
     for ((target, load), offer) in ranked {

@@ -25,6 +25,8 @@ const PAUSE_MS: [i64; 2] = [50, 400];
 const ROW: usize = 10;
 /// A flood's first samples may show too little of it. So for this long, more targets are picked with no new test of chance.
 const OPEN_MS: i64 = 4000;
+/// What the first picks leave is judged by its later samples alone once they are so many, and so right to a tenth.
+const FAIR_SAMPLES: f64 = 100.0;
 
 /// Some of a customer's traffic, and what it proves.
 struct Look<'a> {
@@ -157,9 +159,12 @@ impl Detector {
     ) -> Option<(Choice, Vec<Crossing>)> {
         let flood = Flood { matched: choice.taken.classes, ..self.flood_of(customer, traffic, choice.onset) };
         let Decision::Match(choice, _) = choose(&flood, Ground::Open(choice)) else { return None };
-        let (rest, span) = (flood.without_arrived_suspects(), choice.onset..crossing.second.end);
-        let aim = customer.aim(&flood, &span);
-        is_over(&rest, &span, aim).then(|| {
+        let (rest, end) = (flood.without_arrived_suspects(), crossing.second.end);
+        let aim = customer.aim(&flood, &(choice.onset..end));
+        // The rows that were left are those that had looked light, so only their later samples are a fair measure.
+        let later = Some(choice.proof.flood.end..end)
+            .filter(|it| it.end - it.start >= SECOND && sum(&rest, it).samples() >= FAIR_SAMPLES);
+        std::iter::once(choice.onset..end).chain(later).find(|span| is_over(&rest, span, aim)).map(|span| {
             let picks = pick(&rest, &span, choice.taken.classes, aim, &self.plan);
             let crossings = self.crossings(customer, &rest, &choice, crossing, picks.targets);
             (choice, crossings)
@@ -261,7 +266,11 @@ impl Detector {
     }
 }
 
+fn sum(traffic: &Traffic<'_>, span: &Range<Slice>) -> Amount {
+    parts(traffic).fold(Amount::default(), |sum, (_, share)| sum + share.within(span))
+}
+
 fn is_over(traffic: &Traffic<'_>, span: &Range<Slice>, (limit, deviations): (Limit, f64)) -> bool {
-    let all = parts(traffic).fold(Amount::default(), |sum, (_, share)| sum + share.within(span));
-    !span.is_empty() && all.plus_deviations(-deviations).load(units(limit)) > seconds(span.end - span.start)
+    !span.is_empty()
+        && sum(traffic, span).plus_deviations(-deviations).load(units(limit)) > seconds(span.end - span.start)
 }
