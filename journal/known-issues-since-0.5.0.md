@@ -135,3 +135,10 @@ The two promises contradict each other only for a step near 99 ms, at a worth of
 | The model detector gives caution to crossings alone | As strict, since the real one does. |
 | `check_starved` leaves windows out | As strict on blocks. Its windows have an open row, and must be judged again when that ends. |
 | `cancels.rs` excuses a block that a steady twin is owed | Justified, weakly. The twin may add a flow 50 ms after its header's time, which INTERFACE.md does not foresee. |
+
+## Rows that ended after the third reading
+
+| row | way | how |
+| --- | --- | --- |
+| pulsing TCP, for pulses of over 200 ms | 2 | Its twin is a vector, which the first filter must cover. It is [given back](sparing-the-usual.md#longer-pulses) once the export shows its end. |
+| a total's first rules | 3 | Their [bias is fixed](customer-totals.md#the-lucky-rows), and what is left is chance. |

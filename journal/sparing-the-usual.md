@@ -34,10 +34,37 @@ A grid of 180 lone pulses (10 to 150 ms, floods at 2 to 30 times the limit, six 
 | Wait while the flood is no older than 200 ms, and compare with the time before it. | 4 |
 | Wait until the other classes have a third of their samples outside the pulse. | 0 |
 
-The price is that a large flood of several classes, of which one has less than a second's limit so far, gets its rule 200 to 300 ms after its start. One at 30 times its limit had taken 60 ms.
-That wait follows from the rule, and was not timed. The benchmark was not run.
+The price is that a large flood of several classes waits until it is 200 to 300 ms old. One at twice its limit is not proved before then, and pays nothing. These are the milliseconds until the detector's
+filter stopped the carrier's mix of five protocols, at the median and the 99th percentile, with a tenth of the samples 100 to 400 ms late. The first row has 1,000 floods, and the others 200.
 
-A pulse of 300 ms that meets a flood's start is still taken, and is listed. Until it ends it has a vector's samples. Telling them apart would make every mixed flood wait until each class has had a second's limit, or for a second.
+| worth | times the limit | without the test for pulses | with it |
+| --- | --- | --- | --- |
+| 100 | 2 | 480, 640 | 480, 640 |
+| 500 | 2 | 480, 560 | 480, 560 |
+| 100 | 4 | 260, 320 | 260, 320 |
+| 100 | 10 | 100, 140 | 220, 280 |
+| 100 | 30 | 40, 60 | 220, 220 |
+
+### Longer pulses
+
+A pulse of 300 ms beside a flood at four times the limit is still going on when that flood is proved, after 200 ms. Until it ends it sends what a vector does. The first filter must cover every protocol that has plainly risen,
+so the vector's side is owed, and the pulse is taken. `a_vector_that_begins_like_a_pulse` holds that side. What can be chosen is how long the mistake lasts, and it had lasted for the rule's life.
+
+| option | why, or why not |
+| --- | --- |
+| Wait until each class has had a second's limit. | Five protocols at twice the limit would wait 2.5 s. Not built. |
+| Remove a match whose traffic has left the export. | Every vector behind an edge that hides its drops would be let through again. Not built. |
+| Do so only while the rule's other traffic is still exported. | The two may enter by different routers. Not built. |
+| **Do so router by router.** | Chosen. A router shows that traffic has ended only for as long as it went on exporting the rule's other drops. Elsewhere that traffic is taken to go on. |
+
+The fall must have a log-likelihood ratio of 12, and end at about the usual load. The whole pulse, with all else that passes, must fit under the limit in one second, so no flood returns if it comes again.
+Its class then leaves the follower's scope, at the siblings too, or the next pulse would be taken for a leak. Only a proof on exact sums brings it back.
+
+In 30 cases with pulses of 250 to 600 ms, no TCP is dropped from 2.5 s on. The first form kept a pulse that had been proved before the flood, since it trusted only the rule's first matches to be at every edge.
+Later ones now count too if the first did not stop the flood.
+
+Behind edges that hide their drops, a pulse that outlasts the filter's installation and a vector have the same export for good, and a test holds that both stay dropped. Counters for each match would tell them apart, but they reach only the controllers.
+A rule with no fingerprint has no way to give a class back, and a rate limit makes any traffic fall, so those keep the pulse too.
 
 ## A past that all collectors have lost
 

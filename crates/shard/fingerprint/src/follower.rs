@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use crate::cells::MOST_CELLS;
 use crate::choice::{Answer, Choice, Scope, is_hit};
+use crate::ended::Course;
 use crate::leak::{self, Allowance};
 use crate::means::{Doubtful, resolve};
 use crate::measure::Measure;
@@ -41,6 +42,8 @@ const PLAIN_LEAK: f32 = 1.5;
 const PASSING: usize = MOST_CELLS * 3 / 8;
 /// Fewer samples cannot show that a flood imitates the service.
 const FEWEST_ALIKE: usize = 24;
+/// For this long after the first choice, the specimens can show that a selector was chosen for a pulse.
+const YOUNG_MS: i64 = 2500;
 
 pub struct Follower {
     /// From before the flood, and never renewed, so that the flood cannot become usual. In amounts a second.
@@ -50,6 +53,9 @@ pub struct Follower {
     seen: Vec<Portion>,
     /// What the rule hits was still in the export at the end of that time.
     is_in_sight: bool,
+    /// When the flood began, and the rule's first selectors with their time.
+    began: Option<Time>,
+    first: Option<(Box<[Selector]>, Time)>,
     proved_at: Time,
     opened_at: Time,
     changed_at: Time,
@@ -76,6 +82,8 @@ impl Follower {
             peaks,
             seen: Vec::new(),
             is_in_sight: false,
+            began: None,
+            first: None,
             proved_at: now,
             opened_at: now,
             changed_at: now,
@@ -126,6 +134,7 @@ impl Follower {
         let was_known =
             !kept.is_empty() && scope.coarse().iter().all(|base| kept.iter().any(|it| base.holds(*it)));
         self.proved_at = now;
+        self.began.get_or_insert(now.plus_ms(-(timeline.ago[0] * 1000.0) as i64));
         let among = if has_time { ClassSet::ALL } else { ClassSet::NONE };
         let wider = self.with_vectors(scope, among, (&traffic, timeline), now.plus_ms(-lasted_ms), now);
         self.take_in(wider, kept, &traffic);
@@ -139,6 +148,7 @@ impl Follower {
     /// The rule has got these selectors, from this replica or another.
     pub fn handle_change(&mut self, scope: Scope<'_>, selectors: &[Selector], now: Time) {
         self.changed_at = now;
+        self.first.get_or_insert_with(|| (selectors.into(), now));
         self.allow(scope, selectors, now);
     }
 
@@ -164,6 +174,34 @@ impl Follower {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// The rule without the selectors that the last seconds show to have been chosen for pulses, and without their classes.
+    /// Its matches must drop, since a rate limit makes any traffic fall.
+    pub fn give_back(
+        &mut self,
+        (scope, selectors): (Scope<'_>, &[Selector]),
+        recent: &[Timed],
+        now: Time,
+    ) -> Option<Answer> {
+        let (first, chosen_at) =
+            self.first.as_ref().filter(|(_, at)| selectors.len() > 1 && now.ms_since(*at) <= YOUNG_MS)?;
+        let [began, chosen, changed] =
+            [self.began?, *chosen_at, self.changed_at].map(|at| now.ms_since(at) as f32 / 1000.0);
+        // An edge that still has only the first selectors exports what later ones hit, which matters unless it lets a flood through.
+        let left = self.seen.iter().filter(|it| !is_hit(it, first));
+        let first =
+            if Measure::all(scope.limits).any(|it| it.sum(left.clone()) >= 1.0) { selectors } else { first };
+        let (first, usual) = ((first, chosen), self.usual.as_deref().unwrap_or_default());
+        let course = Course { traffic: recent, began, first, changed, usual, seen: &self.seen };
+        self.work += selectors.len() * recent.len();
+        let kept = Some(course.without_pulses(scope, selectors)).filter(|kept| kept != selectors)?;
+        let classes = |all: &[Selector]| all.iter().fold(ClassSet::NONE, |set, it| set | it.classes());
+        let freed = classes(selectors).without(classes(&kept));
+        let scope = Scope { classes: scope.classes.without(freed).as_matched(), ..scope };
+        self.seen.retain(|it| scope.holds(it) && (is_hit(it, &kept) || !is_hit(it, selectors)));
+        self.rising = self.rising.map(|(among, began, at)| (among.without(freed), began, at));
+        Some(self.answer(kept, scope, false))
     }
 
     /// Looks at the target's traffic of the last seconds, and gives the selectors that the rule should have if it has searched.

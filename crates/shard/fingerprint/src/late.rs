@@ -39,6 +39,7 @@ mod tests {
                 ago: [it + 1, it].map(|it| f32::from(it) / 100.0),
                 lag,
                 is_new: true,
+                router: 0,
             })
         });
         rates(&traffic.collect_vec(), [1.0, 0.0]).iter().map(|it| it.amounts[0]).sum::<f32>().round()

@@ -9,6 +9,7 @@
 
 mod cells;
 mod choice;
+mod ended;
 mod follower;
 mod late;
 mod leak;
@@ -55,6 +56,8 @@ pub struct Timed {
     pub lag: f32,
     /// It has only just arrived, however long ago it passed.
     pub is_new: bool,
+    /// It tells the routers apart.
+    pub router: u64,
 }
 
 impl Timed {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use floodwall_fingerprint::{Answer, Follower, Scope, Timeline, is_held};
 use floodwall_model::{
-    Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
+    Action, Blend, ClassLimit, ClassSet, Crossing, Filter, Fingerprint, Portion, Selector, Time, Volume,
 };
 use floodwall_wire::alarm::{Description, SLICE_MS};
 use ipnet::IpNet;
@@ -50,6 +50,8 @@ pub(super) struct Unfitted {
     pub(super) span: Range<Slice>,
     /// It is of what gets past a rule's matches, in classes that the rule has already.
     pub(super) is_leak: bool,
+    /// The classes that exact sums have just shown to carry a flood.
+    pub(super) proved: ClassSet,
 }
 
 /// The fingerprint of one flood.
@@ -65,6 +67,8 @@ pub(super) struct Fitting {
     /// The classes that it answers for, and those of them that only the shapes have shown.
     classes: ClassSet,
     added: ClassSet,
+    /// The rule's classes that were taken for pulses. They count as any other until a flood is found in them.
+    given_back: ClassSet,
     /// The span of its first proof, and when that was made.
     first: (Range<Slice>, Time),
     has_more_usual: bool,
@@ -75,7 +79,7 @@ pub(super) struct Fitting {
 
 impl Fitting {
     fn new(fingerprint: Arc<Fingerprint>, classes: ClassSet, first: (Range<Slice>, Time)) -> Self {
-        let (repeat, foreign, follower, added, has_more_usual, due) = Default::default();
+        let (repeat, foreign, follower, added, given_back, has_more_usual, due) = Default::default();
         Self {
             fingerprint,
             repeat,
@@ -83,6 +87,7 @@ impl Fitting {
             follower,
             classes,
             added,
+            given_back,
             has_more_usual,
             not_before: first.1,
             first,
@@ -115,7 +120,8 @@ impl Fitting {
 
     /// Takes an answer as the next generation, unless it is this one.
     fn advance(&mut self, answer: Answer, scope: Scope<'_>, now: Time) {
-        self.added = self.added | answer.classes.without(scope.classes);
+        self.given_back = (self.given_back | scope.classes).without(answer.classes);
+        self.added = (self.added | answer.classes.without(scope.classes)).without(self.given_back);
         let (Fingerprint { generation, selectors, is_separable, .. }, scope) =
             (&*self.fingerprint, Scope { classes: answer.classes, ..scope });
         let is_same = answer.selectors.len() == selectors.len()
@@ -213,7 +219,7 @@ impl Detector {
             self.tree.fine.get(&target).and_then(|it| it.0.fingerprint.clone()),
             Test::Chosen.limits(row, target),
         );
-        let own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
+        let mut own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
         let is_ahead = own
             .as_ref()
             .zip(theirs.as_ref())
@@ -227,10 +233,16 @@ impl Detector {
         track.unjudged_from = Slice::MIN / 2;
         self.agenda.add(target, track, now);
 
-        let (classes, present) = (self.flood_classes(target, None), self.slice(now));
+        if let Some((own, theirs)) = own.as_mut().zip(theirs.as_ref()).filter(|_| !is_ahead) {
+            let ruled = if own.repeat.is_none() { own.fingerprint.classes() } else { ClassSet::NONE };
+            own.given_back = (own.given_back | ruled).without(theirs.classes());
+            own.added = ClassSet::NONE;
+        }
+        let (classes, present) = (self.flood_classes(target, own.as_deref()), self.slice(now));
         let fitting = match (own, theirs) {
             (own, None) if matched.is_empty() => own.map(|own| {
-                Box::new(Fitting { fingerprint: unchosen(), repeat: None, added: ClassSet::NONE, ..*own })
+                let (added, given_back) = Default::default();
+                Box::new(Fitting { fingerprint: unchosen(), repeat: None, added, given_back, ..*own })
             }),
             (_, None) => None,
             (Some(own), Some(_)) if is_ahead => Some(own),
@@ -256,7 +268,7 @@ impl Detector {
                 let old = fitting.foreign.iter().filter(|it| is_held(**it, &theirs.selectors));
                 fitting.foreign = old.chain(new).copied().sorted_unstable().dedup().collect();
                 (fitting.fingerprint, fitting.repeat) = (theirs, None);
-                (fitting.classes, fitting.added) = (classes, ClassSet::NONE);
+                fitting.classes = classes;
                 Some(fitting)
             }
         };
@@ -274,7 +286,8 @@ impl Detector {
         let manual = self.tree.fine.get(&target).map(|(it, _)| Selector::whole_classes(it.manual().copied()));
         let classes = track.map_or(ClassSet::NONE, |it| it.covered(Test::Chosen) | it.matched).as_matched();
         let added = fitting.filter(|_| !classes.is_empty()).map_or(ClassSet::NONE, |it| it.added);
-        (classes | added).without(manual.unwrap_or_default())
+        let given_back = fitting.map_or(ClassSet::NONE, |it| it.given_back);
+        (classes.without(given_back).as_matched() | added).without(manual.unwrap_or_default())
     }
 
     /// Whether a target's row, or the rule that it has, takes no finer matches.
@@ -377,9 +390,10 @@ impl Detector {
     }
 
     /// Chooses the matches for a new proof.
-    fn answer(&mut self, target: IpNet, Unfitted { span, is_leak }: Unfitted) {
+    fn answer(&mut self, target: IpNet, Unfitted { span, is_leak, proved }: Unfitted) {
         let (now, Some(limits)) = (self.now, self.limits_of(target)) else { return };
-        let own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
+        let mut own = self.described.get_mut(&target).and_then(|it| it.fitting.take());
+        own.iter_mut().for_each(|it| it.given_back = it.given_back.without(proved));
         let classes = self.flood_classes(target, own.as_deref());
         let foreign = own.as_ref().map(|it| it.foreign.clone()).unwrap_or_default();
         let scope = Scope { classes, limits: &limits, foreign: &foreign };
@@ -468,7 +482,10 @@ impl Detector {
             if std::mem::take(&mut fitting.has_more_usual) {
                 follower.set_usual(view.and_then(|it| it.before(fitting.first.0.start)), scope);
             }
-            let answer = follower.review((scope, &before.selectors), recent, has_time, now);
+            let drops = self.plan.customers.row_around(target).is_some_and(|row| row.action == Action::Drop);
+            let rule = (scope, &before.selectors[..]);
+            let narrower = (drops && has_time).then(|| follower.give_back(rule, &recent, now)).flatten();
+            let answer = narrower.or_else(|| follower.review(rule, recent, has_time, now));
             self.reviews.debt.0 += follower.take_work() as f32;
             answer.into_iter().for_each(|answer| fitting.advance(answer, scope, now));
         }

@@ -54,6 +54,7 @@ impl Specimen {
             ago,
             lag: seconds(self.lag.into()) as f32,
             is_new: self.arrived >= new_from,
+            router: self.source,
         }
     }
 }

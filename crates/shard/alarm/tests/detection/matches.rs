@@ -425,9 +425,8 @@ fn a_pulse_is_no_vector_however_long_ago_the_last_one_was() {
 /// Plays a UDP flood at a rate, beside steady TCP and some more from new clients. Times are from the flood's onset.
 fn beside_tcp(flood: f64, steady: f64, (rate, ms): (f64, std::ops::Range<i64>)) -> Shard {
     let (mut shard, usual) = (shard().seeded(ms.end as u64), tcp(1.0, 443, 0x18, 100..=100));
-    let new = Kind { sources: 0xf100_0000..=0xf100_00ff, ..usual.clone() };
     shard.carry(&victim(), &[usual], steady, 0..END);
-    shard.carry(&victim(), &[new], rate, ONSET + ms.start..ONSET + ms.end);
+    shard.carry(&victim(), &new_clients(), rate, ONSET + ms.start..ONSET + ms.end);
     shard.carry(&victim(), &one_length(100), flood, ONSET..END);
     shard.play();
     shard
@@ -448,19 +447,79 @@ fn a_lone_pulse_is_spared_whatever_its_size_and_the_floods() {
     }
 }
 
+/// Until its end it sends what a vector does, and the first filter must cover every protocol that has plainly risen.
 #[test]
-#[should_panic(expected = "tcp")]
-fn known_issue_a_long_pulse_that_meets_a_floods_start_is_no_vector() {
-    let shard = beside_tcp(400.0, 20.0, (150.0, 0..300));
-    assert_eq!(shard.rules[&host()], ClassSet::from(Class::Udp).as_matched(), "{}", shard.story());
+fn a_long_pulse_that_meets_a_floods_start_is_dropped_only_until_it_is_seen_to_have_ended() {
+    let pulses = [(150.0, 0..300), (250.0, 0..250), (100.0, 0..600), (150.0, -100..250), (150.0, 200..550)];
+    for (flood, steady, pulse) in itertools::iproduct!([200.0, 400.0, 3000.0], [2.0, 20.0], pulses) {
+        let shard = beside_tcp(flood, steady, pulse.clone());
+        let later = shard.changes.iter().map(|(at, _)| at.ms_since(START)).filter(|ms| *ms > ONSET + 2500);
+        for ms in later.chain([ONSET + 2500]) {
+            let touched = shard.filter_at(host(), ms).unwrap().touched();
+            assert_eq!(touched, Protocol::Udp.classes(), "{flood} {steady} {pulse:?}{}", shard.story());
+            assert!(shard.dropped(host(), &one_length(100), ms) >= 0.9, "{}", shard.story());
+        }
+    }
+}
+
+/// Plays a flood of UDP, and TCP at 1.5 times the limit from its onset on, of which `sends` picks the samples by their time since.
+fn with_tcp(seed: u64, sends: impl Fn(i64) -> bool, prepare: impl FnOnce(&mut Shard)) -> Shard {
+    let mut shard = shard().seeded(seed);
+    shard.carry(&victim(), &new_clients(), 150.0, ONSET..END);
+    shard.samples.retain(|(at, _)| sends(at.ms_since(START) - ONSET));
+    shard.carry(&victim(), &[tcp(1.0, 443, 0x18, 100..=100)], 20.0, 0..END);
+    shard.carry(&victim(), &one_length(100), 400.0, ONSET..END);
+    prepare(&mut shard);
+    shard.play();
+    shard
+}
+
+fn new_clients() -> [Kind; 1] {
+    [Kind { sources: 0xf100_0000..=0xf100_00ff, ..tcp(1.0, 443, 0x18, 100..=100) }]
+}
+
+#[test]
+fn a_pulse_whose_end_the_edges_hide_has_the_export_and_the_filters_of_a_vector() {
+    for seed in 0..10 {
+        let [pulse, vector] = [600, END].map(|end| with_tcp(seed, |ms| ms < end, |it| it.hides_drops = true));
+        assert_eq!(pulse.changes[0], vector.changes[0]);
+        for shard in [pulse, vector] {
+            assert!(
+                (ONSET + 600..END).step_by(200).all(|ms| shard.dropped(host(), &new_clients(), ms) >= 0.9)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_vector_stays_dropped_if_its_router_hides_it_though_the_others_export_their_drops() {
+    for seed in 0..10 {
+        let shard = with_tcp(
+            seed,
+            |ms| ms < 400,
+            |shard| {
+                let own = shard.samples.extract_if(.., |(_, it)| it.class == Class::Tcp);
+                shard.copies.extend(own.map(|(at, sample)| (at, 0, at, sample)));
+            },
+        );
+        assert!(shard.dropped(host(), &new_clients(), END) >= 0.9, "{}", shard.story());
+    }
+}
+
+#[test]
+fn a_protocol_that_was_given_back_is_taken_again_for_a_flood_and_not_for_its_next_pulse() {
+    for (seed, (until, dropped)) in itertools::iproduct!(0..10, [(4300, 0.0), (END, 1.0)]) {
+        let shard = with_tcp(seed, |ms| ms < 300 || (4000..until).contains(&ms), |_| {});
+        let found = [3900, 5200].map(|ms| shard.dropped(host(), &new_clients(), ONSET + ms).round());
+        assert_eq!(found, [0.0, dropped], "{seed}{}", shard.story());
+    }
 }
 
 #[test]
 fn a_vector_that_begins_like_a_pulse_is_taken_once_it_has_lasted() {
     for start in [0, 70, 150, 220, 300] {
         let shard = beside_tcp(400.0, 20.0, (150.0, start..END - ONSET));
-        let vector = [Kind { sources: 0xf100_0000..=0xf100_00ff, ..tcp(1.0, 443, 0x18, 100..=100) }];
-        assert!(shard.dropped(host(), &vector, ONSET + start + 500) >= 0.9, "{}", shard.story());
+        assert!(shard.dropped(host(), &new_clients(), ONSET + start + 500) >= 0.9, "{}", shard.story());
     }
 }
 

@@ -293,3 +293,33 @@ fn a_flood_under_the_limit_by_itself_is_told_by_a_window_from_before_a_restart()
 fn with_no_window_either_the_two_are_alike_and_tcp_is_spared() {
     assert_eq!(taken_after_a_restart(Udp, false, 0), ClassSet::from(Udp).as_matched());
 }
+
+/// The milliseconds in which each of some floods of the carrier's mix is stopped, in order. A tenth of the samples come 100 to 400 ms late.
+fn carriers_mixes_stopped_ms(worth: u64, load: f64, seeds: std::ops::Range<u64>) -> Vec<i64> {
+    let (mix, limit) = ([Udp, Class::Syn, Icmp, Gre, Esp], (worth * u64::from(RATE)) as f64);
+    let each = seeds.map(|seed| {
+        let mut shard = Shard::new(vec![row("10.1.0.0/16", [worth, 1 << 20, 1 << 20])]).seeded(seed);
+        let (like, own) = (|class| sample(victim()[0], class, START), shard.random.random_range(0.01..0.2));
+        shard.sample_at_random(&victim(), like(Tcp), own * limit, 0..ONSET + 2000);
+        for class in mix {
+            shard.sample_at_random(&victim(), like(class), load / 5.0 * limit, ONSET..ONSET + 2000);
+        }
+        for (arrival, _) in shard.samples.iter_mut().step_by(10) {
+            *arrival = arrival.plus_ms(shard.random.random_range(100..400));
+        }
+        shard.play_until(ONSET + 2000);
+        let left =
+            |taken: ClassSet| mix.iter().filter(|it| !taken.contains(**it)).count() as f64 * load / 5.0;
+        let stopping = shard.changes.iter().find(|(_, filter)| own + left(filter.touched()) < 1.0);
+        stopping.map_or(i64::MAX, |(at, _)| at.ms_since(START) - ONSET)
+    });
+    itertools::sorted(each).collect()
+}
+
+#[test]
+fn telling_pulses_from_vectors_delays_no_mixed_flood_past_its_proof_or_300_ms() {
+    for (load, most_ms) in [(2.0, 700), (10.0, 300), (30.0, 300)] {
+        let stopped_ms = carriers_mixes_stopped_ms(100, load, 0..30);
+        assert!(stopped_ms.iter().all(|ms| *ms <= most_ms), "{load}: {stopped_ms:?}");
+    }
+}
