@@ -166,6 +166,13 @@ impl Attack {
             customer.clone_into(&mut self.customer);
             self.counts_from = self.counts_from.max(since);
         }
+        // Collectors forward a new row's traffic from its plan's commit on, but until that plan begins it is nobody's.
+        let is_owned = |epoch| plans.at(epoch).customers.row_around(self.target).is_some();
+        let starts = plans.iter().map(|plan| plan.from).filter(|from| *from <= self.began_at.epoch());
+        if let Some(joined) = starts.filter(|from| is_owned(*from) && !is_owned(from.saturating_sub(1))).max()
+        {
+            self.counts_from = self.counts_from.max(joined);
+        }
     }
 
     /// What `next_owners` should be under these plans.

@@ -323,6 +323,23 @@ fn each_second_is_judged_by_the_limit_of_its_time() {
 }
 
 #[test]
+fn steady_traffic_becomes_an_attack_in_the_second_in_which_it_gets_a_row_or_a_lower_limit() {
+    for had_row in [false, true] {
+        let mut controller = Controller { proof_age_ms: 400, ..Controller::new() };
+        controller.replan(START - 100, "Acme", 5000);
+        if !had_row {
+            let plan = Plan { customers: Vec::new().into(), ..Plan::clone(controller.plans.newest()) };
+            controller.plans = Plans::new(plan.into());
+        }
+        controller.replan(START, "Acme", 1000);
+        controller.block("r1", START, ClassSet::ALL);
+        controller.play(START - 2..START + 10, |_| seen(Class::Udp, 2000));
+        controller.end(START + 10);
+        assert_eq!(totals(&controller), [("Acme".into(), Some(10), 20_000)], "{had_row}");
+    }
+}
+
+#[test]
 fn a_long_step_shows_its_busiest_second_and_is_incomplete_if_any_is() {
     let mut controller = Controller::under_attack();
     controller.hear(START..START + 25);

@@ -64,6 +64,8 @@ pub(super) struct Controller {
     pub(super) installs_in: Option<Epoch>,
     /// What each edge says of its counters. One that only exports has none.
     pub(super) counting: [Counting; 2],
+    /// A proof's span ends this long before its detection.
+    pub(super) proof_age_ms: i64,
 }
 
 impl Controller {
@@ -81,6 +83,7 @@ impl Controller {
             is_current: true,
             installs_in: None,
             counting: [Counting::Device; 2],
+            proof_age_ms: 0,
         };
         new.restart(START - 2);
         new
@@ -132,7 +135,7 @@ impl Controller {
             limit: ClassLimit { classes: ClassSet::ALL, limit: LIMIT },
             plan: 1,
             built_in: false,
-            span_end: at,
+            span_end: at.plus_ms(-self.proof_age_ms),
             traffic: vec![(Class::Ntp, packets(1001))],
             matched: ClassSet::NONE,
             classes: Class::Ntp.into(),
