@@ -106,6 +106,27 @@ seemed to be 2.4 to 3.3 times its limit for 1.4 s. A review now takes each sampl
 Such weights had been [dropped from the choice of classes](choosing-a-rule.md#the-faults-that-remained), since traffic that moves to a prompt router would count twice. So the sum is never raised over that of the part which all have reported,
 and no leak is found by weights. The seed is now stopped in time.
 
+## A replica that joins late
+
+In a soak, a replica restarted five seconds into a flood of one length on a game. When the flood changed its length, the rule took the game's whole port. The ten seconds that the collectors had described to that replica held the flood, so it
+had no usual traffic. On another host it took a short flood for the usual traffic, and gave a collateral of 100%.
+
+Siblings could send each other their baselines, but a shard that takes over a row has no sibling with one. So a follower now compares its past with the rule that it finds. If that hits a tenth more of the past than its `collateral` says,
+the past holds the flood, and only what the rule lets through is taken for the service.
+
+## Ranges that fit by luck
+
+A flood at six times its limit came from a network that also had 2% of the service's clients. To spare those few, the first filter cut the network into ranges of lengths and ports, and left 1.22 times the limit.
+It was the first answer whose samples looked stopped, so no other was tried. Where fitted ranges may by luck leave the limit, lower prices are now tried too, and an answer that is safe is worth 5% of the service.
+
+| form | first filters that left the limit or more | mean collateral |
+| --- | --- | --- |
+| before | 16 of 600 | 1.8% |
+| one more price | 4 of 600 | 1.8% |
+| **two more** | 5 of 2,000 | 1.8% |
+
+Each of those five was widened 200 ms later.
+
 ## What cannot be told apart
 
 The answer of "a mimic behind resets" leaves 0.93 times a limit worth 100, and seven of ten seeds went on to drop the mimic's kind. A leak at 1.05 must be stopped within 1.2 s. In that time the two give 112 and 126

@@ -66,7 +66,7 @@ fn main() {
             };
             now.append(&mut draw(&WEB, 42, 40_000.0, random));
             let (began, mut follower) = (Instant::now(), Follower::new([1.0; _], Time(0)));
-            follower.set_usual(Some(usual), scope);
+            follower.set_usual(Some(usual), scope, None);
             std::hint::black_box(follower.handle_proof(
                 (scope, &[]),
                 (now, 500),

@@ -42,6 +42,8 @@ const PLAIN_LEAK: f32 = 1.5;
 const PASSING: usize = MOST_CELLS * 3 / 8;
 /// Fewer samples cannot show that a flood imitates the service.
 const FEWEST_ALIKE: usize = 24;
+/// Two replicas' estimates of a rule's collateral differ by less than this.
+const FAR_MORE: f64 = 0.1;
 /// For this long after the first choice, the specimens can show that a selector was chosen for a pulse.
 const YOUNG_MS: i64 = 2500;
 
@@ -99,8 +101,19 @@ impl Follower {
         }
     }
 
-    /// Takes the target's traffic before the flood, in amounts a second, if that is known.
-    pub fn set_usual(&mut self, usual: Option<Vec<Portion>>, scope: Scope<'_>) {
+    /// Takes the target's traffic before this replica knew of the flood, in amounts a second, if that is known.
+    ///
+    /// A replica that joins late has the flood in that too. It shows where the foreign selectors hit far more than the rule's
+    /// `collateral`, and what they let through is then the service.
+    pub fn set_usual(&mut self, mut usual: Option<Vec<Portion>>, scope: Scope<'_>, collateral: Option<f64>) {
+        if let Some(usual) = usual.as_mut().filter(|_| !scope.foreign.is_empty()) {
+            let is_coarse = scope.coarse().iter().any(|base| scope.foreign.contains(base));
+            let packets = |all: &[Portion]| all.iter().map(|it| f64::from(it.amounts[0])).sum::<f64>();
+            let passing = usual.iter().copied().filter(|it| !is_hit(it, scope.foreign)).collect_vec();
+            if 1.0 - packets(&passing) / packets(usual) > collateral.unwrap_or(is_coarse.into()) + FAR_MORE {
+                *usual = passing;
+            }
+        }
         // Traffic that is over a limit is a flood, however long it has lasted.
         self.usual = usual.filter(|usual| Measure::all(scope.limits).all(|measure| measure.sum(usual) < 1.0));
         if let Some(usual) = &mut self.usual {

@@ -23,6 +23,8 @@ pub(crate) const UNKNOWN_USUAL: f32 = 0.7;
 const LARGE: f32 = 20.0;
 /// A lost SYN is a lost connection, and so counts as this many packets.
 const OPENING: f32 = 10.0;
+/// The share of the usual traffic that it is worth to be rid of matches that may fail.
+const INSURANCE: f32 = 0.05;
 /// What setting up a search costs for each portion and base, in tried matches.
 const SETTING_UP: usize = 8;
 
@@ -116,6 +118,7 @@ impl Search {
         for price in PRICES {
             let matches = self.extend(kept, most, price);
             let is_done = !matches.is_empty() && self.is_enough(&matches) && self.stops(&matches, need);
+            let is_done = is_done && (price < PRICES[1] || !self.may_fail(&matches));
             tried.extend(Some(matches).filter(|it| !it.is_empty()));
             if is_done {
                 return self.best(tried, need);
@@ -319,19 +322,30 @@ impl Search {
         (self.usual.loads.sum(usual) * (sample + self.means[1])).sqrt() / self.scale
     }
 
+    /// The load that some matches miss beyond what the samples show. That is about one sample for each end of a fitted range.
+    fn unseen(&self, matches: &[Selector]) -> f32 {
+        let ranges = matches.iter().flat_map(|it| [it.src_port, it.dst_port, it.length]).flatten();
+        2.0 * self.means[0] * ranges.filter(|(first, last)| first < last).count() as f32
+    }
+
+    /// Whether their ranges may only by luck seem to stop the flood.
+    fn may_fail(&self, matches: &[Selector]) -> bool {
+        let unseen = self.unseen(matches);
+        unseen > 0.0 && self.most_left(matches, Need::Sure) + unseen >= 1.0
+    }
+
     /// The harm, the leak, the risk that what is left is over the limit, and a little for each route.
     fn regret(&self, matches: &[Selector]) -> f32 {
         let left = self.now.left_by(matches);
         let load = self.now.loads.sum(left);
         let error = if load > 0.0 { load / left.count() as f32 } else { self.means[0] }.sqrt().max(1e-3);
-        // Each end of a range that was fitted to the samples misses about one more of them than they show.
-        let ranges = matches
-            .iter()
-            .flat_map(|it| [it.src_port, it.dst_port, it.length])
-            .flatten()
-            .filter(|(first, last)| first < last);
-        let unseen = (2.0 * self.means[0] * ranges.count() as f32).min(0.25);
+        let (unseen, insurance) =
+            (self.unseen(matches).min(0.25), INSURANCE * f32::from(self.may_fail(matches)));
         let risk = (1.0 + (self.outside + self.likely_left(matches) + unseen - 1.0) / error).max(0.0).powi(2);
-        self.harm(matches) + cost_of_leak(self.leak(matches)) + 0.1 * risk + 0.001 * matches.len() as f32
+        self.harm(matches)
+            + cost_of_leak(self.leak(matches))
+            + 0.1 * risk
+            + insurance
+            + 0.001 * matches.len() as f32
     }
 }

@@ -129,6 +129,10 @@ impl Fitting {
         let is_new = *generation == 0 || !is_same || (*is_separable && !answer.is_separable);
         if is_new {
             let mut next = answer.into_fingerprint(&self.fingerprint);
+            if next.only_adds && !scope.foreign.is_empty() {
+                // This replica may never have seen the service's packets that those drop.
+                next.collateral = next.collateral.and(next.collateral.max(self.fingerprint.collateral));
+            }
             if next.selectors.len() > Fingerprint::MOST_SELECTORS {
                 next.selectors = scope.classes.protocols().map(Selector::whole).collect();
             }
@@ -436,7 +440,9 @@ impl Detector {
         let work = PER_SPECIMEN * (100 + traffic.len() + usual.iter().flatten().map(Vec::len).sum::<usize>());
         let peaks = || view.as_ref().map_or([1.0; _], |it| it.peaks(onset));
         let follower = fitting.follower.get_or_insert_with(|| Follower::new(peaks(), now));
-        usual.into_iter().for_each(|usual| follower.set_usual(usual, scope));
+        usual
+            .into_iter()
+            .for_each(|usual| follower.set_usual(usual, scope, fitting.fingerprint.collateral_share()));
         let answer = follower.handle_proof(
             (scope, kept),
             (traffic, span.len() as i64 * SLICE_MS),
@@ -480,7 +486,11 @@ impl Detector {
             let (recent, follower) =
                 (view.iter().flat_map(|it| it.timed()).collect_vec(), fitting.follower.as_mut()?);
             if std::mem::take(&mut fitting.has_more_usual) {
-                follower.set_usual(view.and_then(|it| it.before(fitting.first.0.start)), scope);
+                follower.set_usual(
+                    view.and_then(|it| it.before(fitting.first.0.start)),
+                    scope,
+                    before.collateral_share(),
+                );
             }
             let drops = self.plan.customers.row_around(target).is_some_and(|row| row.action == Action::Drop);
             let rule = (scope, &before.selectors[..]);

@@ -159,9 +159,9 @@ fn under_random_sampling_twice_a_total_gets_rules_in_time_and_three_quarters_get
 }
 
 /// Sixteen rows at twice the limit need eight rules. Where the samples show a smaller flood, nothing tells the two apart.
-/// The detector has only an estimate of the onset, which is worth two samples of the rest.
+/// The onset and the rows' shares are estimates too, which may cost one rule.
 #[test]
-fn a_totals_first_rules_are_enough_for_the_flood_that_its_samples_show_however_few_they_are() {
+fn a_totals_first_rules_are_enough_on_average_and_within_one_of_what_its_samples_call_for() {
     let mut all = 0;
     for seed in 0..40 {
         let outcome = random_carpet(20, 2.0, seed);
@@ -171,7 +171,7 @@ fn a_totals_first_rules_are_enough_for_the_flood_that_its_samples_show_however_f
             times.filter(|(at, _)| *at < first_ms).count() as f64 / 20.0 * 1000.0 / (first_ms - 2000) as f64;
         let rules = outcome.rules_at(first_ms).len();
         assert!(
-            load * (16 - rules) as f64 / 16.0 < 1.05,
+            load * (15 - rules) as f64 / 16.0 < 1.0,
             "seed {seed}: {rules} rules for {load} times the limit"
         );
         all += rules;

@@ -411,6 +411,47 @@ fn a_replica_that_restarts_takes_no_match_away_though_the_export_shows_little_of
 }
 
 #[test]
+fn a_replica_that_restarts_in_a_flood_spares_the_service_when_that_flood_changes() {
+    for (seed, hides_drops) in itertools::iproduct!(0..5, [false, true]) {
+        let (mut shard, next) = (shard().seeded(seed), [udp(1.0, HIGH, 9987, 1024..=1200)]);
+        shard.hides_drops = hides_drops;
+        shard.carry(&victim(), &voice(), 40.0, 0..ONSET + 17_000);
+        shard.carry(&victim(), &one_length(600), 400.0, ONSET..ONSET + 14_000);
+        shard.carry(&victim(), &next, 400.0, ONSET + 14_000..ONSET + 17_000);
+        shard.play_until(ONSET + 10_000);
+        shard.restart_replica();
+        shard.play();
+        let [harm, dropped] = [&voice()[..], &next].map(|mix| shard.dropped(host(), mix, ONSET + 15_200));
+        let collateral = fingerprint(&shard, host()).collateral_share();
+        let before = shard.dropped(host(), &voice(), ONSET + 10_000);
+        assert!(
+            harm <= before + 0.01 && dropped >= 0.9 && collateral.is_some_and(|it| (it - harm).abs() <= 0.05),
+            "{collateral:?}{}",
+            shard.story()
+        );
+    }
+}
+
+/// By chance one in 400 does not, until it is widened 200 ms later.
+#[test]
+fn a_first_filter_stops_a_large_flood_from_a_network_that_has_a_few_of_the_clients() {
+    let flood = [Kind { sources: 0xf512_0000..=0xf512_00ff, ..udp(0.02, HIGH, 443, 60..=1400) }];
+    let (service, mut failures) = ([udp(0.98, HIGH, 443, 60..=1400), flood[0].clone()], Vec::new());
+    for seed in 0..300 {
+        let mut shard = shard().seeded(seed);
+        shard.carry(&victim(), &service, 40.0, 0..ONSET + 500);
+        shard.carry(&victim(), &flood, 600.0, ONSET..ONSET + 500);
+        shard.play_until(ONSET + 500);
+        let passed = |mix: &[Kind]| 1.0 - shard.dropped(host(), mix, shard.changes[0].0.ms_since(START));
+        failures.extend(
+            (0.4 * passed(&service) + 6.0 * passed(&flood) >= 1.0)
+                .then(|| format!("{seed}{}", shard.story())),
+        );
+    }
+    assert!(failures.len() <= 1, "{}", failures.join("\n"));
+}
+
+#[test]
 fn a_pulse_of_the_hosts_own_tcp_is_no_vector_though_each_comes_from_new_clients() {
     assert_spares_pulses(&[(1000, 0), (1000, 80), (1000, 160), (2000, 0), (2000, 120), (700, 40)]);
 }
