@@ -129,6 +129,10 @@ Each of those five was widened 200 ms later.
 
 ## What cannot be told apart
 
+In seed 5000101005, a filter on all UDP was narrowed to a botnet's network. The flood had changed its shape 0.6 s before, behind an edge that hid it, and passed for 250 ms. A flood that keeps its shape has the same export, and is owed the narrower filter.
+Even with prompt export, a shape can change while new matches are on their way, so the simulator's check forbade every narrowing. It now judges new matches by the last shape that has been in the export for a second, and a second check gives the rule one second to follow
+the shape that they reveal. The replica that narrowed it had waited 1.5 s, since it was a sibling that had chosen the coarse filter. It now waits 150 ms.
+
 The answer of "a mimic behind resets" leaves 0.93 times a limit worth 100, and seven of ten seeds went on to drop the mimic's kind. A leak at 1.05 must be stopped within 1.2 s. In that time the two give 112 and 126
 samples, with a standard deviation of 11, and the first has a dozen such spans to be unlucky in. So no rule can stop the one and spare the other. Only traffic under 0.9 is promised no block, and 0.75 at this worth under random sampling.
 The leak's side is taken. A test holds the same pair to no collateral when it leaves 0.75, and the original to every other goal.

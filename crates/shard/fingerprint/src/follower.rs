@@ -162,6 +162,11 @@ impl Follower {
     pub fn handle_change(&mut self, scope: Scope<'_>, selectors: &[Selector], now: Time) {
         self.changed_at = now;
         self.first.get_or_insert_with(|| (selectors.into(), now));
+        // A sibling that knew less may have been quicker.
+        if self.next_refinement.is_some_and(|(_, wait)| wait == REFINED_MS[0]) && selectors == scope.coarse()
+        {
+            self.next_refinement = Some((now.plus_ms(REFINED_MS[1]), REFINED_MS[1]));
+        }
         self.allow(scope, selectors, now);
     }
 

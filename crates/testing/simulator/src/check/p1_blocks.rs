@@ -11,7 +11,7 @@ use crate::Outcome;
 use crate::clients::spare_targets;
 use crate::disturbances::{self, STEP_FOLLOWED_MS};
 use crate::fault::Fault;
-use crate::record::{Matched, Record, Span, seconds};
+use crate::record::{Matched, Reach, Record, Span, seconds};
 use crate::routers::text_of;
 use crate::script::Script;
 
@@ -81,7 +81,7 @@ fn nothing_innocent_is_blocked(script: &Script, record: &Record, outcome: &mut O
 }
 
 fn filters_fit_their_floods(script: &Script, record: &Record, outcome: &mut Outcome) {
-    for Matched { at, enforcer, target, now, before } in &record.matches {
+    for matched @ Matched { at, enforcer, target, now, before } in &record.matches {
         let about = || {
             let (before, now) = (before.as_ref().map(|it| text_of(&it.matches)), text_of(&now.matches));
             format!("{target} went from {before:?} to {now:?} at {enforcer} at {}", seconds(*at))
@@ -99,13 +99,28 @@ fn filters_fit_their_floods(script: &Script, record: &Record, outcome: &mut Outc
             about,
         );
         let span = script.span_of(flood);
-        let stops = |matches| flood.is_stopped_by(matches, at.ms_since(span.from));
-        if *at < span.to && before.as_ref().is_some_and(|it| stops(&it.matches)) {
-            outcome.require("P1: new matches never let a stopped flood through", stops(&now.matches), about);
+        let stops = |matches, at: Time| flood.is_stopped_by(matches, at.ms_since(span.from));
+        if *at < span.to && before.as_ref().is_some_and(|it| stops(&it.matches, *at)) {
+            let holds = stops(&now.matches, *at) || stops(&now.matches, known_as_of(script, record, matched));
+            outcome.require("P1: new matches never let a stopped flood through", holds, about);
         }
         let fits = now.matches.iter().all(|it| flood.carries(it.protocol));
         outcome.require("P1: a filter matches only protocols that carry its flood", fits, about);
     }
+}
+
+/// The time whose shape of a flood some new matches must stop. A later change of shape has been in the export for less than
+/// the second that a rule has to follow it, and [must be followed](Case::second_vector) once it shows.
+fn known_as_of(script: &Script, record: &Record, new: &Matched) -> Time {
+    let (routers, flood) =
+        (&script.traffic.scenario().routers, script.flood_on(new.target).expect("it is flooded"));
+    let age_ms = new.at.ms_since(script.span_of(flood).from);
+    let earlier = record.matches.iter().filter(|it| (&it.enforcer, it.target) == (&new.enforcer, new.target));
+    let hiding = earlier.filter(|it| it.at < new.at).rev();
+    let hiding =
+        hiding.take_while(|it| !routers.export_dropped && flood.is_stopped_by(&it.now.matches, age_ms));
+    let exported = new.at.plus_ms(-routers.longest_lag_ms());
+    hiding.map(|it| it.at).fold(exported, Time::min).plus_ms(-PROMPT_MS)
 }
 
 /// One flood, and what each line of the contract owes it.
@@ -208,8 +223,24 @@ impl Case<'_> {
         let shows_ms = script.traffic.scenario().routers.longest_lag_ms() + (proof * 1000.0) as i64;
         let span = Span::at(whole.from.plus_ms(age_ms)).widened(0, shows_ms + PROMPT_MS);
         let is_sure = !flood.is_sampled_at_random() || flood.times_limit >= 4.0;
-        if flood.vectors.len() == 2 && is_sure && span.to <= whole.to && self.is_calm(span) {
+        let is_owed =
+            |span: Span| flood.vectors.len() == 2 && is_sure && span.to <= whole.to && self.is_calm(span);
+        if is_owed(span) {
             self.is_stopped("P1: a rule widens within 1 s", span, age_ms + 1, outcome);
+        }
+        // It shows only later if the matches that hid it are narrowed.
+        let stops = |reach: &Reach| flood.is_stopped_by(&reach.matches, age_ms + 1);
+        let changes =
+            || self.record.matches.iter().filter(|it| it.target == flood.target && it.at >= span.from);
+        for narrowed in changes().filter(|it| it.before.as_ref().is_some_and(stops) && !stops(&it.now)) {
+            let span = Span::at(narrowed.at).widened(0, shows_ms + PROMPT_MS);
+            let mut next =
+                changes().filter(|it| it.enforcer == narrowed.enforcer && span.overlaps(Span::at(it.at)));
+            outcome.require(
+                "P1: a rule widens within 1 s",
+                !is_owed(span) || next.any(|it| stops(&it.now)),
+                || format!("{} was let through at {} from {span}", flood.target, narrowed.enforcer),
+            );
         }
     }
 
