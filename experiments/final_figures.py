@@ -15,13 +15,21 @@ import tempfile
 from pathlib import Path
 
 NEW = "target/release/floodwall"
+SLOWEST = 7
 ROLES = "leader,aggregator,collector,enforcer"
+WHOLE = "--preset carrier --seconds 40"
+FIFTH = "--preset carrier --scale 0.2 --seconds 30"
 HALF = "--preset carrier --scale 0.5 --seconds 30"
 QUARTER = "--preset carrier --scale 0.25 --seconds 24"
 SAME_ADDRESSES = "--preset tidy --scale 0.125 --seconds 18 --shards 2 --floods 1 --formats ipfix,v9,sflow --sampling 500,1000,2000,4096"
 # The runs of each group, by name. A group that is compared with the old build starts with a star.
 GROUPS = {
-    "whole": {"whole": "--preset carrier --seconds 40"},
+    "*whole": {"whole": WHOLE},
+    "*kills": {"kills": f"{WHOLE} --kill leader,aggregator,collector"},
+    "single": {"single": FIFTH},
+    "dual": {"dual": f"{FIFTH} --dual-export"},
+    "dual-kill": {"dual, killed": f"{FIFTH} --dual-export --kill collector"},
+    "dual-half": {"dual, half": f"{HALF} --dual-export"},
     "*half": {"half": HALF},
     "*tidy": {"tidy": "--preset tidy --seconds 24"},
     "faults": {"faults": f"--preset carrier --seconds 72 --kill {ROLES} --pause {ROLES}"},
@@ -45,12 +53,21 @@ def spread(times):
     return "{p50:.0f}/{p99:.0f}/{max:.0f}".format(**times) if times else "-"
 
 
+def slowest(report):
+    """The floods that lagged most: their kind and vector, when they began, and when they were provable, detected and stopped."""
+    start = min(flood["onset"] for flood in report["floods"])
+    floods = [flood for flood in report["floods"] if flood["block_ms"] and flood["ideal_ms"]]
+    for flood in sorted(floods, key=lambda flood: flood["ideal_ms"] - flood["block_ms"])[:SLOWEST]:
+        times = "/".join(str(flood[step]) for step in ("ideal_ms", "detect_ms", "block_ms"))
+        yield f"{flood['kind']} {flood['vectors'][0]} at {(flood['onset'] - start) / 1000:.1f} {times}"
+
+
 def summary(report):
-    cost, lanes, counts, blocks = (report[part] for part in ("cost", "lanes", "counts", "blocks"))
+    cost, lanes, counts, filters = (report[part] for part in ("cost", "lanes", "counts", "filters"))
     roles = [cost["roles"][role] for role in ("collector", "aggregator", "controller", "enforcer")]
     longest = lambda kind: (report["block_by_kind_ms"][kind] or {"max": 0})["max"]
     pace, near = report["pace"], report["block_near_fault_ms"]
-    wrong = [f"{blocks[kind]} {kind}" for kind in ("missed", "late", "false_blocks", "over_wide") if blocks[kind]]
+    wrong = ", ".join(f"{count} {kind}" for kind, count in report["wrong_by_kind"].items())
     parts = [
         f"block {spread(report['block_ms'])} lag {(report['lag_ms'] or {'p99': 0})['p99']:.0f}",
         f"mix {longest('mix'):.0f} carpet {longest('carpet'):.0f}" + (f" near {spread(near)}" if near else ""),
@@ -60,12 +77,14 @@ def summary(report):
         f"MiB {roles[0]['largest_node_mib']:.0f}, {cost['proportional_mib']:.0f} (RSS {max(cost['resident_mib']):.0f})",
         f"windows {counts['complete_windows']}+{counts['completed_later']}/{counts['windows']}",
         f"generator {cost['own_cores']:.1f}, {pace['worst_delay_ms']} ms",
-        f"FAIL {len(report['wrong'])} {', '.join(wrong) or report['wrong'][0][:50]}" if report["wrong"] else "PASS",
+        f"routes {filters['routes']}, collateral {filters['collateral'] or 0:.1%}",
+        f"FAIL {wrong}: {report['wrong'][0][:70]}" if wrong else "PASS",
     ]
     lines = ["; ".join(parts)]
     if len(report["faults"]) > 1:
         lines.append("; ".join(f"{what} {spread(times)}" for what, times in report["faults"]))
-    return "\n  ".join(lines)
+    lines.extend(counts["incomplete"][:1])
+    return "\n  ".join([*lines, "slowest: " + "; ".join(slowest(report))])
 
 
 def bench(name, options):

@@ -57,6 +57,9 @@ impl Lengths {
     /// What one of those records may count.
     #[inline(always)]
     pub(crate) fn link(&self, record: &Record) -> Link {
+        if !record.given.has(Given::IP_BYTES) {
+            return Link::None;
+        }
         self.bounded.get(&(self.stream, record.input)).copied().unwrap_or_default()
     }
 }

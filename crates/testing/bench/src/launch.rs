@@ -23,10 +23,15 @@ const POLL: Duration = Duration::from_millis(25);
 const PORTS_A_NODE: u32 = 4;
 /// Tells a node to end when the thread that started it does.
 const PARENT_VARIABLE: &str = "FLOODWALL_PARENT";
+/// Real routers have processors of their own. From this many records a second on, simulated ones would wait for the nodes,
+/// and seem to stall. So the nodes then run at a lower priority.
+const HEAVY_RECORDS: u64 = 1_000_000;
+const NICE: [&str; 2] = ["-n", "15"];
 
 /// Dropping it kills the nodes and removes the folder. Nodes also die with the thread that started them.
 pub struct LocalCluster {
     binary: PathBuf,
+    yields_to_routers: bool,
     children: BTreeMap<String, Child>,
     folder: TempDir,
     _ports: Ports,
@@ -49,7 +54,14 @@ impl LocalCluster {
         );
         let mut args = vec!["--customers".as_ref(), customers.as_os_str()];
         args.extend(numbers.split(' ').map(std::ffi::OsStr::new));
-        let cluster = Self { binary: binary.into(), children: BTreeMap::new(), folder, _ports: ports };
+        let yields_to_routers = world.peak_rate() >= HEAVY_RECORDS;
+        let cluster = Self {
+            binary: binary.into(),
+            yields_to_routers,
+            children: BTreeMap::new(),
+            folder,
+            _ports: ports,
+        };
         command(binary, "init", &cluster.dir(), &args)?;
         if let Some(budget) = world.scenario().cluster.budget {
             let path = cluster.dir().join("floodwall.toml");
@@ -106,7 +118,10 @@ impl LocalCluster {
 
     pub(crate) fn spawn(&mut self, name: &str) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(name))?;
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(if self.yields_to_routers { "nice".as_ref() } else { &*self.binary });
+        if self.yields_to_routers {
+            command.args(NICE).arg(&self.binary);
+        }
         command.arg("run").arg(self.dir()).arg(name).env(PARENT_VARIABLE, std::process::id().to_string());
         // A group of its own keeps the terminal's Ctrl-C for us, so that we stop things in order.
         std::os::unix::process::CommandExt::process_group(&mut command, 0);

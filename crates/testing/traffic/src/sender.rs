@@ -177,23 +177,12 @@ impl Drop for Sender {
 
 fn threads_for(world: &World, routers: &[u32]) -> usize {
     let spec = &world.scenario().routers;
-    let records = (world.background_rate() as f64 + floods_peak(world)) / f64::from(spec.count);
+    let records = world.peak_rate() as f64 / f64::from(spec.count);
     let a_datagram =
         |router: &u32| if world.routers[*router as usize].format == Format::Sflow { 7.0 } else { 25.0 };
     let copies = if spec.dual_export { 2.0 } else { 1.0 };
     let datagrams: f64 = routers.iter().map(|router| copies * records / a_datagram(router)).sum();
     ((datagrams / DATAGRAMS_A_THREAD).ceil() as usize).max(1)
-}
-
-/// The most records a second that the floods have together.
-fn floods_peak(world: &World) -> f64 {
-    let mut steps = BTreeMap::<i64, f64>::new();
-    for flood in world.floods() {
-        let records = flood.samples_per_ms * 1000.0 / f64::from(flood.packets);
-        *steps.entry(flood.start_ms).or_default() += records;
-        *steps.entry(flood.start_ms + flood.duration_ms).or_default() -= records;
-    }
-    steps.into_values().fold((0.0, 0.0), |(now, peak): (f64, f64), step| (now + step, peak.max(now + step))).1
 }
 
 fn connect(

@@ -1,6 +1,6 @@
 //! A scenario, expanded. Every process that is given the same scenario builds the same world.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -128,6 +128,18 @@ impl World {
     /// The background's records a second, over all routers.
     pub fn background_rate(&self) -> u64 {
         self.background_rate
+    }
+
+    /// The most records a second that the background and the floods have together.
+    pub fn peak_rate(&self) -> u64 {
+        let mut steps = BTreeMap::<i64, f64>::new();
+        for flood in &self.floods {
+            let records = flood.samples_per_ms * 1000.0 / f64::from(flood.packets);
+            *steps.entry(flood.start_ms).or_default() += records;
+            *steps.entry(flood.start_ms + flood.duration_ms).or_default() -= records;
+        }
+        let climb = |(now, peak): (f64, f64), step: f64| (now + step, peak.max(now + step));
+        self.background_rate + steps.into_values().fold((0.0, 0.0), climb).1 as u64
     }
 
     pub fn scenario(&self) -> &Scenario {

@@ -11,6 +11,7 @@ use floodwall_wire::alarm::{Specimen, Tag};
 use floodwall_wire::dual::Source;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
+use prefetch_index::prefetch_index;
 
 use super::address::{Address, spread};
 use super::outgoing::Outgoing;
@@ -103,6 +104,8 @@ impl Pace {
 pub(super) struct Specimens<A> {
     /// Each in the order of its coming.
     groups: Box<[VecDeque<Kept<A>>]>,
+    /// Those that have yet to join their groups, whose ends are being fetched from memory meanwhile.
+    joining: Vec<(usize, Kept<A>)>,
     next_swept: usize,
     pace: Pace,
     /// The signs that this tick's drawn records are worth, by a hash of their host and tag.
@@ -114,9 +117,17 @@ pub(super) struct Specimens<A> {
 impl<A: Address> Specimens<A> {
     pub(super) fn new() -> Self {
         let groups = (0..1 << GROUP_BITS).map(|_| VecDeque::new()).collect();
-        Self { groups, next_swept: 0, pace: Pace::default(), counts: Box::new([0.0; _]), fresh: Vec::new() }
+        Self {
+            groups,
+            joining: Vec::new(),
+            next_swept: 0,
+            pace: Pace::default(),
+            counts: Box::new([0.0; _]),
+            fresh: Vec::new(),
+        }
     }
 
+    /// Call [`Self::end_batch`] after some hundred.
     #[inline]
     pub(super) fn offer(
         &mut self,
@@ -155,11 +166,21 @@ impl<A: Address> Specimens<A> {
         };
         self.fresh.extend(draw.is_sent.then_some((kept, route)));
         if self.pace.admits(draw.random / chance) {
-            let group = &mut self.groups[spread(host.prefix(A::LENGTHS[1]), GROUP_BITS.into())];
+            let group = spread(host.prefix(A::LENGTHS[1]), GROUP_BITS.into());
+            let (front, back) = self.groups[group].as_slices();
+            let last = if back.is_empty() { front } else { back };
+            (0..2).for_each(|ahead| prefetch_index(last, last.len() + ahead));
+            self.joining.push((group, Kept { portion: kept.portion.drawn(self.pace.share.recip()), ..kept }));
+        }
+    }
+
+    pub(super) fn end_batch(&mut self) {
+        for (group, kept) in self.joining.drain(..) {
+            let group = &mut self.groups[group];
             if group.len() == group.capacity() {
                 group.reserve_exact(group.len() / 4 + 8);
             }
-            group.push_back(Kept { portion: kept.portion.drawn(self.pace.share.recip()), ..kept });
+            group.push_back(kept);
         }
     }
 

@@ -63,8 +63,17 @@ pub(crate) fn encoder(profile: &Profile, boot: Boot, active_timeout: u16) -> Box
     }
 }
 
-/// Appends byte arrays to a vector.
+/// Appends byte arrays to a vector. They are joined first, since each append checks for room.
 macro_rules! put {
-    ($out:expr, $($bytes:expr),+ $(,)?) => {{ $($out.extend_from_slice(&$bytes);)+ }};
+    ($out:expr, $bytes:expr $(,)?) => { $out.extend_from_slice(&$bytes) };
+    ($out:expr, $($bytes:expr),+ $(,)?) => {{
+        let (mut joined, mut len) = ([0u8; 64], 0);
+        $(
+            let bytes: [u8; _] = $bytes;
+            joined[len..len + bytes.len()].copy_from_slice(&bytes);
+            len += bytes.len();
+        )+
+        $out.extend_from_slice(&joined[..len]);
+    }};
 }
 use put;

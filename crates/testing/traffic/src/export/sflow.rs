@@ -41,8 +41,9 @@ impl Sflow {
     }
 }
 
-fn put_words(out: &mut Vec<u8>, words: &[u32]) {
-    words.iter().for_each(|word| put!(out, word.to_be_bytes()));
+#[inline]
+fn put_words<const N: usize>(out: &mut Vec<u8>, words: &[u32; N]) {
+    out.extend_from_slice(words.map(u32::to_be_bytes).as_flattened());
 }
 
 /// Appends a frame's headers. Checksums are left zero, as under offload.

@@ -66,7 +66,8 @@ impl Templated {
         put!(out, (now.epoch() as u32).to_be_bytes(), self.sequence.to_be_bytes(), DOMAIN.to_be_bytes());
         for (id, body) in sets {
             let end = out.len() + set_len(body);
-            put!(out, id.to_be_bytes(), (set_len(body) as u16).to_be_bytes(), body[..]);
+            put!(out, id.to_be_bytes(), (set_len(body) as u16).to_be_bytes());
+            put!(out, body[..]);
             out.resize(end, 0);
         }
         self.sequence = self.sequence.wrapping_add(if self.ipfix { records.into() } else { 1 });
@@ -101,10 +102,16 @@ impl Encoder for Templated {
             IpAddr::V4(dst) => put!(out, packet.src_v4(), dst.octets()),
             IpAddr::V6(dst) => put!(out, packet.src_v6(), dst.octets()),
         }
-        put!(out, packet.ports(), [packet.ip_protocol(), packet.tcp_flags, 0, 0]);
-        put!(out, packet.fragment_offset().to_be_bytes());
-        put!(out, INPUT_INTERFACE.to_be_bytes(), OUTPUT_INTERFACE.to_be_bytes());
-        put!(out, record.bytes().to_be_bytes(), record.samples.to_be_bytes());
+        put!(
+            out,
+            packet.ports(),
+            [packet.ip_protocol(), packet.tcp_flags, 0, 0],
+            packet.fragment_offset().to_be_bytes(),
+            INPUT_INTERFACE.to_be_bytes(),
+            OUTPUT_INTERFACE.to_be_bytes(),
+            record.bytes().to_be_bytes(),
+            record.samples.to_be_bytes()
+        );
         if self.ipfix {
             put!(out, record.start.0.to_be_bytes(), record.end.0.to_be_bytes());
         } else {
@@ -131,7 +138,8 @@ impl Encoder for Templated {
         let mut templates = Vec::new();
         for (id, addresses) in DATA_TEMPLATES.into_iter().zip(ADDRESSES) {
             let fields = [&addresses[..], &COMMON, &times].concat();
-            put!(templates, big_endian(&[id, fields.len() as u16]), big_endian(fields.as_flattened()));
+            put!(templates, big_endian(&[id, fields.len() as u16]));
+            put!(templates, big_endian(fields.as_flattened()));
         }
         let (options_template, options) = self.options();
         let (template_set, options_set) = if self.ipfix { (2, 3) } else { (0, 1) };
