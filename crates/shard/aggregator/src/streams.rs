@@ -128,6 +128,10 @@ impl Streams {
         id
     }
 
+    pub(crate) fn known_id(&self, name: &NodeName) -> Option<CollectorId> {
+        self.ids.get(name).copied()
+    }
+
     pub(crate) fn name(&self, id: CollectorId) -> &NodeName {
         &self.collectors[usize::from(id)].name
     }

@@ -46,6 +46,7 @@ impl Replica {
 
     pub fn handle_down(&mut self, peer: &NodeName) {
         self.siblings.handle_down(peer);
+        self.streams.known_id(peer).into_iter().for_each(|collector| self.detector.handle_lost(collector));
     }
 
     fn adopt(&mut self, epoch: Epoch, (copy, counts): (WindowCopy, Sketch), has_restarted: bool, now: Now) {

@@ -34,6 +34,14 @@ pub(super) struct AlarmStream {
     skipped: VecDeque<Range<Time>>,
     /// A replica that is behind takes in nothing that was read before this.
     given_up_until: Time,
+    /// Its connection has ended since its last alarm.
+    is_lost: bool,
+}
+
+impl AlarmStream {
+    fn is_present(&self, now: Time) -> bool {
+        !self.is_lost && now.ms_since(self.heard_at) <= PRESENT_MS
+    }
 }
 
 fn note_break(breaks: &mut VecDeque<Range<Time>>, new: Range<Time>, now: Time) {
@@ -100,6 +108,10 @@ impl Collectors {
         gives_up
     }
 
+    pub(super) fn handle_lost(&mut self, id: CollectorId) {
+        self.streams.get_mut(usize::from(id)).into_iter().for_each(|stream| stream.is_lost = true);
+    }
+
     /// By collector.
     pub(super) fn each(&self) -> impl Iterator<Item = &AlarmStream> {
         self.streams.iter()
@@ -107,14 +119,12 @@ impl Collectors {
 
     /// Whether every collector that is in touch has carried out a watch.
     pub(super) fn have_answered(&self, number: u32, now: Time) -> bool {
-        self.streams
-            .iter()
-            .all(|stream| stream.answered >= number || now.ms_since(stream.heard_at) > PRESENT_MS)
+        self.streams.iter().all(|stream| stream.answered >= number || !stream.is_present(now))
     }
 
     /// The same for half of them, which no one slow collector holds up.
     pub(super) fn have_most_answered(&self, number: u32, now: Time) -> bool {
-        let present = self.streams.iter().filter(|stream| now.ms_since(stream.heard_at) <= PRESENT_MS);
+        let present = self.streams.iter().filter(|stream| stream.is_present(now));
         2 * present.clone().filter(|stream| stream.answered >= number).count() >= present.count()
     }
 

@@ -338,6 +338,11 @@ impl Detector {
         self.watchlist.len()
     }
 
+    /// A collector's connection has ended, so it can answer no watch, and no flood waits for that.
+    pub fn handle_lost(&mut self, collector: CollectorId) {
+        self.collectors.handle_lost(collector);
+    }
+
     /// What to tell a collector that has just connected.
     pub fn whole_watch(&self) -> Watch {
         self.watchlist.whole()

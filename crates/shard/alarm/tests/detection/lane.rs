@@ -363,6 +363,20 @@ fn a_subnet_flood_is_blocked_in_time_while_a_collector_is_dead_or_deaf() {
 }
 
 #[test]
+fn a_subnet_flood_does_not_wait_for_a_collector_whose_connection_has_ended() {
+    let mut shard = Shard::with_collectors(vec![row("10.1.0.0/16", [100, 1000, 20_000])], 20);
+    shard.dead_from = START.plus_ms(2200);
+    shard.watch_ms.fill(60);
+    shard.send(&hosts("10.1.2.0/24"), Udp, 2000, 2000..4000);
+    shard.play_until(2200);
+    shard.detector.handle_lost(0);
+    let crossings = shard.play();
+    assert_eq!(targets(&crossings), ["10.1.2.0/24"]);
+    let sent_ms = shard.all_crossings[0].0.ms_since(START) - 2000;
+    assert!(sent_ms <= 600, "{sent_ms} ms");
+}
+
+#[test]
 fn samples_that_arrived_over_ten_seconds_ago_support_a_fresh_crossing() {
     for (fresh, blocked) in [(0, 0), (60, 1)] {
         let mut shard = shard();
