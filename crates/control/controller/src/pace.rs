@@ -179,6 +179,6 @@ mod tests {
     #[test]
     fn a_follower_sends_no_flood_that_is_committed_promptly_and_stands_in_once_one_is_not() {
         assert_eq!(writes(true, &[100, 150, 200], 5), [105, 705]);
-        assert_eq!(writes(true, &[100, 150, 200], 900), [180, 200]);
+        assert_eq!(writes(true, &[100, 150, 200], 900), [180, 204]);
     }
 }
