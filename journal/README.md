@@ -29,6 +29,7 @@ the sketch. The files follow the data's path.
 - [True time between nodes](true-time.md)
 - [Counting a router once when it exports to two collectors](dual-export.md)
 - [Declared routers, and the copies that no record shows](declared-routers.md)
+- [Copies of an export under faults](copies-under-faults.md)
 - [The collector's cost for each record](counting.md)
 - [Receiving, and a collector on several cores](receive-path.md)
 - [The time between deltas, and the number of shards](delta-interval.md)

@@ -53,6 +53,7 @@ fn main() {
         complete: true,
         settled: true,
         revised: false,
+        edition: 0,
         streams: Vec::new(),
         sources: Default::default(),
     };

@@ -33,7 +33,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             Ok(Message::Query(query)) => match query.request {
                 Request::Window(epoch, _) => ask_for_window(&mut replica, epoch, now),
                 Request::Standing(epoch) => drop(replica.standing(epoch, now)),
-                Request::MarkReplicated(epoch) => drop(replica.mark_replicated(epoch, now)),
+                Request::MarkReplicated(epoch, edition) => drop(replica.mark_replicated(epoch, edition, now)),
                 _ => drop(replica.latest(now)),
             },
             Ok(other) => drop(postcard::to_stdvec(&other).expect("what was decoded can be encoded")),

@@ -32,8 +32,8 @@ pub enum Request {
     Latest,
     /// A window's status and total. It costs a replica nothing.
     Standing(Epoch),
-    /// The same, after telling the replica that the window is [`Backing::Replicated`].
-    MarkReplicated(Epoch),
+    /// The same, after telling the replica that the window is [`Backing::Replicated`] in this edition.
+    MarkReplicated(Epoch, Edition),
     Window(Epoch, Question),
     /// How far a minute is on its way to being saved.
     Saving(Epoch),
@@ -96,7 +96,7 @@ pub enum Reply {
     /// The window is past its time. Replicas do not forget it at the same moment, so another may still have it.
     Expired,
     /// The window exists, and this replica has yet to copy it.
-    Elsewhere(Backing),
+    Elsewhere(Backing, Edition),
     /// This replica cannot answer rightly, and why. Another may.
     Unavailable(String),
     /// `None` while the collectors are being asked, which takes a few tenths of a second. Ask the same replica again.
@@ -178,12 +178,16 @@ pub struct Holdings {
     pub never: RangeSet<Epoch>,
 }
 
+/// Tells complete copies of a window apart. Two collectors of one router can put a record at a second's edge on different sides,
+/// and replicas need not count the same one of them. It is zero if no collector's copy was left out.
+pub type Edition = u64;
+
 /// What a replica knows of the others' copies of a window. It can know this without having all of the window itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Backing {
     #[default]
     Unknown,
-    /// Two replicas have had all of it.
+    /// Two replicas have had all of it, in one edition.
     Replicated,
     /// And two have known that, so any majority includes one that does.
     Confirmed,
@@ -194,6 +198,8 @@ pub enum Backing {
 pub struct Standing {
     pub status: Status,
     pub backing: Backing,
+    /// The edition that is backed.
+    pub edition: Edition,
     pub missing: Vec<Missing>,
     pub revised: bool,
     pub shards: ShardId,

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwall_model::{Count, Epoch, NodeName};
 use floodwall_sketch::Sketch;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::delta::{Close, Incarnation};
 use crate::dual::Source;
+use crate::query::Edition;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Exchange {
@@ -36,6 +37,8 @@ pub struct Beat {
     pub complete: RangeSet<Epoch>,
     /// Those that it knows to have been complete on two replicas.
     pub replicated: RangeSet<Epoch>,
+    /// The edition that is complete here, and the one that is replicated, unless both are zero.
+    pub editions: BTreeMap<Epoch, [Edition; 2]>,
     /// Those that it knows to have been complete on none, as of a moment ago.
     pub never_complete: RangeSet<Epoch>,
 }
@@ -44,6 +47,8 @@ pub struct Beat {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CopyStanding {
     pub complete: bool,
+    /// Its edition is the replicated one.
+    pub agreed: bool,
     /// The collectors whose close it holds, with all that the close counts.
     pub accounted: u32,
     pub packets: u64,
@@ -51,6 +56,7 @@ pub struct CopyStanding {
     /// No running collector has more to say of it.
     pub settled: bool,
     pub revised: bool,
+    pub edition: Edition,
 }
 
 /// Which deltas are in a window's counts.
@@ -60,6 +66,7 @@ pub struct WindowCopy {
     /// It is no longer open.
     pub settled: bool,
     pub revised: bool,
+    pub edition: Edition,
     pub streams: Vec<StreamCopy>,
     /// Each source that may be in it, with the collector whose copy that is.
     pub sources: Vec<(Source, NodeName)>,

@@ -12,6 +12,7 @@
 mod ahead;
 mod apart;
 mod attributions;
+mod boot;
 mod collector;
 mod counting;
 mod declared;

@@ -14,6 +14,7 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::boot::Boot;
 use crate::declared::Declared;
 
 /// How many kin are told apart. Any more share the last name, since a replica compares them in pairs.
@@ -75,6 +76,9 @@ struct Stream {
     offset_since: Time,
     /// Until `offsets` has caught up, nothing says where in another stream its records would be.
     has_new_delay: bool,
+    boot: Boot,
+    /// What `boot` has made of the last header.
+    booted: Option<(u32, u16)>,
     /// Of this tick.
     clues: Option<Clues>,
 }
@@ -136,6 +140,7 @@ impl Printer {
         let offset = clock_offset(flows.sending, stream.source);
         let clock_offset = stream.observe_offset(offset, latest);
         (stream.heard_at, stream.has_new_delay) = (now, offset.wrapping_sub(clock_offset) > NEW_DELAY_MS);
+        stream.booted = stream.boot.observe(&header);
         let sent = Stretch { from: earliest, to: latest };
         let clues = stream.clues.get_or_insert_with(|| Clues {
             source: stream.source,
@@ -189,6 +194,8 @@ impl Printer {
             offsets: [clock_offset(flows.sending, source); 2],
             offset_since: flows.sending.latest,
             has_new_delay: false,
+            boot: Boot::default(),
+            booted: None,
             clues: None,
         };
         self.streams.insert_full(*id, stream).0
@@ -197,7 +204,7 @@ impl Printer {
     /// Takes some records of the datagram that was last begun, and hands on each one's print.
     #[inline(always)]
     pub(crate) fn add(&mut self, flows: &Flows, mut note: impl FnMut(u32)) {
-        let Stream { series, most_series, has_new_delay, clues: Some(clues), .. } =
+        let Stream { series, most_series, has_new_delay, booted, clues: Some(clues), .. } =
             &mut self.streams[self.current]
         else {
             return;
@@ -227,7 +234,7 @@ impl Printer {
             let place = clues.series.partition_point(|(other, _)| *other < series.hash);
             if place < *most_series && series.is_varied() {
                 clues.series.truncate(*most_series - 1);
-                clues.series.insert(place, (series.hash, stamp(record, flows)));
+                clues.series.insert(place, (series.hash, stamp(record, flows, *booted)));
             }
         }
     }
@@ -300,12 +307,10 @@ fn clock_offset(Sending { header, latest, .. }: &Sending, source: Source) -> u32
     (latest.0 as u32).wrapping_sub(time_of_day.map_or(clock_ms(header), |ms| ms as u32))
 }
 
-fn stamp(record: &Record, flows: &Flows) -> Stamp {
+fn stamp(record: &Record, flows: &Flows, booted: Option<(u32, u16)>) -> Stamp {
     match (record.times, flows.stream.agent) {
         (FlowTimes::Uptime { end_ms, .. }, _) => {
-            let header = &flows.sending.header;
-            let rounding = if header.unix_ms.is_some_and(|ms| ms % 1000 == 0) { 999 } else { 0 };
-            Stamp::Uptime(end_ms, header.boot().map(|boot| (boot.wrapping_add(end_ms), rounding)))
+            Stamp::Uptime(end_ms, booted.map(|(earliest, doubt)| (earliest.wrapping_add(end_ms), doubt)))
         }
         (FlowTimes::Unix { end_ms, .. }, _) => Stamp::Unix(end_ms as u32),
         (_, Some(agent)) => Stamp::Agent(hash([bits(agent)]) as u32),

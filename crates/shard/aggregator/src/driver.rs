@@ -323,7 +323,9 @@ impl Driver {
             Request::Shapes(target) => respond(self.replica.shapes(target, now)),
             Request::Glimpse(target, proved) => respond(self.replica.glimpse(target, proved, now)),
             Request::Standing(epoch) => respond(self.replica.standing(epoch, now)),
-            Request::MarkReplicated(epoch) => respond(self.replica.mark_replicated(epoch, now)),
+            Request::MarkReplicated(epoch, edition) => {
+                respond(self.replica.mark_replicated(epoch, edition, now))
+            }
             Request::Window(epoch, question) => match self.replica.window(epoch, now) {
                 Ok((standing, counts)) => match self.answers.begin(counts, question) {
                     Some(find) => {

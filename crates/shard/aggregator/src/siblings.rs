@@ -14,12 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Instant, NodeName};
-use floodwall_wire::query::{Backing, Status};
+use floodwall_wire::query::{Backing, Edition, Status};
 use floodwall_wire::replica::{Beat, CopyStanding};
 use rangemap::RangeSet;
 
 use crate::Now;
 use crate::streams::SILENCE;
+use crate::window::Window;
 use crate::windows::Windows;
 
 /// How long a starting replica that hears one sibling waits for the other, which may hold its windows.
@@ -41,6 +42,7 @@ struct Sibling {
     silent: Vec<NodeName>,
     windows: BTreeMap<Epoch, Option<CopyStanding>>,
     replicated: RangeSet<Epoch>,
+    editions: BTreeMap<Epoch, [Edition; 2]>,
 }
 
 pub(crate) struct Siblings {
@@ -130,9 +132,24 @@ impl Siblings {
     }
 
     /// What the siblings have said of a window that has no ledger here.
-    pub(crate) fn backing(&self, epoch: Epoch) -> Backing {
-        let replicated = self.members.values().flatten().any(|sibling| sibling.replicated.contains(&epoch));
-        if replicated { Backing::Confirmed } else { Backing::Unknown }
+    pub(crate) fn backing(&self, epoch: Epoch) -> (Backing, Edition) {
+        let knowing = self.members.values().flatten().find(|sibling| sibling.replicated.contains(&epoch));
+        let backed = |sibling: &Sibling| sibling.editions.get(&epoch).map_or(0, |[_, backed]| *backed);
+        knowing.map(|sibling| (Backing::Confirmed, backed(sibling))).unwrap_or_default()
+    }
+
+    /// Whether a complete window may give its edition up for another. No sibling can then take its own to be the replicated one:
+    /// the other is that already, or all three differ and its own is the least.
+    pub(crate) fn is_outvoted(&self, epoch: Epoch, window: &Window, by: Edition) -> bool {
+        let is_greater =
+            |theirs: CopyStanding| theirs.edition != window.edition && theirs > window.standing();
+        let standing = |sibling: &Option<Sibling>| *sibling.as_ref()?.windows.get(&epoch)?;
+        match window.backing {
+            Backing::Unknown => {
+                self.members.values().all(|sibling| standing(sibling).is_some_and(is_greater))
+            }
+            _ => window.backed == by && by != window.edition,
+        }
     }
 
     pub(crate) fn handle_beat(&mut self, from: &NodeName, beat: Beat, windows: &mut Windows, now: Now) {
@@ -145,17 +162,21 @@ impl Siblings {
             self.uncopied.extend(held.keys().filter(|epoch| !self.tried.contains_key(epoch)));
         }
         for (epoch, window) in &mut windows.ledgers {
+            let [theirs, backed] = beat.editions.get(epoch).copied().unwrap_or_default();
             if beat.replicated.contains(epoch) {
-                window.back(Backing::Confirmed);
-            } else if window.status == Status::Complete && beat.complete.contains(epoch) {
-                window.back(Backing::Replicated);
+                window.back((Backing::Confirmed, backed));
+            } else if window.status == Status::Complete
+                && beat.complete.contains(epoch)
+                && theirs == window.edition
+            {
+                window.back((Backing::Replicated, theirs));
             }
         }
         if now.instant - self.started >= WORD_LAGS_BY {
             self.never_complete.extend(beat.never_complete);
             self.never_complete.remove(Epoch::MIN..windows.horizon());
         }
-        let Beat { caught_up, started, remembers_from, silent, replicated, .. } = beat;
+        let Beat { caught_up, started, remembers_from, silent, replicated, editions, .. } = beat;
         let sibling = Sibling {
             heard_at: now.instant,
             caught_up,
@@ -164,6 +185,7 @@ impl Siblings {
             silent,
             windows: held,
             replicated,
+            editions,
         };
         self.members.insert(from.clone(), Some(sibling));
         let each =
@@ -283,10 +305,14 @@ impl Siblings {
         let sources = self.live(now.instant).filter(|(_, sibling)| sibling.caught_up);
         let standings = sources.flat_map(|(_, sibling)| &sibling.windows);
         standings.filter_map(move |(epoch, theirs)| {
-            let ours = windows.ledgers.get(epoch).map(|window| window.standing());
-            let better = *theirs > ours.max(self.tried.get(epoch).copied());
-            (theirs.is_some_and(|theirs| theirs.settled) && better && windows.has_room_for(*epoch, now))
-                .then_some(*epoch)
+            let (ours, theirs) = (windows.ledgers.get(epoch), theirs.filter(|theirs| theirs.settled)?);
+            let better = Some(theirs) > ours.map(Window::standing).max(self.tried.get(epoch).copied());
+            let must_stay = ours.is_some_and(|ours| {
+                ours.status == Status::Complete
+                    && ours.edition != theirs.edition
+                    && !self.is_outvoted(*epoch, ours, theirs.edition)
+            });
+            (better && !must_stay && windows.has_room_for(*epoch, now)).then_some(*epoch)
         })
     }
 }

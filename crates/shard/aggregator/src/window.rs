@@ -13,7 +13,7 @@ use floodwall_sketch::Sketch;
 use floodwall_wire::delta::{Close, Incarnation};
 use floodwall_wire::dual::Source;
 use floodwall_wire::gap::{Gap, Reason};
-use floodwall_wire::query::{Backing, Status};
+use floodwall_wire::query::{Backing, Edition, Status};
 use floodwall_wire::replica::{Contribution, CopyStanding};
 use rangemap::RangeSet;
 
@@ -151,6 +151,9 @@ pub(crate) struct Window {
     pub(crate) status: Status,
     pub(crate) revised: bool,
     pub(crate) backing: Backing,
+    /// The edition that is complete here, and the one that `backing` speaks of.
+    pub(crate) edition: Edition,
+    pub(crate) backed: Edition,
     /// Whether this replica has told a controller that it is complete.
     pub(crate) was_shown_complete: bool,
     /// It was complete under a plan that had been replaced. A sibling that has yet to learn that still says so.
@@ -180,6 +183,8 @@ impl Window {
             status: Status::Open,
             revised: false,
             backing: Backing::Unknown,
+            edition: 0,
+            backed: 0,
             was_shown_complete: false,
             was_taken_back: false,
             alike_at: None,
@@ -197,10 +202,24 @@ impl Window {
         self.version += 1;
     }
 
-    pub(crate) fn back(&mut self, backing: Backing) {
+    pub(crate) fn back(&mut self, (backing, edition): (Backing, Edition)) {
         if !self.was_taken_back || self.status == Status::Complete {
+            if self.backing == Backing::Unknown {
+                self.backed = edition;
+            }
             self.backing = self.backing.max(backing);
         }
+    }
+
+    /// Whether it is complete in the edition that two replicas have had. Of three replicas' editions, only one can be that.
+    pub(crate) fn is_agreed(&self) -> bool {
+        self.status == Status::Complete && self.backing >= Backing::Replicated && self.edition == self.backed
+    }
+
+    /// The edition that it has if it becomes complete now. A late record does not change that.
+    fn present_edition(&self) -> Edition {
+        let has_chosen = self.contributions.values().any(|held| held.left_out != Count::ZERO);
+        if has_chosen { self.total.bytes ^ self.total.records.rotate_left(40) } else { 0 }
     }
 
     /// The lowest and the highest version of the plans under which its sketches were counted.
@@ -252,11 +271,13 @@ impl Window {
     pub(crate) fn standing(&self) -> CopyStanding {
         CopyStanding {
             complete: self.status == Status::Complete,
+            agreed: self.is_agreed(),
             accounted: self.accounted,
             packets: self.total.packets,
             records: self.total.records,
             settled: !self.is_pending(),
             revised: self.revised,
+            edition: self.edition,
         }
     }
 
@@ -264,7 +285,7 @@ impl Window {
     /// owed a settled window on time, even by a replica that has yet to find out what it slept through.
     pub(crate) fn shown_status(&self, now: Instant) -> Status {
         match self.status {
-            Status::Complete if self.backing >= Backing::Replicated => Status::Complete,
+            Status::Complete if self.is_agreed() => Status::Complete,
             Status::Open | Status::Complete if self.open_until.is_none_or(|until| now < until) => {
                 Status::Open
             }
@@ -336,6 +357,7 @@ impl Window {
             self.move_deadline(status, held, around);
         }
         if status != self.status {
+            self.edition = if status == Status::Complete { self.present_edition() } else { 0 };
             self.touch(around.now);
         }
         (self.status, self.lacks, self.judged) = (status, lacks, Some(self.version));
@@ -430,7 +452,7 @@ mod tests {
         window.judge(0, &around);
         assert_eq!(window.shown_status(now), Status::Open);
         assert_eq!(window.shown_status(now + REPLICATION_WAIT), Status::Partial);
-        window.back(Backing::Replicated);
+        window.back((Backing::Replicated, 0));
         assert_eq!(window.shown_status(now), Status::Complete);
     }
 }

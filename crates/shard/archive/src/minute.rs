@@ -172,7 +172,7 @@ impl Minute {
         let (missing, routing) = (self.missing.clone(), self.routing.clone());
         let Self { status, revised, shards, .. } = *self;
         let (backing, total) = (Backing::Unknown, findings.total);
-        Standing { status, backing, missing, revised, shards, routing, total, precision_ms: None }
+        Standing { status, backing, edition: 0, missing, revised, shards, routing, total, precision_ms: None }
             .into_part(findings)
     }
 }

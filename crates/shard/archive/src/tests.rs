@@ -34,6 +34,7 @@ fn minute(start: Epoch) -> Minute {
     let second = Standing {
         precision_ms: None,
         backing: Backing::Confirmed,
+        edition: 0,
         status: Status::Complete,
         missing: Vec::new(),
         revised: false,

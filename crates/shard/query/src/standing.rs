@@ -1,6 +1,6 @@
 //! How one shard's part of a period stands, such that "complete" and "saved" are final and any two replicas can tell.
 //!
-//! A window is *replicated* once two replicas have had all of it. A replica can know that, and say so, without having
+//! A window is *replicated* once two replicas have had all of it, in one [`Edition`]. A replica can know that, and say so, without having
 //! all of it itself. One rule makes the rest follow:
 //!
 //! > A window is called complete only once two replicas know that it is replicated.
@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use floodwall_model::{Epoch, Missing, NodeName, ShardId};
-use floodwall_wire::query::{Backing, Reply, Request, Saving, Standing, Status};
+use floodwall_wire::query::{Backing, Edition, Reply, Request, Saving, Standing, Status};
 
 use crate::{Aggregators, AnswerOrigin, Approach, Error, Merit, Period, Replicas};
 
@@ -31,14 +31,17 @@ pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// What one replica says. It has no standing for a window that it has yet to copy.
 struct Word {
     backing: Backing,
+    edition: Edition,
     standing: Option<Standing>,
 }
 
 impl Word {
     fn of(reply: Reply) -> Option<Self> {
         match reply {
-            Reply::Standing(standing) => Some(Self { backing: standing.backing, standing: Some(standing) }),
-            Reply::Elsewhere(backing) => Some(Self { backing, standing: None }),
+            Reply::Standing(standing) => {
+                Some(Self { backing: standing.backing, edition: standing.edition, standing: Some(standing) })
+            }
+            Reply::Elsewhere(backing, edition) => Some(Self { backing, edition, standing: None }),
             _ => None,
         }
     }
@@ -70,8 +73,11 @@ impl<A: Aggregators> Replicas<A> {
             Some((merit, word))
         };
         let mut best = self.ask(shard, &Request::Standing(epoch), Approach::AllAtOnce, judge).await?;
-        if best.as_ref().is_some_and(|(word, _)| word.backing >= Backing::Replicated && !word.is_final()) {
-            best = self.write_back(shard, epoch).await?;
+        if let Some((word, _)) = &best
+            && word.backing >= Backing::Replicated
+            && !word.is_final()
+        {
+            best = self.write_back(shard, epoch, word.edition).await?;
         }
         let Some((word, origin)) = best else { return Ok(None) };
         let is_right = word.backing == Backing::Unknown || word.is_complete();
@@ -124,7 +130,12 @@ impl<A: Aggregators> Replicas<A> {
     }
 
     /// Tells the replicas that a window is replicated, and returns once two know.
-    async fn write_back(&self, shard: ShardId, epoch: Epoch) -> Result<Option<(Word, AnswerOrigin)>, Error> {
+    async fn write_back(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        edition: Edition,
+    ) -> Result<Option<(Word, AnswerOrigin)>, Error> {
         let judge = |reply| {
             let word = Word::of(reply).filter(|word| word.backing >= Backing::Replicated)?;
             Some((
@@ -132,7 +143,7 @@ impl<A: Aggregators> Replicas<A> {
                 word,
             ))
         };
-        self.ask(shard, &Request::MarkReplicated(epoch), Approach::AllAtOnce, judge).await
+        self.ask(shard, &Request::MarkReplicated(epoch, edition), Approach::AllAtOnce, judge).await
     }
 }
 

@@ -74,7 +74,7 @@ impl Aggregators for Script {
     async fn ask(&self, replica: &str, request: Request, timeout: Duration) -> Reply {
         let is_costly = matches!(request, Request::Window(..) | Request::Minute(..));
         self.summarised.lock().unwrap().extend(is_costly.then(|| replica.into()));
-        if let (Request::MarkReplicated(_), Some(Reply::Standing(standing))) =
+        if let (Request::MarkReplicated(..), Some(Reply::Standing(standing))) =
             (&request, self.replies.lock().unwrap().get_mut(replica))
         {
             standing.backing = standing.backing.max(Backing::Replicated);
@@ -92,7 +92,7 @@ impl Aggregators for Script {
                 Reply::Latest(if replica.starts_with('0') { NOW - 1 } else { 6000 })
             }
             (
-                Request::Standing(_) | Request::MarkReplicated(_),
+                Request::Standing(_) | Request::MarkReplicated(..),
                 Some(Reply::Part(Part { status, missing, revised, shards, routing, findings, .. })),
             ) => {
                 let total = findings.total;
@@ -101,6 +101,7 @@ impl Aggregators for Script {
                     precision_ms: None,
                     status,
                     backing,
+                    edition: 0,
                     missing,
                     revised,
                     shards,
@@ -391,6 +392,7 @@ fn standing(status: Status, backing: Backing) -> Reply {
         precision_ms: None,
         status,
         backing,
+        edition: 0,
         missing,
         revised,
         shards,
@@ -426,7 +428,7 @@ async fn any_two_replicas_answer_at_once_and_never_take_complete_back() {
                     .set(name, standing(if is_shown { Status::Complete } else { Status::Partial }, backing));
             }
             if uncopied && state[2] == Confirmed {
-                script.set("0c", Reply::Elsewhere(Confirmed));
+                script.set("0c", Reply::Elsewhere(Confirmed, 0));
             }
             let said = [status_without(&script, first).await, status_without(&script, second).await];
             let said = said.map(|status| status.unwrap() == Status::Complete);
@@ -449,7 +451,7 @@ async fn a_replicated_window_is_not_called_partial_by_replicas_that_lack_it() {
 async fn a_replica_that_has_yet_to_copy_a_partial_window_helps_the_other_to_answer() {
     let (script, reader) = healthy();
     script.set("0a", down());
-    script.set("0b", Reply::Elsewhere(Backing::Unknown));
+    script.set("0b", Reply::Elsewhere(Backing::Unknown, 0));
     script.set("0c", Reply::Part(part(0, Status::Partial, 3)));
     assert_eq!(report(&reader, WINDOW).await.unwrap().answer.total.packets, 23);
 }

@@ -73,6 +73,7 @@ impl Aggregators for Shards {
             precision_ms: None,
             status: Status::Complete,
             backing: Backing::Confirmed,
+            edition: 0,
             missing: Vec::new(),
             revised: false,
             shards: SHARDS,

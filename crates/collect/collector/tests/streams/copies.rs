@@ -1,6 +1,6 @@
 //! The same traffic counts once however it is exported twice, and other traffic adds up however alike it is.
 
-use crate::export::Format::{Ipfix, Sflow, Untimed, V5};
+use crate::export::Format::{CoarseV5, Ipfix, Sflow, Untimed, V5};
 use crate::export::{Export, Format, PPS, Senders};
 use crate::rig::Rig;
 
@@ -238,6 +238,20 @@ async fn a_copy_that_is_over_five_minutes_slower_is_found_by_what_the_first_sent
 async fn routers_in_two_formats_add_up_if_their_like_records_have_other_times() {
     let first = Export { senders: Senders::InTurn(300), ..Export::new(Ipfix, 0..END) };
     assert_adds_up([first.clone(), Export { format: V5, clock: 3, ..first.elsewhere() }]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_in_whole_seconds_tell_a_copy_from_a_router_that_has_the_same_senders_a_moment_later() {
+    let first = Export { senders: Senders::InTurn(300), ..Export::new(Ipfix, 0..END) };
+    for lead in [-700, -300, -80, 80, 300, 700] {
+        let mut rig =
+            Rig::start(&[first.clone(), Export { format: CoarseV5, lead, ..first.elsewhere() }], 100).await;
+        rig.run_until(END).await;
+        assert!(rig.crossed_at.is_some_and(|at| at < 3000), "{:?} at {lead} ms", rig.crossed_at);
+        assert_eq!(rig.windows(5..20).await.last(), Some(&(true, 20)), "{lead} ms");
+        assert!(rig.windows(1..20).await.iter().all(|(is_complete, tenths)| !is_complete || *tenths == 20));
+    }
+    assert_counts_once(&first, &Export { format: CoarseV5, ..first.elsewhere() }).await;
 }
 
 #[tokio::test(start_paused = true)]

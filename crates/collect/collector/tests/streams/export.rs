@@ -14,6 +14,8 @@ const VICTIM: u32 = 0x0a00_0001;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Format {
     V5,
+    /// The same with whole seconds in its headers, as version 9 has.
+    CoarseV5,
     Ipfix,
     /// IPFIX whose records have no times.
     Untimed,
@@ -44,6 +46,8 @@ pub(crate) struct Export {
     pub(crate) booted: i64,
     /// How far its clocks are ahead.
     pub(crate) clock: i64,
+    /// How much sooner it sees each of the senders that take turns.
+    pub(crate) lead: i64,
     pub(crate) in_a_datagram: usize,
     /// In milliseconds from the start, as are all times here.
     pub(crate) during: Range<i64>,
@@ -75,6 +79,7 @@ impl Export {
             first_number,
             booted: -9_000_000,
             clock: 0,
+            lead: 0,
             in_a_datagram,
             during,
             delay,
@@ -122,7 +127,9 @@ impl Export {
         let random = xxh3_64([self.seed, ms as u64].map(u64::to_le_bytes).as_flattened());
         let among = match self.senders {
             Senders::Among(among) => among,
-            Senders::InTurn(among) => return 0x0b00_0000 + ((ms / EVERY_MS) as u64 % among) as u32,
+            Senders::InTurn(among) => {
+                return 0x0b00_0000 + ((ms + self.lead) / EVERY_MS).rem_euclid(among as i64) as u32;
+            }
             Senders::MostlyOne if random >> 61 == 0 => 1 << 24,
             Senders::MostlyOne => 1,
             Senders::Flood(from, _) if ms < from => 1 << 24,
@@ -140,8 +147,9 @@ impl Export {
             (first_record..).zip(times).flat_map(|(number, ms)| record(number, *ms)).collect::<Vec<_>>()
         };
         match self.format {
-            Format::V5 => {
-                let nanoseconds = (now.0 % 1000) as u32 * 1_000_000;
+            Format::V5 | Format::CoarseV5 => {
+                let nanoseconds =
+                    (now.0 % 1000) as u32 * 1_000_000 * u32::from(matches!(self.format, Format::V5));
                 let header = vec![
                     5 << 16 | count,
                     uptime(sent),

@@ -9,5 +9,6 @@ mod newcomers;
 mod outages;
 mod pairs;
 mod reflectors;
+mod restarts;
 mod rig;
 mod whole_flows;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwall_collector::memory::MemorySocket;
 use floodwall_fakes::{World, member};
 use floodwall_model::routers::{ExportKind, Router};
-use floodwall_model::{Action, ClassSet, Epoch, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
+use floodwall_model::{Action, ClassSet, Epoch, Filter, Limit, Limits, Plan, Plans, Policy, Role, Row, Time};
 use floodwall_node::{Downlink, Event, Monitor, Net, RuleSet};
 use floodwall_sketch::{Breakdown, By, Question, Scope};
 use floodwall_wire::Message;
@@ -19,11 +19,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::export::{Export, PPS};
 
-const COLLECTORS: [&str; 2] = ["x", "y"];
+pub(crate) const COLLECTORS: [&str; 2] = ["x", "y"];
 pub(crate) const REPLICAS: [&str; 3] = ["a", "b", "c"];
 
 pub(crate) struct Rig {
-    world: World,
+    pub(crate) world: World,
     controller: Downlink,
     plans: Plans,
     /// That of the first replica.
@@ -40,6 +40,8 @@ pub(crate) struct Rig {
     pub(crate) crossed_at: Option<i64>,
     /// What the crossings have asked to have blocked.
     pub(crate) classes: ClassSet,
+    /// The most packets that any replica has read for a ruled target in one second, and that second.
+    pub(crate) peak: (u64, i64),
 }
 
 pub(crate) fn one_router(exports: &[Export], kind: ExportKind) -> Router {
@@ -114,6 +116,7 @@ impl Rig {
             exports: exports.to_vec(),
             crossed_at: None,
             classes: ClassSet::NONE,
+            peak: (0, 0),
         }
     }
 
@@ -151,6 +154,10 @@ impl Rig {
                         crossings.iter().fold(self.classes, |all, crossing| all | crossing.classes);
                     self.crossed_at.get_or_insert(self.now());
                 }
+                Ok(Event::Message(_, Message::Evidence(Evidence::Readings(all)))) => {
+                    let packets = all.readings.iter().map(|it| it.export.own.sum(ClassSet::ALL).packets);
+                    self.peak = self.peak.max((packets.max().unwrap_or(0), all.epoch - self.start.1.epoch()));
+                }
                 Ok(_) => {}
                 Err(_) if next == ms => return None,
                 Err(_) => {
@@ -179,6 +186,34 @@ impl Rig {
         self.plans.push(Arc::new(plan.following(&last)));
         self.plans.forget_before(now - 300);
         self.controller.publish_plans(self.plans.clone());
+    }
+
+    pub(crate) fn block_victim(&mut self) {
+        let filter = Filter {
+            rule_id: "rule".into(),
+            target: "10.0.0.1/32".parse().unwrap(),
+            classes: ClassSet::ALL,
+            except: Vec::new(),
+            action: Action::Drop,
+            mitigation: Default::default(),
+            seniority: Default::default(),
+            fingerprint: None,
+            manual: None,
+        };
+        let filters = [(filter.rule_id.clone(), filter)].into();
+        self.controller.publish_rules(RuleSet { version: 2, filters, ..RuleSet::default() });
+    }
+
+    pub(crate) fn kill_collector(&mut self, place: usize) {
+        self.nodes[REPLICAS.len() + place].abort();
+        self.world.crash(COLLECTORS[place]);
+    }
+
+    pub(crate) fn start_collector(&mut self, place: usize) {
+        let env = self.world.env(COLLECTORS[place]);
+        self.sockets[place] = MemorySocket::new(env.clock.clone(), 1 << 20);
+        self.nodes[REPLICAS.len() + place] =
+            tokio::spawn(floodwall_collector::run(env, self.sockets[place].clone()));
     }
 
     pub(crate) fn kill_replica(&mut self, place: usize) {

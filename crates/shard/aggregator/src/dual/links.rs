@@ -27,6 +27,8 @@ pub(super) const HOLDERS: u8 = 4;
 /// many that match nothing. A feed that is silent or cut off therefore ends neither.
 const PROOF_LASTS: u16 = 40;
 const LINK_LASTS: u16 = 1_200;
+/// So many series that come again end a link. Copies have some too, but then one whose times agree.
+const REPEATED: u16 = 32;
 /// Two feeds are alike after this many matches that could not link them, until they have had none for this long.
 const ALIKE: (u16, Duration) = (20, Duration::from_secs(10));
 /// Two times of one moment differ by no more, if neither is in whole seconds.
@@ -58,7 +60,7 @@ pub(super) struct Holder {
 
 impl Holder {
     /// Whether the two have the same time. Some formats' times cannot be compared, and then it is `None` unless the exporter
-    /// is the same.
+    /// is the same. So it is for two that differ by less than a header's rounding, since a router's formats may.
     fn agrees_with(&self, other: &Self) -> Option<bool> {
         let Some(stamps) = self.stamp.zip(other.stamp) else { return Some(true) };
         match stamps {
@@ -68,7 +70,8 @@ impl Holder {
             (Stamp::Uptime(_, Some((earliest, doubt))), Stamp::Unix(unix))
             | (Stamp::Unix(unix), Stamp::Uptime(_, Some((earliest, doubt)))) => {
                 let later = unix.wrapping_sub(earliest).cast_signed();
-                Some((-ROUNDING_MS..=i32::from(doubt) + ROUNDING_MS).contains(&later))
+                let is_within = |ms: i32| (-ms..=i32::from(doubt) + ms).contains(&later);
+                Some(is_within(ROUNDING_MS)).filter(|agrees| *agrees || doubt == 0 || !is_within(1000))
             }
             _ => None,
         }
@@ -79,6 +82,8 @@ impl Holder {
 struct Since {
     matched: u16,
     proved: u16,
+    /// The series that have come again since the last match, with no times that agree.
+    repeated: u16,
 }
 
 #[derive(Default)]
@@ -166,8 +171,7 @@ impl Links {
                     }
                     _ => {
                         if agrees.is_none() && has_come_again {
-                            is_news |=
-                                self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some();
+                            is_news |= self.handle_repeat(pair);
                         }
                         let alike = self.alike.entry(pair).or_default();
                         *alike = (alike.0.saturating_add(1), now);
@@ -197,10 +201,18 @@ impl Links {
         }
         let is_news = !self.are_linked(one, other) || (is_proof && !self.are_proved(one, other));
         for pair in [(one, other), (other, one)] {
-            let since = self.links.entry(pair).or_insert(Since { matched: 0, proved: u16::MAX });
-            *since = Since { matched: 0, proved: if is_proof { 0 } else { since.proved } };
+            let since = self.links.entry(pair).or_insert(Since { matched: 0, proved: u16::MAX, repeated: 0 });
+            *since = Since { matched: 0, proved: if is_proof { 0 } else { since.proved }, repeated: 0 };
         }
         is_news
+    }
+
+    /// Returns whether that has ended their link.
+    fn handle_repeat(&mut self, pair: (Feed, Feed)) -> bool {
+        let Some(since) = self.links.get_mut(&pair) else { return false };
+        since.repeated += 1;
+        since.repeated >= REPEATED
+            && self.links.remove(&pair).and(self.links.remove(&(pair.1, pair.0))).is_some()
     }
 
     pub(super) fn of(&self, feed: Feed) -> impl Iterator<Item = Feed> {

@@ -61,7 +61,9 @@ impl Replica {
         {
             return;
         }
-        if self.windows.adopt(epoch, (copy, counts), has_restarted, &mut self.streams, now) {
+        let own = self.windows.ledgers.get(&epoch);
+        let is_outvoted = own.is_some_and(|own| self.siblings.is_outvoted(epoch, own, copy.edition));
+        if self.windows.adopt(epoch, (copy, counts), (has_restarted, is_outvoted), &mut self.streams, now) {
             self.metrics.windows_copied.inc();
         }
     }
@@ -131,6 +133,7 @@ impl Replica {
             let passing = self.windows.ledgers.iter().filter(|(_, window)| test(window));
             passing.map(|(epoch, _)| *epoch..epoch + 1).collect()
         };
+        let editions = self.windows.ledgers.iter().map(|(epoch, it)| (*epoch, [it.edition, it.backed]));
         let beat = Beat {
             caught_up: self.is_caught_up(),
             started: self.witnessed_from(),
@@ -139,6 +142,7 @@ impl Replica {
             windows: windows.collect(),
             complete: those(|window| window.status == Status::Complete),
             replicated: those(|window| window.backing >= Backing::Replicated),
+            editions: editions.filter(|(_, both)| *both != [0; 2]).collect(),
             never_complete,
         };
         self.tell_siblings(&Exchange::Beat(beat));

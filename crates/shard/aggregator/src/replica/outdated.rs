@@ -23,7 +23,7 @@ impl Replica {
                     window.revised = true;
                 } else {
                     (window.status, window.backing) = (Status::Partial, Backing::Unknown);
-                    window.was_taken_back = true;
+                    (window.edition, window.was_taken_back) = (0, true);
                 }
                 window.touch(now.instant);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodwall_model::{Epoch, Missing};
 use floodwall_sketch::Snapshot;
-use floodwall_wire::query::{Backing, Reply, Standing, Status};
+use floodwall_wire::query::{Backing, Edition, Reply, Standing, Status};
 
 use super::Replica;
 use crate::streams::Unclosed;
@@ -55,13 +55,14 @@ impl Replica {
         if epoch > now.time.epoch() || self.shard >= self.plans.at(epoch).shards {
             return Reply::NotFound;
         }
+        let (backing, edition) = self.siblings.backing(epoch);
         if self.siblings.uncopied().contains(&epoch) {
-            return Reply::Elsewhere(self.siblings.backing(epoch));
+            return Reply::Elsewhere(backing, edition);
         }
         self.open_windows(now);
         self.judge(epoch..=epoch, now);
         if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
-            window.back(self.siblings.backing(epoch));
+            window.back((backing, edition));
             let status = window.shown_status(now.instant);
             window.was_shown_complete |= status == Status::Complete;
             let window = &self.windows.ledgers[&epoch];
@@ -84,7 +85,7 @@ impl Replica {
         } else if !self.windows.has_room_for(epoch, now) {
             Reply::NotFound
         } else if self.siblings.any_holds(epoch, now.instant) {
-            Reply::Elsewhere(self.siblings.backing(epoch))
+            Reply::Elsewhere(backing, edition)
         } else if is_past_keeping(minute_of(epoch) + 59, now) {
             Reply::Expired
         } else if unheard_may_hold {
@@ -127,9 +128,9 @@ impl Replica {
     }
 
     /// Takes a controller's word that two replicas have had all of a window.
-    pub fn mark_replicated(&mut self, epoch: Epoch, now: Now) -> Reply {
+    pub fn mark_replicated(&mut self, epoch: Epoch, edition: Edition, now: Now) -> Reply {
         if let Some(window) = self.windows.ledgers.get_mut(&epoch) {
-            window.back(Backing::Replicated);
+            window.back((Backing::Replicated, edition));
         }
         self.standing(epoch, now)
     }
@@ -147,6 +148,7 @@ impl Replica {
         Standing {
             status,
             backing: window.backing,
+            edition: window.backed,
             missing: missing.into_iter().collect(),
             revised: window.revised,
             shards: self.windows.shards(epoch, window),

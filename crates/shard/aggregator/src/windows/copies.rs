@@ -39,6 +39,7 @@ impl Windows {
             complete: window.status == Status::Complete,
             settled: window.status != Status::Open,
             revised: window.revised,
+            edition: window.edition,
             streams: window.contributions.iter().map(copy_stream).collect(),
             sources: sources.into_iter().map(|(source, id)| (source, streams.name(id).clone())).collect(),
         };
@@ -47,12 +48,12 @@ impl Windows {
 
     /// Replaces a window with a sibling's, and returns whether it did. A replica that `has_restarted` since the window
     /// began takes any copy. Otherwise one that is not complete must lack nothing that this replica has acknowledged,
-    /// since no resend would bring that back.
+    /// since no resend would bring that back. A complete window gives way to another edition only if it `is_outvoted`.
     pub(crate) fn adopt(
         &mut self,
         epoch: Epoch,
         (copy, sum): (WindowCopy, Sketch),
-        has_restarted: bool,
+        (has_restarted, is_outvoted): (bool, bool),
         streams: &mut Streams,
         now: Now,
     ) -> bool {
@@ -83,17 +84,19 @@ impl Windows {
                 theirs.add_close(*stream, sequence, close, now.instant);
             }
         }
+        let is_revision = own.status == Status::Complete && own.edition == copy.edition;
         let is_better = match own.status {
+            Status::Complete if !is_revision => copy.complete && is_outvoted,
             Status::Complete => copy.complete && own.total != theirs.total && own.total.within(theirs.total),
             _ => copy.complete || has_restarted || lacks_nothing_of(&theirs, own),
         };
         if is_better {
-            own.revised = theirs.revised || own.status == Status::Complete;
+            own.revised = theirs.revised || is_revision;
             (own.contributions, own.counts) = (theirs.contributions, theirs.counts);
             (own.copied, own.total) = (theirs.copied, theirs.total);
             if copy.complete {
-                own.status = Status::Complete;
-                own.back(Backing::Replicated);
+                (own.status, own.edition) = (Status::Complete, copy.edition);
+                own.back((Backing::Replicated, copy.edition));
             } else if copy.settled && has_restarted {
                 // Its earlier life may have shown it so.
                 own.status = Status::Partial;

@@ -35,7 +35,7 @@ async fn a_replica_is_ready_before_it_has_the_old_windows_and_never_answers_from
     assert!(restart_until_ready(&mut shard, "a").await < 6.0);
     // These open old windows on the replica, with one collector's records only.
     shard.collectors[0].resend_all();
-    assert_eq!(shard.ask("a", window_of(old + 55)).await, Reply::Elsewhere(Backing::Confirmed));
+    assert_eq!(shard.ask("a", window_of(old + 55)).await, Reply::Elsewhere(Backing::Confirmed, 0));
     shard.run(20.0).await;
     let now = shard.epoch();
     assert_complete(&mut shard, "a", now - 60..now - 5).await;

@@ -1,9 +1,12 @@
 //! One router exports to both collectors. `x` is counted, and `y` has the spare copy.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwall_model::Time;
 use floodwall_wire::gap::{Gap, Reason};
 use floodwall_wire::query::{Part, Status};
 
-use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets, window_of};
+use crate::harness::{BACKGROUND, HOST_PPS, REPLICAS, ROUTER, Shard, packets, victim, window_of};
 
 /// A window for which one collector reports a gap, while `y` receives these sources of the router.
 async fn window_with_gap(at: usize, reason: Reason, sources_at_y: &[u64]) -> Part {
@@ -139,4 +142,33 @@ async fn copies_that_are_resent_in_different_pieces_are_not_taken_for_different_
     shard.collectors.iter().for_each(|collector| collector.resend_all());
     shard.run(5.0).await;
     assert_eq!(packets(&shard.part("a", window_of(epoch)).await), BACKGROUND / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_have_counted_different_copies_show_one_complete_window_and_never_revise_it() {
+    for (reached, fuller) in [(&["a"][..], 0), (&["a"], 1), (&["a", "b"], 0), (&["a", "b"], 1)] {
+        let mut shard = Shard::start().await;
+        shard.collectors.iter_mut().for_each(|collector| collector.sources = vec![1]);
+        shard.run(5.0).await;
+        shard.collectors[0].reaches = reached.to_vec();
+        shard.run(3.0).await;
+        // The two collectors put one record on different sides of a second's edge.
+        let epoch = shard.epoch();
+        for (place, collector) in shard.collectors.iter_mut().enumerate() {
+            collector.add(victim().addr(), Time::start_of(epoch).plus_ms(-i64::from(place != fuller)), 1);
+        }
+        shard.run(3.0).await;
+        shard.collectors[0].reaches = REPLICAS.to_vec();
+        shard.collectors[0].resend_all();
+        let mut shown = BTreeMap::<_, BTreeSet<_>>::new();
+        for replica in REPLICAS.into_iter().cycle().take(300) {
+            shard.run(0.02).await;
+            let part = shard.part(replica, window_of(epoch)).await;
+            if part.status == Status::Complete {
+                shown.entry((packets(&part), part.revised)).or_default().insert(replica);
+            }
+        }
+        let of_majority = BACKGROUND / 2 + u64::from((reached.len() == 2) == (fuller == 0));
+        assert_eq!(shown, [((of_majority, false), REPLICAS.into())].into(), "{reached:?}, {fuller}");
+    }
 }

@@ -138,6 +138,7 @@ impl Rig {
                     Output::Sibling(sibling, Exchange::FetchWindow(epoch)) => {
                         self.fetches += 1;
                         let copy = WindowCopy {
+                            edition: 0,
                             complete: false,
                             settled: true,
                             revised: false,
@@ -284,6 +285,8 @@ fn a_window_that_is_better_only_on_a_sibling_that_is_catching_up_is_not_fetched_
     let mut replica = Replica::new("a".into(), 0, Plans::new(plan().into()), Metrics::default(), at(0));
     let beat = |caught_up, packets: Option<u64>| {
         let standing = |packets| replica::CopyStanding {
+            agreed: false,
+            edition: 0,
             complete: false,
             accounted: 1,
             packets,

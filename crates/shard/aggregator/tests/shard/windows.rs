@@ -58,7 +58,7 @@ async fn a_replica_that_lacks_deltas_learns_that_a_window_is_replicated_from_a_s
     }
     assert_ne!(shard.part("c", window_of(epoch)).await.status, Status::Complete);
     assert_eq!(backing(&mut shard, "c", Standing(epoch + 1)).await, Backing::Unknown);
-    assert_eq!(backing(&mut shard, "c", MarkReplicated(epoch + 1)).await, Backing::Replicated);
+    assert_eq!(backing(&mut shard, "c", MarkReplicated(epoch + 1, 0)).await, Backing::Replicated);
 }
 
 #[tokio::test(start_paused = true)]

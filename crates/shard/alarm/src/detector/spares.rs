@@ -32,6 +32,8 @@ struct Held {
     needed_until: Time,
     /// What it reads before this may be in another collector's totals too.
     doubled_until: Time,
+    /// Its totals until then may hold records from before this replica had a say in them. `None` until its next alarm.
+    unasked_until: Option<Time>,
 }
 
 #[derive(Default)]
@@ -57,7 +59,8 @@ impl Spares {
     }
 
     pub(super) fn is_doubled(&mut self, collector: CollectorId, read_at: Time) -> bool {
-        read_at < self.of(collector).doubled_until
+        let held = self.of(collector);
+        read_at < held.doubled_until.max(*held.unasked_until.get_or_insert(read_at.plus_ms(TOTAL_MS)))
     }
 }
 
@@ -68,6 +71,11 @@ impl Detector {
         let since =
             if self.spares.doubled.contains(&self.now) { self.spares.doubled.start } else { self.now };
         self.spares.doubled = since..self.now.plus_ms(TOTAL_MS);
+    }
+
+    /// A collector has connected. Its first totals began without this replica's asking, so another's sums may have their records too.
+    pub fn handle_connected(&mut self, collector: CollectorId) {
+        self.spares.of(collector).unasked_until = None;
     }
 
     /// A spare source may have had records of these seconds that the other copy lacks.

@@ -28,6 +28,7 @@ fn value(start: Epoch, rows: &Rows) -> Bytes {
     let standing = Standing {
         precision_ms: None,
         backing: Backing::Confirmed,
+        edition: 0,
         status: Status::Complete,
         missing: Vec::new(),
         revised: false,
