@@ -232,9 +232,9 @@ impl Placer {
             fence: self.main.fence,
             is_untimed,
             is_astray,
-            slack: early.zip(late).map(|(early_ms, late_ms)| {
-                Slack { early_ms, late_ms, ..Slack::NONE }.with_caution([caution, 0])
-            }),
+            slack: early
+                .zip(late)
+                .map(|(early_ms, late_ms)| Slack { early_ms, late_ms, ..Slack::NONE }.with_caution(caution)),
             sooner: (to - likely).min(early.map_or(Ms::MAX, Ms::from)),
             proved: 1.0,
         }

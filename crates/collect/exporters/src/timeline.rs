@@ -165,6 +165,11 @@ impl Timeline {
         !self.most(Clock::is_disturbed)
     }
 
+    /// Whether its headers say to the millisecond when they were sent.
+    pub(crate) fn is_fine(&self) -> bool {
+        self.main.clock.runs() && self.main.clock.grain() == 0
+    }
+
     /// Whether its records have times of their own.
     pub(crate) fn has_stamps(&self) -> bool {
         self.main.stamps || self.has_undated
@@ -303,6 +308,7 @@ impl Timeline {
         let dating = Dating::of(datagram, &self.boot, &self.rounding);
         let uptime =
             dating.latest_undated(&datagram.records).map(|end| self.estimate_uptime(end, arrived, lag));
+        let fine_reading = self.is_fine().then_some(reading);
         let other = self.other.as_mut().filter(|_| self.uses_other);
         Placer {
             dating: uptime.map_or(dating, |uptime| dating.with_uptime(uptime)),
@@ -314,7 +320,7 @@ impl Timeline {
                 .or(uptime.map(|_| Scale::fenced(arrived, self.boot.fence))),
             sent,
             arrived,
-            reading: (self.main.clock.runs() && self.main.clock.grain() == 0).then_some(reading),
+            reading: fine_reading,
             taken: Taken::within(sent),
             fine_stamps: self.fine_stamps || self.flows_seen <= 2,
         }

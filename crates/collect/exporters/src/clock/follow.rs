@@ -95,7 +95,9 @@ impl Clock {
             self.suspected = Some(since);
         }
         // A header that stood still has all but proved a step. Samples have no ends that could show its length.
-        if stood > if self.has_samples() { HARMLESS } else { 2 * HARMLESS } {
+        // Between slow turns it proves nothing, since counters come at any time, and their intervals hold both readings.
+        let has_turns = self.has_samples() && self.usual_pause > STEADY;
+        if !has_turns && stood > if self.has_samples() { HARMLESS } else { 2 * HARMLESS } {
             let header = self.placement.offset.moment_of(self.dial.newest);
             self.placement.raise(self.placement.filled.max(header + stood), stood);
         }

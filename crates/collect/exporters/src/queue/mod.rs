@@ -1,25 +1,25 @@
 //! When the samples were taken that have no time but their datagram's, as in sFlow.
 //!
-//! An agent queues its samples, and sends them in order, in *turns*. So each was taken between its datagram and the
+//! An agent queues its samples, and sends them in *turns*. So each was taken between its datagram and the
 //! oldest sample that the queue can have held. The time between the two is the *lag*, and this module bounds it.
 //!
 //! - An agent that keeps its rhythm has no backlog, so its lag is the time between its turns.
 //! - A turn that is late or thin may leave samples behind. It vouches for no more time than a usual gap, or than its
 //!   samples would usually fill.
-//! - An agent that is behind gains a quarter of the time that passes. If it gains less, three quarters of a limit
-//!   stay under the limit however they are judged.
+//! - After a silence, nothing is assumed for as long again: any sample may be as old as the [`Stall`].
+//! - From then on an agent that is behind gains a quarter of the time that passes. If it steadily gains less, three
+//!   quarters of a limit stay under the limit however they are judged.
 //!
-//! A [`Stall`] may show sooner that nothing is left, and its [`Aftermath`] guards against its being wrong.
 //! [`Unseen`] adds the time that the agent's own clock did not show.
 
-mod aftermath;
+mod backlog;
 mod opening;
 mod stall;
 mod unseen;
 
-use self::aftermath::Aftermath;
 pub(crate) use self::opening::Opening;
-use self::stall::Stall;
+use self::stall::{Aftermath, Stall};
+pub(crate) use self::unseen::DRAINED;
 use self::unseen::Unseen;
 use crate::clock::{EXACT, STEADY};
 use crate::pace::RecentMax;
@@ -38,7 +38,7 @@ const LASTING: Ms = 20 * SECOND;
 /// A shortfall of no more samples than this is chance, or an idle agent's.
 const MISSED: f32 = 10.0;
 /// A gap that is no more than this longer than usual cannot lift nine tenths of a limit over it.
-const LULL: Ms = 110;
+pub(crate) const LULL: Ms = 110;
 /// A shorter gap is a steady agent's, whatever follows it.
 const FALTER: Ms = 90;
 /// A pause of up to this length is a part of an agent's rhythm if most seconds have one.
@@ -52,10 +52,8 @@ const HELD_OVER: (Ms, Ms) = (300, 500 + GRAIN);
 const RECURRING: u32 = 3;
 /// A clock that leaps by more than this has stepped, and hides no silence.
 const LONGEST_LEAP: Ms = 5 * SECOND;
-/// A shorter leap may hide one, if a delay ended meanwhile. But a step may cost only five seconds.
-const STEP_DOUBT: Ms = 4_500;
-/// An agent that runs sends no counters ahead of samples that have waited for longer than this.
-const LONGEST_STARVATION: Ms = 5 * SECOND;
+/// A pace of up to the first times the usual one is usual, if chance cannot have made it out of the second.
+const USUAL: (f32, f32) = (1.1, 1.3);
 /// A busy stream sends this many samples a millisecond, and never pauses for this long.
 const BUSY: (f32, Ms) = (0.03, 300);
 /// How long a busy stream that is silent when the collector starts is taken to have been so already.
@@ -70,6 +68,10 @@ pub(crate) struct Heard {
     pub(crate) arrived: Ms,
     /// No datagram since has come on time.
     pub(crate) is_still_late: bool,
+    /// How much less the newest datagram was delayed.
+    pub(crate) gained_since: Ms,
+    /// Its header has whole seconds, so it is taken to have been sent as it arrived.
+    pub(crate) is_coarse: bool,
     /// Its clock shows no disturbance.
     pub(crate) is_calm: bool,
     pub(crate) sequence: u32,
@@ -86,13 +88,13 @@ pub(crate) struct Taken {
     pub(crate) surely: Span,
     /// Where they count.
     pub(crate) likely: Ms,
-    /// How much earlier still a backlog that has not shown would put them.
-    pub(crate) caution: Ms,
+    /// How much earlier and later still a fault that has not shown would put them.
+    pub(crate) caution: [Ms; 2],
 }
 
 impl Taken {
     pub(crate) fn within(surely: Span) -> Self {
-        Self { surely, likely: surely.to, caution: 0 }
+        Self { surely, likely: surely.to, caution: [0; 2] }
     }
 }
 
@@ -140,19 +142,19 @@ pub(crate) struct Queue {
     sparsest: RecentMax,
     /// A datagram has come late since the last turn began.
     has_paused: bool,
+    /// It was later than any of a steady agent.
+    has_stopped: bool,
     /// Its clock has leapt ahead since then, with no pause in the arrivals.
     has_leapt: bool,
     /// The last datagram came when it was due, from a steady agent. A gap that is a little longer is then its clock's doing.
     is_punctual: bool,
     /// When a turn last came a little late.
     faltered_at: Ms,
-    /// What is left of the silences that were longer than it may hold a sample.
-    overdue: f32,
     stall: Option<Stall>,
-    aftermath: Aftermath,
     unseen: Option<Unseen>,
     /// When the datagrams of its last stall were sent.
     stalled: Span,
+    aftermath: Aftermath,
     /// It was busy before the collector restarted, and has been listened for since then.
     pub(crate) expected_since: Option<Ms>,
 }
@@ -173,27 +175,32 @@ impl Queue {
             usual_pause: Usual::new(0),
             sparsest: RecentMax::new(30 * SECOND, now),
             has_paused: false,
+            has_stopped: false,
             has_leapt: false,
             is_punctual: false,
             faltered_at: LONG_AGO,
-            overdue: 0.0,
             stall: None,
-            aftermath: Aftermath::default(),
             unseen: None,
             stalled: Span::at(LONG_AGO),
+            aftermath: Aftermath::default(),
             expected_since: None,
         }
     }
 
     /// From when samples may be yet to come: the start of a silence, or the last turn before a datagram of counters.
     pub(crate) fn unsent_since(&self) -> Option<Ms> {
-        let last_turn = self.last?.sent - (self.now - self.turn?.ended).min(HOLD);
-        Some(self.stall.as_ref().and_then(Stall::silent_since).unwrap_or(last_turn))
+        let turn = self.turn?;
+        // Counters do not stand for a slow turn that has just been missed.
+        let is_missed = turn.samples == 0.0 && !self.is_prompt() && self.misses(HOLD);
+        let (since, most) = if is_missed { (self.sampled_at, 2 * HOLD) } else { (turn.ended, HOLD) };
+        let last_turn = self.last?.sent - (self.now - since).min(most);
+        Some(self.stall.as_ref().and_then(|stall| stall.backlog.awaited_since()).unwrap_or(last_turn))
     }
 
-    /// See [`Stall::misplaced`].
+    /// See [`Backlog::misplaced`](backlog::Backlog::misplaced).
     pub(crate) fn misplaced(&self) -> Option<(Span, bool)> {
-        self.stall.as_ref().and_then(Stall::misplaced)
+        let stall = self.stall.as_ref()?;
+        stall.backlog.misplaced(stall.owed() > QUICK || stall.is_stop(self.now))
     }
 
     pub(crate) fn is_busy(&self) -> bool {
@@ -217,7 +224,7 @@ impl Queue {
         match self.last {
             Some(last) if heard.sequence.wrapping_sub(last.sequence).cast_signed() < 0 => {
                 if sent <= last.sent || heard.arrived - last.arrived < STEADY {
-                    return self.overtaken(sent, last.sent - sent);
+                    return self.overtaken(&heard, last.sent - sent);
                 }
                 self.wait(&last, &heard);
             }
@@ -230,38 +237,44 @@ impl Queue {
             Some(turn) => self.next(&turn, sent),
             None => Turn { began: self.now, idle: HOLD, ..Turn::default() },
         };
-        if turn.samples == 0.0 && samples > 0.0 && self.sampled_at > LONG_AGO && !self.has_leapt {
-            self.resume(self.now - self.sampled_at);
+        // Counters can hide the silence in which a turn was missed.
+        let waited = Span { from: self.sampled_at, to: self.now };
+        let is_missed = self.sampled_at > LONG_AGO && waited.to - waited.from > self.hold() + LULL;
+        if let Some(stall) =
+            self.stall.as_mut().filter(|_| turn.samples == 0.0 && is_missed && !self.has_leapt)
+        {
+            stall.prolong(waited, true);
         }
         turn.add(samples, self.now);
         self.turn = Some(turn);
 
         // Counters have a timer of their own, so those of an agent with slow turns need not have emptied its queue.
-        let lag = (turn.lag - turn.forgiven).max(turn.idle.min(if self.is_prompt() {
+        let mut lag = (turn.lag - turn.forgiven).max(turn.idle.min(if self.is_prompt() {
             self.usual_gap
         } else {
             HOLD
         }));
-        let mut taken = Taken::within(Span { from: sent - lag, to: sent });
-        taken.caution = (self.aftermath.backlog(self.now) - (lag - turn.gap).max(0)).max(0);
+        let (mut likely, mut oldest) = (sent, turn.gap.min(lag) + self.aftermath.backlog(self.now));
+        let mut has_stalled = false;
         if let Some(stall) = &mut self.stall {
-            taken.likely = stall.place(samples, sent, lag).max(sent - lag);
-            self.stalled = Span { from: stall.began.min(sent - lag), to: sent };
+            let (age, [is_unknown, is_stop]) =
+                (stall.age(sent, self.now), stall.is_unknown(turn.ended - turn.gap));
+            lag = if is_stop { lag.max(age) } else { lag };
+            oldest = if is_unknown || !stall.was_silent() { oldest.max(age) } else { oldest };
+            likely = stall.backlog.place(samples, sent, lag, stall.owed() > 0).max(sent - lag);
+            has_stalled =
+                turn.lag > self.usual_gap + QUICK && (stall.is_stop(self.now) || stall.usual_gap <= EXACT);
+            self.stalled = Span { from: sent - age.max(lag), to: sent };
         }
-        if let Some(unseen) = &mut self.unseen {
-            taken.surely = unseen.widen(taken.surely, &heard, turn.lag > self.usual_gap + QUICK);
-        }
+        // A slow turn may only seem early, if the one before was delayed unseen, or its own clock has stepped back.
+        let early = if self.is_prompt() { 0 } else { (self.usual_gap.min(HOLD) - lag).max(0) };
+        let caution = [
+            (oldest - lag).max(if heard.is_coarse { early } else { 0 }),
+            if self.late > LULL { early.min(self.late) } else { 0 },
+        ];
+        let mut taken = Taken { surely: Span { from: sent - lag, to: sent }, likely, caution };
+        self.unseen.iter_mut().for_each(|unseen| unseen.widen(&mut taken, &heard, has_stalled));
         taken
-    }
-
-    /// Samples have come, after none for so long.
-    fn resume(&mut self, idle: Ms) {
-        let pace = self.stall.as_ref().map_or(self.pace().max(self.lasting_pace), |stall| stall.pace);
-        let was_silent = idle > (self.usual_gap + QUICK).min(self.hold() + STEADY);
-        let may_be_starved = idle < LONGEST_STARVATION.max(self.overdue as Ms + HOLD);
-        if was_silent && may_be_starved && pace * (idle - self.usual_gap) as f32 > MISSED {
-            self.aftermath.note_silence(idle, [pace, self.lasting_pace], self.now);
-        }
     }
 
     /// The last datagram's uptime lagged by this time. pmacct's does so while it is starved, and is right again before its
@@ -269,8 +282,10 @@ impl Queue {
     pub(crate) fn note_behind(&mut self, time: Span) {
         let (pace, lag) = (self.pace().max(self.lasting_pace), time.to - time.from);
         let Some(turn) = self.turn.as_mut().filter(|turn| turn.samples > MISSED) else { return };
-        self.stall.get_or_insert_with(|| Stall::new(time.from, pace, pace, self.usual_gap));
-        (turn.lag, self.overdue) = (turn.lag.max(lag), self.overdue.max(lag as f32));
+        let waited = Span { from: self.now - lag, to: self.now };
+        let new = || Stall::new((time.from, waited.from), pace, pace, self.usual_gap);
+        self.stall.get_or_insert_with(new).prolong(waited, true);
+        turn.lag = turn.lag.max(lag);
     }
 
     /// Its first datagrams have proved to be no turn. See [`Opening`].
@@ -279,11 +294,14 @@ impl Queue {
     }
 
     /// The datagrams around one that was overtaken `by` so long have shown no gaps, so any of them may hold a backlog.
-    fn overtaken(&mut self, sent: Ms, by: Ms) -> Taken {
-        self.stall.iter_mut().for_each(|stall| stall.note_overtaken(sent));
+    fn overtaken(&mut self, heard: &Heard, by: Ms) -> Taken {
+        let sent = heard.sent;
+        self.stall.iter_mut().for_each(|stall| stall.backlog.note_overtaken(sent));
         let since = if self.stalled.overlaps(Span::at(sent)) { self.stalled.from } else { sent };
-        let caution = if by > QUICK { by } else { self.aftermath.backlog(self.now) };
-        Taken { caution, ..Taken::within(Span { from: since - self.usual_gap, to: sent }) }
+        let caution = [if by > QUICK { by } else { self.aftermath.backlog(self.now) }, 0];
+        let mut taken = Taken { caution, ..Taken::within(Span { from: since - self.usual_gap, to: sent }) };
+        self.unseen.iter_mut().for_each(|unseen| unseen.widen(&mut taken, heard, false));
+        taken
     }
 
     /// A stream that was busy, and is not heard at once after a restart, has stalled.
@@ -291,9 +309,10 @@ impl Queue {
         let silence = self.expected_since.map(|since| first.arrived - since).filter(|pause| *pause > BUSY.1);
         let Some(silence) = silence else { return };
         let lag = silence + BEFORE_START;
-        let mut stall = Stall::new(first.sent - silence, BUSY.0, BUSY.0, 0);
+        let mut stall = Stall::new((first.sent - silence, -lag), BUSY.0, BUSY.0, 0);
         stall.note_silence(Span { from: first.sent - silence, to: first.sent }, true);
-        (self.stall, self.overdue) = (Some(stall), lag as f32);
+        stall.prolong(Span { from: -lag, to: 0 }, true);
+        self.stall = Some(stall);
         self.turn = Some(Turn { gap: silence, lag, ..Turn::default() });
     }
 
@@ -330,12 +349,13 @@ impl Queue {
         // Across a step only the arrivals tell the time, and they may have gained as much as they were delayed.
         let has_stepped = !(0..waited + LONGEST_LEAP).contains(&stamped);
         let passed = if has_stepped { waited + self.late } else { stamped };
-        self.unseen.take_if(|unseen| {
-            unseen.is_over(heard, passed, self.turn.is_some_and(|turn| turn.lag > self.usual_gap + QUICK))
-        });
-        if heard.is_still_late && waited - passed > LULL && self.misses(waited - passed) {
-            let length = waited - passed + self.unseen.as_ref().map_or(0, |earlier| earlier.length);
-            self.unseen = Some(Unseen::new(length, heard, passed, self.usual_gap, self.pace()));
+        self.unseen.take_if(|unseen| unseen.is_over(heard, passed));
+        if heard.is_still_late
+            && waited - passed > LULL
+            && (self.misses(waited - passed) || !self.is_prompt())
+        {
+            let unseen = Unseen::new(waited - passed, heard, passed, self.usual_gap, self.pace());
+            self.unseen = Some(unseen.after(self.unseen.take()));
         }
 
         let missing = self.missing_before(heard.sequence).max(0) as f32;
@@ -348,11 +368,8 @@ impl Queue {
         self.is_punctual = heard.is_calm && (waited - self.usual_gap).abs() < GRAIN;
         // A header from before a step ahead seems late by the whole step.
         self.late = (heard.arrived - heard.sent).clamp(0, self.late + waited + STEADY);
-        self.overdue =
-            match were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT {
-                true => self.overdue + pause as f32,
-                false => (self.overdue - (CATCH_UP - 1.0) * pause as f32).max(0.0),
-            };
+        self.has_stopped |=
+            were_due && pause > if self.usual_gap <= EXACT { QUICK } else { self.hold() } + EXACT;
         self.now += pause;
         self.usual_pause.observe(pause, self.now);
         self.numbers.observe(heard.numbers as f32, pause.min(self.hold()));
@@ -383,29 +400,20 @@ impl Queue {
 
     /// Ends a turn, and begins the next.
     fn next(&mut self, ended: &Turn, sent: Ms) -> Turn {
-        self.aftermath.observe(ended, self.usual_gap, self.stall.is_none());
         let (behind, gap) = (self.end(ended, sent), self.now - ended.ended);
         let is_late = self.is_late(gap, HOLD) && self.misses(gap - self.usual_gap);
-        let has_paused = std::mem::take(&mut self.has_paused);
+        let [has_paused, has_stopped] = [&mut self.has_paused, &mut self.has_stopped].map(std::mem::take);
         if has_paused || is_late {
-            let (pace, usual_gap) = (self.pace(), self.usual_gap);
-            let earlier_end = self.stall.as_ref().map_or(Ms::MAX, |stall| stall.ends_by.max(sent));
+            let (began, pace, usual_gap) = ((sent - gap, ended.ended), self.pace(), self.usual_gap);
             let stall =
-                self.stall.get_or_insert_with(|| Stall::new(sent - gap, pace, self.lasting_pace, usual_gap));
-            stall.ends_by = if self.has_leapt {
-                sent + STEP_DOUBT.max(SLOWEST * behind)
-            } else {
-                earlier_end.saturating_add((SLOWEST + 1) * gap)
-            };
+                self.stall.get_or_insert_with(|| Stall::new(began, pace, self.lasting_pace, usual_gap));
+            stall.prolong(Span { from: ended.ended, to: self.now }, has_stopped);
+            stall.limit(Span { from: sent - gap, to: sent }, behind, self.has_leapt);
             stall.note_silence(Span { from: sent - gap, to: sent }, has_paused && gap > HOLD);
         } else if let Some(stall) = &mut self.stall {
             stall.silences = 0;
         }
         let idle = self.now - self.sampled_at;
-        // Counters can hide the silence in which a turn was missed.
-        if self.stall.is_some() && self.usual_gap > QUICK && idle > self.hold() + LULL {
-            self.overdue = self.overdue.max(idle as f32);
-        }
         // An agent that had next to nothing to send was idle.
         let was_idle = self.stall.is_none() && self.samples.is_known() && !self.misses(gap);
         let lag = behind + if was_idle { gap.min(HOLD) } else { gap };
@@ -413,10 +421,10 @@ impl Queue {
             self.faltered_at = self.now;
         }
         let (rhythm, mut forgiven) = (gap.max(self.usual_gap), 0);
-        let most = if self.overdue > 0.0 && self.stall.as_ref().is_some_and(|stall| stall.was_stopped) {
+        let most = if self.stall.as_ref().is_some_and(|stall| stall.is_stop(self.now)) {
             lag
         } else if self.stall.is_some() || self.usual_gap.max(behind) > QUICK {
-            let held = self.hold() + self.overdue as Ms;
+            let held = self.hold();
             (lag * 3 / 4 + GRAIN).clamp(held + HELD_OVER.0, held + HELD_OVER.1)
         } else if self.now - self.faltered_at < HOLD {
             if lag <= 2 * STEADY && ended.lag - ended.forgiven <= ended.gap.max(self.usual_gap) {
@@ -434,7 +442,7 @@ impl Queue {
         let (pace, gap, ended_at) = (self.pace(), turn.gap, sent - (self.now - turn.ended));
         let next_gap = self.now - turn.ended;
         if self.stall.is_none() && self.usual_gap > QUICK && self.is_thin(turn) {
-            self.stall = Some(Stall::new(ended_at - gap, pace, pace, self.usual_gap));
+            self.stall = Some(Stall::new((ended_at - gap, turn.ended - gap), pace, pace, self.usual_gap));
         }
         if turn.samples > 0.0 {
             if gap <= self.hold() + LULL
@@ -446,12 +454,8 @@ impl Queue {
         }
         let is_longer = gap > self.usual_gap + if self.stall.is_some() { GRAIN } else { 0 };
         let ran = if is_longer && self.misses(gap - self.usual_gap) { self.usual_gap } else { gap };
-        let pace = self.stall.as_ref().filter(|_| self.overdue > 0.0).map_or(pace, Stall::densest);
-        let filled = if pace * ran as f32 - turn.samples > if self.overdue > 0.0 { 1.0 } else { MISSED } {
-            (turn.samples / pace) as Ms
-        } else {
-            ran
-        };
+        let filled =
+            if pace * ran as f32 - turn.samples > MISSED { (turn.samples / pace) as Ms } else { ran };
         // Quick turns must not gain by rounding.
         let gained = turn.ended / 4 - (turn.ended - filled).div_euclid(4);
         let behind = (turn.lag - filled - gained).max(0);
@@ -461,20 +465,19 @@ impl Queue {
             self.lasting_pace += weight * (self.samples.get() - self.lasting_pace);
             return behind;
         };
-        if stall.has_relapsed(turn) {
-            self.overdue = self.overdue.max(turn.lag as f32);
-        }
         // A backlog says nothing of the usual pace, but a stream that stays thin does.
         let watched = if stall.silences < RECURRING { ran } else { gap };
         self.samples.observe(turn.samples.min(stall.pace * watched as f32), watched);
-        stall.may_have_paused = self.aftermath.has_kept_pace(turn.ended);
-        let is_caught_up = stall.observe(turn, next_gap, ended_at, self.overdue > 0.0);
-        let behind = if is_caught_up { 0 } else { behind.max(stall.owed()) };
-        if behind == 0 {
-            self.samples = stall.present_pace();
-            (self.stall, self.overdue) = (None, self.overdue.min(next_gap as f32));
+        let is_drained = behind.max(stall.owed()) == 0;
+        let is_over =
+            stall.observe(turn, next_gap, ended_at) || (is_drained && !stall.is_unknown(turn.ended)[0]);
+        let lags = self.last.is_some_and(|it| it.is_coarse && it.is_still_late) && stall.is_stop(turn.ended);
+        if is_over && !lags {
+            self.aftermath.follow(stall, behind, self.usual_gap, turn.ended);
+            (self.samples, self.stall) = (stall.present_pace(), None);
+            return 0;
         }
-        behind
+        behind.max(stall.owed())
     }
 
     fn learn_gap(&mut self, gap: Ms) {

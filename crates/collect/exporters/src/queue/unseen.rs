@@ -4,13 +4,15 @@
 //! uptime can stand still while it stalls. Until the two differ, each sample's interval holds both readings. That also goes
 //! for what is left of the silence when a queue has stopped draining.
 
-use super::{HABIT, Heard, LULL, SLOWEST};
+use super::{HABIT, Heard, LULL, SLOWEST, Taken};
 use crate::span::{LONG_AGO, Ms, SECOND, Span};
 
 /// Arrivals that gain this much on their stamps come from a queue. Jitter is less.
-const DRAINED: Ms = 30;
+pub(crate) const DRAINED: Ms = 30;
 /// Samples that come no more than this much faster than usual hold no backlog.
 const USUAL: f32 = 1.15;
+/// A span of a second or a little more must not hold both a backlog and samples that are believed again.
+const SHORTEST: Ms = 1_500;
 
 pub(super) struct Unseen {
     pub(super) length: Ms,
@@ -25,6 +27,10 @@ pub(super) struct Unseen {
     passed: Ms,
     /// The value of `passed` when the arrivals last gained on their stamps.
     drained_at: Ms,
+    /// The agent has stalled by its own clock too.
+    has_stalled: bool,
+    /// A second has passed with no backlog showing, so the other reading is only caution.
+    is_calm: bool,
 }
 
 impl Unseen {
@@ -32,20 +38,28 @@ impl Unseen {
         let (lasts, passed) = (SLOWEST * (length + (passed - usual_gap).max(0)), passed.min(usual_gap));
         Self {
             length,
-            lasts,
+            lasts: lasts.max(SHORTEST),
             distance: heard.arrived - heard.reading,
             pace,
             samples: 0,
             passed,
-            drained_at: LONG_AGO,
+            drained_at: if heard.gained_since > DRAINED { passed } else { LONG_AGO },
+            has_stalled: false,
+            is_calm: false,
         }
     }
 
+    /// Adds what is left of an earlier one.
+    pub(super) fn after(self, earlier: Option<Self>) -> Self {
+        let Some(Self { length, has_stalled, .. }) = earlier else { return self };
+        Self { length: self.length + length, lasts: self.lasts + SLOWEST * length, has_stalled, ..self }
+    }
+
     /// Takes the next datagram, and the time that has `passed` for the agent since the last.
-    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms, has_stalled: bool) -> bool {
+    pub(super) fn is_over(&mut self, heard: &Heard, passed: Ms) -> bool {
         // A turn that is still arriving has yet to show its size.
-        let is_calm = passed > 2
-            && !has_stalled
+        self.is_calm |= passed > 2
+            && !self.has_stalled
             && self.passed >= SECOND
             && self.samples as f32 <= USUAL * self.pace * self.passed as f32;
         self.passed += passed;
@@ -53,18 +67,26 @@ impl Unseen {
         if gain > DRAINED {
             (self.length, self.distance, self.drained_at) =
                 (self.length - gain, self.distance - gain, self.passed);
+        } else if gain < -LULL {
+            self.distance -= gain;
         }
-        is_calm || self.length <= LULL || self.passed > self.lasts
+        self.length <= LULL || self.passed > if self.is_calm { SHORTEST } else { self.lasts }
     }
 
     /// What a correction of the agent's clock has taken off a datagram's lateness lies before its samples instead.
     /// A queue that drains is taken for the whole cause, unless the agent `has_stalled` by its own clock too.
-    pub(super) fn widen(&mut self, surely: Span, heard: &Heard, has_stalled: bool) -> Span {
+    pub(super) fn widen(&mut self, taken: &mut Taken, heard: &Heard, has_stalled: bool) {
         self.samples += heard.samples;
-        if self.passed - self.drained_at < HABIT && !has_stalled {
-            return surely;
+        self.has_stalled |= has_stalled;
+        if self.passed - self.drained_at < HABIT && !self.has_stalled {
+            return;
         }
         let late = (heard.arrived - heard.sent).clamp(0, self.length);
-        Span { from: surely.from - (self.length - late), to: surely.to + late }
+        let (Span { from, to }, early) = (taken.surely, self.length - late);
+        if self.is_calm {
+            taken.caution = [taken.caution[0] + early, late];
+        } else {
+            (taken.surely, taken.caution[1]) = (Span { from: from - early, to: to + late }, 0);
+        }
     }
 }

@@ -22,7 +22,7 @@ use crate::lengths::FlowEnds;
 use crate::numbering::Numbers;
 use crate::pace::{Pace, RecentMax};
 use crate::ports::Ports;
-use crate::queue::{Opening, Queue};
+use crate::queue::{DRAINED, LULL, Opening, Queue};
 use crate::rate_changes::RateChanges;
 use crate::sample_loss::SampleLoss;
 use crate::sequence::{Order, Sequence};
@@ -83,6 +83,8 @@ pub(crate) struct Stream {
     unheld_until: Ms,
     /// Until then datagrams wait, in the order of their numbers.
     reordering_until: Option<Ms>,
+    /// Until then they wait for a late one's path to drain, and so much the arrivals have gained since.
+    draining: Option<(Ms, Ms)>,
     sample_loss: SampleLoss,
 }
 
@@ -121,6 +123,7 @@ impl Stream {
             waiting: VecDeque::new(),
             unheld_until: LONG_AGO,
             reordering_until: None,
+            draining: None,
             sample_loss: SampleLoss::default(),
         }
     }
@@ -183,6 +186,19 @@ impl Stream {
             && self.queue.missing_before(datagram.header.sequence) > 0
         {
             self.reordering_until = Some(arrived + LONGEST_REORDERING);
+        }
+        // A turn that comes later than its stamp waits for the next, which shows whether a queue on the path drains.
+        let delay = arrived - self.pace.last_heard + self.timeline.age(&datagram.header);
+        if let Some((_, gained)) = &mut self.draining {
+            *gained -= delay.min(arrived - self.pace.last_heard);
+            self.draining.take_if(|(_, gained)| *gained > DRAINED);
+        } else if delay > LULL
+            && order == Order::Next
+            && !self.timeline.has_stamps()
+            && self.timeline.is_fine()
+        {
+            self.draining =
+                Some((arrived + self.pace.median_pause().clamp(LONGEST_REORDERING, SECOND) + STEADY, 0));
         }
         self.timeline.observe(datagram, arrival);
         if let Some(opening) = self.opening.as_mut().filter(|_| !self.timeline.has_stamps()) {

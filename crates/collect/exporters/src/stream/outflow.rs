@@ -58,6 +58,7 @@ impl Stream {
     fn is_unsure(&self, next: Option<&Datagram>) -> bool {
         let held = self.waiting.iter().map(|waiting| &waiting.datagram).chain(next);
         self.reordering_until.is_some()
+            || self.draining.is_some()
             || self.opening.as_ref().is_some_and(|opening| opening.is_unsure)
             || self.timeline.is_starting()
             || (self.timeline.is_waiting() && !self.slacks.has_room(held.map(|held| packets(&held.records))))
@@ -66,6 +67,7 @@ impl Stream {
     pub(crate) fn handle_time<F: FnMut(&Flows<'_>)>(&mut self, now: Ms, cx: &mut Context<'_, '_, F>) {
         self.timeline.handle_time(now);
         self.reordering_until.take_if(|until| now >= *until);
+        self.draining.take_if(|(until, _)| now >= *until);
         if self.opening.take_if(|opening| opening.is_over(now)).is_some_and(|opening| opening.is_prompt()) {
             self.queue.note_prompt();
         }
@@ -97,7 +99,7 @@ impl Stream {
             return Taken {
                 surely: Span { from: likely - self.pace.usual_pause(), to: sent },
                 likely,
-                caution: 0,
+                caution: [0; 2],
             };
         }
         let is_still_late = self.timeline.is_late();
@@ -106,6 +108,8 @@ impl Stream {
             reading: placer.reading.map_or(arrived, |reading| reading.0),
             arrived,
             is_still_late,
+            is_coarse: placer.reading.is_none(),
+            gained_since: self.timeline.age(&datagram.header) - (self.pace.last_heard - arrived),
             is_calm: self.timeline.is_calm(),
             sequence: datagram.header.sequence,
             numbers: datagram.sequence_step().unwrap_or(0),
@@ -126,11 +130,20 @@ impl Stream {
         if placer.reading.is_none() && (is_delayed || (is_still_late && is_prompt)) {
             taken.surely.from -= (arrived - placer.main.header).max(0);
             if is_delayed {
-                self.marks.add(Reason::Stall, Span { from: placer.sent.from, to: sent }, 0.0);
+                self.marks.add(
+                    Reason::Stall,
+                    Span {
+                        from: placer.main.header.min(sent) - self.pace.median_pause().min(SECOND),
+                        to: sent,
+                    },
+                    0.0,
+                );
             }
             if is_delayed && !is_prompt {
                 self.queue.note_behind(Span { from: placer.sent.to, to: sent });
             }
+        } else if placer.reading.is_none() && (is_still_late || placer.sent.to < arrived - EXACT) {
+            taken.caution[0] += (arrived - placer.main.header).max(0);
         }
         taken
     }

@@ -92,7 +92,7 @@ fn known_issue_three_quarters_is_not_blocked_just_before_a_fault_shows() {
 }
 
 /// An sFlow agent stalls within three seconds of another fault.
-fn play_agent(dice: &mut Dice) -> Result<(), String> {
+pub(crate) fn play_agent(dice: &mut Dice) -> Result<(), String> {
     dice.format = Some(Format::Sflow);
     let mut mix = loop {
         let mix = Mix::draw_disturbed(dice);
@@ -111,11 +111,5 @@ fn play_agent(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn an_agents_stall_beside_another_fault_blocks_nobody() {
-    for_each_seed((0..30).chain([50_000_096, 52_004_207]), play_agent);
-}
-
-#[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_three_quarters_is_not_blocked_if_an_agents_clock_steps_in_its_drain() {
-    for_each_seed([52_001_811, 60_002_733].into_iter(), play_agent);
+    for_each_seed((0..30).chain([50_000_096, 52_004_207, 52_001_811, 60_002_733]), play_agent);
 }

@@ -1,84 +1,84 @@
 //! Backlogs that an sFlow agent's export hides.
 //!
-//! Any export of a starved agent is also that of its *twin*: an agent with the same silences and no other fault, whose
-//! traffic passed just before it was sent. Where the twin has plainly been steady again, its floods are owed their blocks.
-//! Only there are a starved agent's blocks held to the twin's truth in place of its own.
+//! A starved agent's whole export is also that of its *twin*, which is silent at the same times and has no other fault.
+//! The twin's traffic passed just before it was sent, so it has nothing left once a silence has ended. An answer that the
+//! twin is owed is the only answer to those bytes. What it is owed follows from the promises, and not from the tracker.
 
 use std::ops::Range;
 
 use floodwall_model::Slack;
 
 use crate::detector::Evidence;
-use crate::mix::{END, STEADY};
-use crate::world::Truth;
+use crate::mix::{END, FOLLOWED_IN, STEADY};
+use crate::world::{FEW, Truth};
 
-/// sFlow lets an agent that runs hold its samples for a second, so only a longer silence is surely a stop.
-const STOP: i64 = 1_000 + STEADY;
+/// sFlow lets an agent that saves its samples up hold them for so long.
+const HOLD: i64 = 1_000;
 
-/// What the times and sizes of an agent's turns show.
-pub(crate) struct Looks {
-    /// For each millisecond.
-    is_steady: Vec<bool>,
+pub(crate) struct Twin {
+    truth: Vec<Truth>,
     turns: Vec<i64>,
+    timer: i64,
+    /// The gaps between turns that are longer than a steady agent's.
+    silences: Vec<Range<i64>>,
 }
 
-impl Looks {
-    /// An agent is silent if over ten samples were due in a stop, or in any pause where its `timer` is a quick one. It is
-    /// steady again once it has
-    ///
-    /// - run for four times as long as it was silent, or for a second after a silence that was no stop; or
-    /// - kept within a quarter of its old pace for as long as its missing samples would fill, from one to three seconds.
-    ///   That is the pace of its last second, its last two or its last twenty.
-    pub(crate) fn of(truth: &[Truth], timer: i64) -> Self {
-        let count = |time: Range<i64>| {
-            let before = |at| truth.partition_point(|it| it.sent <= at) as f64;
-            before(time.end) - before(time.start)
-        };
+impl Twin {
+    pub(crate) fn new(mut truth: Vec<Truth>, timer: i64) -> Self {
+        truth.retain(|it| it.sent < END);
         let mut turns: Vec<_> = truth.iter().map(|it| it.sent).collect();
         turns.dedup();
-        // The samples a millisecond of the turns in about so much time, and when they begin.
-        let pace_up_to = |end: i64, time: i64| {
-            let start = turns[turns.partition_point(|at| *at <= end - time + STEADY).max(1) - 1];
-            (count(start..end) / (end - start).max(1) as f64, start)
+        let mut twin = Self { truth, turns, timer, silences: Vec::new() };
+        let is_silence = |gap: &Range<i64>| {
+            let length = gap.end - gap.start;
+            length > STEADY + if timer <= STEADY { timer } else { HOLD }
+                && twin.pace(gap.start - 2_000..gap.start) * length as f64 > FEW
         };
-        let (mut is_steady, mut doubted_until) = (vec![true; END as usize + 1], 0);
-        let (mut silences, mut paces) = (0..0, [0.0; 3]);
-        for (&last, &now) in turns.iter().zip(&turns[1..]) {
-            let gap = now - last;
-            if gap > if timer <= STEADY { timer + STEADY } else { STOP }
-                && pace_up_to(last, 2_000).0 * (gap - timer) as f64 > 10.0
-            {
-                if doubted_until <= last {
-                    (silences.start, paces) =
-                        (last, [1_000, 2_000, 20_000].map(|time| pace_up_to(last, time).0));
-                }
-                let until =
-                    if gap > STOP { doubted_until.max(last) + 5 * gap } else { now + (4 * gap).min(1_000) };
-                (silences.end, doubted_until) = (now, doubted_until.max(until));
-            }
-            is_steady[last as usize + 1..=now as usize].fill(doubted_until <= last);
-            let missing =
-                now - silences.start - (count(silences.start..now) / paces[1]).min(END as f64) as i64;
-            let kept_since = (0..((missing + 500) / 1_000).clamp(1, 3)).try_fold(now, |end, _| {
-                let (own, start) = pace_up_to(end, 1_000);
-                paces.iter().any(|pace| (own - pace).abs() <= pace / 4.0).then_some(start)
-            });
-            if doubted_until > 0 && kept_since >= Some(silences.end) {
-                doubted_until = 0;
-            }
-        }
-        Self { is_steady, turns }
+        twin.silences = twin.turns.windows(2).map(|pair| pair[0]..pair[1]).filter(is_silence).collect();
+        twin
     }
 
-    /// The victim's samples that were sent while the agent looked steady, with the times of the twin's.
-    pub(crate) fn evidence(&self, truth: &[Truth]) -> Vec<Evidence> {
-        let sent =
-            truth.iter().filter(|it| it.is_victims && it.sent < END && self.is_steady[it.sent as usize]);
+    /// It is steady as soon as it sends again. But a disturbance may add its own length to a block, and none is granted
+    /// more than the five seconds of a step.
+    fn doubted(&self, silence: &Range<i64>) -> Range<i64> {
+        silence.start..silence.end + (silence.end - silence.start - self.timer).min(FOLLOWED_IN)
+    }
+
+    fn turn_before(&self, at: i64) -> i64 {
+        self.turns[self.turns.partition_point(|sent| *sent < at).max(1) - 1]
+    }
+
+    /// The victim's samples, of which each that was sent in doubt may be as old as all of that. A flood that even these
+    /// prove is owed its block.
+    pub(crate) fn evidence(&self) -> Vec<Evidence> {
         let read = |it: &Truth| {
-            let last = self.turns[self.turns.partition_point(|at| *at < it.sent).max(1) - 1];
-            let slack = Slack { early_ms: (it.sent - last - 25).max(0) as u16, ..Slack::NONE };
+            let earlier =
+                |since, gap: &Range<i64>| if self.doubted(gap).contains(&since) { gap.start } else { since };
+            let since = self.silences.iter().rfold(self.turn_before(it.sent), earlier);
+            let slack = Slack { early_ms: (it.sent - since - 25).max(0) as u16, ..Slack::NONE };
             Evidence { slack, ..Evidence::exact(it.sent, it.sent, it.arrived, 1) }
         };
-        sent.map(read).collect()
+        self.truth.iter().filter(|it| it.is_victims).map(read).collect()
+    }
+
+    /// The samples a millisecond of the turns in some time.
+    fn pace(&self, time: Range<i64>) -> f64 {
+        let [from, to] = [time.start, time.end].map(|at| self.turn_before(at + 1));
+        let before = |at| self.truth.partition_point(|it| it.sent <= at);
+        (before(to) - before(from)) as f64 / (to - from).max(1) as f64
+    }
+
+    /// Whether a window is owed `complete`, as each is that no stall or backlog overlaps. Just after a silence, that is
+    /// granted only if the missing samples have all come, or none is coming and the window `states_its_doubt`.
+    pub(crate) fn is_undisturbed(&self, window: i64, states_its_doubt: bool) -> bool {
+        let (from, to) = (window * 1_000, window * 1_000 + 1_000);
+        self.silences.iter().filter(|it| it.start < to && from < self.doubted(it).end).all(|silence| {
+            let paces =
+                [250, 1_000, 2_000, 4_000, 20_000].map(|ms| self.pace(silence.start - ms..silence.start));
+            let resumed = from.max(silence.end);
+            let is_made_up = |pace: f64| silence.end <= from && self.pace(silence.start..from) >= 0.9 * pace;
+            let is_usual = |pace: f64| states_its_doubt && self.pace(resumed..resumed + 1_000) <= 1.25 * pace;
+            paces.into_iter().any(|pace| is_made_up(pace) || is_usual(pace))
+        })
     }
 }

@@ -19,6 +19,7 @@ pub(crate) const FOLLOWED_IN: i64 = 5_000;
 /// An exporter is steady while its clock and its arrivals keep their distance to within this.
 pub(crate) const STEADY: i64 = 100;
 
+#[derive(Clone)]
 pub(crate) struct Dice {
     rolls: i64,
     /// Every mix is of this format, whichever was drawn.

@@ -393,3 +393,19 @@ fn a_burst_is_blocked_behind_a_quiet_agent_soon_after_another_flood() {
         assert!(at.is_some(), "missed after {quiet} quiet turns of {timer} ms");
     }
 }
+
+#[test]
+fn an_agent_that_is_held_up_in_the_middle_of_a_turn_blocks_nobody() {
+    for timer in [250, 500, 1_000] {
+        let each = 372 * timer / 1_000;
+        for (sixths, hold) in (1..6).flat_map(|sixths| (170..2_400).step_by(100).map(move |it| (sixths, it)))
+        {
+            let (first, end) = (each * sixths / 6, 14_000 + hold);
+            let dues = || (3_000..18_000).step_by(timer as usize).map(|at| (at, each, 0));
+            let held = [(14_000, first, 0), (end, each - first + each * (hold / timer), 0)];
+            let turns = dues().filter(|it| it.0 < 14_000).chain(held).chain(dues().filter(|it| it.0 > end));
+            let at = crossed_at(evidence(&replay(1, turns)), 372.0 / 0.75);
+            assert_eq!(at, None, "held for {hold} ms after {sixths} sixths of a turn of {timer} ms");
+        }
+    }
+}

@@ -108,7 +108,7 @@ replay! {
     known_issue_a_steady_caches_windows_are_complete: check_steady_records(44_000_436) => "window 43";
     three_quarters_is_not_blocked_44002024: check_three_quarters(44_002_024, Ipfix);
     a_queue_in_a_delay_hides_no_agents_flood: check_two_seconds(70_001_545);
-    known_issue_three_quarters_is_not_blocked_70008560: check_three_quarters(70_008_560) => "blocked at";
+    traffic_that_leaps_in_an_agents_drain_blocks_nobody: check_three_quarters(70_008_560);
     known_issue_two_seconds_are_blocked_53000050: check_two_seconds(53_000_050, Ipfix) => "blocked at None";
     a_caches_first_seconds_block_nobody: check_steady_cache(21_578);
     a_caches_first_seconds_block_nobody_later: check_steady_cache(20_380);

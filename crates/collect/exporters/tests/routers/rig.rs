@@ -242,6 +242,8 @@ pub(crate) struct Rig {
     pub(crate) precisions: BTreeMap<i64, i64>,
     /// The precision that the first router's health has stated, and when.
     stated: Vec<(i64, i64)>,
+    /// A hash of all the datagrams that were injected, and of their times.
+    pub(crate) injected: u64,
 }
 
 pub(crate) fn instant(now: i64) -> Instant {
@@ -263,6 +265,7 @@ impl Rig {
             verdicts: BTreeMap::new(),
             precisions: BTreeMap::new(),
             stated: Vec::new(),
+            injected: 0,
         }
     }
 
@@ -292,6 +295,7 @@ impl Rig {
     }
 
     pub(crate) fn inject(&mut self, source: SocketAddr, payload: Vec<u8>) {
+        self.injected = xxhash_rust::xxh3::xxh3_64_with_seed(&payload, self.injected ^ self.now as u64);
         self.in_flight.entry(self.now).or_default().push((source, payload));
     }
 

@@ -29,6 +29,9 @@ const ANSWERS: &[Check] = &[
 /// These run only if they are named. They draw harder faults, or hold an answer to its deadline.
 const OTHERS: &[Check] = &[
     ("cancels", cancels::check_step_beside_a_fault),
+    ("agents", worlds::check_agent),
+    ("starved", worlds::check_starved),
+    ("agent_stalls", cancels::play_agent),
     ("cache_steps", caches::check_cache_that_steps),
     ("cache_nine_tenths", caches::check_steady_cache),
     ("cache_records", caches::check_steady_records),

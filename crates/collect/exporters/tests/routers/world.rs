@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use floodwall_flow::Format;
 
+use crate::hidden::Twin;
 use crate::mix::{Dice, END, STEADY};
 use crate::rig::{Rig, Router};
 use crate::unshown::{Sent, unshown_steps};
@@ -82,7 +83,7 @@ pub(crate) struct Truth {
     pub(crate) sent: i64,
     pub(crate) arrived: i64,
     pub(crate) is_victims: bool,
-    /// How far steps that do not show may misplace it.
+    /// How far faults that do not show may misplace it.
     pub(crate) unshown: i64,
 }
 
@@ -142,6 +143,13 @@ impl World {
             let end = at + size % 2 * 6_000;
             if time < at { time } else { (end + size + (time - end) * 100 / speed).clamp(time, time + size) }
         })
+    }
+
+    /// An agent with slow turns may read its clock once a second. If that has whole seconds, a sample's time is its
+    /// arrival, and no header shows a delay that is shorter than that second and a turn.
+    fn unshown_delay(&self, sent: i64) -> i64 {
+        let delay = self.arrival(sent) - sent;
+        if self.kind == Kind::Turns && self.grain > 1 && delay <= self.grain + self.timer { delay } else { 0 }
     }
 
     /// Samples the traffic. Returns the records, and their numbers by when they are ready to leave.
@@ -215,23 +223,35 @@ impl World {
         turns
     }
 
-    /// Whether a starved agent sends the same turns as one that only stalls, and whose samples wait for one turn at most.
-    pub(crate) fn equals_its_twin(&self, dice: &mut Dice) -> bool {
-        let (_, mut moments) = self.sample(dice, false, &|_| 200);
-        let turns = self.turns(&mut Dice::new(0), &moments, &|_| 200);
+    /// Given what a starved agent's [`run`](Self::run) was, plays an agent that only stalls, and whose samples wait for
+    /// one turn at most. Returns it if it has sent the same bytes as `starved`, at the same times.
+    pub(crate) fn twin(
+        &self,
+        dice: &mut Dice,
+        is_random: bool,
+        victim: impl Fn(i64) -> i64,
+        starved: &Rig,
+    ) -> Option<Twin> {
+        let (mut truth, mut moments) = self.sample(dice, is_random, &victim);
+        // The export draws its clock's error before its turns.
+        let mut timing = dice.clone();
+        timing.roll(SKEWS);
+        let turns = self.turns(&mut timing.clone(), &moments, &victim);
         moments.iter_mut().for_each(|moment| moment.ready.clear());
-        let (mut last, first_due) = (FIRST, FIRST + Dice::new(0).roll(0..self.timer));
+        let (mut last, first_due) = (FIRST, FIRST + timing.roll(0..self.timer));
         for (sent, numbers) in turns.iter().filter(|(_, numbers)| !numbers.is_empty()) {
             let waited = (sent - last).min((sent - 1 - first_due).rem_euclid(self.timer) + 1);
             let count = numbers.len().min(self.buffer.unwrap_or(usize::MAX)) as i64;
             for (nth, number) in (1..).zip(numbers) {
-                moments[(sent - waited * (count - nth).max(0) / count) as usize].ready.push(*number);
+                truth[*number].end = sent - ((waited - 1) * (count - nth).max(0) + count - 1) / count;
+                moments[truth[*number].end as usize].ready.push(*number);
             }
             last = *sent;
         }
         let stall = |fault: &Fault| Fault { trouble: Trouble::Stall, speed: 1_000_000_000, ..*fault };
         let twin = Self { faults: self.faults.iter().map(stall).collect(), ..self.clone() };
-        twin.turns(&mut Dice::new(0), &moments, &|_| 200) == turns
+        let (rig, truth) = twin.export(dice, truth, &moments, victim);
+        (rig.injected == starved.injected).then(|| Twin::new(truth, self.timer))
     }
 
     /// `victim` gives its samples a second, which are evenly paced unless `is_random`.
@@ -241,12 +261,21 @@ impl World {
         is_random: bool,
         victim: impl Fn(i64) -> i64,
     ) -> (Rig, Vec<Truth>) {
-        let (mut truth, moments) = self.sample(dice, is_random, &victim);
-        let (mut rig, mut router, skew) =
-            (Rig::new([]), Router::new(self.format()), dice.roll(-2_000..2_000));
+        let (truth, moments) = self.sample(dice, is_random, &victim);
+        self.export(dice, truth, &moments, victim)
+    }
+
+    fn export(
+        &self,
+        dice: &mut Dice,
+        mut truth: Vec<Truth>,
+        moments: &[Moment],
+        victim: impl Fn(i64) -> i64,
+    ) -> (Rig, Vec<Truth>) {
+        let (mut rig, mut router, skew) = (Rig::new([]), Router::new(self.format()), dice.roll(SKEWS));
         let zero = if router.format == Format::Ipfix { router.wall } else { router.uptime };
         let (mut sends, is_ipfix) = (Vec::new(), router.format == Format::Ipfix);
-        for (sent, numbers) in self.turns(dice, &moments, &victim) {
+        for (sent, numbers) in self.turns(dice, moments, &victim) {
             let arrived = (self.arrival(sent) + 1 + dice.roll(0..self.jitter)).max(rig.now);
             rig.run_to(arrived);
             let [unix_ms, uptime] = [router.wall, router.uptime].map(|zero| zero + self.clock(sent, skew));
@@ -268,7 +297,7 @@ impl World {
             for batch in numbers.chunks(25).chain(numbers.is_empty().then_some(&[][..])) {
                 let item = |&number: &usize| {
                     let record = &mut truth[number];
-                    (record.sent, record.arrived) = (sent, arrived);
+                    (record.sent, record.arrived, record.unshown) = (sent, arrived, self.unshown_delay(sent));
                     let [start, end] =
                         [record.end - self.flow_ms, record.end].map(|at| zero + self.clock(at, skew));
                     let host = if record.is_victims { 0 } else { 1 + number as u64 * 7_919 % 1_000 };
@@ -289,12 +318,33 @@ impl World {
         {
             truth.iter_mut().filter(|it| time.contains(&it.end)).for_each(|it| it.unshown += size);
         }
+        if self.format() == Format::Sflow {
+            self.allow_for_small_backlogs(&mut truth);
+        }
         (rig, truth)
+    }
+
+    /// A stall does not show if only a [`FEW`] samples were due in it, and nor do the last few of a drain.
+    fn allow_for_small_backlogs(&self, truth: &mut [Truth]) {
+        let ends = Vec::from_iter(truth.iter().map(|it| it.end));
+        let until = |time: i64| ends.partition_point(|end| *end <= time) as f64;
+        for &Fault { at, size, trouble, .. } in self.of(&[Trouble::Stall, Trouble::Drain]) {
+            let is_small = (until(at) - until(at - 2_000)) * size as f64 <= FEW * 2_000.0;
+            for it in truth.iter_mut().filter(|it| (at - self.timer..at + 5 * size).contains(&it.end)) {
+                let is_last = trouble == Trouble::Drain
+                    && it.end > at + size
+                    && until(it.sent - self.timer) - until(it.end) <= FEW;
+                it.unshown += if is_small || is_last { size } else { 0 };
+            }
+        }
     }
 }
 
 /// The traffic begins then.
 const FIRST: i64 = 430;
+/// A thin stream falls short by so many samples by chance.
+pub(crate) const FEW: f64 = 15.0;
+const SKEWS: Range<i64> = -2_000..2_000;
 pub(crate) const FIRST_FAULT: i64 = 10_000;
 
 /// One millisecond: the other hosts' samples a second, and the records that become ready to leave.

@@ -2,14 +2,16 @@
 //!
 //! `MIXES=FIRST..END` runs other seeds than the usual ones, and `ONLY=Turns` or `ONLY=TurnsDrain` some rows of the table.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use floodwall_flow::Format;
 
 use crate::detector::{Evidence, blocked_at, crossed_at, evidence};
-use crate::hidden::Looks;
+use crate::hidden::Twin;
 use crate::mix::{Dice, STEADY};
 use crate::mixes::{for_each_seed, play_all, seeds};
+use crate::rig::Rig;
 use crate::world::{FIRST_FAULT, Kind, Trouble, Truth, World};
 
 const KINDS: [Kind; 5] = [Kind::V9, Kind::Ipfix, Kind::SeldomIpfix, Kind::Sflow, Kind::Turns];
@@ -22,8 +24,6 @@ const TROUBLES: [Trouble; 7] = [
     Trouble::Mixed,
     Trouble::Starve,
 ];
-/// The seeds among the first 200 that still break a promise. Their agents are starved.
-const FAILING: [i64; 2] = [89, 173];
 const WINDOWS: Range<i64> = 7..37;
 
 /// What can go wrong in a trial. Not all of it breaks a promise in every world.
@@ -38,9 +38,11 @@ enum Wrong {
     Window,
     /// Three quarters of a limit are blocked, as the flood that sends the same must be.
     TwinBlocked,
+    /// A complete window is wrong, but right for the undisturbed agent that sends the same.
+    TwinsWindow,
 }
 
-const WRONGS: [Wrong; 8] = [
+const WRONGS: [Wrong; 9] = [
     Wrong::ThreeQuartersCross,
     Wrong::NineTenthsCross,
     Wrong::RandomBlocked,
@@ -49,6 +51,7 @@ const WRONGS: [Wrong; 8] = [
     Wrong::BurstMissed,
     Wrong::Window,
     Wrong::TwinBlocked,
+    Wrong::TwinsWindow,
 ];
 
 struct Trial {
@@ -79,20 +82,44 @@ impl Trial {
 
     fn play_innocents(&mut self, dice: &mut Dice) {
         let begins = dice.roll(0..2) * self.near_a_fault(dice);
-        let (rig, truth) = self.world.run(dice, false, |now| if now < begins { 0 } else { 200 });
-        for (wrong, load) in [(Wrong::ThreeQuartersCross, 0.75), (Wrong::NineTenthsCross, 0.899)] {
-            self.judge(wrong, evidence(&rig), &truth, |samples| crossed_at(samples, 200.0 / load));
-        }
+        let (rig, truth, twin) = self.play(dice, false, move |now| if now < begins { 0 } else { 200 });
+        let crosses = |load: f64| move |samples| crossed_at(samples, 200.0 / load);
+        self.judge(Wrong::ThreeQuartersCross, &rig, &twin, crosses(0.75));
+        self.wrongs.extend(crosses(0.899)(evidence(&rig)).map(|at| (Wrong::NineTenthsCross, at)));
+        self.judge_windows(&rig, &truth, &twin);
+
+        let worth = dice.pick(&[20, 48, 100]);
+        let (rig, _, twin) = self.play(dice, true, move |_| worth * 3 / 4);
+        self.judge(Wrong::RandomBlocked, &rig, &twin, |samples| blocked_at(samples, worth as f64));
+    }
+
+    /// Also returns a way to the run's twin. Only a starved sFlow agent is granted one.
+    fn play<V: Fn(i64) -> i64>(
+        &self,
+        dice: &mut Dice,
+        is_random: bool,
+        victim: V,
+    ) -> (Rig, Vec<Truth>, impl Fn(&Rig) -> Option<Twin> + use<V>) {
+        let (world, before) = (self.world.clone(), dice.clone());
+        let is_starved = self.trouble == Trouble::Starve && world.format() == Format::Sflow;
+        let (rig, truth) = world.run(dice, is_random, &victim);
+        (rig, truth, move |rig: &Rig| {
+            is_starved.then(|| world.twin(&mut before.clone(), is_random, &victim, rig))?
+        })
+    }
+
+    fn judge_windows(&mut self, rig: &Rig, truth: &[Truth], twin: impl Fn(&Rig) -> Option<Twin>) {
         let is_complete = |window: &i64| WINDOWS.contains(window) && rig.reasons(*window).is_empty();
         self.complete_windows = WINDOWS.filter(is_complete).count();
         let allowed = 150 + if self.world.format() == Format::NetflowV9 { 0 } else { self.world.timer };
-        let mut places =
+        let places =
             rig.counted.iter().filter(|it| !it.is_rest).map(|it| (&truth[it.number], it.end / 1_000, it.at));
         // A thin stream sends more seldom than its timer allows.
         let mut sends = Vec::from_iter(truth.iter().map(|it| it.sent).filter(|sent| *sent < FIRST_FAULT));
         sends.sort_unstable();
         let pause = sends.windows(2).map(|pair| pair[1] - pair[0]).fold(self.world.timer, i64::max);
-        let misplaced = places.find(|&(&Truth { end: time, unshown, .. }, window, at)| {
+        let (twin, mut misplaced) = (LazyCell::new(|| twin(rig)), Vec::new());
+        for (&Truth { end: time, unshown, .. }, window, at) in places {
             let stated = rig.stated_precision(at, self.world.format(), pause);
             let exact = (allowed - STEADY + unshown).max(50 + stated);
             let off_from = |window: i64| (window * 1_000 - time).max(time - window * 1_000 - 999);
@@ -103,32 +130,31 @@ impl Trial {
                     && off > rig.precisions[&it].min(self.world.timer + 550)
             };
             // Its own window is right without it if it might have counted next door.
-            is_wrong(window) || (is_wrong(own) && off_from(own + (window - own).signum()) > stated)
-        });
-        self.wrongs.extend(misplaced.map(|(record, ..)| (Wrong::Window, record.end)));
-
-        let worth = dice.pick(&[20, 48, 100]);
-        let (rig, truth) = self.world.run(dice, true, |_| worth * 3 / 4);
-        self.judge(Wrong::RandomBlocked, evidence(&rig), &truth, |samples| blocked_at(samples, worth as f64));
+            let lacks = is_wrong(own) && off_from(own + (window - own).signum()) > stated;
+            for it in [is_wrong(window).then_some(window), lacks.then_some(own)].into_iter().flatten() {
+                let is_twins = twin
+                    .as_ref()
+                    .is_some_and(|twin| twin.is_undisturbed(it, off <= 50 + rig.precisions[&it]));
+                let wrong = if is_twins { Wrong::TwinsWindow } else { Wrong::Window };
+                if misplaced.iter().all(|(earlier, _)| *earlier != wrong) {
+                    misplaced.push((wrong, time));
+                }
+            }
+        }
+        self.wrongs.extend(misplaced);
     }
 
-    /// Only a starved sFlow agent has a twin.
-    fn looks(&self, truth: &[Truth]) -> Option<Looks> {
-        (self.trouble == Trouble::Starve && self.world.format() == Format::Sflow)
-            .then(|| Looks::of(truth, self.world.timer))
-    }
-
+    /// A block is the twin's if that one's flood is proved too, within the second that a block may take.
     fn judge(
         &mut self,
         wrong: Wrong,
-        seen: Vec<Evidence>,
-        truth: &[Truth],
+        rig: &Rig,
+        twin: impl Fn(&Rig) -> Option<Twin>,
         proved_at: impl Fn(Vec<Evidence>) -> Option<i64>,
     ) {
-        let Some(at) = proved_at(seen) else { return };
-        let owed_at = self.looks(truth).and_then(|looks| proved_at(looks.evidence(truth)));
-        let is_twins =
-            wrong != Wrong::NineTenthsCross && owed_at.is_some_and(|owed_at| owed_at <= at + 1_000);
+        let Some(at) = proved_at(evidence(rig)) else { return };
+        let owed_at = twin(rig).and_then(|twin| proved_at(twin.evidence()));
+        let is_twins = owed_at.is_some_and(|owed_at| owed_at <= at + 1_000);
         self.wrongs.push((if is_twins { Wrong::TwinBlocked } else { wrong }, at));
     }
 
@@ -163,7 +189,7 @@ impl Trial {
         let slack = if is_sflow { self.world.timer } else { 0 };
         match wrong {
             Wrong::ThreeQuartersCross | Wrong::RandomBlocked | Wrong::Window => true,
-            Wrong::TwinBlocked => false,
+            Wrong::TwinBlocked | Wrong::TwinsWindow => false,
             Wrong::NineTenthsCross => is_steady,
             Wrong::MissedAt20 => keeps_its_times && slack <= 300,
             Wrong::MissedFrom100 => keeps_its_times && slack <= 1_300,
@@ -195,23 +221,17 @@ pub(crate) fn check_in_any_trouble(dice: &mut Dice) -> Result<(), String> {
 
 #[test]
 fn every_kind_of_exporter_keeps_the_promises_in_any_trouble() {
-    for_each_seed((0..200).filter(|seed| !FAILING.contains(seed)), check_in_any_trouble);
+    for_each_seed(0..200, check_in_any_trouble);
 }
 
-/// The message lists all that each seed breaks, so both are still held to every other promise.
-#[test]
-#[should_panic(expected = "broken: [(Window, 11981)], [(Window, 11744)]")]
-fn known_issue_a_starved_agents_complete_windows_are_right() {
-    let failures = FAILING.map(|seed| check_in_any_trouble(&mut Dice::new(seed)).err());
-    let broken: Vec<_> = failures.iter().flatten().filter_map(|why| why.split(':').next()).collect();
-    assert!(broken.is_empty(), "broken: {}", broken.join(", "));
+pub(crate) fn check_agent(dice: &mut Dice) -> Result<(), String> {
+    let (kind, trouble) = (dice.pick(&[Kind::Sflow, Kind::Turns]), dice.pick(&TROUBLES));
+    Trial::run(dice, kind, trouble).verdict()
 }
 
-/// Its windows have a test of their own.
-pub(crate) fn check_starved(dice: &mut Dice, kind: Kind) -> Result<(), String> {
-    let mut trial = Trial::run(dice, kind, Trouble::Starve);
-    trial.wrongs.retain(|(wrong, _)| *wrong != Wrong::Window);
-    trial.verdict()
+pub(crate) fn check_starved(dice: &mut Dice) -> Result<(), String> {
+    let kind = dice.pick(&[Kind::Sflow, Kind::Turns]);
+    Trial::run(dice, kind, Trouble::Starve).verdict()
 }
 
 #[test]
@@ -219,12 +239,19 @@ fn a_starved_agent_sends_the_same_as_its_twin() {
     for_each_seed(0..100, |dice| {
         let kind = dice.pick(&[Kind::Sflow, Kind::Turns]);
         let world = World::draw(dice, kind, Trouble::Starve);
-        if world.equals_its_twin(dice) { Ok(()) } else { Err(format!("{world:?}")) }
+        let (rig, _) = world.run(&mut dice.clone(), false, |_| 200);
+        world.twin(dice, false, |_| 200, &rig).map(drop).ok_or(format!("{world:?}"))
     });
 }
 
+/// No twin excuses these.
 #[test]
 fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
+    let check = |dice: &mut Dice, kind| {
+        let trial = Trial::run(dice, kind, Trouble::Starve);
+        let is_blocked = trial.wrongs.iter().any(|(wrong, _)| *wrong == Wrong::TwinBlocked);
+        if is_blocked { Err(format!("{:?}: {:?}", trial.wrongs, trial.world)) } else { trial.verdict() }
+    };
     let seeds = [
         35 << 24 | 5_355,
         35 << 24 | 5_492,
@@ -234,15 +261,11 @@ fn a_starved_agent_blocks_nobody_though_its_stall_has_seemed_over() {
         52_000_588,
         52_000_876,
         52_002_462,
+        60_000_808,
+        60_001_056,
     ];
-    for_each_seed(seeds.into_iter(), |dice| check_starved(dice, Kind::Turns));
-    for_each_seed([50_000_156, 52_000_690].into_iter(), |dice| check_starved(dice, Kind::Sflow));
-}
-
-#[test]
-#[should_panic(expected = "2 failed")]
-fn known_issue_a_starved_agent_blocks_nobody_before_it_looks_steady() {
-    for_each_seed([60_000_808, 60_001_056].into_iter(), |dice| check_starved(dice, Kind::Turns));
+    for_each_seed(seeds.into_iter(), |dice| check(dice, Kind::Turns));
+    for_each_seed([50_000_156, 52_000_690].into_iter(), |dice| check(dice, Kind::Sflow));
 }
 
 /// Prints all that goes wrong, promised or not. The seeds that break a promise go to standard error.
