@@ -112,3 +112,8 @@ a second, had no flood blocked at all, and the project's own load scripts are su
 | Believe a record once its destination has had a run of like ones, with ends in three slices of 25 ms | Kept. A flood loses about 75 ms of evidence. A scan that flushes its flows within 60 ms, or one heavy flow among light ones, proves nothing. |
 
 Parallel downloads whose records leave over a longer time send the same bytes as such a flood, and are blocked unless `active_timeout_s` is set.
+
+Runs were first kept in 4,096 fixed places, and last exports in buckets of four. Among 20,000 floods with such records, the same flows then pushed each other out every time,
+and 72 to 131 victims in ten runs got neither a filter nor an alert. My first guesses were the controllers' covers and the replicas' admission, but those hosts had never been watched.
+Both memories now keep the last 225,000 keys exactly, and two runs missed none. With only the runs mended, 327 floods with one record a second were still missed.
+Evicting at random was not built, since it only makes a miss likely to end. The price is up to 13 MB for each memory, behind such routers alone, and a lookup that was not measured.

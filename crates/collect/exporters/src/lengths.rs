@@ -13,6 +13,7 @@ use std::hash::BuildHasher;
 use floodwall_flow::{Datagram, FlowEnd, FlowTimes, Given, Record, StreamId};
 use foldhash::quality::FixedState;
 
+use crate::latest::Latest;
 use crate::runs::Runs;
 use crate::span::{Ms, SECOND};
 
@@ -51,6 +52,8 @@ struct Bucket([Entry; 4]);
 #[derive(Default)]
 pub(crate) struct FlowEnds {
     buckets: Vec<Bucket>,
+    /// The last arrival and end of the newest flows that give no length, however light.
+    untimed: Latest<[Option<u32>; 2]>,
     runs: Runs,
     /// A buffer for a datagram's long records: the place, the length, and the hash of the flow if it has a start.
     long: Vec<(usize, Ms, Option<u64>)>,
@@ -138,13 +141,16 @@ impl FlowEnds {
     /// A cache has one entry for a flow, so a record began after the last one left.
     fn since_last_export(&mut self, stream: &StreamId, record: &Record, now: Ms) -> Option<Ms> {
         self.buckets.resize(BUCKETS, Bucket::default());
-        let mut since = |scale: i64, time: Ms| {
-            let flow = flow(stream, record, scale);
-            self.buckets[flow as usize % BUCKETS].note(flow, record.packets, time, now)
+        let flow = flow(stream, record, i64::MIN);
+        let last = self.untimed.get_or(flow, [None; 2]);
+        let mut since = |scale: usize, time: Ms| {
+            let flow = flow ^ scale as u64;
+            let if_heavy = self.buckets[flow as usize % BUCKETS].note(flow, record.packets, time, now);
+            let is_new = last[scale].is_none();
+            advance(last[scale].get_or_insert(time as u32), time as u32).or(if_heavy.filter(|_| is_new))
         };
         // A backlog brings arrivals together, and a step back brings ends together.
-        let (waited, stamped) =
-            (since(i64::MIN, now), end_of(record).and_then(|end| since(i64::MIN + 1, end)));
+        let (waited, stamped) = (since(0, now), end_of(record).and_then(|end| since(1, end)));
         let may_be_brief = stamped.is_some() && record.given.has(Given::PORTS);
         let since = waited.max(stamped).filter(|since| *since >= SHORTEST_TIMEOUT || may_be_brief);
         since.map(|since| since.min(LONGEST_TIMEOUT))
@@ -218,6 +224,13 @@ fn flow(stream: &StreamId, record: &Record, start: i64) -> u64 {
     ))
 }
 
+/// Moves a time that wraps on to another, and returns how far, if that is later.
+fn advance(last: &mut u32, time: u32) -> Option<Ms> {
+    let by = Some(time.wrapping_sub(*last).cast_signed()).filter(|by| *by > 0)?;
+    *last = time;
+    Some(by.into())
+}
+
 impl Bucket {
     /// Notes a record, and returns how long after an earlier record of the same flow it ends.
     fn note(&mut self, flow: u64, packets: u64, length: Ms, now: Ms) -> Option<Ms> {
@@ -225,9 +238,8 @@ impl Bucket {
         let claim = packets.max(1).ilog2() as i32 + now.div_euclid(HALF_LIFE) as i32;
         let new = Entry { flow, length, claim };
         if let Some(entry) = entries.iter_mut().find(|entry| entry.flow == flow) {
-            let advance = Ms::from(length.wrapping_sub(entry.length).cast_signed());
-            *entry = Entry { length: if advance > 0 { length } else { entry.length }, ..new };
-            return (advance > 0).then_some(advance);
+            entry.claim = claim;
+            return advance(&mut entry.length, length);
         }
         let weakest = entries.iter_mut().min_by_key(|entry| (entry.length > 0, entry.claim));
         if let Some(entry) = weakest.filter(|entry| entry.length == 0 || entry.claim <= claim) {

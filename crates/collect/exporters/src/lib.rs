@@ -15,6 +15,7 @@ mod header_rate;
 mod health;
 mod held;
 mod lags;
+mod latest;
 mod lengths;
 mod numbering;
 mod pace;

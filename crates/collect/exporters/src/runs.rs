@@ -9,10 +9,10 @@ use std::hash::BuildHasher;
 use floodwall_flow::{Record, StreamId};
 use foldhash::quality::FixedState;
 
+use crate::latest::Latest;
 use crate::placer::GRAIN;
 use crate::span::{Ms, SECOND};
 
-const PLACES: usize = 4_096;
 /// A run ends with a pause of this length.
 const PAUSE: Ms = SECOND / 2;
 /// It must have had records in this many slices of time, and in two more for each doubling of packets beyond this many.
@@ -24,7 +24,6 @@ const LIGHT: u64 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Run {
-    key: u64,
     /// The last slice that had a record, and how many slices have had one before it.
     slice: Ms,
     earlier: u32,
@@ -34,16 +33,17 @@ struct Run {
 
 /// A run that is forgotten begins again, which blocks nobody.
 #[derive(Default)]
-pub(crate) struct Runs(Vec<Run>);
+pub(crate) struct Runs(Latest<Run>);
 
 impl Runs {
     /// Takes a record and its end, on any one clock. Returns whether it is believed to have been brief.
     pub(crate) fn admit(&mut self, stream: &StreamId, record: &Record, end: Ms) -> bool {
-        self.0.resize(PLACES, Run::default());
         let key = FixedState::default().hash_one((stream, (record.packets > LIGHT).then_some(record.dst)));
-        let (run, slice, packets) = (&mut self.0[key as usize % PLACES], end / GRAIN, record.packets as f32);
-        if run.key != key || (slice - run.slice).abs() > PAUSE / GRAIN {
-            *run = Run { key, slice, earlier: 0, packets };
+        let (slice, packets) = (end / GRAIN, record.packets as f32);
+        let new = Run { slice, earlier: 0, packets };
+        let run = self.0.get_or(key, new);
+        if (slice - run.slice).abs() > PAUSE / GRAIN {
+            *run = new;
         }
         run.earlier = run.earlier.saturating_add(u32::from(slice > run.slice));
         run.slice = run.slice.max(slice);

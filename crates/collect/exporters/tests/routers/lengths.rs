@@ -1,5 +1,7 @@
 //! Long flows, and flows whose times cannot be right.
 
+use std::collections::BTreeMap;
+
 use floodwall_flow::Format;
 
 use crate::detector::{blocked_at, crossed_at, evidence};
@@ -240,5 +242,36 @@ fn single_packets_whose_start_was_never_set_count_at_their_ends_and_are_blocked(
         }
         assert!(evidence(&rig).iter().all(|packet| packet.start == packet.end));
         assert!(blocked_at(evidence(&rig), 200.0).is_some_and(|at| at < 10_600), "{format:?}");
+    }
+}
+
+#[test]
+fn every_one_of_20_000_floods_whose_records_have_only_an_end_is_blocked() {
+    const HOSTS: u64 = 20_000;
+    // Either a run or the flow's last export says how long each record lasted.
+    for (period, has_new_sources) in [(200, true), (1_000, false)] {
+        let mut rig = among_others(Format::Ipfix, Some((16, 153, 8)));
+        for now in 10_000..13_000 {
+            let (router, each) = (rig.run_to(now).router(), HOSTS / period);
+            let (number, first) =
+                (u32::from(has_new_sources) * now as u32, 1_000 + now as u64 % period * each);
+            let (end, packets) = (START + now, period / 4);
+            let item = |host| Item { number, start: 0, end, input: 9, egress: false, host, packets };
+            let items = Vec::from_iter((first..first + each).map(item));
+            let head = Head { unix_ms: router.wall + now, ..router.head };
+            let (source, payload) = (router.source, encode(router.format, &head, &items));
+            router.count_sent(each as u32);
+            rig.inject(source, payload);
+        }
+        let (mut by_host, mut verdicts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for flow in rig.run_to(15_000).counted.iter().filter(|it| it.host >= 1_007 && it.is_evidence) {
+            by_host.entry(flow.host).or_default().push(flow.evidence());
+        }
+        // Most hosts have evidence of the same form, which is judged once.
+        let blocked = by_host.into_values().filter(|flows| {
+            let form = Vec::from_iter(flows.iter().map(|it| (it.packets, it.slack.ms())));
+            *verdicts.entry(form).or_insert_with(|| blocked_at(flows.clone(), 100.0).is_some())
+        });
+        assert_eq!(blocked.count() as u64, HOSTS, "records {period} ms apart");
     }
 }
