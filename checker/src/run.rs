@@ -1,7 +1,7 @@
 //! One run: a cluster, its routers and clients, and the handle with which a scenario does harm.
 
 use std::fs::File;
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -46,6 +46,7 @@ pub(crate) struct Run {
     routers: Vec<JoinHandle<Result<Vec<Played>>>>,
     askers: Vec<JoinHandle<Vec<Answer>>>,
     listers: Vec<JoinHandle<Listings>>,
+    syncer: Option<JoinHandle<Result<f64>>>,
 }
 
 impl Run {
@@ -66,6 +67,7 @@ impl Run {
             routers: Vec::new(),
             askers: Vec::new(),
             listers: Vec::new(),
+            syncer: None,
         };
         for name in run.cluster.names("") {
             run.wait(60.0, |run| run.serves(&name).then_some(()))
@@ -93,6 +95,8 @@ impl Run {
                 Ok(seconds)
             }));
         }
+        let (file, until) = (File::create(self.folder.join("synced"))?, plan.seconds);
+        self.syncer = Some(spawn(move || longest_sync(file, clock, until)));
         let (stride, gap) = if rate > 1e6 || plan.blocks.len() > 100 { (23, 0.25) } else { (3, 0.05) };
         for (turn, name) in self.cluster.names("controller").iter().enumerate() {
             self.keep_asking(name, move |watcher, keep| watcher.windows(turn, stride, keep));
@@ -407,6 +411,27 @@ impl Run {
         serde_json::to_writer(BufWriter::new(File::create(self.folder.join("record.json"))?), &self.record)?;
         amend(Arc::get_mut(&mut self.plan).expect("the routers have ended"));
         let blocked = check::all(&self.plan, &self.record, &mut self.report);
+        if let Some(thread) = self.syncer {
+            self.report
+                .figure(format!("syncs of at most {:.0} ms", thread.join().map_err(panicked)?? * 1000.0));
+        }
         Ok((self.report, blocked))
     }
+}
+
+/// Syncs a byte to the nodes' disk each second, which tells a slow disk from a slow node. Slow ones go in the timeline.
+fn longest_sync(mut file: File, clock: Clock, until: f64) -> Result<f64> {
+    let mut longest = 0.0f64;
+    while clock.now() < until - 1.0 {
+        let began = clock.now();
+        file.write_all(&[0])?;
+        file.sync_all()?;
+        let took = clock.now() - began;
+        if took > 0.25 {
+            println!("{began:8.2} the disk takes {took:.2} s to sync");
+        }
+        longest = longest.max(took);
+        clock.sleep_until(began + 1.0);
+    }
+    Ok(longest)
 }

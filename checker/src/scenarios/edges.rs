@@ -66,6 +66,14 @@ pub(super) fn nftables(setting: &Setting) -> Result<Report> {
     plan.flood(net(host), HOST_LIMIT * 2.05, 8.0..12.0);
     plan.flood(net(six), HOST_LIMIT * 2.05, 8.0..12.0);
     plan.flood(net(carpet), SUBNET_LIMIT * 2.05, 8.0..12.0).except = vec![net("100.64.2.128/28")];
+    // The edge drops probes of these three floods, so it may hold their rules until it has its table back, by second 30.
+    plan.blocks.iter_mut().for_each(|block| block.leeway = 30.0 - block.during.end);
+    // It drops nothing of these three, so its faults may not hold their rules.
+    for (target, limit) in
+        [("100.64.4.7", HOST_LIMIT), ("2001:db9:4::7", HOST_LIMIT), ("100.64.5.0/24", SUBNET_LIMIT)]
+    {
+        plan.flood(net(target), limit * 2.05, 8.0..12.0);
+    }
     plan.flood(net(hidden), HOST_LIMIT, 8.0..12.0).during.end = 42.0;
     let block = plan.block(net(own), 14.0..14.0);
     (block.protocols, block.ended) = (PROTOCOLS.to_vec(), Some(22.0));

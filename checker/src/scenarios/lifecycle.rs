@@ -59,14 +59,21 @@ pub(super) fn dead_collector(setting: &Setting) -> Result<Report> {
     run.finish()
 }
 
-/// Floods that came through twenty collectors have ended. Those die one after another, and no count restarts.
+/// Floods have ended, and six of twenty collectors die one after another. No count restarts for a flood that they did not
+/// carry. One that they did, however little of it, is held no longer than they are away.
 pub(super) fn minor_collectors(setting: &Setting) -> Result<Report> {
-    let mut plan = Plan::silent(setting.seed, 90.0, 40, 20);
+    let mut plan = Plan::silent(setting.seed, 146.0, 40, 20);
     plan.background(40_000.0, 40);
     for _ in 0..8 {
         plan.host_flood(7.0, 14.0);
     }
     let deaths: Vec<f64> = (0..6).map(|turn| plan.phase(24.0 + 8.0 * f64::from(turn))).collect();
+    // The last is back after 4 s, and has measured its routers' clocks after 6 s more.
+    plan.blocks.iter_mut().for_each(|block| block.leeway = deaths[5] + 10.0 - block.during.end);
+    for _ in 0..8 {
+        plan.host_flood(7.0, 14.0);
+        plan.last_stream().routers = (12..40).collect();
+    }
     let mut run = Run::start(setting, plan)?;
     for (turn, time) in deaths.into_iter().enumerate() {
         let (collector, replica) = (format!("collector-{turn}"), format!("aggregator-0-{}", turn % 3));
